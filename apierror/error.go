@@ -1,0 +1,60 @@
+// Package apierror defines the errors of the API, each with a machine-readable reason, and their wire form.
+package apierror
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Error is a refusal, a failed read or an unknown outcome.
+type Error struct {
+	Reason  Reason
+	Message string
+	// MemberIndex is the zero-based index of the member that caused the refusal, or nil.
+	MemberIndex *uint32
+	// CommitIndex is the commit index at which the request was judged, or 0.
+	CommitIndex uint64
+	// Stored reports that the registry stored the refusal under the request's id, so no attempt succeeds.
+	Stored bool
+}
+
+// New returns an Error with a formatted message.
+func New(reason Reason, format string, args ...any) *Error {
+	return &Error{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+// Error returns the message.
+func (e *Error) Error() string { return e.Message }
+
+// AtMember returns a copy of e that names the member at index.
+func (e *Error) AtMember(index int) *Error {
+	located := *e
+	located.MemberIndex = new(uint32(index))
+	located.Message = fmt.Sprintf("member %d: %s", index, e.Message)
+	return &located
+}
+
+// From returns a copy of the Error that err wraps, with the full message of err. Any other error gets the
+// reason Internal. err must not be nil.
+func From(err error) *Error {
+	result := Error{Reason: Internal}
+	if wrapped, ok := errors.AsType[*Error](err); ok {
+		result = *wrapped
+	}
+	result.Message = err.Error()
+	return &result
+}
+
+// ReasonOf returns the reason of the Error that err wraps, or the zero Reason.
+func ReasonOf(err error) Reason {
+	if wrapped, ok := errors.AsType[*Error](err); ok {
+		return wrapped.Reason
+	}
+	return 0
+}
+
+// IsRetryable reports whether the same request can succeed later or on another server.
+func IsRetryable(err error) bool {
+	reason := ReasonOf(err)
+	return reason >= OutcomeUnknown && reason < InvalidArgument
+}
