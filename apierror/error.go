@@ -58,3 +58,16 @@ func IsRetryable(err error) bool {
 	reason := ReasonOf(err)
 	return reason >= OutcomeUnknown && reason < InvalidArgument
 }
+
+// IsConclusive reports whether e shows that no attempt with the same request was or will be applied, so that
+// it also resolves an earlier attempt with an unknown outcome.
+func (e *Error) IsConclusive() bool {
+	switch e.Reason {
+	case Expired, EventIsMember, ClaimSettled, PermissionDenied:
+		return true
+	case WrongEpoch: // The earlier attempt may have been applied in its own epoch.
+		return false
+	default:
+		return e.Stored || (e.Reason >= InvalidArgument && e.Reason < Expired)
+	}
+}

@@ -258,6 +258,59 @@ func (x *ErrorDetail) GetStored() bool {
 	return false
 }
 
+// ErrorReport is what a failed command prints under --json.
+type ErrorReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Detail        *ErrorDetail           `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErrorReport) Reset() {
+	*x = ErrorReport{}
+	mi := &file_bcr_v1_errors_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErrorReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErrorReport) ProtoMessage() {}
+
+func (x *ErrorReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_errors_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErrorReport.ProtoReflect.Descriptor instead.
+func (*ErrorReport) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_errors_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ErrorReport) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *ErrorReport) GetDetail() *ErrorDetail {
+	if x != nil {
+		return x.Detail
+	}
+	return nil
+}
+
 var File_bcr_v1_errors_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_errors_proto_rawDesc = "" +
@@ -269,7 +322,10 @@ const file_bcr_v1_errors_proto_rawDesc = "" +
 	"\fmember_index\x18\x03 \x01(\rH\x00R\vmemberIndex\x88\x01\x01\x12!\n" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12\x16\n" +
 	"\x06stored\x18\x05 \x01(\bR\x06storedB\x0f\n" +
-	"\r_member_index*\xe8\a\n" +
+	"\r_member_index\"P\n" +
+	"\vErrorReport\x12\x14\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
+	"\x06detail\x18\x02 \x01(\v2\x13.bcr.v1.ErrorDetailR\x06detail*\xe8\a\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\x01\x12\x14\n" +
@@ -323,18 +379,20 @@ func file_bcr_v1_errors_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_errors_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_errors_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_bcr_v1_errors_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_bcr_v1_errors_proto_goTypes = []any{
 	(Reason)(0),         // 0: bcr.v1.Reason
 	(*ErrorDetail)(nil), // 1: bcr.v1.ErrorDetail
+	(*ErrorReport)(nil), // 2: bcr.v1.ErrorReport
 }
 var file_bcr_v1_errors_proto_depIdxs = []int32{
 	0, // 0: bcr.v1.ErrorDetail.reason:type_name -> bcr.v1.Reason
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 1: bcr.v1.ErrorReport.detail:type_name -> bcr.v1.ErrorDetail
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_errors_proto_init() }
@@ -349,7 +407,7 @@ func file_bcr_v1_errors_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_errors_proto_rawDesc), len(file_bcr_v1_errors_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

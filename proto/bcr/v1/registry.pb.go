@@ -2460,6 +2460,119 @@ func (x *BatchGetVerdictsResponse) GetVerdicts() []*Verdict {
 	return nil
 }
 
+type GetGapsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	Wallet        string                 `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Policy        *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGapsRequest) Reset() {
+	*x = GetGapsRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGapsRequest) ProtoMessage() {}
+
+func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGapsRequest.ProtoReflect.Descriptor instead.
+func (*GetGapsRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *GetGapsRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *GetGapsRequest) GetWallet() string {
+	if x != nil {
+		return x.Wallet
+	}
+	return ""
+}
+
+func (x *GetGapsRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+type GetGapsResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The heights at which at least one term lacks coverage, ascending and not adjacent.
+	Ranges        []*HeightRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGapsResponse) Reset() {
+	*x = GetGapsResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGapsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGapsResponse) ProtoMessage() {}
+
+func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGapsResponse.ProtoReflect.Descriptor instead.
+func (*GetGapsResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *GetGapsResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *GetGapsResponse) GetRanges() []*HeightRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 type GetReplicaStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2468,7 +2581,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2593,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2606,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 type GetReplicaStatusResponse struct {
@@ -2521,7 +2634,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2646,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2659,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -2645,7 +2758,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2770,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2783,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -2699,7 +2812,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2824,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2837,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -2753,7 +2866,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2878,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2891,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -2806,7 +2919,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2931,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2944,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -2858,15 +2971,18 @@ type StreamSweepResponse struct {
 	ClockMs       uint64         `protobuf:"varint,3,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	Filters       []*SweepFilter `protobuf:"bytes,4,rep,name=filters,proto3" json:"filters,omitempty"`
 	// Packed sweep records with consecutive sequences, of which the last is next_sequence - 1.
-	Records       []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
-	NextSequence  uint64 `protobuf:"varint,6,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records      []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
+	NextSequence uint64 `protobuf:"varint,6,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// Claims refuted since the previous response, so that watchers drop their own attempts. Omitted while
+	// the stream is catching up.
+	RefutedSequences []uint64 `protobuf:"varint,7,rep,packed,name=refuted_sequences,json=refutedSequences,proto3" json:"refuted_sequences,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2994,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3007,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -2934,6 +3050,13 @@ func (x *StreamSweepResponse) GetNextSequence() uint64 {
 		return x.NextSequence
 	}
 	return 0
+}
+
+func (x *StreamSweepResponse) GetRefutedSequences() []uint64 {
+	if x != nil {
+		return x.RefutedSequences
+	}
+	return nil
 }
 
 var File_bcr_v1_registry_proto protoreflect.FileDescriptor
@@ -3103,7 +3226,14 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"j\n" +
 	"\x18BatchGetVerdictsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
-	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\"\x19\n" +
+	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\"\x87\x01\n" +
+	"\x0eGetGapsRequest\x125\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
+	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
+	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"a\n" +
+	"\x0fGetGapsResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"\xa6\x03\n" +
 	"\x18GetReplicaStatusResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
@@ -3131,21 +3261,22 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\"D\n" +
 	"\vSweepFilter\x12\x1b\n" +
 	"\tfilter_id\x18\x01 \x01(\x04R\bfilterId\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xe8\x01\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x95\x02\n" +
 	"\x13StreamSweepResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12\x19\n" +
 	"\bclock_ms\x18\x03 \x01(\x04R\aclockMs\x12-\n" +
 	"\afilters\x18\x04 \x03(\v2\x13.bcr.v1.SweepFilterR\afilters\x12\x18\n" +
 	"\arecords\x18\x05 \x01(\fR\arecords\x12#\n" +
-	"\rnext_sequence\x18\x06 \x01(\x04R\fnextSequence*\xb2\x01\n" +
+	"\rnext_sequence\x18\x06 \x01(\x04R\fnextSequence\x12+\n" +
+	"\x11refuted_sequences\x18\a \x03(\x04R\x10refutedSequences*\xb2\x01\n" +
 	"\vReplicaRole\x12\x1c\n" +
 	"\x18REPLICA_ROLE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REPLICA_ROLE_RECOVERING\x10\x01\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xc5\f\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xbd\r\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -3154,21 +3285,22 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\vReportSweep\x12\x1a.bcr.v1.ReportSweepRequest\x1a\x1b.bcr.v1.ReportSweepResponse\x12U\n" +
 	"\x10SubmitCheckpoint\x12\x1f.bcr.v1.SubmitCheckpointRequest\x1a .bcr.v1.SubmitCheckpointResponse\x12O\n" +
 	"\x0eSubmitConflict\x12\x1d.bcr.v1.SubmitConflictRequest\x1a\x1e.bcr.v1.SubmitConflictResponse\x12O\n" +
-	"\x0eSubmitRotation\x12\x1d.bcr.v1.SubmitRotationRequest\x1a\x1e.bcr.v1.SubmitRotationResponse\x12F\n" +
-	"\vGetRegistry\x12\x1a.bcr.v1.GetRegistryRequest\x1a\x1b.bcr.v1.GetRegistryResponse\x12L\n" +
-	"\rGetCheckpoint\x12\x1c.bcr.v1.GetCheckpointRequest\x1a\x1d.bcr.v1.GetCheckpointResponse\x12=\n" +
-	"\bGetClaim\x12\x17.bcr.v1.GetClaimRequest\x1a\x18.bcr.v1.GetClaimResponse\x12C\n" +
+	"\x0eSubmitRotation\x12\x1d.bcr.v1.SubmitRotationRequest\x1a\x1e.bcr.v1.SubmitRotationResponse\x12K\n" +
+	"\vGetRegistry\x12\x1a.bcr.v1.GetRegistryRequest\x1a\x1b.bcr.v1.GetRegistryResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\rGetCheckpoint\x12\x1c.bcr.v1.GetCheckpointRequest\x1a\x1d.bcr.v1.GetCheckpointResponse\"\x03\x90\x02\x01\x12B\n" +
+	"\bGetClaim\x12\x17.bcr.v1.GetClaimRequest\x1a\x18.bcr.v1.GetClaimResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
-	"ListClaims\x12\x19.bcr.v1.ListClaimsRequest\x1a\x1a.bcr.v1.ListClaimsResponse\x12F\n" +
-	"\vListMembers\x12\x1a.bcr.v1.ListMembersRequest\x1a\x1b.bcr.v1.ListMembersResponse\x12R\n" +
-	"\x0fGetAbsenceProof\x12\x1e.bcr.v1.GetAbsenceProofRequest\x1a\x1f.bcr.v1.GetAbsenceProofResponse\x12C\n" +
+	"ListClaims\x12\x19.bcr.v1.ListClaimsRequest\x1a\x1a.bcr.v1.ListClaimsResponse\"\x03\x90\x02\x01\x12K\n" +
+	"\vListMembers\x12\x1a.bcr.v1.ListMembersRequest\x1a\x1b.bcr.v1.ListMembersResponse\"\x03\x90\x02\x01\x12W\n" +
+	"\x0fGetAbsenceProof\x12\x1e.bcr.v1.GetAbsenceProofRequest\x1a\x1f.bcr.v1.GetAbsenceProofResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
-	"GetBalance\x12\x19.bcr.v1.GetBalanceRequest\x1a\x1a.bcr.v1.GetBalanceResponse\x12@\n" +
-	"\tGetSupply\x12\x18.bcr.v1.GetSupplyRequest\x1a\x19.bcr.v1.GetSupplyResponse\x12C\n" +
+	"GetBalance\x12\x19.bcr.v1.GetBalanceRequest\x1a\x1a.bcr.v1.GetBalanceResponse\"\x03\x90\x02\x01\x12E\n" +
+	"\tGetSupply\x12\x18.bcr.v1.GetSupplyRequest\x1a\x19.bcr.v1.GetSupplyResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
-	"GetVerdict\x12\x19.bcr.v1.GetVerdictRequest\x1a\x1a.bcr.v1.GetVerdictResponse\x12U\n" +
-	"\x10BatchGetVerdicts\x12\x1f.bcr.v1.BatchGetVerdictsRequest\x1a .bcr.v1.BatchGetVerdictsResponse\x12U\n" +
-	"\x10GetReplicaStatus\x12\x1f.bcr.v1.GetReplicaStatusRequest\x1a .bcr.v1.GetReplicaStatusResponse\x12T\n" +
+	"GetVerdict\x12\x19.bcr.v1.GetVerdictRequest\x1a\x1a.bcr.v1.GetVerdictResponse\"\x03\x90\x02\x01\x12Z\n" +
+	"\x10BatchGetVerdicts\x12\x1f.bcr.v1.BatchGetVerdictsRequest\x1a .bcr.v1.BatchGetVerdictsResponse\"\x03\x90\x02\x01\x12?\n" +
+	"\aGetGaps\x12\x16.bcr.v1.GetGapsRequest\x1a\x17.bcr.v1.GetGapsResponse\"\x03\x90\x02\x01\x12Z\n" +
+	"\x10GetReplicaStatus\x12\x1f.bcr.v1.GetReplicaStatusRequest\x1a .bcr.v1.GetReplicaStatusResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\x0fStreamDecisions\x12\x1e.bcr.v1.StreamDecisionsRequest\x1a\x1f.bcr.v1.StreamDecisionsResponse0\x01\x12H\n" +
 	"\vStreamSweep\x12\x1a.bcr.v1.StreamSweepRequest\x1a\x1b.bcr.v1.StreamSweepResponse0\x01B1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
@@ -3185,7 +3317,7 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(ReplicaRole)(0),                 // 0: bcr.v1.ReplicaRole
 	(*Consistency)(nil),              // 1: bcr.v1.Consistency
@@ -3228,126 +3360,134 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*GetVerdictResponse)(nil),       // 38: bcr.v1.GetVerdictResponse
 	(*BatchGetVerdictsRequest)(nil),  // 39: bcr.v1.BatchGetVerdictsRequest
 	(*BatchGetVerdictsResponse)(nil), // 40: bcr.v1.BatchGetVerdictsResponse
-	(*GetReplicaStatusRequest)(nil),  // 41: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil), // 42: bcr.v1.GetReplicaStatusResponse
-	(*StreamDecisionsRequest)(nil),   // 43: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),  // 44: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),       // 45: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),              // 46: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),      // 47: bcr.v1.StreamSweepResponse
-	(*Claim)(nil),                    // 48: bcr.v1.Claim
-	(*EventProof)(nil),               // 49: bcr.v1.EventProof
-	(*Settlement)(nil),               // 50: bcr.v1.Settlement
-	(*Transfer)(nil),                 // 51: bcr.v1.Transfer
-	(*Watermark)(nil),                // 52: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),         // 53: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                 // 54: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),         // 55: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),               // 56: bcr.v1.Checkpoint
-	(*Limits)(nil),                   // 57: bcr.v1.Limits
-	(*SealedClaim)(nil),              // 58: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                 // 59: bcr.v1.ClaimStatus
-	(*Event)(nil),                    // 60: bcr.v1.Event
-	(*Position)(nil),                 // 61: bcr.v1.Position
-	(*Policy)(nil),                   // 62: bcr.v1.Policy
-	(*Verdict)(nil),                  // 63: bcr.v1.Verdict
-	(*Replica)(nil),                  // 64: bcr.v1.Replica
-	(*Cursor)(nil),                   // 65: bcr.v1.Cursor
-	(*Decision)(nil),                 // 66: bcr.v1.Decision
+	(*GetGapsRequest)(nil),           // 41: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),          // 42: bcr.v1.GetGapsResponse
+	(*GetReplicaStatusRequest)(nil),  // 43: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil), // 44: bcr.v1.GetReplicaStatusResponse
+	(*StreamDecisionsRequest)(nil),   // 45: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),  // 46: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),       // 47: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),              // 48: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),      // 49: bcr.v1.StreamSweepResponse
+	(*Claim)(nil),                    // 50: bcr.v1.Claim
+	(*EventProof)(nil),               // 51: bcr.v1.EventProof
+	(*Settlement)(nil),               // 52: bcr.v1.Settlement
+	(*Transfer)(nil),                 // 53: bcr.v1.Transfer
+	(*Watermark)(nil),                // 54: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),         // 55: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                 // 56: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),         // 57: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),               // 58: bcr.v1.Checkpoint
+	(*Limits)(nil),                   // 59: bcr.v1.Limits
+	(*SealedClaim)(nil),              // 60: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                 // 61: bcr.v1.ClaimStatus
+	(*Event)(nil),                    // 62: bcr.v1.Event
+	(*Position)(nil),                 // 63: bcr.v1.Position
+	(*Policy)(nil),                   // 64: bcr.v1.Policy
+	(*Verdict)(nil),                  // 65: bcr.v1.Verdict
+	(*HeightRange)(nil),              // 66: bcr.v1.HeightRange
+	(*Replica)(nil),                  // 67: bcr.v1.Replica
+	(*Cursor)(nil),                   // 68: bcr.v1.Cursor
+	(*Decision)(nil),                 // 69: bcr.v1.Decision
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
-	48, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	49, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	50, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	49, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	51, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	52, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	53, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	53, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	53, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	54, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	50, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	51, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	52, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	51, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	53, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	54, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	55, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	55, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	55, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	56, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	1,  // 10: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	55, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	56, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	57, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	57, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	58, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	59, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	19, // 14: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
 	1,  // 15: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	53, // 16: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	54, // 17: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	55, // 16: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	56, // 17: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
 	1,  // 18: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	58, // 19: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	60, // 19: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
 	1,  // 20: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	59, // 21: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	58, // 22: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	61, // 21: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	60, // 22: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
 	1,  // 23: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	60, // 24: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	62, // 24: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
 	1,  // 25: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	61, // 26: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	60, // 27: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	63, // 26: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	62, // 27: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
 	30, // 28: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
 	30, // 29: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
 	31, // 30: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
 	1,  // 31: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
 	1,  // 32: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
 	1,  // 33: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	62, // 34: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	63, // 35: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	64, // 34: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	65, // 35: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
 	1,  // 36: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	62, // 37: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	63, // 38: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	0,  // 39: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	64, // 40: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	64, // 41: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	65, // 42: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	66, // 43: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	46, // 44: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	2,  // 45: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	4,  // 46: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	6,  // 47: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	8,  // 48: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	10, // 49: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	12, // 50: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	14, // 51: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	16, // 52: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	18, // 53: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	21, // 54: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	23, // 55: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	25, // 56: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	27, // 57: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	29, // 58: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	33, // 59: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	35, // 60: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	37, // 61: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	39, // 62: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	41, // 63: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	43, // 64: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	45, // 65: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	3,  // 66: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	5,  // 67: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	7,  // 68: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	9,  // 69: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	11, // 70: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	13, // 71: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	15, // 72: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	17, // 73: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	20, // 74: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	22, // 75: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	24, // 76: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	26, // 77: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	28, // 78: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	32, // 79: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	34, // 80: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	36, // 81: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	38, // 82: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	40, // 83: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	42, // 84: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	44, // 85: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	47, // 86: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	66, // [66:87] is the sub-list for method output_type
-	45, // [45:66] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	64, // 37: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	65, // 38: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	1,  // 39: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	64, // 40: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	66, // 41: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	0,  // 42: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	67, // 43: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	67, // 44: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	68, // 45: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	69, // 46: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	48, // 47: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	2,  // 48: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	4,  // 49: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	6,  // 50: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	8,  // 51: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	10, // 52: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	12, // 53: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	14, // 54: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	16, // 55: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	18, // 56: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	21, // 57: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	23, // 58: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	25, // 59: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	27, // 60: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	29, // 61: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	33, // 62: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	35, // 63: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	37, // 64: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	39, // 65: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	41, // 66: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	43, // 67: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	45, // 68: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	47, // 69: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	3,  // 70: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	5,  // 71: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	7,  // 72: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	9,  // 73: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	11, // 74: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	13, // 75: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	15, // 76: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	17, // 77: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	20, // 78: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	22, // 79: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	24, // 80: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	26, // 81: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	28, // 82: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	32, // 83: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	34, // 84: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	36, // 85: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	38, // 86: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	40, // 87: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	42, // 88: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	44, // 89: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	46, // 90: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	49, // 91: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	70, // [70:92] is the sub-list for method output_type
+	48, // [48:70] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -3368,7 +3508,7 @@ func file_bcr_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

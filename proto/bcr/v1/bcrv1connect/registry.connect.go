@@ -86,6 +86,8 @@ const (
 	// RegistryServiceBatchGetVerdictsProcedure is the fully-qualified name of the RegistryService's
 	// BatchGetVerdicts RPC.
 	RegistryServiceBatchGetVerdictsProcedure = "/bcr.v1.RegistryService/BatchGetVerdicts"
+	// RegistryServiceGetGapsProcedure is the fully-qualified name of the RegistryService's GetGaps RPC.
+	RegistryServiceGetGapsProcedure = "/bcr.v1.RegistryService/GetGaps"
 	// RegistryServiceGetReplicaStatusProcedure is the fully-qualified name of the RegistryService's
 	// GetReplicaStatus RPC.
 	RegistryServiceGetReplicaStatusProcedure = "/bcr.v1.RegistryService/GetReplicaStatus"
@@ -123,6 +125,8 @@ type RegistryServiceClient interface {
 	GetSupply(context.Context, *v1.GetSupplyRequest) (*v1.GetSupplyResponse, error)
 	GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error)
 	BatchGetVerdicts(context.Context, *v1.BatchGetVerdictsRequest) (*v1.BatchGetVerdictsResponse, error)
+	// Returns what a wallet's final and open claims leave uncovered, whatever events they hold.
+	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
 	// Streams every decision from a cursor.
@@ -194,66 +198,84 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+RegistryServiceGetRegistryProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("GetRegistry")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getCheckpoint: connect.NewClient[v1.GetCheckpointRequest, v1.GetCheckpointResponse](
 			httpClient,
 			baseURL+RegistryServiceGetCheckpointProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("GetCheckpoint")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getClaim: connect.NewClient[v1.GetClaimRequest, v1.GetClaimResponse](
 			httpClient,
 			baseURL+RegistryServiceGetClaimProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("GetClaim")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		listClaims: connect.NewClient[v1.ListClaimsRequest, v1.ListClaimsResponse](
 			httpClient,
 			baseURL+RegistryServiceListClaimsProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("ListClaims")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		listMembers: connect.NewClient[v1.ListMembersRequest, v1.ListMembersResponse](
 			httpClient,
 			baseURL+RegistryServiceListMembersProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("ListMembers")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getAbsenceProof: connect.NewClient[v1.GetAbsenceProofRequest, v1.GetAbsenceProofResponse](
 			httpClient,
 			baseURL+RegistryServiceGetAbsenceProofProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("GetAbsenceProof")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getBalance: connect.NewClient[v1.GetBalanceRequest, v1.GetBalanceResponse](
 			httpClient,
 			baseURL+RegistryServiceGetBalanceProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("GetBalance")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getSupply: connect.NewClient[v1.GetSupplyRequest, v1.GetSupplyResponse](
 			httpClient,
 			baseURL+RegistryServiceGetSupplyProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("GetSupply")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getVerdict: connect.NewClient[v1.GetVerdictRequest, v1.GetVerdictResponse](
 			httpClient,
 			baseURL+RegistryServiceGetVerdictProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("GetVerdict")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		batchGetVerdicts: connect.NewClient[v1.BatchGetVerdictsRequest, v1.BatchGetVerdictsResponse](
 			httpClient,
 			baseURL+RegistryServiceBatchGetVerdictsProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("BatchGetVerdicts")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getGaps: connect.NewClient[v1.GetGapsRequest, v1.GetGapsResponse](
+			httpClient,
+			baseURL+RegistryServiceGetGapsProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("GetGaps")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getReplicaStatus: connect.NewClient[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse](
 			httpClient,
 			baseURL+RegistryServiceGetReplicaStatusProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("GetReplicaStatus")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		streamDecisions: connect.NewClient[v1.StreamDecisionsRequest, v1.StreamDecisionsResponse](
@@ -291,6 +313,7 @@ type registryServiceClient struct {
 	getSupply        *connect.Client[v1.GetSupplyRequest, v1.GetSupplyResponse]
 	getVerdict       *connect.Client[v1.GetVerdictRequest, v1.GetVerdictResponse]
 	batchGetVerdicts *connect.Client[v1.BatchGetVerdictsRequest, v1.BatchGetVerdictsResponse]
+	getGaps          *connect.Client[v1.GetGapsRequest, v1.GetGapsResponse]
 	getReplicaStatus *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
 	streamDecisions  *connect.Client[v1.StreamDecisionsRequest, v1.StreamDecisionsResponse]
 	streamSweep      *connect.Client[v1.StreamSweepRequest, v1.StreamSweepResponse]
@@ -458,6 +481,15 @@ func (c *registryServiceClient) BatchGetVerdicts(ctx context.Context, req *v1.Ba
 	return nil, err
 }
 
+// GetGaps calls bcr.v1.RegistryService.GetGaps.
+func (c *registryServiceClient) GetGaps(ctx context.Context, req *v1.GetGapsRequest) (*v1.GetGapsResponse, error) {
+	response, err := c.getGaps.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetReplicaStatus calls bcr.v1.RegistryService.GetReplicaStatus.
 func (c *registryServiceClient) GetReplicaStatus(ctx context.Context, req *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error) {
 	response, err := c.getReplicaStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -503,6 +535,8 @@ type RegistryServiceHandler interface {
 	GetSupply(context.Context, *v1.GetSupplyRequest) (*v1.GetSupplyResponse, error)
 	GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error)
 	BatchGetVerdicts(context.Context, *v1.BatchGetVerdictsRequest) (*v1.BatchGetVerdictsResponse, error)
+	// Returns what a wallet's final and open claims leave uncovered, whatever events they hold.
+	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
 	// Streams every decision from a cursor.
@@ -570,66 +604,84 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		RegistryServiceGetRegistryProcedure,
 		svc.GetRegistry,
 		connect.WithSchema(registryServiceMethods.ByName("GetRegistry")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceGetCheckpointHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetCheckpointProcedure,
 		svc.GetCheckpoint,
 		connect.WithSchema(registryServiceMethods.ByName("GetCheckpoint")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceGetClaimHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetClaimProcedure,
 		svc.GetClaim,
 		connect.WithSchema(registryServiceMethods.ByName("GetClaim")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceListClaimsHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceListClaimsProcedure,
 		svc.ListClaims,
 		connect.WithSchema(registryServiceMethods.ByName("ListClaims")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceListMembersHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceListMembersProcedure,
 		svc.ListMembers,
 		connect.WithSchema(registryServiceMethods.ByName("ListMembers")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceGetAbsenceProofHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetAbsenceProofProcedure,
 		svc.GetAbsenceProof,
 		connect.WithSchema(registryServiceMethods.ByName("GetAbsenceProof")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceGetBalanceHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetBalanceProcedure,
 		svc.GetBalance,
 		connect.WithSchema(registryServiceMethods.ByName("GetBalance")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceGetSupplyHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetSupplyProcedure,
 		svc.GetSupply,
 		connect.WithSchema(registryServiceMethods.ByName("GetSupply")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceGetVerdictHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetVerdictProcedure,
 		svc.GetVerdict,
 		connect.WithSchema(registryServiceMethods.ByName("GetVerdict")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceBatchGetVerdictsHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceBatchGetVerdictsProcedure,
 		svc.BatchGetVerdicts,
 		connect.WithSchema(registryServiceMethods.ByName("BatchGetVerdicts")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	registryServiceGetGapsHandler := connect.NewUnaryHandlerSimple(
+		RegistryServiceGetGapsProcedure,
+		svc.GetGaps,
+		connect.WithSchema(registryServiceMethods.ByName("GetGaps")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceGetReplicaStatusHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetReplicaStatusProcedure,
 		svc.GetReplicaStatus,
 		connect.WithSchema(registryServiceMethods.ByName("GetReplicaStatus")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceStreamDecisionsHandler := connect.NewServerStreamHandlerSimple(
@@ -682,6 +734,8 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceGetVerdictHandler.ServeHTTP(w, r)
 		case RegistryServiceBatchGetVerdictsProcedure:
 			registryServiceBatchGetVerdictsHandler.ServeHTTP(w, r)
+		case RegistryServiceGetGapsProcedure:
+			registryServiceGetGapsHandler.ServeHTTP(w, r)
 		case RegistryServiceGetReplicaStatusProcedure:
 			registryServiceGetReplicaStatusHandler.ServeHTTP(w, r)
 		case RegistryServiceStreamDecisionsProcedure:
@@ -767,6 +821,10 @@ func (UnimplementedRegistryServiceHandler) GetVerdict(context.Context, *v1.GetVe
 
 func (UnimplementedRegistryServiceHandler) BatchGetVerdicts(context.Context, *v1.BatchGetVerdictsRequest) (*v1.BatchGetVerdictsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.BatchGetVerdicts is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetGaps is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error) {

@@ -1,0 +1,110 @@
+// Package client calls a bcr registry: it fails over between replicas, retries, signs requests and builds
+// claims.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	defaultAttemptTimeout = 3 * time.Second
+	defaultRetryTimeout   = 15 * time.Second
+	// adminAttemptTimeout allows for AddReplica, which returns after the new replica has copied all data.
+	adminAttemptTimeout = 6 * time.Hour
+	// placeholderURL is the base URL of the generated clients. replicaSet replaces it in each request.
+	placeholderURL = "http://replica.invalid"
+)
+
+// Config configures a Client.
+type Config struct {
+	// ReplicaURLs are tried in order. The client stays with a replica until it fails.
+	ReplicaURLs []string
+	// CACertificate is the cluster's CA in PEM form, from genesis. It may be empty.
+	CACertificate string
+	// AttemptTimeout bounds a call's first attempt, and grows by half after each timeout. Default 3 s.
+	AttemptTimeout time.Duration
+	// RetryTimeout is the time after which a call starts no further attempt. Default 15 s.
+	RetryTimeout time.Duration
+	// Interceptors see every attempt.
+	Interceptors []connect.Interceptor
+}
+
+// Client is a registry client that is safe for concurrent use.
+//
+// Its unary methods retry on other replicas and return *apierror.Error. A write that fails with the reason
+// OutcomeUnknown may have been applied: resend the same request. With any other reason it was not applied.
+// For streams use FollowDecisions and FollowSweep, which resume after a failure.
+type Client struct {
+	bcrv1connect.RegistryServiceClient
+	config   Config
+	replicas *replicaSet
+}
+
+// New returns a client. It connects on first use.
+func New(config Config) (*Client, error) {
+	if len(config.ReplicaURLs) == 0 {
+		return nil, errors.New("no replica URL is configured")
+	}
+	httpClient, err := NewHTTPClient(config.CACertificate)
+	if err != nil {
+		return nil, err
+	}
+	replicas := &replicaSet{httpClient: httpClient}
+	for _, text := range config.ReplicaURLs {
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return nil, fmt.Errorf("replica URL %q must have the form http://host:port or https://host:port", text)
+		}
+		replicas.urls = append(replicas.urls, parsed)
+	}
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	client := &Client{config: config, replicas: replicas}
+	client.RegistryServiceClient = bcrv1connect.NewRegistryServiceClient(replicas, placeholderURL, client.withFailover(config.AttemptTimeout))
+	return client, nil
+}
+
+// NewAdmin returns a client of the AdminService that presents the operator's token.
+func (c *Client) NewAdmin(token string) bcrv1connect.AdminServiceClient {
+	return bcrv1connect.NewAdminServiceClient(bearerClient{c.replicas, token}, placeholderURL, c.withFailover(adminAttemptTimeout))
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	c.replicas.httpClient.CloseIdleConnections()
+}
+
+// GetAttemptURL returns the URL of the replica that an attempt goes to. ctx must be the context that one of
+// Config.Interceptors received for a unary call.
+func GetAttemptURL(ctx context.Context) string {
+	return ctx.Value(attemptURLKey{}).(*url.URL).String()
+}
+
+func (c *Client) withFailover(attemptTimeout time.Duration) connect.ClientOption {
+	retrier := retrier{replicas: c.replicas, attemptTimeout: attemptTimeout, retryTimeout: c.config.RetryTimeout}
+	return connect.WithClientOptions(
+		withoutCompression(),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(retrier.wrapUnary)),
+		connect.WithInterceptors(c.config.Interceptors...),
+	)
+}
+
+type bearerClient struct {
+	next  connect.HTTPClient
+	token string
+}
+
+func (b bearerClient) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set("Authorization", "Bearer "+b.token)
+	return b.next.Do(request)
+}

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/apierror"
+)
+
+const (
+	backoffStep = 20 * time.Millisecond
+	maxBackoff  = 200 * time.Millisecond
+)
+
+type attemptURLKey struct{}
+
+// replicaSet is the HTTP client of the generated clients. It sends a request to the replica in the request's
+// context, or else to the current one.
+type replicaSet struct {
+	httpClient   *http.Client
+	urls         []*url.URL
+	currentIndex atomic.Int64
+}
+
+func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
+	target, ok := request.Context().Value(attemptURLKey{}).(*url.URL)
+	if !ok {
+		target = s.urls[s.currentIndex.Load()]
+	}
+	// Attempts share one header map, which the transport may still be reading for a canceled attempt.
+	request = request.Clone(request.Context())
+	request.URL.Scheme, request.URL.Host, request.Host = target.Scheme, target.Host, target.Host
+	request.URL.Path = strings.TrimSuffix(target.Path, "/") + request.URL.Path
+	return s.httpClient.Do(request)
+}
+
+// rotation is one call's round-robin iteration over the replicas.
+type rotation struct {
+	replicas     *replicaSet
+	index        int64
+	failureCount int
+}
+
+func (s *replicaSet) startRotation() rotation {
+	return rotation{replicas: s, index: s.currentIndex.Load()}
+}
+
+func (r *rotation) getURL() *url.URL { return r.replicas.urls[r.index] }
+
+func (r *rotation) bindContext(ctx context.Context) context.Context {
+	return context.WithValue(ctx, attemptURLKey{}, r.getURL())
+}
+
+// failOver moves to the next replica, after a backoff if every replica has failed once more. It returns
+// false if ctx has ended.
+func (r *rotation) failOver(ctx context.Context) bool {
+	replicaCount := len(r.replicas.urls)
+	nextIndex := (r.index + 1) % int64(replicaCount)
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		r.replicas.currentIndex.CompareAndSwap(r.index, nextIndex)
+	}
+	r.index = nextIndex
+	r.failureCount++
+	if r.failureCount%replicaCount == 0 {
+		backoff := min(backoffStep*time.Duration(r.failureCount/replicaCount), maxBackoff)
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff)):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// retrier repeats a unary call until it succeeds, fails for good, or retryTimeout has passed.
+type retrier struct {
+	replicas       *replicaSet
+	attemptTimeout time.Duration
+	retryTimeout   time.Duration
+}
+
+func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
+		retryDeadline := time.Now().Add(r.retryTimeout)
+		attemptTimeout := r.attemptTimeout
+		rotation := r.replicas.startRotation()
+		mayBeApplied := false
+		for {
+			response, wasSent, err := sendAttempt(rotation.bindContext(ctx), next, request, attemptTimeout)
+			if err == nil {
+				return response, nil
+			}
+			mayBeApplied = mayBeApplied || (isWrite && wasSent && !isRefusal(err))
+			if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+				attemptTimeout += attemptTimeout / 2
+			}
+			failure := convertError(err, rotation.getURL().Host)
+			if !apierror.IsRetryable(failure) || !rotation.failOver(ctx) || time.Now().After(retryDeadline) {
+				return nil, getOutcome(failure, mayBeApplied)
+			}
+		}
+	}
+}
+
+// sendAttempt makes one attempt. wasSent is false if the attempt never had a connection.
+func sendAttempt(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest, timeout time.Duration) (response connect.AnyResponse, wasSent bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var wasConnected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }}
+	response, err = next(httptrace.WithClientTrace(ctx, trace), request)
+	return response, wasConnected.Load(), err
+}
+
+// isRefusal reports whether err is a replica's statement that the attempt never takes effect.
+func isRefusal(err error) bool {
+	answer := apierror.FromConnect(err)
+	return answer != nil && answer.Reason != apierror.OutcomeUnknown && answer.Reason != apierror.Internal
+}
+
+// getOutcome returns the error of a call whose last attempt ended with failure. A refusal covers only its own
+// attempt, unless it is conclusive.
+func getOutcome(failure *apierror.Error, mayBeApplied bool) error {
+	if !mayBeApplied || failure.IsConclusive() {
+		return failure
+	}
+	return apierror.New(apierror.OutcomeUnknown, "outcome unknown, resend the same request; last attempt: %v", failure)
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// A stream that is silent for a few of its heartbeat intervals counts as failed.
+const (
+	decisionsIdleTimeout = 5 * time.Second
+	sweepIdleTimeout     = time.Second
+)
+
+// errStreamComplete ends followStream without an error.
+var errStreamComplete = errors.New("stream is complete")
+
+// FollowDecisions passes the decision feed to handle, in order and without repeating a decision, across
+// replica failures. It returns nil once request.ThroughCommitIndex is reached. It returns an error when handle
+// does, when ctx ends, when the cursor is refused, or when no replica has answered for Config.RetryTimeout.
+func (c *Client) FollowDecisions(ctx context.Context, request *bcrv1.StreamDecisionsRequest, handle func(*bcrv1.StreamDecisionsResponse) error) error {
+	request = proto.CloneOf(request)
+	return followStream(ctx, c, c.StreamDecisions, request, decisionsIdleTimeout, func(response *bcrv1.StreamDecisionsResponse) error {
+		if count := len(response.GetDecisions()); count > 0 {
+			request.From = proto.CloneOf(response.GetDecisions()[count-1].GetCursor())
+			request.From.Ordinal++
+		}
+		if err := handle(response); err != nil {
+			return err
+		}
+		if through := request.GetThroughCommitIndex(); through != 0 && response.GetCommitIndex() >= through {
+			return errStreamComplete
+		}
+		return nil
+	})
+}
+
+// FollowSweep is FollowDecisions for the sweep feed, which has no end.
+func (c *Client) FollowSweep(ctx context.Context, request *bcrv1.StreamSweepRequest, handle func(*bcrv1.StreamSweepResponse) error) error {
+	request = proto.CloneOf(request)
+	return followStream(ctx, c, c.StreamSweep, request, sweepIdleTimeout, func(response *bcrv1.StreamSweepResponse) error {
+		request.RegistryEpoch, request.FromSequence = response.GetRegistryEpoch(), response.GetNextSequence()
+		return handle(response)
+	})
+}
+
+type openStreamFunc[Request, Response any] func(context.Context, *Request) (*connect.ServerStreamForClient[Response], error)
+
+// followStream reopens a stream on the next replica after each failure. handle must advance request.
+func followStream[Request, Response any](ctx context.Context, client *Client, open openStreamFunc[Request, Response], request *Request, idleTimeout time.Duration, handle func(*Response) error) error {
+	rotation := client.replicas.startRotation()
+	lastResponseTime := time.Now()
+	for {
+		var handleErr error
+		streamErr := readStream(rotation.bindContext(ctx), open, request, idleTimeout, func(response *Response) bool {
+			handleErr = handle(response)
+			lastResponseTime, rotation.failureCount = time.Now(), 0
+			return handleErr == nil
+		})
+		if errors.Is(handleErr, errStreamComplete) {
+			return nil
+		}
+		if handleErr != nil {
+			return handleErr
+		}
+		failure := convertError(streamErr, rotation.getURL().Host)
+		if !rotation.failOver(ctx) {
+			return ctx.Err()
+		}
+		if !apierror.IsRetryable(failure) || time.Since(lastResponseTime) > client.config.RetryTimeout {
+			return failure
+		}
+	}
+}
+
+// readStream passes one stream's responses to yield until it returns false, and otherwise returns why the
+// stream ended. Time spent in yield does not count toward idleTimeout.
+func readStream[Request, Response any](ctx context.Context, open openStreamFunc[Request, Response], request *Request, idleTimeout time.Duration, yield func(*Response) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idleTimer := time.AfterFunc(idleTimeout, cancel)
+	defer idleTimer.Stop()
+	stream, err := open(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer cancel() // Before Close, which would otherwise drain the stream.
+	for stream.Receive() {
+		idleTimer.Stop()
+		if !yield(stream.Msg()) {
+			return nil
+		}
+		idleTimer.Reset(idleTimeout)
+	}
+	if err := stream.Err(); err != nil {
+		return err
+	}
+	return errors.New("the replica ended the stream")
+}

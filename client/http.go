@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/apierror"
+)
+
+const (
+	maxIdleConnectionsPerHost = 1024
+	// idleConnectionTimeout is below the servers' idle timeout, so a request does not race their close.
+	idleConnectionTimeout = time.Minute
+	dialTimeout           = 3 * time.Second
+)
+
+// NewHTTPClient returns an HTTP client for any bcr service. It trusts the system's certificate authorities
+// and caCertificate, a PEM certificate that may be empty. It speaks HTTP/1.1, so concurrent requests have
+// separate connections and a refutation never waits behind an upload.
+func NewHTTPClient(caCertificate string) (*http.Client, error) {
+	if caCertificate != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(caCertificate)) {
+		return nil, errors.New("the CA certificate is not a PEM certificate")
+	}
+	// Reading the system's pool takes milliseconds, which a plaintext client does not need to spend.
+	loadRoots := sync.OnceValues(func() (*x509.CertPool, error) {
+		roots, err := x509.SystemCertPool()
+		if err != nil {
+			return nil, fmt.Errorf("load system certificates: %w", err)
+		}
+		roots.AppendCertsFromPEM([]byte(caCertificate))
+		return roots, nil
+	})
+	dialer := &net.Dialer{Timeout: dialTimeout}
+	return &http.Client{Transport: &http.Transport{
+		DialContext: dialer.DialContext,
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			roots, err := loadRoots()
+			if err != nil {
+				return nil, err
+			}
+			tlsDialer := tls.Dialer{NetDialer: dialer, Config: &tls.Config{RootCAs: roots}}
+			return tlsDialer.DialContext(ctx, network, address)
+		},
+		MaxIdleConnsPerHost: maxIdleConnectionsPerHost,
+		IdleConnTimeout:     idleConnectionTimeout,
+		DisableCompression:  true,
+	}}, nil
+}
+
+// WithDefaults returns the options of a generated client that calls one server, without retries. Its unary
+// errors are *apierror.Error, with the reason Unavailable if the server did not answer. Send registry writes
+// through a Client, which tells a refusal from an unknown outcome.
+func WithDefaults() connect.ClientOption {
+	convertErrors := func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, request)
+			if err != nil {
+				return nil, convertError(err, request.Peer().Addr)
+			}
+			return response, nil
+		}
+	}
+	return connect.WithClientOptions(withoutCompression(), connect.WithInterceptors(connect.UnaryInterceptorFunc(convertErrors)))
+}
+
+func withoutCompression() connect.ClientOption {
+	return connect.WithAcceptCompression("gzip", nil, nil)
+}
+
+func convertError(err error, host string) *apierror.Error {
+	if answer := apierror.FromConnect(err); answer != nil {
+		return answer
+	}
+	return apierror.New(apierror.Unavailable, "no answer from %s: %v", host, err)
+}

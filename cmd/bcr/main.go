@@ -1,0 +1,83 @@
+// Command bcr runs every role of the bonded completeness registry, and is its command-line client.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// version is set by the linker in a release build.
+var version string
+
+// commandConstructors is filled by the init function of each command's file.
+var commandConstructors []func() *cobra.Command
+
+func register(newCommand func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, newCommand)
+}
+
+// exitError sets the exit code of a command that has already printed its result.
+type exitError struct{ code int }
+
+func (e exitError) Error() string { return fmt.Sprintf("exit code %d", e.code) }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	command, err := newRootCommand().ExecuteContextC(ctx)
+	if exit, ok := errors.AsType[exitError](err); ok {
+		os.Exit(exit.code)
+	}
+	if err != nil {
+		printError(command, err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "bcr",
+		Short:         "A replicated registry of bonded completeness claims",
+		Version:       getVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	for _, newCommand := range commandConstructors {
+		command := newCommand()
+		if !command.Runnable() {
+			// Without this, cobra exits 0 for a misspelled subcommand.
+			command.Args = cobra.NoArgs
+			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+		root.AddCommand(command)
+	}
+	return root
+}
+
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return info.Main.Version
+	}
+	return version
+}
+
+// printError writes err to standard error and, under --json, also as an object to standard output.
+func printError(command *cobra.Command, err error) {
+	fmt.Fprintln(os.Stderr, "bcr:", err)
+	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
+		report := &bcrv1.ErrorReport{Error: err.Error(), Detail: apierror.From(err).ToProto()}
+		report.Detail.Reason = apierror.ReasonOf(err)
+		fmt.Println(protojson.MarshalOptions{UseProtoNames: true}.Format(report))
+	}
+}

@@ -1,0 +1,95 @@
+// Package httpserver provides the client-facing listener that every daemon shares.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/rs/cors"
+	"github.com/spf13/pflag"
+)
+
+const (
+	readHeaderTimeout    = 10 * time.Second
+	idleTimeout          = 2 * time.Minute
+	drainTimeout         = 3 * time.Second
+	maxHeaderBytes       = 32 << 10
+	maxConcurrentStreams = 1000
+	preflightMaxAge      = 2 * time.Hour
+)
+
+// Config is a listen address and, for TLS, the PEM files of its certificate.
+type Config struct {
+	Address         string
+	CertificateFile string
+	KeyFile         string
+}
+
+// BindFlags defines the flags that set c.
+func (c *Config) BindFlags(flags *pflag.FlagSet, defaultAddress string) {
+	flags.StringVar(&c.Address, "listen", defaultAddress, "`host:port` to listen on; TLS is required off loopback")
+	flags.StringVar(&c.CertificateFile, "tls-certificate", "", "PEM `file` with the listener's certificate")
+	flags.StringVar(&c.KeyFile, "tls-key", "", "PEM `file` with the listener's private key")
+}
+
+// Listen opens the listener. Without a certificate it accepts only a loopback address.
+func Listen(config Config) (net.Listener, error) {
+	if config.CertificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(config.CertificateFile, config.KeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load TLS certificate %s: %w", config.CertificateFile, err)
+		}
+		return tls.Listen("tcp", config.Address, &tls.Config{
+			Certificates: []tls.Certificate{certificate},
+			NextProtos:   []string{"h2", "http/1.1"},
+		})
+	}
+	address, err := net.ResolveTCPAddr("tcp", config.Address)
+	if err != nil {
+		return nil, fmt.Errorf("listen address: %w", err)
+	}
+	if !address.IP.IsLoopback() {
+		return nil, fmt.Errorf("listen address %q is not loopback, so it needs TLS: set --tls-certificate and --tls-key", config.Address)
+	}
+	return net.Listen("tcp", address.String())
+}
+
+// Serve serves HTTP/1.1 and HTTP/2 until ctx ends, and then gives active requests drainTimeout to finish.
+// Every origin may call the handler, because no request is authorized by a cookie.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{
+		Handler: cors.New(cors.Options{
+			AllowedHeaders: []string{"*"},
+			ExposedHeaders: []string{"*"},
+			MaxAge:         int(preflightMaxAge.Seconds()),
+		}).Handler(handler),
+		Protocols:         &protocols,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams},
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return fmt.Errorf("serve %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if server.Shutdown(drainCtx) != nil {
+		return server.Close()
+	}
+	return nil
+}
