@@ -1,0 +1,165 @@
+package merkle
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// Batch recomputes the roots of many multiproofs together. Add only schedules hashes; ComputeRoots runs
+// them one level at a time across all trees, so that independent hashes share the CPU's pipelines.
+//
+// The zero value is empty. A Batch belongs to one goroutine.
+type Batch struct {
+	levels [MaxDepth][]step
+	// tops has one entry per tree: its top node, with the leaf count as index.
+	tops   []node
+	known  []node
+	buffer []common.Hash
+}
+
+// step is one scheduled inner node.
+type step struct {
+	left, right, parent *common.Hash
+}
+
+type node struct {
+	hash  *common.Hash
+	index uint32
+}
+
+var errTruncated = errors.New("the proof has too few hashes")
+
+// Add schedules the tree of leafCount leaves that has leaves[i] at indexes[i]. It consumes the multiproof
+// at the start of proof and returns the bytes after it. The batch owns leaves, and reads proof, until
+// ComputeRoots or Reset returns. After an error, call Reset.
+func (b *Batch) Add(leafCount uint32, indexes []uint32, leaves []common.Hash, proof []byte) ([]byte, error) {
+	known, err := b.loadLeaves(leafCount, indexes, leaves)
+	if err != nil {
+		return nil, err
+	}
+	for depth, lastIndex := 0, leafCount-1; lastIndex > 0; depth, lastIndex = depth+1, lastIndex/2 {
+		parents := known[:0]
+		for i := 0; i < len(known); i++ {
+			// A parent overwrites its first known child.
+			current := known[i]
+			parents = append(parents, node{current.hash, current.index / 2})
+			var sibling *common.Hash
+			switch {
+			case current.index^1 > lastIndex:
+				continue
+			case i+1 < len(known) && known[i+1].index == current.index^1:
+				i++
+				sibling = known[i].hash
+			case len(proof) < common.HashLength:
+				return nil, errTruncated
+			default:
+				sibling, proof = (*common.Hash)(proof), proof[common.HashLength:]
+			}
+			// Indexing by the low bit avoids a branch that is mispredicted half of the time.
+			children := [2]*common.Hash{current.hash, sibling}
+			side := current.index & 1
+			b.levels[depth] = append(b.levels[depth], step{children[side], children[side^1], current.hash})
+		}
+		known = parents
+	}
+	b.tops = append(b.tops, node{known[0].hash, leafCount})
+	return proof, nil
+}
+
+func (b *Batch) loadLeaves(leafCount uint32, indexes []uint32, leaves []common.Hash) ([]node, error) {
+	if len(indexes) == 0 || len(indexes) != len(leaves) {
+		return nil, fmt.Errorf("the proof has %d indexes and %d leaves", len(indexes), len(leaves))
+	}
+	b.known = b.known[:0]
+	for i, index := range indexes {
+		if index >= leafCount {
+			return nil, fmt.Errorf("leaf index %d is not below the leaf count %d", index, leafCount)
+		}
+		if i > 0 && index <= indexes[i-1] {
+			return nil, fmt.Errorf("leaf index %d follows leaf index %d", index, indexes[i-1])
+		}
+		b.known = append(b.known, node{&leaves[i], index})
+	}
+	return b.known, nil
+}
+
+// ComputeRoots returns the root of each added tree, in order, and empties the batch. The result is valid
+// until the next call.
+func (b *Batch) ComputeRoots() []common.Hash {
+	if len(b.tops) == 0 {
+		return nil
+	}
+	defer b.Reset()
+	for _, steps := range b.levels[:] {
+		if len(steps) == 0 {
+			continue
+		}
+		pairs := b.reservePairs(len(steps))
+		for i, step := range steps {
+			pairs[2*i], pairs[2*i+1] = *step.left, *step.right
+		}
+		hashPairs(pairs[:len(steps)], pairs)
+		for i, step := range steps {
+			*step.parent = pairs[i]
+		}
+	}
+	pairs := b.reservePairs(len(b.tops))
+	for i, top := range b.tops {
+		pairs[2*i], pairs[2*i+1] = *top.hash, encodeLeafCount(top.index)
+	}
+	roots := pairs[:len(b.tops)]
+	hashPairs(roots, pairs)
+	return roots
+}
+
+func (b *Batch) reservePairs(pairCount int) []common.Hash {
+	b.buffer = slices.Grow(b.buffer[:0], 2*pairCount)
+	return b.buffer[:2*pairCount]
+}
+
+// Reset empties the batch and drops its references to proofs.
+func (b *Batch) Reset() {
+	for depth, steps := range b.levels[:] {
+		clear(steps)
+		b.levels[depth] = steps[:0]
+	}
+	b.tops = b.tops[:0]
+}
+
+// pathVerifier is the reusable memory of VerifyPath.
+type pathVerifier struct {
+	batch Batch
+	leaf  [1]common.Hash
+	proof []byte
+}
+
+var pathVerifiers = sync.Pool{New: func() any { return new(pathVerifier) }}
+
+// VerifyPath checks that path proves leaf at index in the tree with the given root and leaf count.
+func VerifyPath(root common.Hash, leafCount, index uint32, leaf common.Hash, path []common.Hash) error {
+	if len(path) > MaxDepth {
+		return fmt.Errorf("the path has %d hashes; the limit is %d", len(path), MaxDepth)
+	}
+	verifier := pathVerifiers.Get().(*pathVerifier)
+	defer pathVerifiers.Put(verifier)
+	defer verifier.batch.Reset()
+	verifier.leaf[0], verifier.proof = leaf, verifier.proof[:0]
+	for i := range path {
+		verifier.proof = append(verifier.proof, path[i][:]...)
+	}
+	unused, err := verifier.batch.Add(leafCount, []uint32{index}, verifier.leaf[:], verifier.proof)
+	if err != nil {
+		return err
+	}
+	if len(unused) > 0 {
+		return fmt.Errorf("the path has %d unused hashes", len(unused)/common.HashLength)
+	}
+	if verifier.batch.ComputeRoots()[0] != root {
+		return errors.New("the path does not lead to the root")
+	}
+	return nil
+}
