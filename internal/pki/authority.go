@@ -1,0 +1,119 @@
+// Package pki issues a cluster's certificates and builds the TLS configurations of its peer connections.
+//
+// A peer certificate carries the DNS name replica-ID.peer.bcr.invalid. The authority puts names of that
+// domain in no other certificate, so an API server certificate can never act as a peer.
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+)
+
+const (
+	validityYears = 10
+	// clockSkewAllowance backdates certificates, so that a host whose wall clock is behind accepts them.
+	clockSkewAllowance = 365 * 24 * time.Hour
+)
+
+// KeyPair is a PEM certificate and its PEM private key.
+type KeyPair struct {
+	CertificatePEM []byte
+	KeyPEM         []byte
+}
+
+// Authority is a cluster's certificate authority.
+type Authority struct {
+	pair   KeyPair
+	issuer tls.Certificate
+}
+
+// NewAuthority generates a self-signed authority.
+func NewAuthority() (*Authority, error) {
+	pair, err := issueCertificate(nil, &x509.Certificate{
+		Subject:               pkix.Name{CommonName: "bcr cluster CA"},
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return LoadAuthority(pair)
+}
+
+// LoadAuthority returns the authority of an existing key pair.
+func LoadAuthority(pair KeyPair) (*Authority, error) {
+	issuer, err := tls.X509KeyPair(pair.CertificatePEM, pair.KeyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("load the CA key pair: %w", err)
+	}
+	return &Authority{pair: pair, issuer: issuer}, nil
+}
+
+// KeyPair returns the authority's own certificate and key.
+func (a *Authority) KeyPair() KeyPair { return a.pair }
+
+// IssuePeer returns the credentials with which a replica opens and accepts peer connections.
+func (a *Authority) IssuePeer(replicaID uint64) (KeyPair, error) {
+	return issueCertificate(&a.issuer, &x509.Certificate{
+		Subject:     pkix.Name{CommonName: fmt.Sprintf("bcr peer %d", replicaID)},
+		DNSNames:    []string{formatPeerName(replicaID)},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	})
+}
+
+// IssueServer returns the credentials of an API listener. Each host is a DNS name or an IP address.
+func (a *Authority) IssueServer(hosts ...string) (KeyPair, error) {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "bcr API server"},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, host := range hosts {
+		switch address := net.ParseIP(host); {
+		case address != nil:
+			template.IPAddresses = append(template.IPAddresses, address)
+		case strings.Contains(strings.ToLower(host), peerNameSuffix):
+			return KeyPair{}, fmt.Errorf("host %q is in the domain reserved for peer certificates", host)
+		default:
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return issueCertificate(&a.issuer, template)
+}
+
+// issueCertificate generates a P-256 key, which browsers accept, and certifies it. A nil issuer self-signs.
+func issueCertificate(issuer *tls.Certificate, template *x509.Certificate) (KeyPair, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return KeyPair{}, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore = time.Now().Add(-clockSkewAllowance)
+	template.NotAfter = time.Now().AddDate(validityYears, 0, 0)
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return KeyPair{}, fmt.Errorf("issue certificate %q: %w", template.Subject.CommonName, err)
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return KeyPair{}, err
+	}
+	return KeyPair{
+		CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
+		KeyPEM:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
+	}, nil
+}

@@ -1,0 +1,86 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+const (
+	peerNamePrefix = "replica-"
+	peerNameSuffix = ".peer.bcr.invalid"
+)
+
+// PeerIdentity holds a replica's peer certificate and the authority that it trusts.
+type PeerIdentity struct {
+	ReplicaID   uint64
+	certificate tls.Certificate
+	roots       *x509.CertPool
+}
+
+// NewPeerIdentity checks that pair is a peer certificate issued by the authority in caPEM.
+func NewPeerIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(caPEM) {
+		return nil, errors.New("the CA certificate is not valid PEM")
+	}
+	certificate, err := tls.X509KeyPair(pair.CertificatePEM, pair.KeyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("load the peer key pair: %w", err)
+	}
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+		return nil, fmt.Errorf("verify the peer certificate: %w", err)
+	}
+	replicaID, err := ParseReplicaID(certificate.Leaf)
+	if err != nil {
+		return nil, err
+	}
+	return &PeerIdentity{ReplicaID: replicaID, certificate: certificate, roots: roots}, nil
+}
+
+// NewClientConfig returns a TLS configuration that accepts only the peer certificate of replica peerID.
+func (p *PeerIdentity) NewClientConfig(peerID uint64) *tls.Config {
+	config := p.newConfig()
+	config.RootCAs = p.roots
+	config.ServerName = formatPeerName(peerID)
+	return config
+}
+
+// NewServerConfig returns a TLS configuration that accepts only the cluster's peer certificates.
+func (p *PeerIdentity) NewServerConfig() *tls.Config {
+	config := p.newConfig()
+	config.ClientCAs = p.roots
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := ParseReplicaID(state.PeerCertificates[0])
+		return err
+	}
+	return config
+}
+
+func (p *PeerIdentity) newConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{p.certificate},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// ParseReplicaID returns the replica id in a peer certificate, and an error for any other certificate.
+func ParseReplicaID(certificate *x509.Certificate) (uint64, error) {
+	for _, name := range certificate.DNSNames {
+		digits := strings.TrimSuffix(strings.TrimPrefix(name, peerNamePrefix), peerNameSuffix)
+		if replicaID, err := strconv.ParseUint(digits, 10, 64); err == nil && name == formatPeerName(replicaID) {
+			return replicaID, nil
+		}
+	}
+	return 0, fmt.Errorf("certificate %q is not a peer certificate", certificate.Subject.CommonName)
+}
+
+func formatPeerName(replicaID uint64) string {
+	return peerNamePrefix + strconv.FormatUint(replicaID, 10) + peerNameSuffix
+}

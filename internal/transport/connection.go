@@ -1,0 +1,155 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	heartbeatInterval = 500 * time.Millisecond
+	// laneIdleTimeout is the time without progress after which a lane connection counts as dead.
+	laneIdleTimeout   = 3 * time.Second
+	streamIdleTimeout = 30 * time.Second
+	maxQueuedBytes    = 64 << 20
+	maxQueuedFrames   = 1 << 16
+	bufferBytes       = 64 << 10
+)
+
+var errQueueFull = errors.New("the send queue is full")
+
+// secureSocket is a TLS connection whose reads and writes fail after idleTimeout without progress.
+type secureSocket struct {
+	secure      net.Conn
+	plain       net.Conn
+	idleTimeout time.Duration
+}
+
+func (s *secureSocket) Read(buffer []byte) (int, error) {
+	if err := s.plain.SetReadDeadline(time.Now().Add(s.idleTimeout)); err != nil {
+		return 0, err
+	}
+	return s.secure.Read(buffer)
+}
+
+// Write renews the deadline for each part, so that a large payload can cross a slow network.
+func (s *secureSocket) Write(buffer []byte) (int, error) {
+	writtenBytes := 0
+	for writtenBytes < len(buffer) {
+		if err := s.plain.SetWriteDeadline(time.Now().Add(s.idleTimeout)); err != nil {
+			return writtenBytes, err
+		}
+		count, err := s.secure.Write(buffer[writtenBytes:min(writtenBytes+bufferBytes, len(buffer))])
+		writtenBytes += count
+		if err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+// Close omits the TLS closure alert, because writing it blocks if the peer is unreachable.
+func (s *secureSocket) Close() error { return s.plain.Close() }
+
+// connection is one end of a lane. Any goroutine may queue frames. One goroutine writes them, as many for
+// each flush as are queued, and one reads.
+type connection struct {
+	socket *secureSocket
+	wake   chan struct{}
+
+	mutex       sync.Mutex
+	queue       []frame
+	queuedBytes int
+	closed      bool
+}
+
+func newConnection(socket *secureSocket) *connection {
+	return &connection{socket: socket, wake: make(chan struct{}, 1)}
+}
+
+// enqueue never blocks. After an error the frame is certainly not sent.
+func (c *connection) enqueue(outgoing frame) error {
+	if err := outgoing.checkLimits(); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed {
+		return net.ErrClosed
+	}
+	if c.queuedBytes >= maxQueuedBytes || len(c.queue) >= maxQueuedFrames {
+		return errQueueFull
+	}
+	c.queue = append(c.queue, outgoing)
+	c.queuedBytes += len(outgoing.payload)
+	notify(c.wake)
+	return nil
+}
+
+// run passes each incoming frame to handle, in order, until ctx ends or the connection fails. The context
+// that handle receives ends with the connection.
+func (c *connection) run(ctx context.Context, handle func(context.Context, frame) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.writeFrames(ctx) })
+	group.Go(func() error { return c.readFrames(ctx, handle) })
+	<-ctx.Done()
+	c.mutex.Lock()
+	c.closed, c.queue = true, nil
+	c.mutex.Unlock()
+	c.socket.Close()
+	return group.Wait()
+}
+
+func (c *connection) readFrames(ctx context.Context, handle func(context.Context, frame) error) error {
+	reader := bufio.NewReaderSize(c.socket, bufferBytes)
+	for {
+		incoming, err := readFrame(reader)
+		if err == nil && incoming.kind != frameHeartbeat {
+			err = handle(ctx, incoming)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *connection) writeFrames(ctx context.Context) error {
+	writer := bufio.NewWriterSize(c.socket, bufferBytes)
+	heartbeats := time.Tick(heartbeatInterval)
+	var batch []frame
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-heartbeats:
+			batch = append(batch, frame{kind: frameHeartbeat})
+		case <-c.wake:
+			c.mutex.Lock()
+			batch, c.queue, c.queuedBytes = c.queue, batch, 0
+			c.mutex.Unlock()
+		}
+		for _, outgoing := range batch {
+			if err := writeFrame(writer, outgoing); err != nil {
+				return err
+			}
+		}
+		if err := writer.Flush(); err != nil {
+			return err
+		}
+		clear(batch)
+		batch = batch[:0]
+	}
+}
+
+// notify sets a signal channel of capacity 1 without blocking.
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
