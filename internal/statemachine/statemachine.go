@@ -40,6 +40,8 @@ type StateMachine interface {
 	// and returns one result per entry. Indexes increase but have gaps, and entries may be empty. An error means
 	// that storage failed; a refused command is a result.
 	Apply(entries []Entry, applied Applied) ([]any, error)
+	// HasBacklog reports whether the last tick left work for the next one, which is then proposed early.
+	HasBacklog() bool
 	// Sync makes durable every Apply that returned before the call.
 	Sync() error
 	// WriteSnapshot writes a consistent, checksummed and self-delimiting copy of the state and its Applied value.
