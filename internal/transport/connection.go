@@ -14,7 +14,7 @@ import (
 const (
 	heartbeatInterval = 500 * time.Millisecond
 	// laneIdleTimeout is the time without progress after which a lane connection counts as dead.
-	laneIdleTimeout   = 3 * time.Second
+	laneIdleTimeout   = 2 * time.Second
 	streamIdleTimeout = 30 * time.Second
 	maxQueuedBytes    = 64 << 20
 	maxQueuedFrames   = 1 << 16

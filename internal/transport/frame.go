@@ -21,7 +21,7 @@ const (
 type frameKind uint8
 
 const (
-	// frameOpenLane starts a lane connection. Its payload is the sender's advertised address.
+	// frameOpenLane starts the connection of the lane that its method names. Its payload is the sender's advertised address.
 	frameOpenLane frameKind = iota + 1
 	// frameOpenStream starts a stream connection, which is unframed after the response.
 	frameOpenStream

@@ -3,9 +3,11 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -58,6 +60,23 @@ func (t *Transport) HandleStream(method string, handler StreamHandler) {
 	t.streamHandlers.handlers.Store(method, handler)
 }
 
+// HandleDisconnect sets the function that is called when a peer closes or resets its LaneRaft connection to
+// this replica, which is the earliest sign of a crash. A timeout is not reported.
+func (t *Transport) HandleDisconnect(handler func(peerID uint64)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.disconnectHandler = handler
+}
+
+func (t *Transport) reportDisconnect(peerID uint64) {
+	t.mutex.RLock()
+	handler := t.disconnectHandler
+	t.mutex.RUnlock()
+	if handler != nil {
+		handler(peerID)
+	}
+}
+
 func (t *Transport) acceptConnections() {
 	for t.ctx.Err() == nil {
 		plain, err := t.config.Listener.Accept()
@@ -92,7 +111,7 @@ func (t *Transport) serveConnection(plain net.Conn) error {
 		return err
 	case opening.kind == frameOpenLane && from != t.ID():
 		defer t.retainPeer(from, string(opening.payload))()
-		return t.serveLane(from, socket)
+		return t.serveLane(from, opening.method, socket)
 	case opening.kind == frameOpenStream:
 		return t.serveStream(from, opening.method, socket)
 	default:
@@ -112,13 +131,16 @@ func (t *Transport) serveStream(from uint64, method string, socket *secureSocket
 	return nil
 }
 
-func (t *Transport) serveLane(from uint64, socket *secureSocket) error {
+func (t *Transport) serveLane(from uint64, laneName string, socket *secureSocket) error {
 	if err := writeFrame(socket, frame{kind: frameResponse}); err != nil {
 		return err
 	}
 	lane := &inboundLane{transport: t, from: from, connection: newConnection(socket)}
 	lane.calls.SetLimit(maxCallsPerConnection)
 	err := lane.connection.run(t.ctx, lane.dispatchFrame)
+	if laneName == laneNames[LaneRaft] && t.ctx.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.reportDisconnect(from)
+	}
 	if callErr := lane.calls.Wait(); callErr != nil {
 		return callErr
 	}

@@ -10,7 +10,7 @@ import (
 
 const (
 	minRedialDelay = 10 * time.Millisecond
-	maxRedialDelay = 250 * time.Millisecond
+	maxRedialDelay = 100 * time.Millisecond
 )
 
 var errDisconnected = errors.New("no connection")
@@ -48,7 +48,7 @@ func newLink(transport *Transport, peerID uint64, address string, lane Lane) *li
 }
 
 func (l *link) run(ctx context.Context) {
-	opening := frame{kind: frameOpenLane, payload: []byte(l.transport.config.Address)}
+	opening := frame{kind: frameOpenLane, method: laneNames[l.lane], payload: []byte(l.transport.config.Address)}
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 		if socket, err := l.transport.connect(ctx, l.peerID, l.address, opening); err == nil {
 			l.serve(ctx, newConnection(socket))

@@ -5,7 +5,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-var laneNames = [laneCount]string{LaneRaft: "raft", LaneRefutation: "refutation", LaneForward: "forward", LaneBody: "body"}
+var laneNames = [laneCount]string{
+	LaneRaft: "raft", LaneLog: "log", LaneRefutation: "refutation", LaneForward: "forward", LaneBody: "body",
+}
 
 type metrics struct {
 	connectedLanes   prometheus.Gauge
@@ -18,7 +20,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	factory := promauto.With(registerer)
 	result := metrics{
 		connectedLanes: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "bcr_peer_connected_lanes", Help: "Established outbound lane connections, four for each reachable peer.",
+			Name: "bcr_peer_connected_lanes", Help: "Established outbound lane connections, five for each reachable peer.",
 		}),
 		droppedMessages: factory.NewCounter(prometheus.CounterOpts{
 			Name: "bcr_peer_dropped_messages_total", Help: "Messages dropped because a lane was disconnected or full.",

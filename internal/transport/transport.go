@@ -25,11 +25,16 @@ import (
 // Lane selects one of the connections to a peer.
 type Lane uint8
 
-// The lanes, one for each class of traffic.
 const (
+	// LaneRaft carries votes, heartbeats and other small consensus messages.
 	LaneRaft Lane = iota
+	// LaneLog carries log entries.
+	LaneLog
+	// LaneRefutation carries refutations to the leader.
 	LaneRefutation
+	// LaneForward carries the other proposals to the leader.
 	LaneForward
+	// LaneBody carries claim bodies and header chunks.
 	LaneBody
 	laneCount
 )
@@ -79,8 +84,9 @@ type Transport struct {
 	callHandlers    handlerTable[CallHandler]
 	streamHandlers  handlerTable[StreamHandler]
 
-	mutex sync.RWMutex
-	peers map[uint64]*peer
+	mutex             sync.RWMutex
+	peers             map[uint64]*peer
+	disconnectHandler func(peerID uint64)
 }
 
 // New returns a Transport without peers.
