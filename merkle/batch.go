@@ -35,7 +35,7 @@ var errTruncated = errors.New("the proof has too few hashes")
 
 // Add schedules the tree of leafCount leaves that has leaves[i] at indexes[i]. It consumes the multiproof
 // at the start of proof and returns the bytes after it. The batch owns leaves, and reads proof, until
-// ComputeRoots or Reset returns. After an error, call Reset.
+// ComputeRoots or Reset returns. After an error, ComputeRoots still returns the roots of the other trees.
 func (b *Batch) Add(leafCount uint32, indexes []uint32, leaves []common.Hash, proof []byte) ([]byte, error) {
 	known, err := b.loadLeaves(leafCount, indexes, leaves)
 	if err != nil {

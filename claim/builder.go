@@ -1,0 +1,81 @@
+package claim
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/merkle"
+)
+
+const (
+	// countSize is the size of a member count or an event count in ProvenMembers.
+	countSize = 4
+	// maxEventPathLength is the height of the events tree of a block with ledger.MaxBlockEvents events.
+	maxEventPathLength = 20
+
+	// MaxProvenMembersSize is the size of the largest valid ProvenMembers.
+	MaxProvenMembersSize = countSize + MaxMembersSize + MaxMembers*(countSize+maxEventPathLength*common.HashLength)
+)
+
+// ProvenMembers is the members of a claim with their proofs: the member count, the Members, and for each
+// block with a member its event count and one multiproof. It is empty for a claim without members.
+type ProvenMembers []byte
+
+// Builder assembles ProvenMembers from blocks in ascending order. It checks nothing; Claim.VerifyMembers
+// does. The zero value is empty, and a Builder belongs to one goroutine.
+type Builder struct {
+	members []byte
+	proofs  []byte
+	leaves  []common.Hash
+	tree    merkle.Tree
+}
+
+// AddBlock adds the events of block at logIndexes, which must be ascending. It keeps no reference to block.
+func (b *Builder) AddBlock(block *ledger.Block, logIndexes []uint32) {
+	if len(logIndexes) == 0 {
+		return
+	}
+	for _, logIndex := range logIndexes {
+		b.addMember(&block.Events[logIndex])
+	}
+	block.BuildTree(&b.tree)
+	b.proofs = b.tree.AppendMultiproof(binary.BigEndian.AppendUint32(b.proofs, uint32(len(block.Events))), logIndexes)
+}
+
+// AddProven adds events of one block of eventCount events, with their multiproof.
+func (b *Builder) AddProven(events []ledger.Event, eventCount uint32, multiproof []byte) {
+	for i := range events {
+		b.addMember(&events[i])
+	}
+	b.proofs = append(binary.BigEndian.AppendUint32(b.proofs, eventCount), multiproof...)
+}
+
+func (b *Builder) addMember(event *ledger.Event) {
+	start := len(b.members)
+	b.members = event.AppendPacked(b.members)
+	b.leaves = append(b.leaves, merkle.HashLeaf(b.members[start:]))
+}
+
+// Append adds the members of other, whose blocks must follow those of b.
+func (b *Builder) Append(other *Builder) {
+	b.members = append(b.members, other.members...)
+	b.proofs = append(b.proofs, other.proofs...)
+	b.leaves = append(b.leaves, other.leaves...)
+}
+
+// MemberCount returns the number of members added.
+func (b *Builder) MemberCount() int { return len(b.leaves) }
+
+// MembersRoot computes the root over the members added.
+func (b *Builder) MembersRoot() common.Hash { return merkle.ComputeRoot(slices.Clone(b.leaves)) }
+
+// ProvenMembers encodes the members added.
+func (b *Builder) ProvenMembers() ProvenMembers {
+	if len(b.leaves) == 0 {
+		return nil
+	}
+	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(b.leaves))), b.members, b.proofs)
+}

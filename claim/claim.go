@@ -1,0 +1,88 @@
+// Package claim defines scopes, claims and the other signed requests of a registry, with the verifiers for
+// members, omissions and absence. It does no I/O. Decoders and verifiers return an *apierror.Error.
+package claim
+
+import (
+	"cmp"
+	"crypto/ecdsa"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+var claimType = newStructType("Claim", authorizationFields+
+	",bytes32 sourceId,uint64 fromHeight,uint64 throughHeight,bool hasSubject,address subject,bytes32 filterHash"+
+	",uint64 bond,uint64 windowMs,uint32 memberCount,bytes32 membersRoot")
+
+// Claim is the statement that the members under MembersRoot are all the events of a scope.
+type Claim struct {
+	Authorization
+	Scope
+	Bond uint64
+	// WindowMs is the length of the challenge window on the challenge clock.
+	WindowMs    uint64
+	MemberCount uint32
+	MembersRoot common.Hash
+}
+
+// SplitBond returns the parts of a refuted claim's bond that go to the refuter and to the burn account.
+func SplitBond(bond uint64) (paid, burned uint64) { return bond / 2, bond - bond/2 }
+
+func (c *Claim) encodeWords() []common.Hash {
+	var hasSubject, subject common.Hash
+	if c.Subject != nil {
+		hasSubject, subject = encodeUint(1), encodeAddress(*c.Subject)
+	}
+	return c.Authorization.encodeWords(
+		c.SourceID, encodeUint(c.FromHeight), encodeUint(c.ThroughHeight), hasSubject, subject, c.Filter.Hash(),
+		encodeUint(c.Bond), encodeUint(c.WindowMs), encodeUint(uint64(c.MemberCount)), c.MembersRoot,
+	)
+}
+
+// ID returns the claim's EIP-712 digest.
+func (c *Claim) ID() common.Hash { return claimType.computeDigest(c.encodeWords()) }
+
+// TypedDataJSON returns the claim as the argument of eth_signTypedData_v4.
+func (c *Claim) TypedDataJSON() string { return claimType.formatJSON(c.encodeWords()) }
+
+// Sign signs the claim with the key of c.Account.
+func (c *Claim) Sign(key *ecdsa.PrivateKey) (Signature, error) { return signDigest(c.ID(), key) }
+
+// VerifySignature checks that c.Account signed the claim.
+func (c *Claim) VerifySignature(signature Signature) error {
+	return signature.verifySigner(c.ID(), c.Account)
+}
+
+// ToProto returns the API form of c, with the filter as clauses.
+func (c *Claim) ToProto() *bcrv1.Claim { return c.buildProto(c.Scope.ToProto()) }
+
+// ToEncodedProto returns the API form of c, with the filter as its encoding.
+func (c *Claim) ToEncodedProto() *bcrv1.Claim { return c.buildProto(c.Scope.ToEncodedProto()) }
+
+func (c *Claim) buildProto(scope *bcrv1.Scope) *bcrv1.Claim {
+	return &bcrv1.Claim{
+		Authorization: c.Authorization.ToProto(),
+		Scope:         scope,
+		Bond:          c.Bond,
+		WindowMs:      c.WindowMs,
+		MemberCount:   c.MemberCount,
+		MembersRoot:   c.MembersRoot.Hex(),
+	}
+}
+
+// FromProto is the inverse of Claim.ToProto. The result has a valid scope and at most MaxMembers members.
+func FromProto(message *bcrv1.Claim) (Claim, error) {
+	authorization, authorizationErr := AuthorizationFromProto(message.GetAuthorization())
+	scope, scopeErr := ScopeFromProto(message.GetScope())
+	membersRoot, rootErr := ledger.ParseHash("members_root", message.GetMembersRoot())
+	return Claim{
+		Authorization: authorization,
+		Scope:         scope,
+		Bond:          message.GetBond(),
+		WindowMs:      message.GetWindowMs(),
+		MemberCount:   message.GetMemberCount(),
+		MembersRoot:   membersRoot,
+	}, cmp.Or(authorizationErr, scopeErr, rootErr, checkMemberCount(message.GetMemberCount()))
+}

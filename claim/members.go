@@ -1,0 +1,67 @@
+package claim
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/merkle"
+)
+
+const (
+	// MaxMembers is the most members of one claim.
+	MaxMembers = 10_000
+	// MaxMembersSize is the size of the largest Members.
+	MaxMembersSize = MaxMembers * ledger.MaxPackedEventSize
+)
+
+// EmptyMembersRoot is the members root of a claim without members.
+var EmptyMembersRoot = merkle.ComputeRoot(nil)
+
+// Members is the body of a claim before compression: its members' packed events, in order.
+type Members []byte
+
+// Decode returns the members, which alias m.
+func (m Members) Decode() ([]ledger.Event, error) {
+	var events []ledger.Event
+	err := m.visitMembers(func(event *ledger.Event, _ []byte) { events = append(events, *event) })
+	return events, err
+}
+
+// ComputeRoot returns the members root.
+func (m Members) ComputeRoot() (common.Hash, error) {
+	leaves, err := m.hashLeaves()
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return merkle.ComputeRoot(leaves), nil
+}
+
+func (m Members) hashLeaves() ([]common.Hash, error) {
+	var leaves []common.Hash
+	err := m.visitMembers(func(_ *ledger.Event, packed []byte) { leaves = append(leaves, merkle.HashLeaf(packed)) })
+	return leaves, err
+}
+
+func (m Members) visitMembers(visit func(event *ledger.Event, packed []byte)) error {
+	var event ledger.Event
+	for index := 0; len(m) > 0; index++ {
+		if err := checkMemberCount(uint32(index + 1)); err != nil {
+			return err
+		}
+		rest, err := event.Decode(m)
+		if err != nil {
+			return apierror.From(err).AtMember(index)
+		}
+		visit(&event, m[:len(m)-len(rest)])
+		m = rest
+	}
+	return nil
+}
+
+func checkMemberCount(memberCount uint32) error {
+	if memberCount > MaxMembers {
+		return apierror.New(apierror.TooManyMembers, "too many members: the claim has %d and the limit is %d", memberCount, MaxMembers).AtMember(MaxMembers)
+	}
+	return nil
+}

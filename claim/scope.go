@@ -1,0 +1,122 @@
+package claim
+
+import (
+	"cmp"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// Scope selects the events that a claim is about. The height range is inclusive.
+type Scope struct {
+	SourceID      common.Hash
+	FromHeight    uint64
+	ThroughHeight uint64
+	// Subject is nil in a scope that selects every event of the filter's contracts and signatures.
+	Subject *common.Address
+	Filter  *Filter
+}
+
+// Validate checks that the scope is a union of posting lists, so that an index can count it.
+func (s *Scope) Validate() error {
+	switch {
+	case s.FromHeight > s.ThroughHeight:
+		return apierror.New(apierror.InvalidScope, "from_height %d is above through_height %d", s.FromHeight, s.ThroughHeight)
+	case s.Filter == nil:
+		return apierror.New(apierror.InvalidScope, "scope has no filter")
+	case s.Subject == nil && s.Filter.HasSlots():
+		return apierror.New(apierror.InvalidScope, "scope has slots in its filter, but no subject")
+	case s.Subject != nil && !s.Filter.HasSlots():
+		return apierror.New(apierror.InvalidScope, "scope has a subject, but no slots in its filter")
+	case s.Subject == nil || isIndexedInData(s.Subject):
+		return nil
+	}
+	for _, term := range s.Filter.terms {
+		if term.Slot >= Data0 {
+			return apierror.New(apierror.InvalidScope, "subject %s is below 2^96, so it is not indexed in slot %s", s.Subject, term.Slot)
+		}
+	}
+	return nil
+}
+
+// CheckAttested checks that the scope belongs to source and lies under the checkpoint at checkpointHeight.
+func (s *Scope) CheckAttested(source ledger.Source, checkpointHeight uint64) error {
+	return cmp.Or(
+		source.CheckID(s.SourceID),
+		source.CheckHeight(s.ThroughHeight, checkpointHeight),
+		source.CheckHeight(s.FromHeight, checkpointHeight),
+	)
+}
+
+// Contains reports whether event is in the scope.
+func (s *Scope) Contains(event *ledger.Event) bool {
+	return s.containsHeight(event.Height) && s.Filter.Matches(event, s.Subject)
+}
+
+func (s *Scope) containsHeight(height uint64) bool {
+	return s.FromHeight <= height && height <= s.ThroughHeight
+}
+
+func (s *Scope) newOutOfScopeError(position ledger.Position) *apierror.Error {
+	if !s.containsHeight(position.Height) {
+		return apierror.New(apierror.OutOfScope, "the event at %s is out of scope: the range is %d through %d", position, s.FromHeight, s.ThroughHeight)
+	}
+	return apierror.New(apierror.OutOfScope, "the event at %s is out of scope: it matches no term of the filter", position)
+}
+
+// CheckOmission checks that event is in the scope and not among members. It computes no hash.
+func (s *Scope) CheckOmission(members Positions, event *ledger.Event) error {
+	if !s.Contains(event) {
+		return s.newOutOfScopeError(event.Position)
+	}
+	if index, found := members.Find(event.Position); found {
+		return newMembershipError(event.Position, index)
+	}
+	return nil
+}
+
+func newMembershipError(position ledger.Position, memberIndex int) error {
+	return apierror.New(apierror.EventIsMember, "the event at %s is a member of the claim", position).AtMember(memberIndex)
+}
+
+// VerifyOmission judges a refutation: proof must prove, under the claim's checkpoint, an event that passes
+// CheckOmission.
+func (s *Scope) VerifyOmission(source ledger.Source, checkpoint ledger.Checkpoint, members Positions, proof *ledger.EventProof) error {
+	if err := cmp.Or(source.CheckID(s.SourceID), s.CheckOmission(members, &proof.Event)); err != nil {
+		return err
+	}
+	return proof.Verify(source, checkpoint)
+}
+
+// ToProto returns the API form of s, with the filter as clauses.
+func (s *Scope) ToProto() *bcrv1.Scope { return s.buildProto(s.Filter.ToProto()) }
+
+// ToEncodedProto returns the API form of s, with the filter as its encoding.
+func (s *Scope) ToEncodedProto() *bcrv1.Scope { return s.buildProto(s.Filter.ToEncodedProto()) }
+
+func (s *Scope) buildProto(filter *bcrv1.Filter) *bcrv1.Scope {
+	message := &bcrv1.Scope{SourceId: s.SourceID.Hex(), FromHeight: s.FromHeight, ThroughHeight: s.ThroughHeight, Filter: filter}
+	if s.Subject != nil {
+		message.Subject = ledger.FormatAddress(*s.Subject)
+	}
+	return message
+}
+
+// ScopeFromProto is the inverse of Scope.ToProto. The result is valid.
+func ScopeFromProto(message *bcrv1.Scope) (Scope, error) {
+	var parser ledger.FieldParser
+	scope := Scope{
+		SourceID:      parser.ParseHash("scope.source_id", message.GetSourceId()),
+		FromHeight:    message.GetFromHeight(),
+		ThroughHeight: message.GetThroughHeight(),
+	}
+	if message.GetSubject() != "" {
+		scope.Subject = new(parser.ParseAddress("scope.subject", message.GetSubject()))
+	}
+	var err error
+	scope.Filter, err = FilterFromProto(message.GetFilter())
+	return scope, cmp.Or(parser.Err(), err, scope.Validate())
+}

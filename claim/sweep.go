@@ -1,0 +1,87 @@
+package claim
+
+import (
+	"encoding/binary"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+)
+
+// SweepRecord is what a watcher needs to check one sealed claim against an index.
+type SweepRecord struct {
+	Sequence uint64
+	// CommitIndex is the commit index of the seal.
+	CommitIndex     uint64
+	FilterID        uint64
+	FromHeight      uint64
+	ThroughHeight   uint64
+	DeadlineClockMs uint64
+	MemberCount     uint32
+	HasSubject      bool
+	Subject         common.Address
+}
+
+// A record's first varint is the member count, followed by these flags in the low bits.
+const (
+	sweepHasSubject = 1 << iota
+	// sweepStartsBatch marks a record whose deltas are from zero instead of from the previous record.
+	sweepStartsBatch
+	sweepFlagCount = iota
+)
+
+// AppendSweepRecords appends records as one delta-coded batch. Concatenated batches decode as one.
+func AppendSweepRecords(dst []byte, records []SweepRecord) []byte {
+	previous := new(SweepRecord)
+	for i := range records {
+		record := &records[i]
+		prefix := uint64(record.MemberCount) << sweepFlagCount
+		if record.HasSubject {
+			prefix |= sweepHasSubject
+		}
+		if i == 0 {
+			prefix |= sweepStartsBatch
+		}
+		dst = binary.AppendUvarint(dst, prefix)
+		dst = appendDelta(dst, previous.Sequence, record.Sequence)
+		dst = appendDelta(dst, previous.CommitIndex, record.CommitIndex)
+		dst = binary.AppendUvarint(dst, record.FilterID)
+		dst = binary.AppendUvarint(dst, record.FromHeight)
+		dst = appendDelta(dst, previous.ThroughHeight, record.ThroughHeight)
+		dst = appendDelta(dst, previous.DeadlineClockMs, record.DeadlineClockMs)
+		if record.HasSubject {
+			dst = append(dst, record.Subject[:]...)
+		}
+		previous = record
+	}
+	return dst
+}
+
+// DecodeSweepRecords appends the records of packed batches to dst.
+func DecodeSweepRecords(dst []SweepRecord, packed []byte) ([]SweepRecord, error) {
+	reader := varintReader{rest: packed}
+	var record SweepRecord
+	for index := 0; len(reader.rest) > 0; index++ {
+		prefix := reader.readUnsigned()
+		if prefix&sweepStartsBatch != 0 {
+			record = SweepRecord{}
+		}
+		record.MemberCount, record.HasSubject = uint32(prefix>>sweepFlagCount), prefix&sweepHasSubject != 0
+		record.Sequence = reader.readDelta(record.Sequence)
+		record.CommitIndex = reader.readDelta(record.CommitIndex)
+		record.FilterID = reader.readUnsigned()
+		record.FromHeight = reader.readUnsigned()
+		record.ThroughHeight = reader.readDelta(record.ThroughHeight)
+		record.DeadlineClockMs = reader.readDelta(record.DeadlineClockMs)
+		record.Subject = common.Address{}
+		truncated := reader.failed || record.HasSubject && len(reader.rest) < common.AddressLength
+		if truncated || prefix>>sweepFlagCount > MaxMembers || index == 0 && prefix&sweepStartsBatch == 0 {
+			return nil, apierror.New(apierror.InvalidArgument, "sweep record %d is malformed", index)
+		}
+		if record.HasSubject {
+			record.Subject, reader.rest = common.Address(reader.rest), reader.rest[common.AddressLength:]
+		}
+		dst = append(dst, record)
+	}
+	return dst, nil
+}

@@ -1,0 +1,226 @@
+package claim
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/merkle"
+)
+
+// blocksPerBatch is the number of multiproofs that are hashed together: enough to fill the hash pipelines,
+// and few enough to stay in the CPU's cache.
+const blocksPerBatch = 128
+
+// RootLookup returns the attested events root at height.
+type RootLookup func(height uint64) (common.Hash, error)
+
+// VerifiedMembers is what a registry keeps of ProvenMembers. Members and LastMatches alias the input.
+type VerifiedMembers struct {
+	Members   Members
+	Positions Positions
+	// LastMatches has, in ascending order, each member that is the last one with its contract, its topic 0
+	// and the subject in some slot. That slot need not be in the claim's filter, because a lender's filter
+	// can differ. It is empty in a scope without a subject.
+	LastMatches []ledger.Event
+}
+
+// VerifyMembers checks that proven holds exactly the members that c signs, in strictly ascending order, each
+// in scope and under the events root of its block. c.Scope must be valid. lookup is called with ascending
+// heights of the scope, and its error is returned unchanged.
+func (c *Claim) VerifyMembers(proven ProvenMembers, lookup RootLookup) (VerifiedMembers, error) {
+	if err := c.checkProvenCount(proven); err != nil {
+		return VerifiedMembers{}, err
+	}
+	if len(proven) == 0 {
+		return VerifiedMembers{}, c.checkMembersRoot(EmptyMembersRoot)
+	}
+	verifier := memberVerifiers.Get().(*memberVerifier)
+	defer memberVerifiers.Put(verifier)
+	defer verifier.batch.Reset()
+	members, err := verifier.readMembers(&c.Scope, int(c.MemberCount), proven[countSize:])
+	if err != nil {
+		return VerifiedMembers{}, err
+	}
+	if err := verifier.verifyProofs(proven[countSize+len(members):], lookup); err != nil {
+		return VerifiedMembers{}, err
+	}
+	if err := c.checkMembersRoot(merkle.ComputeRoot(verifier.leaves)); err != nil {
+		return VerifiedMembers{}, err
+	}
+	return VerifiedMembers{
+		Members:     members,
+		Positions:   EncodePositions(verifier.positions),
+		LastMatches: verifier.decodeLastMatches(members),
+	}, nil
+}
+
+func (c *Claim) checkProvenCount(proven ProvenMembers) error {
+	var memberCount uint32
+	if len(proven) >= countSize {
+		memberCount = binary.BigEndian.Uint32(proven)
+	}
+	if err := checkMemberCount(max(memberCount, c.MemberCount)); err != nil {
+		return err
+	}
+	if memberCount != c.MemberCount {
+		return apierror.New(apierror.MembersMismatch, "proven_members has %d members, but member_count is %d", memberCount, c.MemberCount)
+	}
+	if memberCount == 0 && len(proven) > 0 {
+		return newTrailingBytesError(len(proven))
+	}
+	return nil
+}
+
+func (c *Claim) checkMembersRoot(root common.Hash) error {
+	if root != c.MembersRoot {
+		return apierror.New(apierror.MembersMismatch, "the members have the root %s, but members_root is %s", root, c.MembersRoot)
+	}
+	return nil
+}
+
+func newTrailingBytesError(byteCount int) error {
+	return apierror.New(apierror.InvalidProof, "invalid proof: proven_members has %d trailing bytes", byteCount)
+}
+
+// memberVerifier is the reusable memory of VerifyMembers.
+type memberVerifier struct {
+	// positions, logIndexes, leaves and nodes have one entry per member. batch overwrites nodes.
+	positions  []ledger.Position
+	logIndexes []uint32
+	leaves     []common.Hash
+	nodes      []common.Hash
+	// lastMatches[group][slot] is 1 plus the offset in Members of the last such match, or 0.
+	lastMatches [][Data7 + 1]uint32
+	batch       merkle.Batch
+	// firstMembers has the index of the first member of each block in batch.
+	firstMembers []int
+	// roots has the attested events root of each block in batch.
+	roots [blocksPerBatch]common.Hash
+}
+
+var memberVerifiers = sync.Pool{New: func() any { return new(memberVerifier) }}
+
+// readMembers decodes and hashes memberCount members from the start of packed, and checks their order and scope.
+func (v *memberVerifier) readMembers(scope *Scope, memberCount int, packed []byte) (Members, error) {
+	v.positions, v.logIndexes, v.leaves = v.positions[:0], v.logIndexes[:0], v.leaves[:0]
+	v.lastMatches = append(v.lastMatches[:0], make([][Data7 + 1]uint32, len(scope.Filter.groups))...)
+	var event ledger.Event
+	offset := 0
+	for index := range memberCount {
+		rest, err := event.Decode(packed[offset:])
+		if err != nil {
+			return nil, apierror.New(apierror.InvalidProof, "invalid proof: %v", err).AtMember(index)
+		}
+		if index > 0 && !isAscending(v.positions[index-1], event.Position) {
+			return nil, newOrderError(v.positions[index-1], event.Position).AtMember(index)
+		}
+		groupIndex, slots, matches := scope.Filter.matchEvent(&event, scope.Subject)
+		if !matches || !scope.containsHeight(event.Height) {
+			return nil, scope.newOutOfScopeError(event.Position).AtMember(index)
+		}
+		for slot := range slots.All() {
+			v.lastMatches[groupIndex][slot] = uint32(offset) + 1
+		}
+		end := len(packed) - len(rest)
+		v.positions = append(v.positions, event.Position)
+		v.logIndexes = append(v.logIndexes, event.LogIndex)
+		v.leaves = append(v.leaves, merkle.HashLeaf(packed[offset:end]))
+		offset = end
+	}
+	return slices.Clip(packed[:offset]), nil
+}
+
+func isAscending(previous, next ledger.Position) bool {
+	if previous.Height != next.Height {
+		return previous.Height < next.Height
+	}
+	return previous.LogIndex < next.LogIndex && previous.TxIndex <= next.TxIndex
+}
+
+func newOrderError(previous, next ledger.Position) *apierror.Error {
+	if previous.Height == next.Height && previous.LogIndex == next.LogIndex {
+		return apierror.New(apierror.MemberDuplicate, "the event at %s is a duplicate of the previous member", next)
+	}
+	return apierror.New(apierror.MemberUnordered, "the event at %s is out of order: the previous member is at %s", next, previous)
+}
+
+// verifyProofs checks that proofs is exactly one valid multiproof for each block with a member.
+func (v *memberVerifier) verifyProofs(proofs []byte, lookup RootLookup) error {
+	v.nodes, v.firstMembers = append(v.nodes[:0], v.leaves...), v.firstMembers[:0]
+	for start, end := 0, 0; start < len(v.positions); start = end {
+		for end < len(v.positions) && v.positions[end].Height == v.positions[start].Height {
+			end++
+		}
+		if len(proofs) < countSize {
+			return v.reportFirstFailure(lookup, start, "the proof is missing")
+		}
+		var err error
+		proofs, err = v.batch.Add(binary.BigEndian.Uint32(proofs), v.logIndexes[start:end], v.nodes[start:end], proofs[countSize:])
+		if err != nil {
+			return v.reportFirstFailure(lookup, start, err.Error())
+		}
+		v.firstMembers = append(v.firstMembers, start)
+		if len(v.firstMembers) == blocksPerBatch || end == len(v.positions) {
+			if err := v.verifyBatch(lookup); err != nil {
+				return err
+			}
+		}
+	}
+	if len(proofs) > 0 {
+		return newTrailingBytesError(len(proofs))
+	}
+	return nil
+}
+
+// reportFirstFailure returns the error for a malformed multiproof, unless an earlier block fails too: a
+// proof of the wrong length misaligns all later ones.
+func (v *memberVerifier) reportFirstFailure(lookup RootLookup, memberIndex int, cause string) error {
+	if err := v.verifyBatch(lookup); err != nil {
+		return err
+	}
+	return v.newProofError(memberIndex, cause)
+}
+
+func (v *memberVerifier) verifyBatch(lookup RootLookup) (err error) {
+	// The lookups have a loop of their own so that their cache misses overlap.
+	for i, memberIndex := range v.firstMembers {
+		if v.roots[i], err = lookup(v.positions[memberIndex].Height); err != nil {
+			return err
+		}
+	}
+	for i, root := range v.batch.ComputeRoots() {
+		if root != v.roots[i] {
+			return v.newProofError(v.firstMembers[i], "it does not lead to the attested events_root")
+		}
+	}
+	v.firstMembers = v.firstMembers[:0]
+	return nil
+}
+
+// newProofError names a block's first member, since one multiproof covers all members of the block.
+func (v *memberVerifier) newProofError(memberIndex int, cause string) error {
+	return apierror.New(apierror.InvalidProof, "invalid proof for block %d: %s", v.positions[memberIndex].Height, cause).AtMember(memberIndex)
+}
+
+func (v *memberVerifier) decodeLastMatches(members Members) []ledger.Event {
+	offsets := make([]uint32, 0, 64)
+	for i := range v.lastMatches {
+		for _, entry := range v.lastMatches[i][Topic1:] {
+			if entry != 0 {
+				offsets = append(offsets, entry-1)
+			}
+		}
+	}
+	slices.Sort(offsets)
+	offsets = slices.Compact(offsets)
+	events := make([]ledger.Event, len(offsets))
+	for i, offset := range offsets {
+		_, _ = events[i].Decode(members[offset:]) // readMembers has decoded the same bytes.
+	}
+	return events
+}

@@ -1,0 +1,61 @@
+package claim
+
+import (
+	"crypto/ecdsa"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+var watermarkType = newStructType("Watermark", "address watcher,bytes32 registryId,uint64 registryEpoch,uint64 commitIndex")
+
+// Watermark is a designated watcher's statement that every claim sealed at or before CommitIndex is complete
+// or settled.
+type Watermark struct {
+	Watcher       common.Address
+	RegistryID    common.Hash
+	RegistryEpoch uint64
+	CommitIndex   uint64
+}
+
+func (w *Watermark) encodeWords() []common.Hash {
+	return []common.Hash{encodeAddress(w.Watcher), w.RegistryID, encodeUint(w.RegistryEpoch), encodeUint(w.CommitIndex)}
+}
+
+// ID returns the watermark's EIP-712 digest.
+func (w *Watermark) ID() common.Hash { return watermarkType.computeDigest(w.encodeWords()) }
+
+// TypedDataJSON returns the watermark as the argument of eth_signTypedData_v4.
+func (w *Watermark) TypedDataJSON() string { return watermarkType.formatJSON(w.encodeWords()) }
+
+// Sign signs the watermark with the key of w.Watcher.
+func (w *Watermark) Sign(key *ecdsa.PrivateKey) (Signature, error) { return signDigest(w.ID(), key) }
+
+// VerifySignature checks that w.Watcher signed the watermark.
+func (w *Watermark) VerifySignature(signature Signature) error {
+	return signature.verifySigner(w.ID(), w.Watcher)
+}
+
+// ToProto returns the API form of w.
+func (w *Watermark) ToProto() *bcrv1.Watermark {
+	return &bcrv1.Watermark{
+		Watcher:       ledger.FormatAddress(w.Watcher),
+		RegistryId:    w.RegistryID.Hex(),
+		RegistryEpoch: w.RegistryEpoch,
+		CommitIndex:   w.CommitIndex,
+	}
+}
+
+// WatermarkFromProto is the inverse of Watermark.ToProto.
+func WatermarkFromProto(message *bcrv1.Watermark) (Watermark, error) {
+	var parser ledger.FieldParser
+	watermark := Watermark{
+		Watcher:       parser.ParseAddress("watermark.watcher", message.GetWatcher()),
+		RegistryID:    parser.ParseHash("watermark.registry_id", message.GetRegistryId()),
+		RegistryEpoch: message.GetRegistryEpoch(),
+		CommitIndex:   message.GetCommitIndex(),
+	}
+	return watermark, parser.Err()
+}
