@@ -1,0 +1,81 @@
+package headerlog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"slices"
+
+	"github.com/wuyan-lending/bcr/apierror"
+)
+
+const checksumSize = 4
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// recordFile is an array of fixed-size records, each followed by a checksum of its payload and its index.
+type recordFile struct {
+	*os.File
+	payloadSize int
+}
+
+// openRecordFile opens or creates a file that must hold count records, and discards any beyond them.
+func openRecordFile(path string, payloadSize int, count int64) (recordFile, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
+	if err != nil {
+		return recordFile{}, err
+	}
+	records := recordFile{File: file, payloadSize: payloadSize}
+	if count > 0 {
+		_, err = records.readPayloads(count-1, 1)
+	}
+	if err == nil {
+		err = file.Truncate(records.getOffset(count))
+	}
+	if err != nil {
+		file.Close()
+		return recordFile{}, err
+	}
+	return records, nil
+}
+
+func (f recordFile) getOffset(index int64) int64 { return index * int64(f.payloadSize+checksumSize) }
+
+func computeChecksum(index int64, payload []byte) uint32 {
+	return crc32.Update(uint32(index), castagnoliTable, payload)
+}
+
+// readPayloads returns the concatenated payloads of count records from firstIndex.
+func (f recordFile) readPayloads(firstIndex, count int64) ([]byte, error) {
+	records := make([]byte, f.getOffset(count))
+	if _, err := f.ReadAt(records, f.getOffset(firstIndex)); err != nil {
+		return nil, apierror.New(apierror.StorageFailure, "read %d records from record %d of %s: %v", count, firstIndex, f.Name(), err)
+	}
+	payloads, index := records[:0], firstIndex
+	for record := range slices.Chunk(records, f.payloadSize+checksumSize) {
+		payload := record[:f.payloadSize]
+		if binary.BigEndian.Uint32(record[f.payloadSize:]) != computeChecksum(index, payload) {
+			return nil, apierror.New(apierror.StorageFailure, "record %d of %s is corrupt: checksum mismatch", index, f.Name())
+		}
+		payloads = append(payloads, payload...)
+		index++
+	}
+	return payloads, nil
+}
+
+// writePayloads durably stores concatenated payloads as the records from firstIndex.
+func (f recordFile) writePayloads(firstIndex int64, payloads []byte) error {
+	if len(payloads) == 0 {
+		return nil
+	}
+	records, index := make([]byte, 0, f.getOffset(int64(len(payloads)/f.payloadSize))), firstIndex
+	for payload := range slices.Chunk(payloads, f.payloadSize) {
+		records = binary.BigEndian.AppendUint32(append(records, payload...), computeChecksum(index, payload))
+		index++
+	}
+	if _, err := f.WriteAt(records, f.getOffset(firstIndex)); err != nil {
+		return fmt.Errorf("write records from index %d: %w", firstIndex, err)
+	}
+	return f.Sync()
+}

@@ -1,0 +1,142 @@
+// Package simulated is a source chain that computes each block from a seed and its height, so that billions
+// of events need no storage. Its traffic imitates Ethereum mainnet: skewed wallets and contracts, empty and
+// very large blocks, and the event layouts of real tokens, exchanges and lending protocols.
+//
+// The generator's output is a stored format. Changing it invalidates every existing data directory.
+package simulated
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+const (
+	// contractSkew is the Zipf exponent at which 1% of the contracts emit about 96% of the events.
+	contractSkew = 1.35
+
+	meanEventsPerTransaction = 2
+	// liquidationsPerWallet is the mean number of liquidations, in the initial blocks, of a wallet that can be
+	// liquidated, unless that takes more than maxLiquidationShare of the transactions.
+	liquidationsPerWallet = 3
+	maxLiquidationShare   = 0.01
+)
+
+// Chain is an immutable simulated chain. It is safe for concurrent use.
+type Chain struct {
+	config                Config
+	wallets, contracts    *zipf
+	liquidatedWalletCount int
+	// liquidationShare is the fraction of transactions that are liquidations.
+	liquidationShare    float64
+	extraEventsByHeight map[uint64][]ExtraEvent
+}
+
+// New returns the chain that config defines, with extraEvents appended to their blocks in order.
+func New(config Config, extraEvents []ExtraEvent) (*Chain, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if len(extraEvents) > maxExtraEvents {
+		return nil, fmt.Errorf("chain has %d extra events; the limit is %d", len(extraEvents), maxExtraEvents)
+	}
+	chain := &Chain{
+		config:                config,
+		wallets:               newZipf(config.WalletCount, config.WalletSkew),
+		contracts:             newZipf(config.ContractCount/contractClassCount, contractSkew),
+		liquidatedWalletCount: int(config.LiquidatedWalletShare * float64(config.WalletCount)),
+		extraEventsByHeight:   make(map[uint64][]ExtraEvent),
+	}
+	transactionCount := max(1, float64(config.BlockCount)*config.EventsPerBlock/meanEventsPerTransaction)
+	chain.liquidationShare = min(maxLiquidationShare, liquidationsPerWallet*float64(chain.liquidatedWalletCount)/transactionCount)
+	for i, event := range extraEvents {
+		if err := event.validate(); err != nil {
+			return nil, fmt.Errorf("extra event %d: %w", i, err)
+		}
+		chain.extraEventsByHeight[event.Height] = append(chain.extraEventsByHeight[event.Height], event)
+	}
+	return chain, nil
+}
+
+// Config returns the chain's configuration.
+func (c *Chain) Config() Config { return c.config }
+
+// Wallet returns the wallet of a rank. Rank 0 is the busiest, and a rank from Config.WalletCount has no events.
+func (c *Chain) Wallet(rank int) (address common.Address) {
+	c.deriveAddress(&address, walletDomain, rank)
+	return address
+}
+
+// Token returns the ERC-20 contract of a rank. Rank 0 is the busiest.
+func (c *Chain) Token(rank int) (address common.Address) {
+	c.deriveAddress(&address, tokenDomain, rank)
+	return address
+}
+
+// Sync returns the lowest height whose time has not come. The chain is never behind.
+func (c *Chain) Sync(context.Context) (nextHeight uint64, isBehind bool, err error) {
+	elapsedMs := uint64(max(0, time.Now().UnixMilli()-int64(c.config.GenesisTimeMs)))
+	return max(c.config.BlockCount, elapsedMs/c.config.BlockIntervalMs+1), false, nil
+}
+
+// ReadBlock computes the block at height, which may lie in the future. It allocates only to grow block.
+func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
+	block.Height = height
+	block.Timestamp = (c.config.GenesisTimeMs + height*c.config.BlockIntervalMs) / 1000
+	c.deriveHash(&block.Hash, blockHashDomain, height)
+	block.ParentHash = common.Hash{}
+	if height > 0 {
+		c.deriveHash(&block.ParentHash, blockHashDomain, height-1)
+	}
+
+	generator := generator{chain: c, random: newRandom(c.config.Seed, eventsDomain, height)}
+	generatedCount, extraEvents := generator.drawEventCount(), c.extraEventsByHeight[height]
+	block.Events = resizeEvents(block.Events, generatedCount+len(extraEvents))
+	transactionCount := generator.fillEvents(height, block.Events[:generatedCount])
+	for i, extra := range extraEvents {
+		event := &block.Events[generatedCount+i]
+		event.Position = ledger.Position{Height: height, TxIndex: transactionCount + uint32(i), LogIndex: uint32(generatedCount + i)}
+		event.Contract = extra.Contract
+		event.Topics = append(event.Topics[:0], extra.Topics...)
+		event.SetData(extra.Data)
+	}
+	return nil
+}
+
+func (c *Chain) deriveAddress(address *common.Address, domain domain, rank int) {
+	random := newRandom(c.config.Seed, domain, uint64(rank))
+	random.fillAddress(address)
+}
+
+func (c *Chain) deriveHash(hash *common.Hash, domain domain, index uint64) {
+	random := newRandom(c.config.Seed, domain, index)
+	random.fillHash(hash)
+}
+
+// eventBuffer is the memory for the topics and the data prefix of any event.
+type eventBuffer struct {
+	topics [ledger.MaxTopics]common.Hash
+	data   [ledger.DataPrefixSize]byte
+}
+
+// resizeEvents returns count events with full-size buffers, reusing those of events.
+func resizeEvents(events []ledger.Event, count int) []ledger.Event {
+	events = slices.Grow(events[:cap(events)], max(0, count-cap(events)))[:count]
+	var buffers []eventBuffer
+	for i := range events {
+		if cap(events[i].Topics) >= ledger.MaxTopics && cap(events[i].DataPrefix) >= ledger.DataPrefixSize {
+			continue
+		}
+		if buffers == nil {
+			buffers = make([]eventBuffer, count-i)
+		}
+		events[i].Topics, events[i].DataPrefix = buffers[0].topics[:], buffers[0].data[:]
+		buffers = buffers[1:]
+	}
+	return events
+}

@@ -1,0 +1,97 @@
+package simulated
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+const (
+	// maxExtraEvents keeps the largest generated block below ledger.MaxBlockEvents.
+	maxExtraEvents    = 250_000
+	maxExtraLineBytes = 16 << 20
+)
+
+// ExtraEvent is a chosen event. It is appended to its block in a transaction of its own.
+type ExtraEvent struct {
+	Height   uint64         `json:"height"`
+	Contract common.Address `json:"contract"`
+	Topics   []common.Hash  `json:"topics"`
+	Data     hexutil.Bytes  `json:"data"`
+}
+
+func (e ExtraEvent) validate() error {
+	return cmp.Or(checkRange("height", e.Height, 0, ledger.MaxHeight), checkRange("topic count", len(e.Topics), 0, ledger.MaxTopics))
+}
+
+// formatKey returns a string that is equal for equal events.
+func (e ExtraEvent) formatKey() string {
+	return fmt.Sprintf("%d %x %x %s", e.Height, e.Contract, e.Topics, e.Data)
+}
+
+// ParseExtraEvents reads one ExtraEvent from each line of JSON that is not blank.
+func ParseExtraEvents(reader io.Reader) ([]ExtraEvent, error) {
+	var events []ExtraEvent
+	scanner := bufio.NewScanner(reader)
+	scanner.Buffer(nil, maxExtraLineBytes)
+	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		line := bytes.TrimSpace(scanner.Bytes())
+		if len(line) == 0 {
+			continue
+		}
+		event, err := parseExtraEvent(line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		events = append(events, event)
+	}
+	return events, scanner.Err()
+}
+
+func parseExtraEvent(line []byte) (ExtraEvent, error) {
+	// The outer fields hide those of ExtraEvent, whose types accept a missing value or a bad checksum.
+	var fields struct {
+		ExtraEvent
+		Height   *uint64 `json:"height"`
+		Contract string  `json:"contract"`
+	}
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&fields); err != nil {
+		return ExtraEvent{}, err
+	}
+	if decoder.InputOffset() < int64(len(line)) {
+		return ExtraEvent{}, errors.New("unexpected text after the JSON object")
+	}
+	if fields.Height == nil {
+		return ExtraEvent{}, errors.New("height is missing")
+	}
+	contract, err := ledger.ParseAddress("contract", fields.Contract)
+	event := ExtraEvent{Height: *fields.Height, Contract: contract, Topics: fields.Topics, Data: fields.Data}
+	return event, cmp.Or(err, event.validate())
+}
+
+// subtractEvents returns the multiset difference of events and stored, in the order of events.
+func subtractEvents(events, stored []ExtraEvent) []ExtraEvent {
+	storedCounts := make(map[string]int)
+	for _, event := range stored {
+		storedCounts[event.formatKey()]++
+	}
+	var difference []ExtraEvent
+	for _, event := range events {
+		key := event.formatKey()
+		if storedCounts[key]--; storedCounts[key] < 0 {
+			difference = append(difference, event)
+		}
+	}
+	return difference
+}

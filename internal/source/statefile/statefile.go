@@ -1,0 +1,66 @@
+// Package statefile stores a small value as a JSON file with a format version and a checksum.
+package statefile
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+const formatVersion = 1
+
+type envelope struct {
+	FormatVersion int             `json:"format_version"`
+	Checksum      uint32          `json:"checksum"`
+	Content       json.RawMessage `json:"content"`
+}
+
+// Save replaces the file at path with value, atomically and durably.
+func Save(path string, value any) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	data, err := json.Marshal(envelope{FormatVersion: formatVersion, Checksum: crc32.ChecksumIEEE(content), Content: content})
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return WriteFile(path, append(data, '\n'), 0o644)
+}
+
+// Load reads into value what Save wrote. The error for a missing file wraps fs.ErrNotExist.
+func Load(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var stored envelope
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return fmt.Errorf("%s is corrupt: %w", path, err)
+	}
+	if stored.FormatVersion != formatVersion {
+		return fmt.Errorf("%s has format version %d; expected %d", path, stored.FormatVersion, formatVersion)
+	}
+	if crc32.ChecksumIEEE(stored.Content) != stored.Checksum {
+		return fmt.Errorf("%s is corrupt: checksum mismatch", path)
+	}
+	return json.Unmarshal(stored.Content, value)
+}
+
+// WriteFile replaces the file at path with data, atomically and durably.
+func WriteFile(path string, data []byte, mode os.FileMode) error {
+	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	// renameio syncs the data but not the rename.
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(directory.Sync(), directory.Close())
+}
