@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -61,9 +62,9 @@ func New(config Config) (*Client, error) {
 	}
 	replicas := &replicaSet{httpClient: httpClient}
 	for _, text := range config.ReplicaURLs {
-		parsed, err := url.Parse(text)
-		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return nil, fmt.Errorf("replica URL %q must have the form http://host:port or https://host:port", text)
+		parsed, err := genesis.ParseURL(text)
+		if err != nil {
+			return nil, fmt.Errorf("replica %w", err)
 		}
 		replicas.urls = append(replicas.urls, parsed)
 	}

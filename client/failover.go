@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/wait"
 )
 
 const (
@@ -72,10 +73,7 @@ func (r *rotation) failOver(ctx context.Context) bool {
 	r.failureCount++
 	if r.failureCount%replicaCount == 0 {
 		backoff := min(backoffStep*time.Duration(r.failureCount/replicaCount), maxBackoff)
-		select {
-		case <-time.After(backoff/2 + rand.N(backoff)):
-		case <-ctx.Done():
-		}
+		return wait.Sleep(ctx, backoff/2+rand.N(backoff)) == nil
 	}
 	return ctx.Err() == nil
 }

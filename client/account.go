@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// requestLifetime is how long, on the challenge clock, a signed request can be applied.
+const requestLifetime = 10 * time.Minute
+
+// Account signs and sends the requests of one key. After an unknown outcome its methods resend the same
+// request until the outcome is known or ctx ends, because a new call would sign a second request.
+type Account struct {
+	client *Client
+	key    *ecdsa.PrivateKey
+}
+
+// NewAccount returns the account of key.
+func NewAccount(client *Client, key *ecdsa.PrivateKey) *Account {
+	return &Account{client: client, key: key}
+}
+
+// Address returns the account's Ethereum address.
+func (a *Account) Address() common.Address {
+	return crypto.PubkeyToAddress(a.key.PublicKey)
+}
+
+// Transfer moves amount to recipient.
+func (a *Account) Transfer(ctx context.Context, recipient common.Address, amount uint64) (*bcrv1.SubmitTransferResponse, error) {
+	authorization, err := a.newAuthorization(ctx)
+	if err != nil {
+		return nil, err
+	}
+	transfer := claim.Transfer{Authorization: authorization, Recipient: recipient, Amount: amount}
+	signature, err := transfer.Sign(a.key)
+	if err != nil {
+		return nil, err
+	}
+	request := &bcrv1.SubmitTransferRequest{Transfer: transfer.ToProto(), Signature: signature.Hex()}
+	return sendUntilKnown(ctx, "transfer "+transfer.ID().Hex(), a.client.SubmitTransfer, request)
+}
+
+// SubmitClaim fills in the statement's Authorization, signs the statement and has it sealed.
+func (a *Account) SubmitClaim(ctx context.Context, statement claim.Claim, provenMembers []byte) (*bcrv1.SubmitClaimResponse, error) {
+	var err error
+	if statement.Authorization, err = a.newAuthorization(ctx); err != nil {
+		return nil, err
+	}
+	signature, err := statement.Sign(a.key)
+	if err != nil {
+		return nil, err
+	}
+	request := &bcrv1.SubmitClaimRequest{Claim: statement.ToEncodedProto(), Signature: signature.Hex(), ProvenMembers: provenMembers}
+	return sendUntilKnown(ctx, "claim "+statement.ID().Hex(), a.client.SubmitClaim, request)
+}
+
+func (a *Account) newAuthorization(ctx context.Context) (claim.Authorization, error) {
+	registry, err := a.client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	if err != nil {
+		return claim.Authorization{}, err
+	}
+	authorization := claim.Authorization{
+		Account:       a.Address(),
+		RegistryEpoch: registry.GetRegistryEpoch(),
+		ExpiryClockMs: registry.GetClockMs() + uint64(requestLifetime.Milliseconds()),
+	}
+	rand.Read(authorization.Salt[:])
+	authorization.RegistryID, err = ledger.ParseHash("registry_id", registry.GetRegistryId())
+	return authorization, err
+}
+
+// sendUntilKnown repeats a write while an earlier attempt may have been applied. Errors start with name.
+func sendUntilKnown[Request, Response any](ctx context.Context, name string, send func(context.Context, *Request) (*Response, error), request *Request) (*Response, error) {
+	response, err := send(ctx, request)
+	for apierror.ReasonOf(err) == apierror.OutcomeUnknown && wait.Sleep(ctx, maxBackoff) == nil {
+		if response, err = send(ctx, request); err != nil {
+			err = getOutcome(apierror.From(err), true)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return response, nil
+}

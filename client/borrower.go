@@ -1,0 +1,151 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	minSettlementPollInterval = 50 * time.Millisecond
+	maxSettlementPollInterval = time.Second
+)
+
+// History describes the claims that a borrower needs for one wallet.
+type History struct {
+	Wallet      common.Address
+	Filter      *claim.Filter
+	FirstHeight uint64
+	// ThroughHeight is nil for the height of the latest committed checkpoint.
+	ThroughHeight *uint64
+	// Bond and WindowMs apply to each new claim. Zero stands for the registry's minimum.
+	Bond, WindowMs uint64
+}
+
+// ClaimHistory seals claims over the ranges of history that no final or open claim with at least the same
+// bond and window covers yet. On an error it also returns the claims that it has sealed.
+func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceServiceClient, history History) ([]*bcrv1.SubmitClaimResponse, error) {
+	registry, err := a.client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	if err != nil {
+		return nil, err
+	}
+	scope, err := history.getScope(registry)
+	if err != nil {
+		return nil, err
+	}
+	gaps, err := a.client.GetGaps(ctx, &bcrv1.GetGapsRequest{
+		Wallet: ledger.FormatAddress(history.Wallet),
+		Policy: &bcrv1.Policy{
+			Filter:      scope.Filter.ToEncodedProto(),
+			FirstHeight: scope.FromHeight,
+			MinBond:     history.Bond,
+			MinWindowMs: history.WindowMs,
+			Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: scope.ThroughHeight},
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	bond := cmp.Or(history.Bond, registry.GetLimits().GetMinBond())
+	windowMs := cmp.Or(history.WindowMs, registry.GetLimits().GetMinWindowMs())
+	var seals []*bcrv1.SubmitClaimResponse
+	for _, gap := range gaps.GetRanges() {
+		scope.FromHeight, scope.ThroughHeight = gap.GetFromHeight(), gap.GetThroughHeight()
+		gapSeals, err := a.ClaimScope(ctx, source, scope, bond, windowMs)
+		seals = append(seals, gapSeals...)
+		if err != nil {
+			return seals, err
+		}
+	}
+	return seals, nil
+}
+
+func (h History) getScope(registry *bcrv1.GetRegistryResponse) (claim.Scope, error) {
+	source, _, err := ledger.SourceFromProto(registry.GetSource())
+	if err != nil {
+		return claim.Scope{}, err
+	}
+	if registry.GetCheckpoint() == nil {
+		return claim.Scope{}, apierror.New(apierror.RangeNotAttested, "the registry has no checkpoint yet")
+	}
+	headHeight := registry.GetCheckpoint().GetHeight()
+	scope := claim.Scope{
+		SourceID:      source.ID,
+		FromHeight:    max(h.FirstHeight, source.FirstHeight),
+		ThroughHeight: *cmp.Or(h.ThroughHeight, &headHeight),
+		Subject:       &h.Wallet,
+		Filter:        h.Filter,
+	}
+	return scope, cmp.Or(scope.Validate(), scope.CheckAttested(source, headHeight))
+}
+
+// ClaimScope seals claims over adjacent ranges that together cover scope, each with at most claim.MaxMembers
+// members and its own bond. On an error it also returns the claims that it has sealed.
+//
+// The source chooses only the members and where the range is split. A source that omits an event costs the
+// account its bond.
+func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, bond, windowMs uint64) ([]*bcrv1.SubmitClaimResponse, error) {
+	var seals []*bcrv1.SubmitClaimResponse
+	for {
+		statement := claim.Claim{Scope: scope, Bond: bond, WindowMs: windowMs}
+		provenMembers, err := prepareClaim(ctx, source, &statement)
+		if err != nil {
+			return seals, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
+		}
+		seal, err := a.SubmitClaim(ctx, statement, provenMembers)
+		if err != nil {
+			return seals, err
+		}
+		seals = append(seals, seal)
+		if statement.ThroughHeight == scope.ThroughHeight {
+			return seals, nil
+		}
+		scope.FromHeight = statement.ThroughHeight + 1
+	}
+}
+
+// prepareClaim sets the statement's member count and root, and lowers its ThroughHeight if the source splits
+// the range.
+func prepareClaim(ctx context.Context, source bcrv1connect.SourceServiceClient, statement *claim.Claim) (provenMembers []byte, err error) {
+	response, err := source.PrepareClaim(ctx, &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto()})
+	if err != nil {
+		return nil, err
+	}
+	prepared, err := claim.FromProto(response.GetClaim())
+	if err != nil {
+		return nil, fmt.Errorf("the source returned an invalid claim: %w", err)
+	}
+	if prepared.ThroughHeight < statement.FromHeight || prepared.ThroughHeight > statement.ThroughHeight {
+		return nil, fmt.Errorf("the source returned through_height %d, outside the requested range", prepared.ThroughHeight)
+	}
+	statement.ThroughHeight, statement.MemberCount, statement.MembersRoot = prepared.ThroughHeight, prepared.MemberCount, prepared.MembersRoot
+	return response.GetProvenMembers(), nil
+}
+
+// WaitForSettlement returns the claim once it is no longer open. It waits through outages until ctx ends.
+func (c *Client) WaitForSettlement(ctx context.Context, claimID string) (*bcrv1.SealedClaim, error) {
+	startTime := time.Now()
+	for {
+		response, err := c.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: claimID})
+		if err == nil && response.GetClaim().GetStatus() != bcrv1.ClaimStatus_CLAIM_STATUS_OPEN {
+			return response.GetClaim(), nil
+		}
+		if err != nil && !apierror.IsRetryable(err) {
+			return nil, err
+		}
+		interval := min(max(time.Since(startTime)/20, minSettlementPollInterval), maxSettlementPollInterval)
+		if err := wait.Sleep(ctx, interval); err != nil {
+			return nil, fmt.Errorf("wait for claim %s: %w", claimID, err)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// connectionFlags are the flags with which a command finds the registry and the source.
+type connectionFlags struct {
+	genesisPath  string
+	registryURLs []string
+	sourceURLs   []string
+}
+
+func (f *connectionFlags) bind(command *cobra.Command) {
+	flags := command.PersistentFlags()
+	flags.StringVar(&f.genesisPath, "genesis", os.Getenv("BCR_GENESIS"), "the registry's genesis `file` (BCR_GENESIS)")
+	flags.StringSliceVar(&f.registryURLs, "registry", getEnvList("BCR_REGISTRY"), "replica `URLs` in place of those in genesis (BCR_REGISTRY)")
+}
+
+func (f *connectionFlags) bindSource(command *cobra.Command) {
+	command.PersistentFlags().StringSliceVar(&f.sourceURLs, "source", getEnvList("BCR_SOURCE"), "source `URL` (BCR_SOURCE)")
+}
+
+func getEnvList(name string) []string {
+	return strings.Fields(strings.ReplaceAll(os.Getenv(name), ",", " "))
+}
+
+func (f *connectionFlags) loadGenesis() (*genesis.Genesis, error) {
+	if f.genesisPath == "" {
+		return nil, errors.New("set --genesis or BCR_GENESIS to the registry's genesis file")
+	}
+	return genesis.Load(f.genesisPath)
+}
+
+func (f *connectionFlags) getClientConfig() (client.Config, error) {
+	config := client.Config{ReplicaURLs: f.registryURLs}
+	if f.genesisPath == "" {
+		return config, nil
+	}
+	loaded, err := f.loadGenesis()
+	if err != nil {
+		return config, err
+	}
+	config.CACertificate = loaded.CACertificate
+	if len(config.ReplicaURLs) == 0 {
+		config.ReplicaURLs = loaded.ListClientURLs()
+	}
+	return config, nil
+}
+
+func (f *connectionFlags) newClient() (*client.Client, error) {
+	config, err := f.getClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	if len(config.ReplicaURLs) == 0 {
+		return nil, errors.New("no registry is named: set --genesis (BCR_GENESIS) or --registry (BCR_REGISTRY)")
+	}
+	return client.New(config)
+}
+
+func (f *connectionFlags) newHTTPClient() (*http.Client, error) {
+	config, err := f.getClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return client.NewHTTPClient(config.CACertificate)
+}
+
+func (f *connectionFlags) newSources() ([]bcrv1connect.SourceServiceClient, error) {
+	if len(f.sourceURLs) == 0 {
+		return nil, errors.New("no source is named: set --source or BCR_SOURCE")
+	}
+	httpClient, err := f.newHTTPClient()
+	if err != nil {
+		return nil, err
+	}
+	var sources []bcrv1connect.SourceServiceClient
+	for _, url := range f.sourceURLs {
+		if _, err := genesis.ParseURL(url); err != nil {
+			return nil, fmt.Errorf("source %w", err)
+		}
+		sources = append(sources, bcrv1connect.NewSourceServiceClient(httpClient, url, client.WithDefaults()))
+	}
+	return sources, nil
+}
+
+// newSource returns a client of the first source.
+func (f *connectionFlags) newSource() (bcrv1connect.SourceServiceClient, error) {
+	sources, err := f.newSources()
+	if err != nil {
+		return nil, err
+	}
+	return sources[0], nil
+}

@@ -1,0 +1,84 @@
+package genesis
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const formatVersion = 1
+
+// document is the JSON form of a Genesis.
+type document struct {
+	FormatVersion int `json:"format_version"`
+	Genesis
+	// Descriptor is a bcrv1.SourceDescriptor, as in the source's source.json.
+	Descriptor json.RawMessage `json:"source"`
+}
+
+// Load reads and validates the genesis file at path.
+func Load(path string) (*Genesis, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read genesis: %w", err)
+	}
+	genesis, err := Parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("genesis file %s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+// Parse decodes and validates the content of a genesis file.
+func Parse(content []byte) (*Genesis, error) {
+	var parsed document
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&parsed); err != nil {
+		return nil, err
+	}
+	if parsed.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("format_version is %d, but this release reads %d", parsed.FormatVersion, formatVersion)
+	}
+	var descriptor bcrv1.SourceDescriptor
+	err := protojson.Unmarshal(parsed.Descriptor, &descriptor)
+	if err == nil {
+		parsed.Source, parsed.Attestors, err = ledger.SourceFromProto(&descriptor)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("source: %w", err)
+	}
+	if err := parsed.Validate(); err != nil {
+		return nil, err
+	}
+	return &parsed.Genesis, nil
+}
+
+// Encode validates g and returns the content of its file.
+func (g *Genesis) Encode() ([]byte, error) {
+	if err := g.Validate(); err != nil {
+		return nil, err
+	}
+	descriptor, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(g.Source.ToProto(g.Attestors))
+	if err != nil {
+		return nil, err
+	}
+	content, err := json.MarshalIndent(document{formatVersion, *g, descriptor}, "", "  ")
+	return append(content, '\n'), err
+}
+
+// Save validates g and atomically writes it to path.
+func (g *Genesis) Save(path string) error {
+	content, err := g.Encode()
+	if err != nil {
+		return fmt.Errorf("genesis: %w", err)
+	}
+	return renameio.WriteFile(path, content, 0o644)
+}
