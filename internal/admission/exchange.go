@@ -1,0 +1,131 @@
+package admission
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+)
+
+// expiredDeadline makes pending and future I/O fail.
+var expiredDeadline = time.Unix(1, 0)
+
+// Exchange is an admitted request with its complete body. It is also the request's http.ResponseWriter, through
+// which the Gate detects a client that stops reading. It belongs to the handler's goroutine.
+type Exchange struct {
+	http.ResponseWriter
+	// Body is valid until Close.
+	Body []byte
+
+	gate   *Gate
+	ticket *ticket
+	buffer *[]byte
+}
+
+// Admit charges the request by its Content-Length, and only then reads its body. A body of unknown length is
+// charged as it arrives. An error is a refusal. The caller must close the Exchange before its handler returns.
+func (g *Gate) Admit(writer http.ResponseWriter, request *http.Request) (*Exchange, error) {
+	if err := g.checkLength(request.ContentLength); err != nil {
+		return nil, err
+	}
+	// The spare byte lets the last read report io.EOF without a larger buffer.
+	bufferBytes := roundBufferSize(int(request.ContentLength) + 1)
+	admitted, err := g.admit(request.RemoteAddr, bufferBytes)
+	if err != nil {
+		return nil, err
+	}
+	exchange := &Exchange{ResponseWriter: writer, gate: g, ticket: admitted, buffer: getBuffer(bufferBytes)}
+	err = exchange.readBody(request.Body)
+	if evicted := g.unblock(admitted); evicted {
+		err = errStalled
+	}
+	if err != nil {
+		exchange.Close()
+		return nil, err
+	}
+	return exchange, nil
+}
+
+func (g *Gate) checkLength(byteCount int64) error {
+	if byteCount > int64(g.limits.MaxRequestBytes) {
+		return apierror.New(apierror.LimitExceeded, "the request body exceeds the limit of %d bytes", g.limits.MaxRequestBytes)
+	}
+	return nil
+}
+
+func (e *Exchange) readBody(body io.Reader) error {
+	for length, nextProgress := 0, 0; ; {
+		if length >= nextProgress {
+			e.gate.block(e.ticket, e.abortRead)
+			nextProgress = length + progressBytes
+		}
+		if length == len(*e.buffer) {
+			if err := e.doubleBuffer(); err != nil {
+				return err
+			}
+		}
+		count, readErr := body.Read((*e.buffer)[length:])
+		length += count
+		if err := e.gate.checkLength(int64(length)); err != nil {
+			return err
+		}
+		if errors.Is(readErr, io.EOF) {
+			e.Body = (*e.buffer)[:length:length]
+			return nil
+		}
+		if readErr != nil {
+			return apierror.New(apierror.Unavailable, "read the request body: %v", readErr)
+		}
+	}
+}
+
+func (e *Exchange) doubleBuffer() error {
+	if err := e.gate.grow(e.ticket, len(*e.buffer)); err != nil {
+		return err
+	}
+	larger := getBuffer(2 * len(*e.buffer))
+	copy(*larger, *e.buffer)
+	putBuffer(e.buffer)
+	e.buffer = larger
+	return nil
+}
+
+// Write implements http.ResponseWriter.
+func (e *Exchange) Write(data []byte) (int, error) {
+	defer e.gate.unblock(e.ticket)
+	written := 0
+	for chunk := range slices.Chunk(data, progressBytes) {
+		e.gate.block(e.ticket, e.abortWrite)
+		count, err := e.ResponseWriter.Write(chunk)
+		written += count
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// Flush implements http.Flusher. A failure surfaces in the next Write.
+func (e *Exchange) Flush() {
+	e.gate.block(e.ticket, e.abortWrite)
+	defer e.gate.unblock(e.ticket)
+	_ = http.NewResponseController(e.ResponseWriter).Flush()
+}
+
+// Close returns the request's charge and recycles Body.
+func (e *Exchange) Close() {
+	e.gate.release(e.ticket)
+	putBuffer(e.buffer)
+}
+
+// abortRead and abortWrite run on the evicting goroutine. They fail only if the connection is already closed.
+func (e *Exchange) abortRead() {
+	_ = http.NewResponseController(e.ResponseWriter).SetReadDeadline(expiredDeadline)
+}
+
+func (e *Exchange) abortWrite() {
+	_ = http.NewResponseController(e.ResponseWriter).SetWriteDeadline(expiredDeadline)
+}

@@ -1,0 +1,237 @@
+// Package admission bounds the memory and CPU that client requests use. A Gate admits requests by size
+// before their bodies are read, and a Scheduler shares a fixed number of workers fairly between clients.
+package admission
+
+import (
+	"container/list"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+)
+
+const (
+	// progressBytes is the amount that a client must send or receive to count as making progress.
+	progressBytes = 64 << 10
+	// StallTimeout is the time without progress after which EvictStalled aborts a request.
+	StallTimeout = 5 * time.Second
+	// contendedStallTimeout replaces StallTimeout when another request needs the capacity.
+	contendedStallTimeout = 250 * time.Millisecond
+	// fairShareRequests is the number of concurrent requests up to which a connection is within its fair share.
+	fairShareRequests = 16
+)
+
+// Limits configures a Gate.
+type Limits struct {
+	// CapacityBytes bounds the total charge of the admitted requests. The last one admitted may exceed it, so
+	// that a large request is as likely to be admitted as a small one.
+	CapacityBytes int
+	// OverheadBytes is charged for each request in addition to its body: goroutine, decoded form and response.
+	OverheadBytes int
+	// MaxRequestBytes bounds one request body.
+	MaxRequestBytes int
+}
+
+// Gate admits one class of requests against a memory budget. It never queues: a request is admitted or
+// refused at once.
+//
+// The budget is tiered so that no client can take all of it. Past one half, a connection that exceeds
+// fairShareRequests is refused. Past three quarters, so is a host that holds more than one half. Large bodies
+// that are still arriving hold at most one half together, and a request whose client makes no progress loses
+// its share to the next request that needs it.
+type Gate struct {
+	limits Limits
+
+	mutex              sync.Mutex
+	usedBytes          int
+	arrivingBytes      int
+	hostBytes          map[string]int
+	connectionRequests map[string]int
+	// blocked holds the tickets that wait for their client, in order of ticket.blockedSince.
+	blocked  list.List
+	lastShed time.Time
+}
+
+// ticket is one admitted request. Gate.mutex guards its fields.
+type ticket struct {
+	address       string
+	chargedBytes  int
+	arrivingBytes int
+	released      bool
+
+	// These are set while the request waits for its client. abort makes the pending read or write fail.
+	blockedElement *list.Element
+	blockedSince   time.Time
+	abort          func()
+}
+
+// NewGate returns a Gate without admitted requests.
+func NewGate(limits Limits) *Gate {
+	return &Gate{limits: limits, hostBytes: map[string]int{}, connectionRequests: map[string]int{}}
+}
+
+// GetUsedBytes returns the total charge of the admitted requests.
+func (g *Gate) GetUsedBytes() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.usedBytes
+}
+
+// GetLastShedTime returns when the gate last refused a connection that was within its fair share.
+func (g *Gate) GetLastShedTime() time.Time {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.lastShed
+}
+
+// EvictStalled aborts the requests that have made no progress for StallTimeout. Call it periodically.
+func (g *Gate) EvictStalled() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.evictUntil(StallTimeout, func() bool { return false })
+}
+
+// admit charges a new request from address (host:port) whose body needs bufferBytes.
+func (g *Gate) admit(address string, bufferBytes int) (*ticket, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if err := g.reclaimCapacity(address, bufferBytes); err != nil {
+		return nil, err
+	}
+	admitted := &ticket{address: address}
+	g.connectionRequests[address]++
+	g.charge(admitted, g.limits.OverheadBytes, bufferBytes)
+	return admitted, nil
+}
+
+// grow charges bufferBytes more, for a body of unknown length.
+func (g *Gate) grow(admitted *ticket, bufferBytes int) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if err := g.reclaimCapacity(admitted.address, bufferBytes); err != nil {
+		return err
+	}
+	if admitted.released {
+		return errStalled
+	}
+	g.charge(admitted, 0, bufferBytes)
+	return nil
+}
+
+var (
+	errFull    = apierror.New(apierror.Overloaded, "the replica is at its admission limit for this kind of request")
+	errStalled = apierror.New(apierror.Overloaded, "the request body arrived too slowly")
+)
+
+func (g *Gate) reclaimCapacity(address string, bufferBytes int) error {
+	if g.evictUntil(contendedStallTimeout, func() bool { return g.hasCapacity(address, bufferBytes) }) {
+		return nil
+	}
+	if g.connectionRequests[address] < fairShareRequests {
+		g.lastShed = time.Now()
+	}
+	return errFull
+}
+
+func (g *Gate) hasCapacity(address string, bufferBytes int) bool {
+	half := g.limits.CapacityBytes / 2
+	switch {
+	case bufferBytes > progressBytes && g.arrivingBytes >= half:
+		return false
+	case g.connectionRequests[address] >= fairShareRequests:
+		return g.usedBytes < half
+	case g.hostBytes[getHost(address)] > half:
+		return g.usedBytes < half+half/2
+	default:
+		return g.usedBytes < g.limits.CapacityBytes
+	}
+}
+
+// evictUntil aborts requests that have been blocked for timeout, oldest first, until isDone returns true.
+// It reports whether that happened.
+func (g *Gate) evictUntil(timeout time.Duration, isDone func() bool) bool {
+	for !isDone() {
+		front := g.blocked.Front()
+		if front == nil {
+			return false
+		}
+		oldest := front.Value.(*ticket)
+		if time.Since(oldest.blockedSince) < timeout {
+			return false
+		}
+		oldest.abort()
+		g.releaseLocked(oldest)
+	}
+	return true
+}
+
+func (g *Gate) charge(admitted *ticket, overheadBytes, bufferBytes int) {
+	admitted.chargedBytes += overheadBytes + bufferBytes
+	g.usedBytes += overheadBytes + bufferBytes
+	g.hostBytes[getHost(admitted.address)] += overheadBytes + bufferBytes
+	if bufferBytes > progressBytes {
+		admitted.arrivingBytes += bufferBytes
+		g.arrivingBytes += bufferBytes
+	}
+}
+
+// block records that the request waits for its client from now on. Calling it again records progress.
+func (g *Gate) block(admitted *ticket, abort func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if admitted.released {
+		return
+	}
+	admitted.blockedSince, admitted.abort = time.Now(), abort
+	if admitted.blockedElement == nil {
+		admitted.blockedElement = g.blocked.PushBack(admitted)
+	} else {
+		g.blocked.MoveToBack(admitted.blockedElement)
+	}
+}
+
+// unblock ends the wait, after which abort is not called. It reports whether the request was evicted.
+func (g *Gate) unblock(admitted *ticket) (evicted bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.unblockLocked(admitted)
+	return admitted.released
+}
+
+func (g *Gate) unblockLocked(admitted *ticket) {
+	if admitted.blockedElement != nil {
+		g.blocked.Remove(admitted.blockedElement)
+		admitted.blockedElement = nil
+	}
+	g.arrivingBytes -= admitted.arrivingBytes
+	admitted.arrivingBytes = 0
+}
+
+// release returns the request's charge, unless an eviction already did.
+func (g *Gate) release(admitted *ticket) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !admitted.released {
+		g.releaseLocked(admitted)
+	}
+}
+
+func (g *Gate) releaseLocked(admitted *ticket) {
+	g.unblockLocked(admitted)
+	admitted.released = true
+	g.usedBytes -= admitted.chargedBytes
+	subtractCount(g.hostBytes, getHost(admitted.address), admitted.chargedBytes)
+	subtractCount(g.connectionRequests, admitted.address, 1)
+}
+
+func subtractCount(counts map[string]int, key string, amount int) {
+	if counts[key] -= amount; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+// getHost removes the port from address.
+func getHost(address string) string {
+	return address[:max(0, strings.LastIndexByte(address, ':'))]
+}
