@@ -557,6 +557,272 @@ func (x *UnfreezeResponse) GetCommitIndex() uint64 {
 	return 0
 }
 
+type VouchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must be the answering replica.
+	ReplicaId     uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *VouchRequest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+type VouchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchResponse) Reset() {
+	*x = VouchResponse{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchResponse) ProtoMessage() {}
+
+func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
+func (*VouchResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *VouchResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+type PinStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinStateRequest) Reset() {
+	*x = PinStateRequest{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinStateRequest) ProtoMessage() {}
+
+func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinStateRequest.ProtoReflect.Descriptor instead.
+func (*PinStateRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+type PinStateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinStateResponse) Reset() {
+	*x = PinStateResponse{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinStateResponse) ProtoMessage() {}
+
+func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinStateResponse.ProtoReflect.Descriptor instead.
+func (*PinStateResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PinStateResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+type GetStateHashRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As returned by PinState.
+	CommitIndex   uint64 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStateHashRequest) Reset() {
+	*x = GetStateHashRequest{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStateHashRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStateHashRequest) ProtoMessage() {}
+
+func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
+func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetStateHashRequest) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+type GetStateHashResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	StateHash     string                 `protobuf:"bytes,2,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStateHashResponse) Reset() {
+	*x = GetStateHashResponse{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStateHashResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStateHashResponse) ProtoMessage() {}
+
+func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
+func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetStateHashResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *GetStateHashResponse) GetStateHash() string {
+	if x != nil {
+		return x.StateHash
+	}
+	return ""
+}
+
 var File_bcr_v1_admin_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_admin_proto_rawDesc = "" +
@@ -588,7 +854,21 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\tattestors\x18\x01 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\x12(\n" +
 	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\"5\n" +
 	"\x10UnfreezeResponse\x12!\n" +
-	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex2\xc4\x03\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"-\n" +
+	"\fVouchRequest\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\"2\n" +
+	"\rVouchResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"\x11\n" +
+	"\x0fPinStateRequest\"5\n" +
+	"\x10PinStateResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"8\n" +
+	"\x13GetStateHashRequest\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"X\n" +
+	"\x14GetStateHashResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
+	"\n" +
+	"state_hash\x18\x02 \x01(\tR\tstateHash2\x84\x05\n" +
 	"\fAdminService\x12C\n" +
 	"\n" +
 	"AddReplica\x12\x19.bcr.v1.AddReplicaRequest\x1a\x1a.bcr.v1.AddReplicaResponse\x12L\n" +
@@ -596,7 +876,10 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\x0eTransferLeader\x12\x1d.bcr.v1.TransferLeaderRequest\x1a\x1e.bcr.v1.TransferLeaderResponse\x12O\n" +
 	"\x0eSetSweepQuorum\x12\x1d.bcr.v1.SetSweepQuorumRequest\x1a\x1e.bcr.v1.SetSweepQuorumResponse\x12@\n" +
 	"\tSetLimits\x12\x18.bcr.v1.SetLimitsRequest\x1a\x19.bcr.v1.SetLimitsResponse\x12=\n" +
-	"\bUnfreeze\x12\x17.bcr.v1.UnfreezeRequest\x1a\x18.bcr.v1.UnfreezeResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
+	"\bUnfreeze\x12\x17.bcr.v1.UnfreezeRequest\x1a\x18.bcr.v1.UnfreezeResponse\x124\n" +
+	"\x05Vouch\x12\x14.bcr.v1.VouchRequest\x1a\x15.bcr.v1.VouchResponse\x12=\n" +
+	"\bPinState\x12\x17.bcr.v1.PinStateRequest\x1a\x18.bcr.v1.PinStateResponse\x12I\n" +
+	"\fGetStateHash\x12\x1b.bcr.v1.GetStateHashRequest\x1a\x1c.bcr.v1.GetStateHashResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
 var (
 	file_bcr_v1_admin_proto_rawDescOnce sync.Once
@@ -610,7 +893,7 @@ func file_bcr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_admin_proto_rawDescData
 }
 
-var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_bcr_v1_admin_proto_goTypes = []any{
 	(*AddReplicaRequest)(nil),      // 0: bcr.v1.AddReplicaRequest
 	(*AddReplicaResponse)(nil),     // 1: bcr.v1.AddReplicaResponse
@@ -624,30 +907,42 @@ var file_bcr_v1_admin_proto_goTypes = []any{
 	(*SetLimitsResponse)(nil),      // 9: bcr.v1.SetLimitsResponse
 	(*UnfreezeRequest)(nil),        // 10: bcr.v1.UnfreezeRequest
 	(*UnfreezeResponse)(nil),       // 11: bcr.v1.UnfreezeResponse
-	(*Replica)(nil),                // 12: bcr.v1.Replica
-	(*SweepQuorum)(nil),            // 13: bcr.v1.SweepQuorum
-	(*Limits)(nil),                 // 14: bcr.v1.Limits
-	(*AttestorSet)(nil),            // 15: bcr.v1.AttestorSet
+	(*VouchRequest)(nil),           // 12: bcr.v1.VouchRequest
+	(*VouchResponse)(nil),          // 13: bcr.v1.VouchResponse
+	(*PinStateRequest)(nil),        // 14: bcr.v1.PinStateRequest
+	(*PinStateResponse)(nil),       // 15: bcr.v1.PinStateResponse
+	(*GetStateHashRequest)(nil),    // 16: bcr.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 17: bcr.v1.GetStateHashResponse
+	(*Replica)(nil),                // 18: bcr.v1.Replica
+	(*SweepQuorum)(nil),            // 19: bcr.v1.SweepQuorum
+	(*Limits)(nil),                 // 20: bcr.v1.Limits
+	(*AttestorSet)(nil),            // 21: bcr.v1.AttestorSet
 }
 var file_bcr_v1_admin_proto_depIdxs = []int32{
-	12, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
-	13, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
-	14, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
-	15, // 3: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
+	18, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
+	19, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
+	20, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
+	21, // 3: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
 	0,  // 4: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
 	2,  // 5: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
 	4,  // 6: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
 	6,  // 7: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
 	8,  // 8: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
 	10, // 9: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
-	1,  // 10: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
-	3,  // 11: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
-	5,  // 12: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
-	7,  // 13: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
-	9,  // 14: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
-	11, // 15: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
+	12, // 10: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
+	14, // 11: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
+	16, // 12: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
+	1,  // 13: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
+	3,  // 14: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
+	5,  // 15: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
+	7,  // 16: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
+	9,  // 17: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
+	11, // 18: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
+	13, // 19: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
+	15, // 20: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
+	17, // 21: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -665,7 +960,7 @@ func file_bcr_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_admin_proto_rawDesc), len(file_bcr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -48,6 +48,13 @@ const (
 	AdminServiceSetLimitsProcedure = "/bcr.v1.AdminService/SetLimits"
 	// AdminServiceUnfreezeProcedure is the fully-qualified name of the AdminService's Unfreeze RPC.
 	AdminServiceUnfreezeProcedure = "/bcr.v1.AdminService/Unfreeze"
+	// AdminServiceVouchProcedure is the fully-qualified name of the AdminService's Vouch RPC.
+	AdminServiceVouchProcedure = "/bcr.v1.AdminService/Vouch"
+	// AdminServicePinStateProcedure is the fully-qualified name of the AdminService's PinState RPC.
+	AdminServicePinStateProcedure = "/bcr.v1.AdminService/PinState"
+	// AdminServiceGetStateHashProcedure is the fully-qualified name of the AdminService's GetStateHash
+	// RPC.
+	AdminServiceGetStateHashProcedure = "/bcr.v1.AdminService/GetStateHash"
 )
 
 // AdminServiceClient is a client for the bcr.v1.AdminService service.
@@ -61,6 +68,12 @@ type AdminServiceClient interface {
 	SetLimits(context.Context, *v1.SetLimitsRequest) (*v1.SetLimitsResponse, error)
 	// Ends a freeze with a new attestor epoch.
 	Unfreeze(context.Context, *v1.UnfreezeRequest) (*v1.UnfreezeResponse, error)
+	// Declares that the answering replica's disk is current, so that it starts without hearing from enough voters.
+	Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error)
+	// Makes every replica retain its state at one commit index, for GetStateHash.
+	PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error)
+	// Hashes the answering replica's pinned state. It reads the whole state.
+	GetStateHash(context.Context, *v1.GetStateHashRequest) (*v1.GetStateHashResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the bcr.v1.AdminService service. By default, it
@@ -110,6 +123,24 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Unfreeze")),
 			connect.WithClientOptions(opts...),
 		),
+		vouch: connect.NewClient[v1.VouchRequest, v1.VouchResponse](
+			httpClient,
+			baseURL+AdminServiceVouchProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Vouch")),
+			connect.WithClientOptions(opts...),
+		),
+		pinState: connect.NewClient[v1.PinStateRequest, v1.PinStateResponse](
+			httpClient,
+			baseURL+AdminServicePinStateProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("PinState")),
+			connect.WithClientOptions(opts...),
+		),
+		getStateHash: connect.NewClient[v1.GetStateHashRequest, v1.GetStateHashResponse](
+			httpClient,
+			baseURL+AdminServiceGetStateHashProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetStateHash")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -121,6 +152,9 @@ type adminServiceClient struct {
 	setSweepQuorum *connect.Client[v1.SetSweepQuorumRequest, v1.SetSweepQuorumResponse]
 	setLimits      *connect.Client[v1.SetLimitsRequest, v1.SetLimitsResponse]
 	unfreeze       *connect.Client[v1.UnfreezeRequest, v1.UnfreezeResponse]
+	vouch          *connect.Client[v1.VouchRequest, v1.VouchResponse]
+	pinState       *connect.Client[v1.PinStateRequest, v1.PinStateResponse]
+	getStateHash   *connect.Client[v1.GetStateHashRequest, v1.GetStateHashResponse]
 }
 
 // AddReplica calls bcr.v1.AdminService.AddReplica.
@@ -177,6 +211,33 @@ func (c *adminServiceClient) Unfreeze(ctx context.Context, req *v1.UnfreezeReque
 	return nil, err
 }
 
+// Vouch calls bcr.v1.AdminService.Vouch.
+func (c *adminServiceClient) Vouch(ctx context.Context, req *v1.VouchRequest) (*v1.VouchResponse, error) {
+	response, err := c.vouch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PinState calls bcr.v1.AdminService.PinState.
+func (c *adminServiceClient) PinState(ctx context.Context, req *v1.PinStateRequest) (*v1.PinStateResponse, error) {
+	response, err := c.pinState.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetStateHash calls bcr.v1.AdminService.GetStateHash.
+func (c *adminServiceClient) GetStateHash(ctx context.Context, req *v1.GetStateHashRequest) (*v1.GetStateHashResponse, error) {
+	response, err := c.getStateHash.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminServiceHandler is an implementation of the bcr.v1.AdminService service.
 type AdminServiceHandler interface {
 	// Adds a learner, and promotes it to a voter once it has the log and the bodies.
@@ -188,6 +249,12 @@ type AdminServiceHandler interface {
 	SetLimits(context.Context, *v1.SetLimitsRequest) (*v1.SetLimitsResponse, error)
 	// Ends a freeze with a new attestor epoch.
 	Unfreeze(context.Context, *v1.UnfreezeRequest) (*v1.UnfreezeResponse, error)
+	// Declares that the answering replica's disk is current, so that it starts without hearing from enough voters.
+	Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error)
+	// Makes every replica retain its state at one commit index, for GetStateHash.
+	PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error)
+	// Hashes the answering replica's pinned state. It reads the whole state.
+	GetStateHash(context.Context, *v1.GetStateHashRequest) (*v1.GetStateHashResponse, error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -233,6 +300,24 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Unfreeze")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceVouchHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceVouchProcedure,
+		svc.Vouch,
+		connect.WithSchema(adminServiceMethods.ByName("Vouch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServicePinStateHandler := connect.NewUnaryHandlerSimple(
+		AdminServicePinStateProcedure,
+		svc.PinState,
+		connect.WithSchema(adminServiceMethods.ByName("PinState")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceGetStateHashHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetStateHashProcedure,
+		svc.GetStateHash,
+		connect.WithSchema(adminServiceMethods.ByName("GetStateHash")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/bcr.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceAddReplicaProcedure:
@@ -247,6 +332,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceSetLimitsHandler.ServeHTTP(w, r)
 		case AdminServiceUnfreezeProcedure:
 			adminServiceUnfreezeHandler.ServeHTTP(w, r)
+		case AdminServiceVouchProcedure:
+			adminServiceVouchHandler.ServeHTTP(w, r)
+		case AdminServicePinStateProcedure:
+			adminServicePinStateHandler.ServeHTTP(w, r)
+		case AdminServiceGetStateHashProcedure:
+			adminServiceGetStateHashHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -278,4 +369,16 @@ func (UnimplementedAdminServiceHandler) SetLimits(context.Context, *v1.SetLimits
 
 func (UnimplementedAdminServiceHandler) Unfreeze(context.Context, *v1.UnfreezeRequest) (*v1.UnfreezeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.Unfreeze is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.Vouch is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.PinState is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetStateHash(context.Context, *v1.GetStateHashRequest) (*v1.GetStateHashResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.GetStateHash is not implemented"))
 }
