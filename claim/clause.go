@@ -58,9 +58,9 @@ func (c Clause) appendTerms(terms []Term) ([]Term, error) {
 	return terms, nil
 }
 
-// groupIntoClauses returns the canonical clauses: one for each topic 0 and slot mask, in that order.
-func groupIntoClauses(groups []TermGroup) []Clause {
-	groups = slices.SortedStableFunc(slices.Values(groups), func(left, right TermGroup) int {
+// Clauses returns the canonical clauses: one for each topic 0 and slot mask, in that order.
+func (f *Filter) Clauses() []Clause {
+	groups := slices.SortedStableFunc(slices.Values(f.groups), func(left, right TermGroup) int {
 		return cmp.Or(left.Topic0.Cmp(right.Topic0), cmp.Compare(left.Slots, right.Slots))
 	})
 	var clauses []Clause

@@ -78,9 +78,9 @@ func NewFilter(terms []Term) (*Filter, error) {
 		}
 		filter.groups[len(filter.groups)-1].Slots |= term.Slot.Mask()
 	}
-	filter.encoded = encodeClauses(groupIntoClauses(filter.groups))
+	filter.encoded = encodeClauses(filter.Clauses())
 	filter.hash = sha256.Sum256(filter.encoded)
-	filter.getMessage = sync.OnceValue(func() *bcrv1.Filter { return clausesToProto(groupIntoClauses(filter.groups)) })
+	filter.getMessage = sync.OnceValue(func() *bcrv1.Filter { return clausesToProto(filter.Clauses()) })
 	return filter, nil
 }
 

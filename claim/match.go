@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -73,6 +74,15 @@ func (m SlotMask) All() iter.Seq[Slot] {
 			}
 		}
 	}
+}
+
+// String returns the slots' names, separated by commas.
+func (m SlotMask) String() string {
+	var names []string
+	for slot := range m.All() {
+		names = append(names, slot.String())
+	}
+	return strings.Join(names, ", ")
 }
 
 // Match is a subject of an event, with every slot that holds it.

@@ -1,0 +1,150 @@
+package policy
+
+// Aave v3 keeps the liquidation event of v2, and Spark is a fork of v3.
+var (
+	aaveLiquidation = defineEvent(Liquidation, "user",
+		"LiquidationCall(address indexed collateralAsset, address indexed debtAsset, address indexed user, uint256, uint256, address liquidator, bool)")
+	aaveV3Borrow = defineEvent(Borrow, "onBehalfOf",
+		"Borrow(address indexed reserve, address user, address indexed onBehalfOf, uint256, uint8, uint256, uint16 indexed referralCode)")
+	aaveV3Repay = defineEvent(Repay, "user", "Repay(address indexed reserve, address indexed user, address indexed repayer, uint256, bool)")
+)
+
+// protocols lists the deployments on Ethereum mainnet. A change to its contracts or liquidation events
+// changes the built-in filters, and existing claims do not cover the added terms.
+var protocols = []Protocol{
+	{
+		Name:    "aave-v2",
+		Title:   "Aave v2",
+		Markets: "the main, AMM and Arc pools",
+		Contracts: defineContracts(
+			"0x7d2768dE32b0b80b7a3454c06BdAc94A69DDc7A9", // main
+			"0x7937D4799803FbBe595ed57278Bc4cA21f3bFfCB", // AMM
+			"0x37D7306019a38Af123e4b245Eb6C28AF552e0bB0", // Arc
+		),
+		Events: []EventLayout{
+			aaveLiquidation,
+			defineEvent(Borrow, "onBehalfOf", "Borrow(address indexed reserve, address user, address indexed onBehalfOf, uint256, uint256, uint256, uint16 indexed referral)"),
+			defineEvent(Repay, "user", "Repay(address indexed reserve, address indexed user, address indexed repayer, uint256)"),
+		},
+	},
+	{
+		Name:    "aave-v3",
+		Title:   "Aave v3",
+		Markets: "the main, Lido, EtherFi and Horizon pools",
+		Contracts: defineContracts(
+			"0x87870Bca3F3fD6335C3F4ce8392D69350B4fA4E2", // main
+			"0x4e033931ad43597d96D6bcc25c280717730B58B1", // Lido
+			"0x0AA97c284e98396202b6A04024F5E2c65026F3c0", // EtherFi
+			"0xAe05Cd22df81871bc7cC2a04BeCfb516bFe332C8", // Horizon
+		),
+		Events: []EventLayout{
+			aaveLiquidation,
+			aaveV3Borrow,
+			aaveV3Repay,
+			defineEvent(BadDebt, "user", "DeficitCreated(address indexed user, address indexed debtAsset, uint256)"),
+		},
+	},
+	{
+		Name:    "aave-v4",
+		Title:   "Aave v4",
+		Markets: "12 spokes",
+		Contracts: defineContracts(
+			"0x973a023A77420ba610f06b3858aD991Df6d85A08", // BLUECHIP_SPOKE
+			"0x58131E79531caB1d52301228d1f7b842F26B9649", // ETHENA_CORRELATED_SPOKE
+			"0xba1B3D55D249692b669A164024A838309B7508AF", // ETHENA_ECOSYSTEM_SPOKE
+			"0xD8B93635b8C6d0fF98CbE90b5988E3F2d1Cd9da1", // FOREX_SPOKE
+			"0x65407b940966954b23dfA3caA5C0702bB42984DC", // GOLD_SPOKE
+			"0x7EC68b5695e803e98a21a9A05d744F28b0a7753D", // LOMBARD_BTC_SPOKE
+			"0x94e7A5dCbE816e498b89aB752661904E2F56c485", // MAIN_SPOKE
+			"0x956d8e0A89cfa3744428C4641b5a53B56167a7f9", // USDG_PENDLE_SPOKE
+			"0xbF10BDfE177dE0336aFD7fcCF80A904E15386219", // ETHERFI_ESPOKE
+			"0x3131FE68C4722e726fe6B2819ED68e514395B9a4", // KELP_ESPOKE
+			"0xe1900480ac69f0B296841Cd01cC37546d92F35Cd", // LIDO_ESPOKE
+			"0x774b9655413c34809c1f1b16b654465A89EBE989", // USDG_MAPLE_ESPOKE
+		),
+		Events: []EventLayout{
+			defineEvent(Liquidation, "user", "LiquidationCall(uint256 indexed collateralReserveId, uint256 indexed debtReserveId, address indexed user,"+
+				" address, bool, uint256, uint256, (int256, int256, uint256), uint256, uint256, uint256)"),
+			defineEvent(Borrow, "user", "Borrow(uint256 indexed reserveId, address indexed caller, address indexed user, uint256, uint256)"),
+			defineEvent(Repay, "user", "Repay(uint256 indexed reserveId, address indexed caller, address indexed user, uint256, uint256, (int256, int256, uint256))"),
+		},
+	},
+	{
+		Name:    "spark",
+		Title:   "Spark",
+		Markets: "the SparkLend pool",
+		Contracts: defineContracts(
+			"0xC13e21B648A5Ee794902342038FF3aDAB66BE987", // pool
+		),
+		Events: []EventLayout{
+			aaveLiquidation,
+			aaveV3Borrow,
+			aaveV3Repay,
+		},
+	},
+	{
+		Name:    "compound-v2",
+		Title:   "Compound v2",
+		Markets: "20 cToken markets",
+		Contracts: defineContracts(
+			"0xe65cdb6479bac1e22340e4e755fae7e509ecd06c", // cAAVE
+			"0x6C8c6b02E7b2BE14d4fA6022Dfd6d75921D90E4E", // cBAT
+			"0x70e36f6bf80a52b3b46b3af8e106cc0ed743e8e4", // cCOMP
+			"0x5d3a536E4D6DbD6114cc1Ead35777bAB948E3643", // cDAI
+			"0x4Ddc2D193948926D02f9B1fE9e1daa0718270ED5", // cETH
+			"0xface851a4921ce59e912d19329929ce6da6eb0c7", // cLINK
+			"0x95b4eF2869eBD94BEb4eEE400a99824BF5DC325b", // cMKR
+			"0x158079Ee67Fce2f58472A96584A73C7Ab9AC95c1", // cREP
+			"0xF5DCe57282A584D2746FaF1593d3121Fcac444dC", // cSAI
+			"0x4b0181102a0112a2ef11abee5563bb4a3176c9d7", // cSUSHI
+			"0x12392f67bdf24fae0af363c24ac620a2f67dad86", // cTUSD
+			"0x35a18000230da775cac24873d00ff85bccded550", // cUNI
+			"0x39AA39c021dfbaE8faC545936693aC917d5E7563", // cUSDC
+			"0xf650C3d88D12dB855b8bf7D11Be6C55A4e07dCC9", // cUSDT
+			"0xC11b1268C1A384e55C48c2391d8d480264A3A7F4", // cWBTC
+			"0xccF4429DB6322D5C611ee964527D42E5d685DD6a", // cWBTC2
+			"0x80a2ae356fc9ef4305676f7a3e2ed04e12c33946", // cYFI
+			"0xB3319f5D18Bc0D84dD1b4825Dcde5d5f7266d407", // cZRX
+			"0x041171993284df560249B57358F931D9eB7b925D", // cUSDP, from third-party lists
+			"0x7713DD9Ca933848F6819F38B8352D9A15EA73F67", // cFEI, from third-party lists
+		),
+		Events: []EventLayout{
+			defineEvent(Liquidation, "borrower", "LiquidateBorrow(address liquidator, address borrower, uint256, address, uint256)"),
+			defineEvent(Borrow, "borrower", "Borrow(address borrower, uint256, uint256, uint256)"),
+			defineEvent(Repay, "borrower", "RepayBorrow(address, address borrower, uint256, uint256, uint256)"),
+		},
+	},
+	{
+		Name:    "compound-v3",
+		Title:   "Compound v3",
+		Markets: "the USDC, WETH, USDT, wstETH, USDS and WBTC markets",
+		Contracts: defineContracts(
+			"0xc3d688B66703497DAA19211EEdff47f25384cdc3", // USDC
+			"0xA17581A9E3356d9A858b789D68B4d866e593aE94", // WETH
+			"0x3Afdc9BCA9213A35503b077a6072F3D0d5AB0840", // USDT
+			"0x3D0bb1ccaB520A66e607822fC55BC921738fAFE3", // wstETH
+			"0x5D409e56D886231aDAf00c8775665AD0f9897b56", // USDS
+			"0xe85Dc543813B8c2CFEaAc371517b925a166a9293", // WBTC
+		),
+		Events: []EventLayout{
+			defineEvent(Liquidation, "borrower", "AbsorbDebt(address indexed absorber, address indexed borrower, uint256, uint256)"),
+			defineEvent(Liquidation, "borrower", "AbsorbCollateral(address indexed absorber, address indexed borrower, address indexed asset, uint256, uint256)"),
+			// These two also report plain withdrawals and deposits.
+			defineEvent(Borrow, "src", "Withdraw(address indexed src, address indexed to, uint256)"),
+			defineEvent(Repay, "dst", "Supply(address indexed from, address indexed dst, uint256)"),
+		},
+	},
+	{
+		Name:    "morpho-blue",
+		Title:   "Morpho Blue",
+		Markets: "all markets",
+		Contracts: defineContracts(
+			"0xBBBBBbbBBb9cC5e90e3b3Af64bdAF62C37EEFFCb", // all markets
+		),
+		Events: []EventLayout{
+			defineEvent(Liquidation, "borrower", "Liquidate(bytes32 indexed id, address indexed caller, address indexed borrower, uint256, uint256, uint256, uint256, uint256)"),
+			defineEvent(Borrow, "onBehalf", "Borrow(bytes32 indexed id, address, address indexed onBehalf, address indexed receiver, uint256, uint256)"),
+			defineEvent(Repay, "onBehalf", "Repay(bytes32 indexed id, address indexed caller, address indexed onBehalf, uint256, uint256)"),
+		},
+	},
+}
