@@ -1,0 +1,156 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// fakeReplica answers transfers with the errors of its script in turn, and then repeats the last one.
+type fakeReplica struct {
+	bcrv1connect.UnimplementedRegistryServiceHandler
+	mutex      sync.Mutex
+	script     []error
+	signatures []string
+}
+
+func (r *fakeReplica) SubmitTransfer(_ context.Context, request *bcrv1.SubmitTransferRequest) (*bcrv1.SubmitTransferResponse, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.signatures = append(r.signatures, request.GetSignature())
+	return &bcrv1.SubmitTransferResponse{CommitIndex: 9}, r.script[min(len(r.signatures), len(r.script))-1]
+}
+
+func (*fakeReplica) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
+	return &bcrv1.GetRegistryResponse{RegistryId: common.Hash{1}.Hex(), RegistryEpoch: 1}, nil
+}
+
+// StreamDecisions sends one of the three decisions of commit index 5, and fails.
+func (*fakeReplica) StreamDecisions(_ context.Context, request *bcrv1.StreamDecisionsRequest, stream *connect.ServerStream[bcrv1.StreamDecisionsResponse]) error {
+	cursor := &bcrv1.Cursor{CommitIndex: 5, Ordinal: request.GetFrom().GetOrdinal()}
+	response := &bcrv1.StreamDecisionsResponse{CommitIndex: 4 + uint64(cursor.GetOrdinal()/2), Decisions: []*bcrv1.Decision{{Cursor: cursor}}}
+	if err := stream.Send(response); err != nil {
+		return err
+	}
+	return newError(apierror.NoQuorum)
+}
+
+func newError(reason apierror.Reason) *apierror.Error { return apierror.New(reason, "%s", reason) }
+
+func startServer(t *testing.T, handler http.Handler) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func startReplica(t *testing.T, replica *fakeReplica) string {
+	_, handler := bcrv1connect.NewRegistryServiceHandler(replica, httpserver.WithDefaults(1<<20))
+	return startServer(t, handler)
+}
+
+func newClient(t *testing.T, config client.Config) *client.Client {
+	created, err := client.New(config)
+	require.NoError(t, err)
+	t.Cleanup(created.Close)
+	return created
+}
+
+func TestWriteOutcome(t *testing.T) {
+	unknown, noQuorum := newError(apierror.OutcomeUnknown), newError(apierror.NoQuorum)
+	storedRefusal := &apierror.Error{Reason: apierror.InsufficientFunds, Stored: true}
+	for name, test := range map[string]struct {
+		script   []error
+		expected apierror.Reason
+	}{
+		"applied after a refusal and an unknown outcome": {[]error{noQuorum, unknown, nil}, 0},
+		"always refused":                        {[]error{noQuorum}, apierror.NoQuorum},
+		"refusal does not resolve unknown":      {[]error{unknown, noQuorum}, apierror.OutcomeUnknown},
+		"lagging view does not resolve unknown": {[]error{unknown, newError(apierror.RangeNotAttested)}, apierror.OutcomeUnknown},
+		"stored refusal resolves unknown":       {[]error{unknown, storedRefusal}, apierror.InsufficientFunds},
+		"expiry resolves unknown":               {[]error{unknown, newError(apierror.Expired)}, apierror.Expired},
+		"internal error is unknown":             {[]error{newError(apierror.Internal)}, apierror.OutcomeUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			url := startReplica(t, &fakeReplica{script: test.script})
+			registry := newClient(t, client.Config{ReplicaURLs: []string{url}, RetryTimeout: 3 * time.Second})
+			_, err := registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+			require.Equal(t, test.expected, apierror.ReasonOf(err))
+			require.Equal(t, test.expected == 0, err == nil)
+		})
+	}
+}
+
+func TestLostResponseIsUnknownOnlyForAWrite(t *testing.T) {
+	url := startServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	registry := newClient(t, client.Config{ReplicaURLs: []string{url}, RetryTimeout: time.Nanosecond})
+	_, err := registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+	require.Equal(t, apierror.OutcomeUnknown, apierror.ReasonOf(err))
+	_, err = registry.GetSupply(t.Context(), &bcrv1.GetSupplyRequest{})
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+}
+
+func TestWriteThatNeverConnectedIsRefused(t *testing.T) {
+	server := httptest.NewServer(nil)
+	server.Close()
+	registry := newClient(t, client.Config{ReplicaURLs: []string{server.URL}, RetryTimeout: time.Nanosecond})
+	_, err := registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+}
+
+func TestClientLeavesASilentReplica(t *testing.T) {
+	silentURL := startServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+	healthyURL := startReplica(t, &fakeReplica{script: []error{nil}})
+	var attemptURLs []string
+	recordAttempt := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			attemptURLs = append(attemptURLs, client.GetAttemptURL(ctx))
+			return next(ctx, request)
+		}
+	})
+	registry := newClient(t, client.Config{ReplicaURLs: []string{silentURL, healthyURL}, Interceptors: []connect.Interceptor{recordAttempt}})
+	for range 2 {
+		_, err := registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+		require.NoError(t, err)
+	}
+	require.Equal(t, []string{silentURL, healthyURL, healthyURL}, attemptURLs)
+}
+
+func TestAccountResendsOneRequestPastTheRetryTimeout(t *testing.T) {
+	replica := &fakeReplica{script: []error{newError(apierror.OutcomeUnknown), newError(apierror.NoQuorum), nil}}
+	registry := newClient(t, client.Config{ReplicaURLs: []string{startReplica(t, replica)}, RetryTimeout: time.Nanosecond})
+	key, err := crypto.GenerateKey()
+	require.NoError(t, err)
+
+	response, err := client.NewAccount(registry, key).Transfer(t.Context(), common.Address{1}, 5)
+
+	require.NoError(t, err)
+	require.EqualValues(t, 9, response.GetCommitIndex())
+	first := replica.signatures[0]
+	require.Equal(t, []string{first, first, first}, replica.signatures)
+}
+
+func TestFollowDecisionsResumesWithoutGapOrRepeat(t *testing.T) {
+	registry := newClient(t, client.Config{ReplicaURLs: []string{startReplica(t, &fakeReplica{}), startReplica(t, &fakeReplica{})}})
+	var ordinals []uint32
+	err := registry.FollowDecisions(t.Context(), &bcrv1.StreamDecisionsRequest{ThroughCommitIndex: 5}, func(response *bcrv1.StreamDecisionsResponse) error {
+		ordinals = append(ordinals, response.GetDecisions()[0].GetCursor().GetOrdinal())
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, []uint32{0, 1, 2}, ordinals)
+}
