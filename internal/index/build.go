@@ -1,0 +1,169 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// minScanHeights keeps a short build from splitting into ranges that are mostly overhead.
+const minScanHeights = 64
+
+// The values of Progress.Phase.
+const (
+	// PhaseScan counts the blocks of the whole build.
+	PhaseScan = "scan"
+	// PhaseMerge counts the partitions of the last merge.
+	PhaseMerge = "merge"
+	// PhaseDownload counts the bytes of a download.
+	PhaseDownload = "download"
+)
+
+// ScanFunc calls visit for each block from from to through, in order, and may reuse the block afterwards. It passes
+// only blocks that match their attested events root. It is called concurrently for disjoint ranges.
+type ScanFunc func(ctx context.Context, from, through uint64, visit func(*ledger.Block) error) error
+
+// Progress is the state of one phase of a build or download.
+type Progress struct {
+	Phase       string
+	Done, Total uint64
+}
+
+type progressFunc func(Progress)
+
+func (f progressFunc) report(progress Progress) {
+	if f != nil {
+		f(progress)
+	}
+}
+
+// Build indexes every missing height up to throughHeight, on all cores. It writes a durable segment for each batch of
+// blocks, so another call resumes an interrupted build. onProgress may be nil, and is never called concurrently.
+func (w *Writer) Build(ctx context.Context, throughHeight uint64, scan ScanFunc, onProgress func(Progress)) error {
+	w.appendMutex.Lock()
+	defer w.appendMutex.Unlock()
+	workerCount := runtime.GOMAXPROCS(0)
+	scanner := batchScanner{writer: w, scan: scan, onProgress: onProgress, builders: make([]runBuilder, workerCount)}
+	heights := HeightRange{w.config.Source.FirstHeight, throughHeight}
+	scanner.progress = Progress{PhaseScan, heights.countHeights(), heights.countHeights()}
+	gaps := w.getMappedCoverage().listGaps(heights)
+	for _, gap := range gaps {
+		scanner.progress.Done -= gap.countHeights()
+	}
+	for _, gap := range gaps {
+		if err := scanner.fillGap(ctx, gap); err != nil {
+			return err
+		}
+	}
+	scanner.builders = nil
+	return w.compact(ctx, selectByRatio, workerCount, onProgress)
+}
+
+// batchScanner turns ranges of blocks into runs in parallel, a batch at a time.
+type batchScanner struct {
+	writer     *Writer
+	scan       ScanFunc
+	onProgress progressFunc
+	// builders has one element for each worker.
+	builders    []runBuilder
+	rangeLength uint64
+
+	// mutex guards the fields below while workers run.
+	mutex      sync.Mutex
+	unassigned HeightRange
+	runs       []*segment
+	runsSize   uint64
+	progress   Progress
+}
+
+func (s *batchScanner) fillGap(ctx context.Context, gap HeightRange) error {
+	s.unassigned = gap
+	s.rangeLength = min(max(gap.countHeights()/uint64(len(s.builders))+1, minScanHeights), s.writer.tuning.scanHeights)
+	for s.unassigned.From <= gap.Through {
+		if err := s.writer.compact(ctx, selectByFanIn, len(s.builders), nil); err != nil {
+			return err
+		}
+		runs, err := s.scanBatch(ctx)
+		if err != nil {
+			return err
+		}
+		if _, err := s.writer.commitRuns(ctx, runs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanBatch returns the runs of a non-empty prefix of s.unassigned, in order.
+func (s *batchScanner) scanBatch(ctx context.Context) ([]*segment, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range s.builders {
+		group.Go(func() error {
+			for heights, ok := s.assignRange(); ok; heights, ok = s.assignRange() {
+				if err := s.scanRange(ctx, &s.builders[i], heights); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	runs := s.runs
+	s.runs, s.runsSize = nil, 0
+	slices.SortFunc(runs, func(left, right *segment) int { return cmp.Compare(left.Summary.From, right.Summary.From) })
+	return runs, err
+}
+
+// assignRange returns the next range of the batch, unless the batch is full or the gap has no more heights.
+func (s *batchScanner) assignRange() (heights HeightRange, ok bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unassigned.From > s.unassigned.Through || s.runsSize >= s.writer.tuning.batchBytes {
+		return HeightRange{}, false
+	}
+	heights = HeightRange{s.unassigned.From, min(s.unassigned.From+s.rangeLength-1, s.unassigned.Through)}
+	s.unassigned.From = heights.Through + 1
+	return heights, true
+}
+
+func (s *batchScanner) scanRange(ctx context.Context, builder *runBuilder, heights HeightRange) error {
+	config := &s.writer.config
+	builder.begin(config.Source.ID, config.Shard, heights.From)
+	err := s.scan(ctx, heights.From, heights.Through, func(block *ledger.Block) error {
+		if builder.summary.PostingCount >= s.writer.tuning.runPostings {
+			if err := s.finishRun(builder); err != nil {
+				return err
+			}
+			builder.begin(config.Source.ID, config.Shard, builder.nextHeight)
+		}
+		return cmp.Or(builder.addBlock(block), ctx.Err())
+	})
+	if err != nil {
+		return err
+	}
+	if builder.nextHeight != heights.Through+1 {
+		return fmt.Errorf("the scan of %s ended before block %d", heights, builder.nextHeight)
+	}
+	return s.finishRun(builder)
+}
+
+func (s *batchScanner) finishRun(builder *runBuilder) error {
+	run, err := builder.finish()
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.runs = append(s.runs, run)
+	s.runsSize += uint64(len(run.data))
+	s.progress.Done += run.heightCount
+	s.onProgress.report(s.progress)
+	return nil
+}

@@ -1,0 +1,143 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/wuyan-lending/bcr/apierror"
+)
+
+// maxDownloadAttempts bounds how often a download starts over because the peer replaced a listed segment.
+const maxDownloadAttempts = 32
+
+// Peer is another host's index, as Download needs it.
+type Peer interface {
+	GetCoverage(ctx context.Context) (Coverage, error)
+	// CopySegment writes at most info.Size bytes of a segment file to output. If the peer has replaced the segment,
+	// the error has the reason NotFound.
+	CopySegment(ctx context.Context, info SegmentInfo, output io.Writer) error
+}
+
+// OpenSegmentFile opens a segment of the directory for a peer to copy.
+func (r *Reader) OpenSegmentFile(name string) (*os.File, error) {
+	if err := checkSegmentName(name); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(filepath.Join(r.directory, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, apierror.New(apierror.NotFound, "the index has no segment %s", name)
+	}
+	return file, err
+}
+
+// checkSegmentName keeps a name from another host from reaching any other file.
+func checkSegmentName(name string) error {
+	if _, ok := parseSegmentName(name); !ok {
+		return apierror.New(apierror.InvalidArgument, "%.80q is not the name of an index segment", name)
+	}
+	return nil
+}
+
+// Download makes directory a copy of the index of peer, and returns its coverage. It keeps intact segments that are
+// already there, so it resumes and updates a copy. It verifies checksums, but only Verify checks the content.
+func Download(ctx context.Context, directory string, peer Peer, onProgress func(Progress)) (Coverage, error) {
+	lock, err := lockDirectory(directory, slog.Default())
+	if err != nil {
+		return Coverage{}, err
+	}
+	defer lock.Close()
+	for attempt := 1; ; attempt++ {
+		current := download{directory: directory, peer: peer, onProgress: onProgress}
+		if current.coverage, err = peer.GetCoverage(ctx); err == nil {
+			err = current.copySegments(ctx)
+		}
+		if apierror.ReasonOf(err) != apierror.NotFound || attempt == maxDownloadAttempts {
+			return current.coverage, err
+		}
+	}
+}
+
+// download is one attempt to copy the segments that a peer listed.
+type download struct {
+	directory  string
+	peer       Peer
+	coverage   Coverage
+	onProgress progressFunc
+	progress   Progress
+}
+
+func (d *download) copySegments(ctx context.Context) error {
+	if len(d.coverage.Segments) == 0 {
+		return errors.New("the remote index has no segments")
+	}
+	missing, obsolete, err := d.compareDirectory()
+	if err != nil {
+		return err
+	}
+	d.progress.Phase = PhaseDownload
+	for _, info := range missing {
+		d.progress.Total += info.Size
+	}
+	if err := checkFreeBytes(d.directory, d.progress.Total); err != nil {
+		return err
+	}
+	for _, info := range missing {
+		if err := d.copySegment(ctx, info); err != nil {
+			return err
+		}
+	}
+	return removeFiles(d.directory, obsolete)
+}
+
+// compareDirectory returns the peer's segments that lack an intact copy, and the local ones that the peer lacks.
+func (d *download) compareDirectory() (missing []SegmentInfo, obsolete []string, err error) {
+	current, superseded, err := listSegmentFiles(d.directory)
+	missing = slices.Clone(d.coverage.Segments)
+	for _, name := range append(current, superseded...) {
+		checkErr := d.checkSegment(openSegment(d.directory, name))
+		if reason := apierror.ReasonOf(checkErr); reason == apierror.WrongSource || reason == apierror.FailedPrecondition {
+			return nil, nil, fmt.Errorf("%s holds another index: %w", d.directory, checkErr)
+		}
+		if i := slices.IndexFunc(missing, func(info SegmentInfo) bool { return info.Name == name }); i < 0 {
+			obsolete = append(obsolete, name)
+		} else if checkErr == nil {
+			missing = slices.Delete(missing, i, i+1)
+		}
+	}
+	return missing, obsolete, err
+}
+
+func (d *download) copySegment(ctx context.Context, info SegmentInfo) error {
+	if err := checkSegmentName(info.Name); err != nil {
+		return err
+	}
+	return publishSegment(d.directory, info.Name, func(file *os.File) error {
+		if err := d.peer.CopySegment(ctx, info, io.MultiWriter(file, d)); err != nil {
+			return err
+		}
+		return d.checkSegment(mapSegment(file, info.Name))
+	})
+}
+
+// checkSegment takes the results of opening a segment, verifies it against the peer's identity, and closes it.
+func (d *download) checkSegment(opened *segment, openErr error) error {
+	if openErr != nil {
+		return openErr
+	}
+	return cmp.Or(opened.checkIdentity(d.coverage.SourceID, d.coverage.Shard), opened.verifyChecksums(), opened.close())
+}
+
+// Write counts downloaded bytes.
+func (d *download) Write(data []byte) (int, error) {
+	d.progress.Done += uint64(len(data))
+	d.onProgress.report(d.progress)
+	return len(data), nil
+}

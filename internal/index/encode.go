@@ -1,0 +1,77 @@
+package index
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// writeSize is the size of a huge page. Aligned writes of this size let the page cache use huge pages, which spares
+// queries most page faults and TLB misses.
+const writeSize = 2 << 20
+
+// segmentEncoder writes the sections of a segment in order. After a failed write it discards its input, and finish
+// returns the error.
+type segmentEncoder struct {
+	output         io.Writer
+	pending        []byte
+	size           uint64
+	checksums      []byte
+	partitionTable []byte
+	err            error
+}
+
+// addPartition must be called once for each partition, in order.
+func (e *segmentEncoder) addPartition(encoded encodedPartition) error {
+	encoded.offset = e.size
+	e.partitionTable = encoded.appendEntry(e.partitionTable)
+	e.writeData(encoded.data)
+	return e.err
+}
+
+// finish writes everything that follows the partitions.
+func (e *segmentEncoder) finish(keys *keyTable, summary *segmentSummary) error {
+	if len(keys.entries) > maxKeyCount {
+		return fmt.Errorf("a segment with %d keys exceeds the limit of %d", len(keys.entries), maxKeyCount)
+	}
+	fields := footer{Summary: *summary, KeyCount: uint64(len(keys.entries)), Magic: segmentMagic, Version: formatVersion}
+	fields.KeysOffset = e.size
+	for keyID := range keys.entries {
+		entry := keys.encodeEntry(keyID)
+		e.writeData(entry[:])
+	}
+	fields.PartitionsOffset = e.size
+	e.writeData(e.partitionTable)
+	fields.DataSize = e.size
+	if e.flush(); e.err != nil {
+		return e.err
+	}
+	encodedFooter, err := binary.Append(nil, binary.LittleEndian, &fields)
+	if err != nil {
+		return err
+	}
+	_, err = e.output.Write(appendChecksum(append(e.checksums, encodedFooter...), encodedFooter))
+	return err
+}
+
+func (e *segmentEncoder) writeData(data []byte) {
+	e.size += uint64(len(data))
+	for len(data) > 0 {
+		length := min(len(data), writeSize-len(e.pending))
+		e.pending, data = append(e.pending, data[:length]...), data[length:]
+		if len(e.pending) == writeSize {
+			e.flush()
+		}
+	}
+}
+
+func (e *segmentEncoder) flush() {
+	for page := range slices.Chunk(e.pending, pageSize) {
+		e.checksums = appendChecksum(e.checksums, page)
+	}
+	if e.err == nil {
+		_, e.err = e.output.Write(e.pending)
+	}
+	e.pending = e.pending[:0]
+}

@@ -1,0 +1,168 @@
+package index
+
+import "math/bits"
+
+// sampleInterval is the number of buckets between two rank samples.
+const sampleInterval = 128
+
+// postingList is the layout of an Elias-Fano coded, non-decreasing sequence of height offsets.
+//
+// Each value is split into a bucket (its high bits) and lowWidth low bits. The list has three sections:
+//
+//	samples  for each multiple of sampleInterval from the first, the number of values in lower buckets
+//	buckets  for each bucket, a one for each of its values, with a zero between buckets
+//	lows     the low bits of each value
+//
+// The layout depends only on the count and the segment's height count, so a directory needs no list offsets.
+// All positions are in bits.
+type postingList struct {
+	count        uint64
+	lowWidth     uint64
+	samplesStart uint64
+	bucketsStart uint64
+	lowsStart    uint64
+}
+
+// computeLowWidth returns floor(log2(heightCount / count)), or 0 if count is the larger.
+func computeLowWidth(count, heightCount uint64) uint64 {
+	width := max(bits.Len64(heightCount)-bits.Len64(count), 1)
+	if count<<(width&63) > heightCount {
+		width--
+	}
+	return uint64(width)
+}
+
+// layOutList returns the layout of count values below heightCount, from bit position start.
+func layOutList(start, count, heightCount uint64) postingList {
+	lowWidth := computeLowWidth(count, heightCount)
+	lastBucket := (heightCount - 1) >> (lowWidth % 64)
+	bucketsStart := start + lastBucket/sampleInterval*countBits(count)
+	return postingList{count, lowWidth, start, bucketsStart, bucketsStart + count + lastBucket}
+}
+
+// computeListSize returns the size in bits of the layout that layOutList returns.
+func computeListSize(count, heightCount uint64) uint64 {
+	lowWidth := computeLowWidth(count, heightCount)
+	lastBucket := (heightCount - 1) >> (lowWidth % 64)
+	return lastBucket/sampleInterval*countBits(count) + lastBucket + count*(lowWidth+1)
+}
+
+// countBelow returns the number of values of list that are less than limit.
+func (r *segmentReader) countBelow(list *postingList, limit uint64) uint64 {
+	if limit == 0 {
+		return 0
+	}
+	if limit >= r.heightCount {
+		return list.count
+	}
+	bucket, low := limit>>(list.lowWidth%64), truncateBits(limit, list.lowWidth)
+	position := r.findBucket(list, bucket)
+	first := position - list.bucketsStart - bucket
+	if low == 0 || first >= list.count {
+		return min(first, list.count)
+	}
+	end := min(first+r.countOnes(position), list.count)
+	for first < end {
+		if middle := (first + end) / 2; r.readBits(list.lowsStart+middle*list.lowWidth, list.lowWidth) < low {
+			first = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	return first
+}
+
+// findBucket returns the position at which a bucket of list starts.
+func (r *segmentReader) findBucket(list *postingList, bucket uint64) uint64 {
+	position := list.bucketsStart
+	if sample := bucket / sampleInterval; sample > 0 {
+		width := countBits(list.count)
+		position += sample*sampleInterval + r.readBits(list.samplesStart+(sample-1)*width, width)
+	}
+	for remaining := bucket % sampleInterval; remaining > 0; position += 64 {
+		separators := ^r.readWord(position)
+		separatorCount := uint64(bits.OnesCount64(separators))
+		if separatorCount >= remaining {
+			return position + selectBit(separators, remaining-1) + 1
+		}
+		remaining -= separatorCount
+	}
+	return position
+}
+
+// countOnes returns the length of the run of ones at position.
+func (r *segmentReader) countOnes(position uint64) uint64 {
+	for length := uint64(0); ; length += 64 {
+		if zeros := ^r.readWord(position + length); zeros != 0 {
+			return length + uint64(bits.TrailingZeros64(zeros))
+		}
+	}
+}
+
+// listCursor reads the values of a list in order.
+type listCursor struct {
+	postingList
+	index uint64
+	// word has the unread ones of the 64 bits at wordStart, which is relative to bucketsStart.
+	word      uint64
+	wordStart uint64
+}
+
+// seek moves the cursor to the first value that is at least from, which must be below the height count.
+func (c *listCursor) seek(reader *segmentReader, from uint64) {
+	c.index = reader.countBelow(&c.postingList, from)
+	c.wordStart = from>>(c.lowWidth%64) + c.index
+	c.word = reader.readWord(c.bucketsStart + c.wordStart)
+}
+
+// readValue returns the next value, which is below the height count. c.index must be below c.count.
+func (c *listCursor) readValue(reader *segmentReader) uint64 {
+	for c.word == 0 && reader.err == nil {
+		c.wordStart += 64
+		c.word = reader.readWord(c.bucketsStart + c.wordStart)
+	}
+	value := c.wordStart + uint64(bits.TrailingZeros64(c.word)) - c.index
+	if c.lowWidth > 0 {
+		value = value<<(c.lowWidth%64) | reader.readBits(c.lowsStart+c.index*c.lowWidth, c.lowWidth)
+	}
+	c.word &= c.word - 1
+	c.index++
+	if value >= reader.heightCount {
+		reader.fail("a posting is outside the height range")
+		return 0
+	}
+	return value
+}
+
+// listEncoder writes the values of one list into its section of a bitBuffer.
+type listEncoder struct {
+	postingList
+	index       uint64
+	sampleCount uint64
+}
+
+// appendValue must be called exactly count times, with non-decreasing values.
+func (e *listEncoder) appendValue(buffer bitBuffer, value uint64) {
+	bucket := value >> (e.lowWidth % 64)
+	for e.sampleCount < bucket/sampleInterval {
+		e.appendSample(buffer)
+	}
+	position := e.bucketsStart + bucket + e.index
+	buffer[position/64] |= 1 << (position % 64)
+	if e.lowWidth > 0 {
+		buffer.put(e.lowsStart+e.index*e.lowWidth, truncateBits(value, e.lowWidth))
+	}
+	e.index++
+	for e.index == e.count && e.locateNextSample() < e.bucketsStart {
+		e.appendSample(buffer)
+	}
+}
+
+func (e *listEncoder) locateNextSample() uint64 {
+	return e.samplesStart + e.sampleCount*countBits(e.count)
+}
+
+func (e *listEncoder) appendSample(buffer bitBuffer) {
+	buffer.put(e.locateNextSample(), e.index)
+	e.sampleCount++
+}

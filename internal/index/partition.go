@@ -1,0 +1,185 @@
+package index
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// The high bits of an address's hash select its partition. A partition is a hash table of slots and then the records,
+// and refers to nothing in other partitions, so partitions are encoded in parallel and in bounded memory.
+//
+// The table is in ascending order of (hash, address). An address is in the first free slot at or after its home slot,
+// which is proportional to its hash. So the table can be scanned in order for a merge, and bisected if a chain
+// holds addresses that were chosen to collide.
+const (
+	// slotSize covers an address, a 32-bit record offset and a 64-bit topic signature. An empty slot is all zeros.
+	slotSize = 32
+	// partitionEntrySize covers a 64-bit offset, a 32-bit home slot count and a 32-bit slot count.
+	partitionEntrySize = 16
+	// maxPartitionSize bounds the records of one partition, in bytes.
+	maxPartitionSize = math.MaxUint32
+	// maxPartitionBits keeps the partition table small enough to stay in the processor's cache.
+	maxPartitionBits = 12
+	// partitionPostingCount is the largest mean number of postings in a partition, until maxPartitionBits applies.
+	partitionPostingCount = 1 << 16
+)
+
+func hashAddress(address *common.Address) uint64 { return xxhash.Sum64(address[:]) }
+
+func computePartitionBits(postingCount uint64) uint64 {
+	return min(countBits(postingCount/partitionPostingCount), maxPartitionBits)
+}
+
+func selectPartition(hash, partitionBits uint64) uint64 { return hash >> (64 - partitionBits) }
+
+func selectHomeSlot(hash, partitionBits, homeSlotCount uint64) uint64 {
+	slotIndex, _ := bits.Mul64(hash<<partitionBits, homeSlotCount)
+	return slotIndex
+}
+
+// hashedAddress is the sort key of a record.
+type hashedAddress struct {
+	hash    uint64
+	address *common.Address
+}
+
+func newHashedAddress(address *common.Address) hashedAddress {
+	return hashedAddress{hashAddress(address), address}
+}
+
+func (a hashedAddress) compare(other hashedAddress) int {
+	if a.hash != other.hash {
+		return cmp.Compare(a.hash, other.hash)
+	}
+	return a.address.Cmp(*other.address)
+}
+
+// slot is one entry of a partition's hash table.
+type slot [slotSize]byte
+
+func (s *slot) address() *common.Address { return (*common.Address)(s[:]) }
+func (s *slot) recordOffset() uint64     { return uint64(binary.LittleEndian.Uint32(s[20:])) }
+
+// signature is the union of the signature bits of the record's keys.
+func (s *slot) signature() uint64 { return binary.LittleEndian.Uint64(s[24:]) }
+
+// partition is one entry of the partition table.
+type partition struct {
+	offset        uint64
+	homeSlotCount uint64
+	// slotCount includes the slots into which the last home slots overflow.
+	slotCount uint64
+}
+
+func (p partition) appendEntry(table []byte) []byte {
+	table = binary.LittleEndian.AppendUint64(table, p.offset)
+	table = binary.LittleEndian.AppendUint32(table, uint32(p.homeSlotCount))
+	return binary.LittleEndian.AppendUint32(table, uint32(p.slotCount))
+}
+
+// locateRecord returns the byte offset in the segment of the record of one of the partition's slots.
+func (p partition) locateRecord(occupied *slot) uint64 {
+	return p.offset + p.slotCount*slotSize + occupied.recordOffset()
+}
+
+// readPartition returns the partition of an address hash.
+func (r *segmentReader) readPartition(hash uint64) partition {
+	entry := r.readBytes(r.PartitionsOffset+selectPartition(hash, r.partitionBits)*partitionEntrySize, partitionEntrySize)
+	return partition{
+		offset:        binary.LittleEndian.Uint64(entry),
+		homeSlotCount: uint64(binary.LittleEndian.Uint32(entry[8:])),
+		slotCount:     uint64(binary.LittleEndian.Uint32(entry[12:])),
+	}
+}
+
+// readSlot returns an empty slot if slotIndex is past the end of the table.
+func (r *segmentReader) readSlot(table partition, slotIndex uint64) *slot {
+	if slotIndex >= table.slotCount {
+		return (*slot)(zeroEntry[:])
+	}
+	return (*slot)(r.readBytes(table.offset+slotIndex*slotSize, slotSize))
+}
+
+// searchSlots returns the index of the first slot from the home slot of target that is empty or not below target.
+func (r *segmentReader) searchSlots(table partition, target hashedAddress) uint64 {
+	isBelow := func(slotIndex uint64) bool {
+		probed := r.readSlot(table, slotIndex)
+		return probed.signature() != 0 && *probed.address() != *target.address &&
+			newHashedAddress(probed.address()).compare(target) < 0
+	}
+	home := selectHomeSlot(target.hash, r.partitionBits, table.homeSlotCount)
+	first, end := home, home
+	for isBelow(end) {
+		first, end = end+1, end+1+(end-home)/2
+	}
+	for first < end {
+		if middle := (first + end) / 2; isBelow(middle) {
+			first = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	return first
+}
+
+// partitionEncoder encodes one partition at a time. It belongs to one goroutine.
+type partitionEncoder struct {
+	recordEncoder
+	partitionBits uint64
+	slots         []slot
+	hashes        []uint64
+}
+
+// encodedPartition is a partition whose offset is not known yet.
+type encodedPartition struct {
+	partition
+	data []byte
+}
+
+func newPartitionEncoder(keys *keyTable, summary *segmentSummary) *partitionEncoder {
+	return &partitionEncoder{
+		partitionBits: computePartitionBits(summary.PostingCount),
+		recordEncoder: recordEncoder{
+			keys:        keys,
+			heightCount: summary.countHeights(),
+			countByKey:  make([]uint64, len(keys.entries)),
+			listByKey:   make([]uint32, len(keys.entries)),
+		},
+	}
+}
+
+// beginRecord lays out the record of owner from the counts added since the last call. Owners must ascend.
+func (e *partitionEncoder) beginRecord(owner hashedAddress) error {
+	var added slot
+	*added.address() = *owner.address
+	binary.LittleEndian.PutUint32(added[20:], uint32(e.byteCount))
+	signature, err := e.layOutRecord()
+	binary.LittleEndian.PutUint64(added[24:], signature)
+	e.slots, e.hashes = append(e.slots, added), append(e.hashes, owner.hash)
+	return err
+}
+
+// finishPartition returns the records added since the last call, padded to a multiple of slotSize.
+func (e *partitionEncoder) finishPartition() encodedPartition {
+	table := partition{homeSlotCount: uint64(len(e.slots)) * 3 / 2}
+	slotIndexes := e.hashes
+	for i, hash := range e.hashes {
+		slotIndexes[i] = max(table.slotCount, selectHomeSlot(hash, e.partitionBits, table.homeSlotCount))
+		table.slotCount = slotIndexes[i] + 1
+	}
+	data := make([]byte, (table.slotCount+(e.byteCount+slotSize-1)/slotSize)*slotSize)
+	for i, slotIndex := range slotIndexes {
+		*(*slot)(data[slotIndex*slotSize:]) = e.slots[i]
+	}
+	records := data[table.slotCount*slotSize:]
+	for i, word := range e.buffer[:(e.byteCount+7)/8] {
+		binary.LittleEndian.PutUint64(records[i*8:], word)
+	}
+	e.slots, e.hashes, e.buffer, e.byteCount = e.slots[:0], e.hashes[:0], e.buffer[:0], 0
+	return encodedPartition{table, data}
+}

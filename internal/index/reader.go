@@ -1,0 +1,252 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// maxListingAttempts bounds how often a refresh lists the directory while the writer keeps replacing listed files.
+const maxListingAttempts = 16
+
+var errClosed = apierror.New(apierror.Unavailable, "the index is closed")
+
+// Reader is an Index on the mapped segments of a directory, which a Writer in any process may be extending.
+//
+// It neither polls nor has a goroutine. A query that fails makes it list the directory again and retry, so it covers
+// a block as soon as Writer.Append has returned. A deleted segment stays mapped until then.
+type Reader struct {
+	directory string
+	// refreshMutex serializes changes of the fields below.
+	refreshMutex sync.Mutex
+	// mutex is held for reading throughout a query, so that no segment is unmapped under it.
+	mutex    sync.RWMutex
+	segments []*segment
+	// openErr is why some files are missing from segments.
+	openErr  error
+	isClosed bool
+}
+
+// OpenReader maps the segments of an existing directory. A file that it cannot open counts as a gap.
+func OpenReader(directory string) (*Reader, error) {
+	reader := &Reader{directory: directory}
+	if err := reader.refresh(); err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
+
+// Close waits for running queries and unmaps the segments. Later queries fail.
+func (r *Reader) Close() error {
+	r.refreshMutex.Lock()
+	defer r.refreshMutex.Unlock()
+	r.isClosed = true
+	return r.replaceSegments(nil, nil)
+}
+
+// refresh maps the directory's current segments and unmaps the others.
+func (r *Reader) refresh() error {
+	r.refreshMutex.Lock()
+	defer r.refreshMutex.Unlock()
+	if r.isClosed {
+		return errClosed
+	}
+	for range maxListingAttempts {
+		names, _, err := listSegmentFiles(r.directory)
+		if err == nil {
+			err = r.replaceSegments(r.openSegments(names))
+		}
+		if err != nil {
+			return apierror.New(apierror.StorageFailure, "%v", err)
+		}
+		if !errors.Is(r.openErr, fs.ErrNotExist) {
+			break
+		}
+	}
+	return nil
+}
+
+// openSegments reuses the open segments, except corrupt ones, whose files may have been repaired since.
+func (r *Reader) openSegments(names []string) (segments []*segment, openErr error) {
+	for _, name := range names {
+		isReusable := func(opened *segment) bool { return opened.name == name && !opened.isCorrupt.Load() }
+		if i := slices.IndexFunc(r.segments, isReusable); i >= 0 {
+			segments = append(segments, r.segments[i])
+		} else if opened, err := openSegment(r.directory, name); err == nil {
+			segments = append(segments, opened)
+		} else {
+			openErr = errors.Join(openErr, err)
+		}
+	}
+	return segments, openErr
+}
+
+func (r *Reader) replaceSegments(segments []*segment, openErr error) error {
+	previous := r.segments
+	if slices.Equal(segments, previous) && openErr == nil && r.openErr == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	r.segments, r.openErr = segments, openErr
+	r.mutex.Unlock()
+	return closeSegments(slices.DeleteFunc(previous, func(opened *segment) bool {
+		return slices.Contains(segments, opened)
+	}))
+}
+
+// GetCoverage returns the directory's current segments.
+func (r *Reader) GetCoverage(context.Context) (Coverage, error) {
+	if err := r.refresh(); err != nil {
+		return Coverage{}, err
+	}
+	return r.getMappedCoverage(), nil
+}
+
+func (r *Reader) getMappedCoverage() (coverage Coverage) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, opened := range r.segments {
+		coverage.SourceID, coverage.Shard = opened.Summary.SourceID, opened.Summary.Shard
+		coverage.Segments = append(coverage.Segments, opened.getInfo())
+	}
+	return coverage
+}
+
+// CountEvents implements Index. It does not allocate for a filter that it has seen recently.
+func (r *Reader) CountEvents(_ context.Context, scopes []claim.Scope, results []CountResult) {
+	var isRefreshed bool
+	var refreshErr error
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for i := range scopes {
+		result := &results[i]
+		result.Count, result.Err = r.countScope(&scopes[i])
+		if result.Err != nil && !isRefreshed {
+			isRefreshed, refreshErr = true, r.refreshDuringQuery()
+			result.Count, result.Err = r.countScope(&scopes[i])
+		}
+		if result.Err != nil && refreshErr != nil {
+			result.Err = refreshErr
+		}
+	}
+}
+
+// refreshDuringQuery releases the caller's read lock for the duration of a refresh.
+func (r *Reader) refreshDuringQuery() error {
+	r.mutex.RUnlock()
+	defer r.mutex.RLock()
+	return r.refresh()
+}
+
+func (r *Reader) countScope(scope *claim.Scope) (total uint64, err error) {
+	segments, err := r.selectSegments(scope)
+	for _, selected := range segments {
+		count, err := selected.countEvents(scope)
+		if err != nil {
+			return 0, err
+		}
+		total += count
+	}
+	return total, err
+}
+
+// selectSegments returns the segments that overlap the range of scope, or an error unless they can answer all of it.
+func (r *Reader) selectSegments(scope *claim.Scope) ([]*segment, error) {
+	if err := scope.Validate(); err != nil {
+		return nil, err
+	}
+	segments := r.segments
+	for len(segments) > 0 && segments[0].Summary.Through < scope.FromHeight {
+		segments = segments[1:]
+	}
+	missing := HeightRange{scope.FromHeight, scope.ThroughHeight}
+	for i, candidate := range segments {
+		if err := candidate.checkScope(scope); err != nil {
+			return nil, err
+		}
+		if candidate.Summary.From > missing.From {
+			missing.Through = min(missing.Through, candidate.Summary.From-1)
+			break
+		}
+		if candidate.Summary.Through >= missing.Through {
+			return segments[:i+1], nil
+		}
+		missing.From = candidate.Summary.Through + 1
+	}
+	if r.openErr != nil {
+		return nil, apierror.From(fmt.Errorf("%w: %w", newGapError(missing), r.openErr))
+	}
+	return nil, newGapError(missing)
+}
+
+// ListHeights implements Index.
+func (r *Reader) ListHeights(_ context.Context, scope claim.Scope, limit Limit) ([]HeightCount, error) {
+	if limit.EventCount == 0 || limit.EventCount > MaxListedEvents {
+		return nil, apierror.New(apierror.LimitExceeded, "the event limit %d is outside 1 to %d",
+			limit.EventCount, MaxListedEvents)
+	}
+	heights, err := r.collectHeights(scope, limit)
+	if err != nil {
+		if err = r.refresh(); err == nil {
+			heights, err = r.collectHeights(scope, limit)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(heights)
+	var blocks []HeightCount
+	for i, height := range heights {
+		if i == 0 || height != heights[i-1] {
+			blocks = append(blocks, HeightCount{Height: height})
+		}
+		blocks[len(blocks)-1].Count++
+	}
+	return blocks, nil
+}
+
+// collectHeights returns the height of each event that scope and limit select, in no particular order.
+func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint64, err error) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if scope, err = r.narrowScope(scope, limit); err != nil {
+		return nil, err
+	}
+	segments, err := r.selectSegments(&scope)
+	for i := 0; i < len(segments) && err == nil; i++ {
+		heights, err = segments[i].appendHeights(heights, &scope, int(limit.EventCount)+ledger.MaxBlockEvents)
+	}
+	return heights, err
+}
+
+// narrowScope bisects the length of the range of scope down to the part that limit selects.
+func (r *Reader) narrowScope(scope claim.Scope, limit Limit) (claim.Scope, error) {
+	count, err := r.countScope(&scope)
+	if count <= uint64(limit.EventCount) {
+		return scope, err
+	}
+	for tooShort, sufficient := uint64(0), scope.ThroughHeight-scope.FromHeight+1; sufficient-tooShort > 1; {
+		length, candidate := (tooShort+sufficient)/2, scope
+		if limit.Latest {
+			candidate.FromHeight = scope.ThroughHeight + 1 - length
+		} else {
+			candidate.ThroughHeight = scope.FromHeight + length - 1
+		}
+		if count, err = r.countScope(&candidate); err != nil {
+			return scope, err
+		}
+		if count >= uint64(limit.EventCount) {
+			sufficient, scope = length, candidate
+		} else {
+			tooShort = length
+		}
+	}
+	return scope, nil
+}

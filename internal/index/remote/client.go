@@ -1,0 +1,135 @@
+package remote
+
+import (
+	"context"
+	"io"
+
+	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// maxResponseBytes is above the size of a listing of index.MaxListedEvents blocks.
+const maxResponseBytes = 16 << 20
+
+// Client is an index.Index and an index.Peer on one IndexService. It makes one attempt for each call.
+type Client struct {
+	url     string
+	service bcrv1connect.IndexServiceClient
+}
+
+// NewClient returns a client of the index at url, without connecting.
+func NewClient(httpClient connect.HTTPClient, url string) *Client {
+	service := bcrv1connect.NewIndexServiceClient(httpClient, url, client.WithDefaults(), connect.WithReadMaxBytes(maxResponseBytes))
+	return &Client{url: url, service: service}
+}
+
+func (c *Client) newMalformedError(response string) error {
+	return apierror.New(apierror.Unavailable, "the index at %s sent a malformed %s", c.url, response)
+}
+
+// CountEvents implements index.Index, with as many requests as the batch limits require.
+func (c *Client) CountEvents(ctx context.Context, scopes []claim.Scope, results []index.CountResult) {
+	for len(scopes) > 0 {
+		if err := scopes[0].Validate(); err != nil {
+			results[0] = index.CountResult{Err: err}
+			scopes, results = scopes[1:], results[1:]
+			continue
+		}
+		request, scopeCount := encodeBatch(scopes)
+		if err := c.countBatch(ctx, request, results[:scopeCount]); err != nil {
+			for i := range scopes {
+				results[i] = index.CountResult{Err: err}
+			}
+			return
+		}
+		scopes, results = scopes[scopeCount:], results[scopeCount:]
+	}
+}
+
+func (c *Client) countBatch(ctx context.Context, request *bcrv1.CountEventsRequest, results []index.CountResult) error {
+	response, err := c.service.CountEvents(ctx, request)
+	if err != nil {
+		return err
+	}
+	if len(response.GetCounts()) != len(results) {
+		return c.newMalformedError("list of counts")
+	}
+	for i, count := range response.GetCounts() {
+		results[i] = index.CountResult{Count: count}
+	}
+	for _, failure := range response.GetErrors() {
+		if failure.GetScopeIndex() >= uint32(len(results)) {
+			return c.newMalformedError("list of errors")
+		}
+		results[failure.GetScopeIndex()] = index.CountResult{Err: apierror.New(failure.GetReason(), "%s", failure.GetMessage())}
+	}
+	return nil
+}
+
+// ListHeights implements index.Index.
+func (c *Client) ListHeights(ctx context.Context, scope claim.Scope, limit index.Limit) ([]index.HeightCount, error) {
+	if err := scope.Validate(); err != nil {
+		return nil, err
+	}
+	response, err := c.service.ListHeights(ctx,
+		&bcrv1.ListHeightsRequest{Scope: scope.ToEncodedProto(), EventLimit: limit.EventCount, Latest: limit.Latest})
+	if err != nil {
+		return nil, err
+	}
+	heights, counts := response.GetHeights(), response.GetCounts()
+	var blocks []index.HeightCount
+	for i, height := range heights {
+		if len(counts) != len(heights) || height < scope.FromHeight || height > scope.ThroughHeight || i > 0 && height <= heights[i-1] {
+			return nil, c.newMalformedError("list of heights")
+		}
+		blocks = append(blocks, index.HeightCount{Height: height, Count: counts[i]})
+	}
+	return blocks, nil
+}
+
+// GetCoverage implements index.Peer.
+func (c *Client) GetCoverage(ctx context.Context) (index.Coverage, error) {
+	response, err := c.service.GetCoverage(ctx, &bcrv1.GetCoverageRequest{})
+	if err != nil {
+		return index.Coverage{}, err
+	}
+	coverage := index.Coverage{Shard: index.Shard{Index: response.GetShardIndex(), Count: response.GetShardCount()}}
+	for _, segment := range response.GetSegments() {
+		coverage.Segments = append(coverage.Segments, index.SegmentInfo{
+			HeightRange: index.HeightRange{From: segment.GetHeights().GetFromHeight(), Through: segment.GetHeights().GetThroughHeight()},
+			Name:        segment.GetName(),
+			Size:        segment.GetSize(),
+			EventCount:  segment.GetEventCount(),
+		})
+	}
+	coverage.SourceID, err = ledger.ParseHash("source_id", response.GetSourceId())
+	return coverage, err
+}
+
+// CopySegment implements index.Peer.
+func (c *Client) CopySegment(ctx context.Context, info index.SegmentInfo, output io.Writer) error {
+	stream, err := c.service.DownloadSegment(ctx, &bcrv1.DownloadSegmentRequest{Name: info.Name})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for size := uint64(0); stream.Receive(); {
+		if size += uint64(len(stream.Msg().GetData())); size > info.Size {
+			return c.newMalformedError("segment, which exceeds its listed size")
+		}
+		if _, err := output.Write(stream.Msg().GetData()); err != nil {
+			return err
+		}
+	}
+	if refusal := apierror.FromConnect(stream.Err()); refusal != nil {
+		return refusal
+	}
+	return stream.Err()
+}

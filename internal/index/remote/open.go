@@ -1,0 +1,39 @@
+// Package remote connects an index to other hosts: it serves an index, queries and copies a served one, and fetches
+// attested blocks to build from.
+package remote
+
+import (
+	"errors"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/internal/index"
+)
+
+// Open returns the index at location: a directory, a URL, or a comma-separated list of them with shard i at index i.
+func Open(httpClient connect.HTTPClient, location string) (opened index.Index, closeIndex func() error, err error) {
+	var shards []index.Index
+	var readers []*index.Reader
+	closeIndex = func() (err error) {
+		for _, reader := range readers {
+			err = errors.Join(err, reader.Close())
+		}
+		return err
+	}
+	for shardLocation := range strings.SplitSeq(location, ",") {
+		if strings.Contains(shardLocation, "://") {
+			shards = append(shards, NewClient(httpClient, shardLocation))
+			continue
+		}
+		reader, err := index.OpenReader(shardLocation)
+		if err != nil {
+			return nil, nil, errors.Join(err, closeIndex())
+		}
+		shards, readers = append(shards, reader), append(readers, reader)
+	}
+	if len(shards) == 1 {
+		return shards[0], closeIndex, nil
+	}
+	return index.NewShardSet(shards), closeIndex, nil
+}

@@ -1,0 +1,82 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+)
+
+// Shard is one of Count parts of an index. Subjects are divided among the shards by hash, and shard 0 also has the
+// lists for scopes without a subject. Every scope thus belongs to one shard, and no shard returns a partial count.
+// The zero value is the whole index.
+type Shard struct {
+	Index uint32
+	Count uint32
+}
+
+// ParseShard parses "INDEX/COUNT".
+func ParseShard(text string) (Shard, error) {
+	var shard Shard
+	_, err := fmt.Sscanf(text, "%d/%d", &shard.Index, &shard.Count)
+	if err != nil || shard.Index >= shard.Count || shard.String() != text {
+		return Shard{}, fmt.Errorf("shard %q is not INDEX/COUNT with 0 <= INDEX < COUNT", text)
+	}
+	return shard, nil
+}
+
+// String returns "INDEX/COUNT".
+func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Count, 1)) }
+
+// contains reports whether the shard has the scopes of subject, which is nil for scopes without one.
+func (s Shard) contains(subject *common.Address) bool {
+	return selectShard(subject, s.Count) == s.Index
+}
+
+// selectShard uses the low bits of the hash, because the high bits select the partition and the slot.
+func selectShard(subject *common.Address, shardCount uint32) uint32 {
+	if subject == nil || shardCount <= 1 {
+		return 0
+	}
+	return uint32(hashAddress(subject)) % shardCount
+}
+
+// ShardSet is an Index that sends each query to the shard that has its scope.
+type ShardSet struct {
+	shards []Index
+}
+
+// NewShardSet returns the union of shards, in which shards[i] is shard i of len(shards). It needs at least one.
+func NewShardSet(shards []Index) *ShardSet { return &ShardSet{shards: shards} }
+
+// CountEvents implements Index. It queries the shards concurrently, and a failed shard affects only its own scopes.
+func (s *ShardSet) CountEvents(ctx context.Context, scopes []claim.Scope, results []CountResult) {
+	scopeIndexes := make(map[uint32][]int)
+	for i := range scopes {
+		shardIndex := selectShard(scopes[i].Subject, uint32(len(s.shards)))
+		scopeIndexes[shardIndex] = append(scopeIndexes[shardIndex], i)
+	}
+	var group sync.WaitGroup
+	for shardIndex, indexes := range scopeIndexes {
+		group.Go(func() {
+			shardScopes := make([]claim.Scope, len(indexes))
+			for i, scopeIndex := range indexes {
+				shardScopes[i] = scopes[scopeIndex]
+			}
+			shardResults := make([]CountResult, len(indexes))
+			s.shards[shardIndex].CountEvents(ctx, shardScopes, shardResults)
+			for i, scopeIndex := range indexes {
+				results[scopeIndex] = shardResults[i]
+			}
+		})
+	}
+	group.Wait()
+}
+
+// ListHeights implements Index.
+func (s *ShardSet) ListHeights(ctx context.Context, scope claim.Scope, limit Limit) ([]HeightCount, error) {
+	return s.shards[selectShard(scope.Subject, uint32(len(s.shards)))].ListHeights(ctx, scope, limit)
+}

@@ -1,0 +1,73 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// Verify rebuilds each segment of directory from the blocks of scan, and compares the bytes. It returns the verified
+// coverage, or an error that names the first gap or differing segment. A Writer may be running meanwhile.
+func Verify(ctx context.Context, directory string, source ledger.Source, scan ScanFunc, onProgress func(Progress)) (Coverage, error) {
+	reader, err := OpenReader(directory)
+	if err != nil {
+		return Coverage{}, err
+	}
+	defer reader.Close()
+	coverage := reader.getMappedCoverage()
+	if reader.openErr != nil || len(coverage.Segments) == 0 {
+		return Coverage{}, cmp.Or(reader.openErr, fmt.Errorf("%s has no index segments", directory))
+	}
+	head := coverage.Segments[len(coverage.Segments)-1].Through
+	if gaps := coverage.listGaps(HeightRange{source.FirstHeight, head}); len(gaps) > 0 {
+		return Coverage{}, newGapError(gaps[0])
+	}
+	for _, original := range reader.segments {
+		if err := original.checkIdentity(source.ID, coverage.Shard); err != nil {
+			return Coverage{}, err
+		}
+		if err := verifySegment(ctx, directory, original, scan, onProgress); err != nil {
+			return Coverage{}, err
+		}
+	}
+	return coverage, nil
+}
+
+func verifySegment(ctx context.Context, directory string, original *segment, scan ScanFunc, onProgress progressFunc) (err error) {
+	summary := &original.Summary
+	if err := checkFreeBytes(directory, EstimateBuildBytes(summary.EventCount/uint64(summary.Shard.Count))); err != nil {
+		return err
+	}
+	rebuildDirectory, err := os.MkdirTemp(directory, temporaryPrefix)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(rebuildDirectory)) }()
+	source := ledger.Source{ID: summary.SourceID, FirstHeight: summary.From}
+	writer, err := OpenWriter(WriterConfig{Directory: rebuildDirectory, Source: source, Shard: summary.Shard})
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	if err := writer.Build(ctx, summary.Through, scan, onProgress); err != nil {
+		return err
+	}
+	if files := writer.getMappedCoverage().Segments; len(files) > 1 {
+		if _, err := writer.writeMerged(ctx, mergeTask{files: files, workerCount: runtime.GOMAXPROCS(0)}); err != nil {
+			return err
+		}
+	}
+	if rebuilt := writer.segments[0]; !bytes.Equal(rebuilt.data, original.data) {
+		return apierror.New(apierror.StorageFailure,
+			"index segment %s differs from the attested blocks of %s: it has %d postings, and their index has %d",
+			original.name, summary.HeightRange, summary.PostingCount, rebuilt.Summary.PostingCount)
+	}
+	return nil
+}

@@ -1,0 +1,220 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+
+	"github.com/gofrs/flock"
+
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// tuning holds the size thresholds of a Writer. Tests lower them to reach every path with few blocks.
+type tuning struct {
+	// tailPostings and tailHeights are the sizes at which the tail, which each Append rewrites, becomes a segment.
+	tailPostings, tailHeights uint64
+	// scanHeights is the length of the longest range that one call of a ScanFunc gets.
+	scanHeights uint64
+	// runPostings ends a run early on a dense chain, and so bounds the memory of one worker.
+	runPostings uint64
+	// batchBytes is the total size at which a build merges the runs on its heap into a file.
+	batchBytes uint64
+}
+
+var defaultTuning = tuning{
+	tailPostings: 1 << 15,
+	tailHeights:  1 << 12,
+	scanHeights:  1 << 13,
+	runPostings:  1 << 21,
+	batchBytes:   3 << 29,
+}
+
+// WriterConfig configures OpenWriter.
+type WriterConfig struct {
+	Directory string
+	Source    ledger.Source
+	Shard     Shard
+	// Logger gets the failures of background merges. The default is slog.Default().
+	Logger *slog.Logger
+}
+
+// Writer extends an index directory, of which it is the only writer, and answers queries through its Reader.
+//
+// The latest blocks are in the tail: an ordinary small segment that each Append replaces, without fsync. A tail that a
+// power loss damaged is discarded, and Build indexes its blocks again.
+type Writer struct {
+	*Reader
+	config WriterConfig
+	tuning tuning
+	lock   *flock.Flock
+
+	// appendMutex is held while heights are added. It guards builder and the tail.
+	appendMutex sync.Mutex
+	builder     runBuilder
+	// mergeMutex is held while segment files are merged. It is acquired after appendMutex.
+	mergeMutex sync.Mutex
+
+	mergeRequests chan struct{}
+	stopMerges    context.CancelFunc
+	mergeLoop     sync.WaitGroup
+}
+
+// OpenWriter creates and locks config.Directory, removes what a crash left there, and starts background merges.
+func OpenWriter(config WriterConfig) (*Writer, error) {
+	config.Shard.Count = max(config.Shard.Count, 1)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	lock, err := lockDirectory(config.Directory, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := OpenReader(config.Directory)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	err = reader.openErr
+	for _, opened := range reader.segments {
+		err = cmp.Or(err, opened.checkIdentity(config.Source.ID, config.Shard))
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open index %s: %w", config.Directory, err), reader.Close(), lock.Close())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	writer := &Writer{
+		Reader: reader, config: config, tuning: defaultTuning, lock: lock,
+		mergeRequests: make(chan struct{}, 1), stopMerges: cancel,
+	}
+	writer.mergeLoop.Go(func() { writer.runMerges(ctx) })
+	return writer, nil
+}
+
+// lockDirectory makes the caller the only writer of directory, and removes the files that a crash left incomplete.
+func lockDirectory(directory string, logger *slog.Logger) (*flock.Flock, error) {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(directory, lockName))
+	if isLocked, err := lock.TryLock(); !isLocked {
+		return nil, cmp.Or(err, fmt.Errorf("index %s already has a writer", directory))
+	}
+	if err := removeIncompleteFiles(directory, logger); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func removeIncompleteFiles(directory string, logger *slog.Logger) error {
+	// Glob fails only for a malformed pattern.
+	names, _ := fs.Glob(os.DirFS(directory), temporaryPrefix+"*")
+	tailNames, _ := fs.Glob(os.DirFS(directory), "*"+tailExtension)
+	for _, name := range tailNames {
+		tail, err := openSegment(directory, name)
+		if err == nil {
+			err = errors.Join(tail.verifyChecksums(), tail.close())
+		}
+		if err != nil {
+			logger.Warn("discarding an unreadable index tail", "error", err)
+			names = append(names, name)
+		}
+	}
+	return errors.Join(removeFiles(directory, names), removeSupersededFiles(directory))
+}
+
+func removeSupersededFiles(directory string) error {
+	_, superseded, err := listSegmentFiles(directory)
+	return errors.Join(err, removeFiles(directory, superseded))
+}
+
+// Close stops background merges and releases the directory. No Append or Build may be running.
+func (w *Writer) Close() error {
+	w.stopMerges()
+	w.mergeLoop.Wait()
+	return errors.Join(w.Reader.Close(), w.lock.Close())
+}
+
+// NextHeight returns the lowest height of the source that the index lacks.
+func (w *Writer) NextHeight() uint64 {
+	return w.getMappedCoverage().listGaps(HeightRange{w.config.Source.FirstHeight, math.MaxUint64})[0].From
+}
+
+// Append indexes the block at NextHeight, which the caller has verified. Every Reader of the directory covers the
+// block once Append returns. Build is much faster for many blocks.
+func (w *Writer) Append(block *ledger.Block) error {
+	w.appendMutex.Lock()
+	defer w.appendMutex.Unlock()
+	w.builder.begin(w.config.Source.ID, w.config.Shard, w.NextHeight())
+	if err := w.builder.addBlock(block); err != nil {
+		return err
+	}
+	run, err := w.builder.finish()
+	if err != nil {
+		return err
+	}
+	name, err := w.commitRuns(context.Background(), []*segment{run})
+	if err == nil && !isTail(name) {
+		select {
+		case w.mergeRequests <- struct{}{}:
+		default:
+		}
+	}
+	return err
+}
+
+// commitRuns writes consecutive runs, and the tail before them if there is one, as one file, and returns its name.
+func (w *Writer) commitRuns(ctx context.Context, runs []*segment) (name string, err error) {
+	var tails []SegmentInfo
+	for _, info := range w.getMappedCoverage().Segments {
+		if isTail(info.Name) && info.Through+1 == runs[0].Summary.From {
+			tails = append(tails, info)
+		}
+	}
+	return w.writeMerged(ctx, mergeTask{files: tails, runs: runs, workerCount: runtime.GOMAXPROCS(0)})
+}
+
+// mergeTask names the inputs of a merge: files and then runs, all adjacent.
+type mergeTask struct {
+	files       []SegmentInfo
+	runs        []*segment
+	workerCount int
+	onProgress  progressFunc
+}
+
+// writeMerged replaces the task's files with the merged one, and returns its name.
+func (w *Writer) writeMerged(ctx context.Context, task mergeTask) (name string, err error) {
+	// The merge has its own mappings, so that it can release their pages without slowing queries.
+	var inputs []*segment
+	defer func() { err = errors.Join(err, closeSegments(inputs)) }()
+	var inputNames []string
+	for _, info := range task.files {
+		input, err := openSegment(w.directory, info.Name)
+		if err != nil {
+			return "", err
+		}
+		inputs, inputNames = append(inputs, input), append(inputNames, info.Name)
+	}
+	inputs = append(inputs, task.runs...)
+	merged, err := newMerger(inputs)
+	if err != nil {
+		return "", err
+	}
+	extension, summary := segmentExtension, &merged.summary
+	if len(task.runs) > 0 && summary.PostingCount < w.tuning.tailPostings && summary.countHeights() < w.tuning.tailHeights {
+		extension = tailExtension
+	}
+	name = formatSegmentName(summary.HeightRange, extension)
+	err = publishSegment(w.directory, name, func(output *os.File) error {
+		return merged.writeSegment(ctx, output, task.workerCount, task.onProgress)
+	})
+	if err != nil {
+		return "", err
+	}
+	return name, errors.Join(w.refresh(), removeFiles(w.directory, inputNames))
+}
