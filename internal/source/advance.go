@@ -1,0 +1,110 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/source/headerlog"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// maxAppendedBlocks is the longest backlog that is indexed block by block instead of by a parallel build.
+const maxAppendedBlocks = 32
+
+// CheckFreeDisk fails if dataDirectory has no room for the headers and the index of a chain of this size.
+func CheckFreeDisk(dataDirectory string, blockCount, eventCount uint64) error {
+	return index.CheckFreeDisk(dataDirectory, blockCount*headerlog.BytesPerHeader+index.EstimateBuildBytes(eventCount))
+}
+
+// Build brings the headers, the index and the checkpoint up to the chain's head. After an interruption it
+// resumes from what is durable. The phases that onProgress sees are "headers" and those of the index.
+func (s *Source) Build(ctx context.Context, onProgress func(index.Progress)) error {
+	for {
+		if isBehind, err := s.advance(ctx, onProgress); err != nil || !isBehind {
+			return err
+		}
+	}
+}
+
+// Run follows the chain until ctx ends. GetStallReason reports a failure, which Run retries.
+func (s *Source) Run(ctx context.Context, pollInterval time.Duration) {
+	s.pollChain(ctx, pollInterval, func() (bool, error) { return s.advance(ctx, func(index.Progress) {}) })
+}
+
+// advance processes the blocks of one Chain.Sync, also those that precede a failure.
+func (s *Source) advance(ctx context.Context, onProgress func(index.Progress)) (isBehind bool, err error) {
+	nextHeight, isBehind, syncErr := s.Chain.Sync(ctx)
+	firstHeight := s.Headers.Source().FirstHeight
+	err = s.Headers.Extend(ctx, s.Chain, nextHeight, func() {
+		onProgress(index.Progress{Phase: "headers", Done: s.Headers.NextHeight() - firstHeight, Total: nextHeight - firstHeight})
+	})
+	if err != nil || s.Headers.NextHeight() == firstHeight {
+		return false, cmp.Or(err, syncErr)
+	}
+	head := s.Headers.NextHeight() - 1
+	if err := s.extendIndex(ctx, head, onProgress); err != nil {
+		return false, err
+	}
+	return isBehind, cmp.Or(syncErr, s.publishCheckpoint(ctx, head))
+}
+
+func (s *Source) extendIndex(ctx context.Context, head uint64, onProgress func(index.Progress)) error {
+	switch fromHeight := s.Index.NextHeight(); {
+	case fromHeight > head:
+		return nil
+	case head-fromHeight < maxAppendedBlocks:
+		return s.scanBlocks(ctx, fromHeight, head, s.Index.Append)
+	default:
+		return s.Index.Build(ctx, head, s.scanBlocks, onProgress)
+	}
+}
+
+// scanBlocks is an index.ScanFunc that checks each block against its header.
+func (s *Source) scanBlocks(ctx context.Context, fromHeight, throughHeight uint64, visit func(*ledger.Block) error) error {
+	headers, err := s.Headers.ReadHeaders(fromHeight, throughHeight)
+	if err != nil {
+		return err
+	}
+	var block ledger.Block
+	for _, header := range headers {
+		if err := cmp.Or(ctx.Err(), s.Chain.ReadBlock(header.Height, &block)); err != nil {
+			return err
+		}
+		if block.Header(header.SourceID) != header {
+			return apierror.New(apierror.StorageFailure, "block %d differs from its stored header", header.Height)
+		}
+		if err := visit(&block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publishCheckpoint attests the highest height up to head that the attestors have reached.
+func (s *Source) publishCheckpoint(ctx context.Context, head uint64) error {
+	if s.hasCheckpoint(s.GetAttestors().Epoch, head) {
+		return nil
+	}
+	signed, err := s.Attest(ctx, head)
+	if err != nil {
+		return err
+	}
+	if s.hasCheckpoint(signed.AttestorEpoch, signed.Height) {
+		return apierror.New(apierror.TooFewAttestors, "the threshold of attestors has not reached height %d", signed.Height+1)
+	}
+	s.checkpoint.Store(&signed)
+	select {
+	case s.checkpointUpdates <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// hasCheckpoint reports whether the latest checkpoint is of attestorEpoch and covers height.
+func (s *Source) hasCheckpoint(attestorEpoch, height uint64) bool {
+	latest := s.GetCheckpoint()
+	return latest != nil && latest.AttestorEpoch == attestorEpoch && latest.Height >= height
+}

@@ -1,0 +1,89 @@
+// Package attestor signs the checkpoints of a header log, and collects a threshold of such signatures.
+package attestor
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/source/headerlog"
+	"github.com/wuyan-lending/bcr/internal/source/statefile"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// Signer is a holder of attestor keys, in this process or in another.
+type Signer interface {
+	// SignCheckpoint signs the signer's own checkpoint at height, or at its head if that is lower.
+	SignCheckpoint(ctx context.Context, attestorEpoch, height uint64) (ledger.SignedCheckpoint, error)
+}
+
+// Attestor is a Signer that never signs two different checkpoints at one height.
+//
+// The header log is append-only and shows only durable headers, so a crash cannot change a signed header.
+// A log can still be deleted and rebuilt from a different chain. So the highest signed checkpoint is durable
+// before its signature exists, and the attestor signs only from a log that reproduces that checkpoint.
+type Attestor struct {
+	keys      []ed25519.PrivateKey
+	log       *headerlog.Log
+	statePath string
+
+	mutex sync.Mutex
+	// highestSigned is nil before the first signature.
+	highestSigned *ledger.Checkpoint
+}
+
+// New returns an attestor that signs with every key, and keeps its highest signed checkpoint at statePath.
+func New(keys []ed25519.PrivateKey, log *headerlog.Log, statePath string) (*Attestor, error) {
+	attestor := &Attestor{keys: keys, log: log, statePath: statePath}
+	if err := statefile.Load(statePath, &attestor.highestSigned); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return attestor, nil
+}
+
+// SignCheckpoint implements Signer. It signs for any epoch, because the headers are the same in all of them.
+func (a *Attestor) SignCheckpoint(_ context.Context, attestorEpoch, height uint64) (ledger.SignedCheckpoint, error) {
+	if nextHeight := a.log.NextHeight(); nextHeight > a.log.Source().FirstHeight {
+		height = min(height, nextHeight-1)
+	}
+	checkpoint, err := a.log.BuildCheckpoint(attestorEpoch, height)
+	if err == nil {
+		err = a.recordSigning(checkpoint)
+	}
+	if err != nil {
+		return ledger.SignedCheckpoint{}, err
+	}
+	signed := ledger.SignedCheckpoint{Checkpoint: checkpoint}
+	for _, key := range a.keys {
+		signed.Attestations = append(signed.Attestations, checkpoint.Sign(key))
+	}
+	return signed, nil
+}
+
+// recordSigning returns nil once it is safe to sign checkpoint, which is from the log.
+func (a *Attestor) recordSigning(checkpoint ledger.Checkpoint) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if signed := a.highestSigned; signed != nil {
+		reproduced, err := a.log.BuildCheckpoint(signed.AttestorEpoch, signed.Height)
+		if err != nil {
+			return fmt.Errorf("reproduce the signed checkpoint at height %d: %w", signed.Height, err)
+		}
+		if reproduced != *signed {
+			return apierror.New(apierror.CheckpointMismatch,
+				"the header log conflicts with the checkpoint signed at height %d, so this attestor signs nothing", signed.Height)
+		}
+		if checkpoint.Height <= signed.Height {
+			return nil
+		}
+	}
+	if err := statefile.Save(a.statePath, checkpoint); err != nil {
+		return err
+	}
+	a.highestSigned = &checkpoint
+	return nil
+}

@@ -1,0 +1,52 @@
+package attestor
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// maxMessageBytes bounds the requests and responses of AttestorService.
+const maxMessageBytes = 32 << 10
+
+// NewHandler serves signer as AttestorService.
+func NewHandler(signer Signer) (path string, handler http.Handler) {
+	return bcrv1connect.NewAttestorServiceHandler(service{signer}, httpserver.WithDefaults(maxMessageBytes))
+}
+
+type service struct{ signer Signer }
+
+func (s service) SignCheckpoint(ctx context.Context, request *bcrv1.SignCheckpointRequest) (*bcrv1.SignCheckpointResponse, error) {
+	signed, err := s.signer.SignCheckpoint(ctx, request.GetAttestorEpoch(), request.GetHeight())
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.SignCheckpointResponse{Checkpoint: signed.ToProto()}, nil
+}
+
+// NewRemoteSigner returns the Signer that serves AttestorService at url.
+func NewRemoteSigner(httpClient connect.HTTPClient, url string) Signer {
+	service := bcrv1connect.NewAttestorServiceClient(httpClient, url, client.WithDefaults(), connect.WithReadMaxBytes(maxMessageBytes))
+	return remoteSigner{url: url, service: service}
+}
+
+type remoteSigner struct {
+	url     string
+	service bcrv1connect.AttestorServiceClient
+}
+
+func (r remoteSigner) SignCheckpoint(ctx context.Context, attestorEpoch, height uint64) (ledger.SignedCheckpoint, error) {
+	response, err := r.service.SignCheckpoint(ctx, &bcrv1.SignCheckpointRequest{AttestorEpoch: attestorEpoch, Height: height})
+	if err != nil {
+		return ledger.SignedCheckpoint{}, fmt.Errorf("attestor %s: %w", r.url, err)
+	}
+	return ledger.SignedCheckpointFromProto(response.GetCheckpoint())
+}

@@ -1,0 +1,152 @@
+package source
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/gofrs/flock"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/wuyan-lending/bcr/internal/source/attestor"
+	"github.com/wuyan-lending/bcr/internal/source/statefile"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// The entries of a data directory.
+const (
+	// DescriptorFile holds the source's public identity.
+	DescriptorFile = "source.json"
+
+	lockFile         = "LOCK"
+	signedStateFile  = "signed.json"
+	keyDirectory     = "attestors"
+	headersDirectory = "headers"
+	indexDirectory   = "index"
+)
+
+// DefaultAttestorCount is the number of keys that Init generates for a source without external attestors.
+const DefaultAttestorCount = 7
+
+// Descriptor is the public identity of a source, with its first attestor set.
+type Descriptor struct {
+	Source    ledger.Source
+	Attestors ledger.AttestorSet
+}
+
+// InitOptions describes a new source.
+type InitOptions struct {
+	FirstHeight uint64
+	// AttestorCount is the number of keys to generate in the data directory. Without ExternalKeys, 0 means
+	// DefaultAttestorCount.
+	AttestorCount int
+	// ExternalKeys belong to attestors that run as their own processes.
+	ExternalKeys []ed25519.PublicKey
+	// Threshold 0 means more than two thirds of the attestors.
+	Threshold int
+}
+
+// Init creates a source with a random id in dataDirectory. If the directory holds a source, the error wraps
+// fs.ErrExist.
+func Init(dataDirectory string, options InitOptions) (Descriptor, error) {
+	path := filepath.Join(dataDirectory, DescriptorFile)
+	if options.AttestorCount < 0 || options.AttestorCount > ledger.MaxAttestors || options.FirstHeight > ledger.MaxHeight {
+		return Descriptor{}, fmt.Errorf("attestor count is %d and first height is %d; expected 0 to %d and at most %d",
+			options.AttestorCount, options.FirstHeight, ledger.MaxAttestors, uint64(ledger.MaxHeight))
+	}
+	lock, err := lockDirectory(dataDirectory)
+	if err != nil {
+		return Descriptor{}, err
+	}
+	defer lock.Close()
+	if _, err := os.Stat(path); err == nil {
+		return Descriptor{}, fmt.Errorf("create %s: %w", path, fs.ErrExist)
+	}
+	if len(options.ExternalKeys) == 0 {
+		options.AttestorCount = cmp.Or(options.AttestorCount, DefaultAttestorCount)
+	}
+	localKeys, err := ensureKeys(filepath.Join(dataDirectory, keyDirectory), options.AttestorCount)
+	if err != nil {
+		return Descriptor{}, err
+	}
+	publicKeys := slices.Concat(localKeys, options.ExternalKeys)
+	descriptor := Descriptor{
+		Source:    ledger.Source{FirstHeight: options.FirstHeight},
+		Attestors: NewAttestorSet(1, options.Threshold, publicKeys),
+	}
+	rand.Read(descriptor.Source.ID[:])
+	text, err := protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal(descriptor.Source.ToProto(descriptor.Attestors))
+	if err := cmp.Or(descriptor.Attestors.Validate(), err); err != nil {
+		return Descriptor{}, err
+	}
+	return descriptor, statefile.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// NewAttestorSet returns an unvalidated set. A threshold of 0 means more than two thirds of the keys.
+func NewAttestorSet(epoch uint64, threshold int, publicKeys []ed25519.PublicKey) ledger.AttestorSet {
+	return ledger.AttestorSet{Epoch: epoch, Threshold: cmp.Or(threshold, 2*len(publicKeys)/3+1), PublicKeys: publicKeys}
+}
+
+// ensureKeys generates count keys in directory, reusing those that a failed Init left.
+func ensureKeys(directory string, count int) ([]ed25519.PublicKey, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	publicKeys := make([]ed25519.PublicKey, count)
+	for i := range publicKeys {
+		path := filepath.Join(directory, fmt.Sprintf("attestor-%d.key", i+1))
+		if keys, err := attestor.LoadKeys(path); err == nil {
+			publicKeys[i] = keys[0].Public().(ed25519.PublicKey)
+		} else if publicKeys[i], err = attestor.CreateKey(path); err != nil {
+			return nil, err
+		}
+	}
+	return publicKeys, nil
+}
+
+// LoadDescriptor reads a DescriptorFile.
+func LoadDescriptor(path string) (descriptor Descriptor, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return descriptor, err
+	}
+	var message bcrv1.SourceDescriptor
+	if err = protojson.Unmarshal(text, &message); err == nil {
+		descriptor.Source, descriptor.Attestors, err = ledger.SourceFromProto(&message)
+	}
+	if err != nil {
+		return descriptor, fmt.Errorf("parse %s: %w", path, err)
+	}
+	return descriptor, nil
+}
+
+// loadLocalKeys returns the attestor keys in a data directory.
+func loadLocalKeys(dataDirectory string) ([]ed25519.PrivateKey, error) {
+	paths, err := fs.Glob(os.DirFS(dataDirectory), keyDirectory+"/*.key")
+	if err != nil {
+		return nil, err
+	}
+	for i, path := range paths {
+		paths[i] = filepath.Join(dataDirectory, path)
+	}
+	return attestor.LoadKeys(paths...)
+}
+
+// lockDirectory creates dataDirectory if need be, and excludes other processes until the lock is closed.
+func lockDirectory(dataDirectory string) (*flock.Flock, error) {
+	if err := os.MkdirAll(dataDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(dataDirectory, lockFile))
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		err = fmt.Errorf("data directory %s is in use by another process", dataDirectory)
+	}
+	return lock, err
+}

@@ -1,0 +1,114 @@
+// Package prover finds the events of a scope through an index, and proves them from their blocks.
+package prover
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/source/headerlog"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// blocksPerTask bounds the time for which claim preparation holds a worker to about a millisecond.
+const blocksPerTask = 32
+
+// Prover builds proofs. It is safe for concurrent use.
+type Prover struct {
+	Blocks  ledger.BlockReader
+	Headers *headerlog.Log
+	Index   index.Index
+	// Workers bounds the goroutines that prove members. Omission proofs take no worker, so they never queue
+	// behind a claim.
+	Workers *semaphore.Weighted
+
+	// blockPool holds *ledger.Block values whose buffers Blocks can reuse.
+	blockPool sync.Pool
+}
+
+func (p *Prover) takeBlock() *ledger.Block {
+	if block, ok := p.blockPool.Get().(*ledger.Block); ok {
+		return block
+	}
+	return new(ledger.Block)
+}
+
+// CompleteClaim finds and proves the events in the scope of statement, and sets its MemberCount and
+// MembersRoot. If there are more than claim.MaxMembers, it lowers ThroughHeight as little as it must.
+func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim) (claim.ProvenMembers, error) {
+	heights, err := p.Index.ListHeights(ctx, statement.Scope, index.Limit{EventCount: claim.MaxMembers + 1})
+	if err != nil {
+		return nil, err
+	}
+	var eventCount uint32
+	for _, entry := range heights {
+		eventCount += entry.Count
+	}
+	if eventCount > claim.MaxMembers {
+		excess := heights[len(heights)-1]
+		if excess.Height == statement.FromHeight {
+			return nil, apierror.New(apierror.TooManyMembers, "block %d alone has %d events in the scope; the limit is %d, so narrow the filter",
+				excess.Height, excess.Count, claim.MaxMembers)
+		}
+		statement.ThroughHeight, heights = excess.Height-1, heights[:len(heights)-1]
+	}
+	members, err := p.proveInParallel(ctx, &statement.Scope, heights)
+	if err != nil {
+		return nil, err
+	}
+	statement.MemberCount, statement.MembersRoot = uint32(members.MemberCount()), members.MembersRoot()
+	return members.ProvenMembers(), nil
+}
+
+// proveInParallel waits for one worker at a time. Workers is a FIFO queue, so concurrent claims advance in
+// round-robin order and a small one never waits for a large one to finish.
+func (p *Prover) proveInParallel(ctx context.Context, scope *claim.Scope, heights []index.HeightCount) (*claim.Builder, error) {
+	parts := make([]claim.Builder, (len(heights)+blocksPerTask-1)/blocksPerTask)
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range parts {
+		if err := p.Workers.Acquire(ctx, 1); err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		group.Go(func() error {
+			defer p.Workers.Release(1)
+			return p.addMembers(&parts[i], scope, heights[i*blocksPerTask:min((i+1)*blocksPerTask, len(heights))])
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	var members claim.Builder
+	for i := range parts {
+		members.Append(&parts[i])
+	}
+	return &members, nil
+}
+
+func (p *Prover) addMembers(members *claim.Builder, scope *claim.Scope, heights []index.HeightCount) error {
+	block := p.takeBlock()
+	defer p.blockPool.Put(block)
+	var logIndexes []uint32
+	for _, entry := range heights {
+		if err := p.Blocks.ReadBlock(entry.Height, block); err != nil {
+			return err
+		}
+		logIndexes = logIndexes[:0]
+		for i := range block.Events {
+			if scope.Contains(&block.Events[i]) {
+				logIndexes = append(logIndexes, uint32(i))
+			}
+		}
+		if len(logIndexes) != int(entry.Count) {
+			return apierror.New(apierror.StorageFailure, "block %d has %d events in the scope, but the index counts %d",
+				entry.Height, len(logIndexes), entry.Count)
+		}
+		members.AddBlock(block, logIndexes)
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+// Package relay submits a source's checkpoints to a registry, and gives the source the registry's attestor
+// set.
+package relay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	// pollInterval is the delay after a failure, and the longest time for which a rotation goes unnoticed.
+	pollInterval    = 250 * time.Millisecond
+	warningInterval = 10 * time.Second
+)
+
+// Registry is the part of the registry's API that the relay calls.
+type Registry interface {
+	GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error)
+	SubmitCheckpoint(context.Context, *bcrv1.SubmitCheckpointRequest) (*bcrv1.SubmitCheckpointResponse, error)
+}
+
+// Run relays until ctx ends. It keeps no state, so any number of sources may relay to one registry.
+func Run(ctx context.Context, origin *source.Source, registry Registry, logger *slog.Logger) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for {
+		if err := synchronize(ctx, origin, registry); err != nil && ctx.Err() == nil {
+			warnings.Do(func() { logger.Warn("checkpoint not relayed", "error", err) })
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-origin.CheckpointUpdates():
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// synchronize reads the registry's state and submits at most one checkpoint.
+func synchronize(ctx context.Context, origin *source.Source, registry Registry) error {
+	state, err := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	if err != nil {
+		return err
+	}
+	registrySource, attestors, err := ledger.SourceFromProto(state.GetSource())
+	if err := cmp.Or(err, origin.Headers.Source().CheckID(registrySource.ID)); err != nil {
+		return fmt.Errorf("the registry's source: %w", err)
+	}
+	origin.SetAttestors(attestors)
+	if state.GetFrozen() {
+		return apierror.New(apierror.Frozen, "the registry is frozen")
+	}
+
+	latest, committed := origin.GetCheckpoint(), state.GetCheckpoint()
+	if latest == nil || latest.AttestorEpoch != attestors.Epoch || latest.Height < committed.GetHeight() {
+		return nil
+	}
+	request := &bcrv1.SubmitCheckpointRequest{Checkpoint: latest.ToProto()}
+	if committed != nil {
+		if request, err = buildSuccessor(ctx, origin, committed, latest); request == nil {
+			return err
+		}
+	}
+	_, err = registry.SubmitCheckpoint(ctx, request)
+	return err
+}
+
+// buildSuccessor returns the request that takes the registry from its committed checkpoint to latest, or nil
+// if it is there. If the attestors of latest have signed a history other than the committed one, it returns
+// their checkpoint at the committed height instead, which freezes the registry.
+func buildSuccessor(ctx context.Context, origin *source.Source, message *bcrv1.Checkpoint, latest *ledger.SignedCheckpoint) (*bcrv1.SubmitCheckpointRequest, error) {
+	committed, err := ledger.CheckpointFromProto(message)
+	if err != nil {
+		return nil, err
+	}
+	identity := origin.Headers.Source()
+	proof, err := identity.ProveConsistency(origin.Headers, committed.Height, latest.Height)
+	if err != nil {
+		return nil, err
+	}
+	if mismatch := identity.VerifyConsistency(committed, latest.Checkpoint, proof); mismatch != nil {
+		conflicting, err := origin.Attest(ctx, committed.Height)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", mismatch, err)
+		}
+		return &bcrv1.SubmitCheckpointRequest{Checkpoint: conflicting.ToProto()}, nil
+	}
+	if latest.Height == committed.Height {
+		return nil, nil
+	}
+	return &bcrv1.SubmitCheckpointRequest{Checkpoint: latest.ToProto(), ConsistencyProof: ledger.FormatHashes(proof)}, nil
+}

@@ -1,0 +1,113 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// blocksResponseBytes is the size from which GetBlocks adds no further block.
+const blocksResponseBytes = 2 << 20
+
+func (s *service) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	if err := s.bulkLimit.acquireSlot(); err != nil {
+		return nil, err
+	}
+	defer s.bulkLimit.releaseSlot()
+	statement, err := s.parseDraft(request)
+	if err := cmp.Or(err, s.source.CheckReady()); err != nil {
+		return nil, err
+	}
+	if err := statement.CheckAttested(s.source.Headers.Source(), s.source.GetCheckpoint().Height); err != nil {
+		return nil, err
+	}
+	provenMembers, err := s.prover.CompleteClaim(ctx, &statement)
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.PrepareClaimResponse{
+		Claim:         statement.ToEncodedProto(),
+		ClaimId:       statement.ID().Hex(),
+		ProvenMembers: provenMembers,
+		TypedDataJson: statement.TypedDataJSON(),
+	}, nil
+}
+
+// parseDraft fills in the fields that request may omit, and returns its claim without members.
+func (s *service) parseDraft(request *bcrv1.PrepareClaimRequest) (claim.Claim, error) {
+	draft := request.GetClaim()
+	if draft.GetScope() == nil || draft.GetAuthorization() == nil {
+		return claim.Claim{}, apierror.New(apierror.InvalidArgument, "claim.scope and claim.authorization are required")
+	}
+	filter, err := policy.ResolveFilter(request.GetBuiltin(), draft.Scope.GetFilter())
+	if err != nil {
+		return claim.Claim{}, err
+	}
+	var salt common.Hash
+	rand.Read(salt[:])
+	draft.Authorization.Salt = cmp.Or(draft.Authorization.Salt, salt.Hex())
+	draft.Scope.SourceId = cmp.Or(draft.Scope.SourceId, s.source.Headers.Source().ID.Hex())
+	draft.Scope.Filter = filter.ToEncodedProto()
+	draft.MemberCount, draft.MembersRoot = 0, claim.EmptyMembersRoot.Hex()
+	return claim.FromProto(draft)
+}
+
+func (s *service) GetHeaders(ctx context.Context, request *bcrv1.GetHeadersRequest) (*bcrv1.GetHeadersResponse, error) {
+	log, fromHeight, throughHeight := s.source.Headers, request.GetFromHeight(), request.GetThroughHeight()
+	if err := cmp.Or(log.CheckRange(fromHeight, throughHeight), log.CheckCovered(request.GetCheckpointHeight())); err != nil {
+		return nil, err
+	}
+	if headerCount := throughHeight - fromHeight + 1; headerCount > ledger.MaxChunkHeaders {
+		return nil, apierror.New(apierror.LimitExceeded, "request is for %d headers; the limit is %d", headerCount, ledger.MaxChunkHeaders)
+	}
+	response := &bcrv1.GetHeadersResponse{}
+	return response, s.runOnWorker(ctx, func() error {
+		headers, err := log.ReadHeaders(fromHeight, throughHeight)
+		if err == nil {
+			response.Chunk, err = log.Source().BuildHeaderChunk(log, headers, request.GetCheckpointHeight())
+		}
+		return err
+	})
+}
+
+func (s *service) GetBlocks(ctx context.Context, request *bcrv1.GetBlocksRequest) (*bcrv1.GetBlocksResponse, error) {
+	if err := s.source.Headers.CheckRange(request.GetFromHeight(), request.GetThroughHeight()); err != nil {
+		return nil, err
+	}
+	response := &bcrv1.GetBlocksResponse{}
+	return response, s.runOnWorker(ctx, func() error {
+		var block ledger.Block
+		var packed []byte
+		for height, size := request.GetFromHeight(), 0; height <= request.GetThroughHeight() && size < blocksResponseBytes; height++ {
+			if err := s.source.Chain.ReadBlock(height, &block); err != nil {
+				return err
+			}
+			packed = block.AppendPacked(packed[:0])
+			response.Blocks = append(response.Blocks, bytes.Clone(packed))
+			size += len(packed)
+		}
+		return nil
+	})
+}
+
+// runOnWorker admits a bulk request and runs task once a worker is free.
+func (s *service) runOnWorker(ctx context.Context, task func() error) error {
+	if err := s.bulkLimit.acquireSlot(); err != nil {
+		return err
+	}
+	defer s.bulkLimit.releaseSlot()
+	if err := s.prover.Workers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.prover.Workers.Release(1)
+	return task()
+}

@@ -1,0 +1,169 @@
+// Package source turns the blocks of a chain into an attested, indexed source ledger in a data directory.
+package source
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/source/attestor"
+	"github.com/wuyan-lending/bcr/internal/source/headerlog"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// Chain supplies the final blocks of a source. If it is an io.Closer, the Source closes it.
+type Chain interface {
+	ledger.BlockReader
+	// Sync makes new blocks readable. nextHeight is the lowest unreadable height, also after an error.
+	// isBehind means that another call would add blocks at once.
+	Sync(ctx context.Context) (nextHeight uint64, isBehind bool, err error)
+}
+
+// Config configures Open.
+type Config struct {
+	DataDirectory string
+	// OpenChain runs while the directory is locked. The blocks below nextHeight may have been attested.
+	OpenChain func(source ledger.Source, nextHeight uint64) (Chain, error)
+	// RemoteSigners sign in addition to the keys in the data directory.
+	RemoteSigners []attestor.Signer
+	Logger        *slog.Logger
+}
+
+// Source is an open data directory. One goroutine calls Build or Run; the other methods and the exported
+// fields are safe for concurrent use.
+//
+// A block enters the header log, then the index, and is attested last. So whatever a checkpoint covers can
+// be counted and proven.
+type Source struct {
+	signingDirectory
+	Chain Chain
+	Index *index.Writer
+
+	collector attestor.Collector
+	attestors atomic.Pointer[ledger.AttestorSet]
+	// checkpoint is the latest attested checkpoint, or nil.
+	checkpoint        atomic.Pointer[ledger.SignedCheckpoint]
+	checkpointUpdates chan struct{}
+}
+
+// Open locks and opens a data directory that Init created.
+func Open(config Config) (*Source, error) {
+	source := &Source{checkpointUpdates: make(chan struct{}, 1)}
+	if err := source.openComponents(config); err != nil {
+		return nil, errors.Join(err, source.Close())
+	}
+	return source, nil
+}
+
+func (s *Source) openComponents(config Config) error {
+	descriptor, err := LoadDescriptor(filepath.Join(config.DataDirectory, DescriptorFile))
+	if err != nil {
+		return err
+	}
+	keys, err := loadLocalKeys(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	if err := s.openDirectory(config.DataDirectory, descriptor.Source, keys, config.Logger); err != nil {
+		return err
+	}
+	s.attestors.Store(&descriptor.Attestors)
+	s.collector = attestor.Collector{Log: s.Headers, Signers: slices.Clone(config.RemoteSigners)}
+	if len(keys) > 0 {
+		s.collector.Signers = append(s.collector.Signers, s.signer)
+	}
+
+	nextHeight := s.Headers.NextHeight()
+	if s.Chain, err = config.OpenChain(descriptor.Source, nextHeight); err != nil {
+		return err
+	}
+	if closer, ok := s.Chain.(io.Closer); ok {
+		s.closers = append(s.closers, closer)
+	}
+	if nextHeight > descriptor.Source.FirstHeight {
+		if err := s.scanBlocks(context.Background(), nextHeight-1, nextHeight-1, func(*ledger.Block) error { return nil }); err != nil {
+			return fmt.Errorf("compare the chain with the header log of %s: %w", config.DataDirectory, err)
+		}
+	}
+
+	s.Index, err = index.OpenWriter(index.WriterConfig{
+		Directory: filepath.Join(config.DataDirectory, indexDirectory),
+		Source:    descriptor.Source,
+		Logger:    config.Logger,
+	})
+	if err == nil {
+		s.closers = append(s.closers, s.Index)
+	}
+	return err
+}
+
+// GetAttestors returns the set under which the source collects attestations.
+func (s *Source) GetAttestors() ledger.AttestorSet { return *s.attestors.Load() }
+
+// SetAttestors replaces the attestor set until the source is closed. The set is a registry's state, which
+// the data directory does not store.
+func (s *Source) SetAttestors(set ledger.AttestorSet) { s.attestors.Store(&set) }
+
+// GetCheckpoint returns the latest attested checkpoint, or nil. The caller must not modify it.
+func (s *Source) GetCheckpoint() *ledger.SignedCheckpoint { return s.checkpoint.Load() }
+
+// CheckpointUpdates signals to one receiver that GetCheckpoint has a new result.
+func (s *Source) CheckpointUpdates() <-chan struct{} { return s.checkpointUpdates }
+
+// Attest returns the highest checkpoint, at or below height, that the threshold of attestors signs.
+func (s *Source) Attest(ctx context.Context, height uint64) (ledger.SignedCheckpoint, error) {
+	return s.collector.Collect(ctx, s.GetAttestors(), height)
+}
+
+// CheckReady returns an error until the source has an attested checkpoint.
+func (s *Source) CheckReady() error {
+	if s.GetCheckpoint() == nil {
+		return apierror.New(apierror.Unavailable, "the source has no attested checkpoint yet")
+	}
+	return nil
+}
+
+// signingDirectory is what a Source and a StandaloneAttestor share: a locked data directory with a header log
+// and its signer.
+type signingDirectory struct {
+	Headers *headerlog.Log
+
+	signer      *attestor.Attestor
+	logger      *slog.Logger
+	stallReason atomic.Value // string
+	// closers is in the order of opening.
+	closers []io.Closer
+}
+
+// openDirectory must be followed by Close, also after an error.
+func (d *signingDirectory) openDirectory(directory string, source ledger.Source, keys []ed25519.PrivateKey, logger *slog.Logger) error {
+	d.logger = logger
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, lock)
+	if d.Headers, err = headerlog.Open(filepath.Join(directory, headersDirectory), source); err != nil {
+		return err
+	}
+	d.closers = append(d.closers, d.Headers)
+	d.signer, err = attestor.New(keys, d.Headers, filepath.Join(directory, signedStateFile))
+	return err
+}
+
+// Close releases the data directory. No other call may be in progress.
+func (d *signingDirectory) Close() (err error) {
+	for _, closer := range slices.Backward(d.closers) {
+		err = errors.Join(err, closer.Close())
+	}
+	d.closers = nil
+	return err
+}
