@@ -1,0 +1,71 @@
+// Package provision creates a cluster's genesis, keys, certificates and replica directories, and loads them.
+package provision
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/wuyan-lending/bcr/internal/pki"
+)
+
+const (
+	genesisFile = "genesis.json"
+	replicaFile = "replica.json"
+
+	authorityName        = "ca"
+	peerName             = "peer"
+	apiName              = "api"
+	certificateExtension = ".crt"
+	keyExtension         = ".key"
+
+	directoryMode   = 0o700
+	publicFileMode  = 0o644
+	privateFileMode = 0o600
+)
+
+// Layout is the path of a cluster directory. Its methods return the paths in it.
+type Layout string
+
+// GenesisPath returns the path of the public genesis file.
+func (l Layout) GenesisPath() string { return l.join(genesisFile) }
+
+// CACertificatePath returns the path of the certificate that API clients trust.
+func (l Layout) CACertificatePath() string { return l.join(authorityName + certificateExtension) }
+
+// OperatorTokenPath returns the path of the bearer token for administration.
+func (l Layout) OperatorTokenPath() string { return l.join("operator.token") }
+
+// FundedKeyPath returns the path of the key of the account that genesis funds.
+func (l Layout) FundedKeyPath() string { return l.join("funded" + keyExtension) }
+
+// WatcherKeyPath returns the path of a watcher's key. Watchers are numbered from 1.
+func (l Layout) WatcherKeyPath(number int) string {
+	return l.join(fmt.Sprintf("watcher-%d%s", number, keyExtension))
+}
+
+// ReplicaDirectory returns the directory that holds everything one replica needs.
+func (l Layout) ReplicaDirectory(id uint64) string { return l.join(fmt.Sprintf("replica-%d", id)) }
+
+func (l Layout) join(name string) string { return filepath.Join(string(l), name) }
+
+// GetDataDirectory returns the subdirectory of a replica directory that holds everything the replica writes.
+func GetDataDirectory(replicaDirectory string) string { return filepath.Join(replicaDirectory, "data") }
+
+func readKeyPair(pathPrefix string) (pki.KeyPair, error) {
+	certificate, err := os.ReadFile(pathPrefix + certificateExtension)
+	if err != nil {
+		return pki.KeyPair{}, err
+	}
+	key, err := os.ReadFile(pathPrefix + keyExtension)
+	return pki.KeyPair{CertificatePEM: certificate, KeyPEM: key}, err
+}
+
+func writeKeyPair(pathPrefix string, pair pki.KeyPair) error {
+	if err := renameio.WriteFile(pathPrefix+keyExtension, pair.KeyPEM, privateFileMode); err != nil {
+		return err
+	}
+	return renameio.WriteFile(pathPrefix+certificateExtension, pair.CertificatePEM, publicFileMode)
+}
