@@ -2746,6 +2746,112 @@ func (x *GetReplicaStatusResponse) GetMissingBodyCount() uint64 {
 	return 0
 }
 
+// ReplicaReport is one replica's status, or the reason why it gave none.
+type ReplicaReport struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	ClientUrl     string                    `protobuf:"bytes,1,opt,name=client_url,json=clientUrl,proto3" json:"client_url,omitempty"`
+	Status        *GetReplicaStatusResponse `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Error         string                    `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaReport) Reset() {
+	*x = ReplicaReport{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaReport) ProtoMessage() {}
+
+func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
+func (*ReplicaReport) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ReplicaReport) GetClientUrl() string {
+	if x != nil {
+		return x.ClientUrl
+	}
+	return ""
+}
+
+func (x *ReplicaReport) GetStatus() *GetReplicaStatusResponse {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+// ClusterStatus is the output of `bcr cluster status --json`.
+type ClusterStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      []*ReplicaReport       `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterStatus) Reset() {
+	*x = ClusterStatus{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterStatus) ProtoMessage() {}
+
+func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
+func (*ClusterStatus) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 type StreamDecisionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts with the first decision at or after this cursor. Absent: at genesis.
@@ -2758,7 +2864,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2876,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2889,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -2812,7 +2918,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2930,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2943,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -2866,7 +2972,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2984,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2997,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -2919,7 +3025,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3037,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3050,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -2982,7 +3088,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3100,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3113,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -3249,7 +3355,14 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\bclock_ms\x18\n" +
 	" \x01(\x04R\aclockMs\x12!\n" +
 	"\fheader_count\x18\v \x01(\x04R\vheaderCount\x12,\n" +
-	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\"n\n" +
+	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\"~\n" +
+	"\rReplicaReport\x12\x1d\n" +
+	"\n" +
+	"client_url\x18\x01 \x01(\tR\tclientUrl\x128\n" +
+	"\x06status\x18\x02 \x01(\v2 .bcr.v1.GetReplicaStatusResponseR\x06status\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"B\n" +
+	"\rClusterStatus\x121\n" +
+	"\breplicas\x18\x01 \x03(\v2\x15.bcr.v1.ReplicaReportR\breplicas\"n\n" +
 	"\x16StreamDecisionsRequest\x12\"\n" +
 	"\x04from\x18\x01 \x01(\v2\x0e.bcr.v1.CursorR\x04from\x120\n" +
 	"\x14through_commit_index\x18\x02 \x01(\x04R\x12throughCommitIndex\"l\n" +
@@ -3317,7 +3430,7 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(ReplicaRole)(0),                 // 0: bcr.v1.ReplicaRole
 	(*Consistency)(nil),              // 1: bcr.v1.Consistency
@@ -3364,130 +3477,134 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*GetGapsResponse)(nil),          // 42: bcr.v1.GetGapsResponse
 	(*GetReplicaStatusRequest)(nil),  // 43: bcr.v1.GetReplicaStatusRequest
 	(*GetReplicaStatusResponse)(nil), // 44: bcr.v1.GetReplicaStatusResponse
-	(*StreamDecisionsRequest)(nil),   // 45: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),  // 46: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),       // 47: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),              // 48: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),      // 49: bcr.v1.StreamSweepResponse
-	(*Claim)(nil),                    // 50: bcr.v1.Claim
-	(*EventProof)(nil),               // 51: bcr.v1.EventProof
-	(*Settlement)(nil),               // 52: bcr.v1.Settlement
-	(*Transfer)(nil),                 // 53: bcr.v1.Transfer
-	(*Watermark)(nil),                // 54: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),         // 55: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                 // 56: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),         // 57: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),               // 58: bcr.v1.Checkpoint
-	(*Limits)(nil),                   // 59: bcr.v1.Limits
-	(*SealedClaim)(nil),              // 60: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                 // 61: bcr.v1.ClaimStatus
-	(*Event)(nil),                    // 62: bcr.v1.Event
-	(*Position)(nil),                 // 63: bcr.v1.Position
-	(*Policy)(nil),                   // 64: bcr.v1.Policy
-	(*Verdict)(nil),                  // 65: bcr.v1.Verdict
-	(*HeightRange)(nil),              // 66: bcr.v1.HeightRange
-	(*Replica)(nil),                  // 67: bcr.v1.Replica
-	(*Cursor)(nil),                   // 68: bcr.v1.Cursor
-	(*Decision)(nil),                 // 69: bcr.v1.Decision
+	(*ReplicaReport)(nil),            // 45: bcr.v1.ReplicaReport
+	(*ClusterStatus)(nil),            // 46: bcr.v1.ClusterStatus
+	(*StreamDecisionsRequest)(nil),   // 47: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),  // 48: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),       // 49: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),              // 50: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),      // 51: bcr.v1.StreamSweepResponse
+	(*Claim)(nil),                    // 52: bcr.v1.Claim
+	(*EventProof)(nil),               // 53: bcr.v1.EventProof
+	(*Settlement)(nil),               // 54: bcr.v1.Settlement
+	(*Transfer)(nil),                 // 55: bcr.v1.Transfer
+	(*Watermark)(nil),                // 56: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),         // 57: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                 // 58: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),         // 59: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),               // 60: bcr.v1.Checkpoint
+	(*Limits)(nil),                   // 61: bcr.v1.Limits
+	(*SealedClaim)(nil),              // 62: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                 // 63: bcr.v1.ClaimStatus
+	(*Event)(nil),                    // 64: bcr.v1.Event
+	(*Position)(nil),                 // 65: bcr.v1.Position
+	(*Policy)(nil),                   // 66: bcr.v1.Policy
+	(*Verdict)(nil),                  // 67: bcr.v1.Verdict
+	(*HeightRange)(nil),              // 68: bcr.v1.HeightRange
+	(*Replica)(nil),                  // 69: bcr.v1.Replica
+	(*Cursor)(nil),                   // 70: bcr.v1.Cursor
+	(*Decision)(nil),                 // 71: bcr.v1.Decision
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
-	50, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	51, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	52, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	51, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	53, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	54, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	55, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	55, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	55, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	56, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	52, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	53, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	54, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	53, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	55, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	56, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	57, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	57, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	57, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	58, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	1,  // 10: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	57, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	58, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	59, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	59, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	60, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	61, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	19, // 14: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
 	1,  // 15: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	55, // 16: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	56, // 17: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	57, // 16: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	58, // 17: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
 	1,  // 18: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	60, // 19: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	62, // 19: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
 	1,  // 20: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	61, // 21: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	60, // 22: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	63, // 21: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	62, // 22: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
 	1,  // 23: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	62, // 24: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	64, // 24: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
 	1,  // 25: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	63, // 26: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	62, // 27: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	65, // 26: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	64, // 27: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
 	30, // 28: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
 	30, // 29: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
 	31, // 30: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
 	1,  // 31: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
 	1,  // 32: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
 	1,  // 33: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	64, // 34: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	65, // 35: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	66, // 34: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	67, // 35: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
 	1,  // 36: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	64, // 37: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	65, // 38: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	66, // 37: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	67, // 38: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
 	1,  // 39: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	64, // 40: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	66, // 41: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	66, // 40: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	68, // 41: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
 	0,  // 42: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	67, // 43: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	67, // 44: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	68, // 45: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	69, // 46: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	48, // 47: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	2,  // 48: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	4,  // 49: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	6,  // 50: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	8,  // 51: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	10, // 52: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	12, // 53: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	14, // 54: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	16, // 55: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	18, // 56: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	21, // 57: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	23, // 58: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	25, // 59: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	27, // 60: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	29, // 61: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	33, // 62: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	35, // 63: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	37, // 64: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	39, // 65: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	41, // 66: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	43, // 67: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	45, // 68: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	47, // 69: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	3,  // 70: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	5,  // 71: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	7,  // 72: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	9,  // 73: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	11, // 74: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	13, // 75: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	15, // 76: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	17, // 77: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	20, // 78: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	22, // 79: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	24, // 80: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	26, // 81: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	28, // 82: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	32, // 83: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	34, // 84: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	36, // 85: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	38, // 86: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	40, // 87: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	42, // 88: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	44, // 89: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	46, // 90: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	49, // 91: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	70, // [70:92] is the sub-list for method output_type
-	48, // [48:70] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	69, // 43: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	69, // 44: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	44, // 45: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	45, // 46: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
+	70, // 47: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	71, // 48: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	50, // 49: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	2,  // 50: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	4,  // 51: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	6,  // 52: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	8,  // 53: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	10, // 54: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	12, // 55: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	14, // 56: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	16, // 57: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	18, // 58: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	21, // 59: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	23, // 60: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	25, // 61: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	27, // 62: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	29, // 63: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	33, // 64: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	35, // 65: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	37, // 66: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	39, // 67: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	41, // 68: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	43, // 69: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	47, // 70: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	49, // 71: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	3,  // 72: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	5,  // 73: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	7,  // 74: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	9,  // 75: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	11, // 76: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	13, // 77: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	15, // 78: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	17, // 79: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	20, // 80: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	22, // 81: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	24, // 82: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	26, // 83: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	28, // 84: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	32, // 85: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	34, // 86: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	36, // 87: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	38, // 88: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	40, // 89: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	42, // 90: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	44, // 91: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	48, // 92: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	51, // 93: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	72, // [72:94] is the sub-list for method output_type
+	50, // [50:72] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -3508,7 +3625,7 @@ func file_bcr_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
