@@ -348,7 +348,9 @@ type Verdict struct {
 	Event        *Event `protobuf:"bytes,4,opt,name=event,proto3" json:"event,omitempty"`
 	EventClaimId string `protobuf:"bytes,5,opt,name=event_claim_id,json=eventClaimId,proto3" json:"event_claim_id,omitempty"`
 	// Set if unknown.
-	Gaps          []*Gap `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*Gap `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The registry is frozen, so a wallet without a proven event is unknown whatever its coverage.
+	Frozen        bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +427,13 @@ func (x *Verdict) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *Verdict) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
 var File_bcr_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_verdict_proto_rawDesc = "" +
@@ -448,14 +457,15 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x0fburn_if_refuted\x18\x05 \x01(\x04R\rburnIfRefuted\"X\n" +
 	"\x03Gap\x12$\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0e.bcr.v1.FilterR\x05terms\x12+\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\xe4\x01\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\xfc\x01\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.bcr.v1.VerdictKindR\x04kind\x12,\n" +
 	"\bcoverage\x18\x03 \x01(\v2\x10.bcr.v1.CoverageR\bcoverage\x12#\n" +
 	"\x05event\x18\x04 \x01(\v2\r.bcr.v1.EventR\x05event\x12$\n" +
 	"\x0eevent_claim_id\x18\x05 \x01(\tR\feventClaimId\x12\x1f\n" +
-	"\x04gaps\x18\x06 \x03(\v2\v.bcr.v1.GapR\x04gaps*\x96\x01\n" +
+	"\x04gaps\x18\x06 \x03(\v2\v.bcr.v1.GapR\x04gaps\x12\x16\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen*\x96\x01\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12VERDICT_KIND_CLEAN\x10\x01\x12\x1d\n" +

@@ -1,0 +1,96 @@
+package registry
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// No sum in this file overflows: genesis bounds the supply, and every change conserves it.
+
+func (r *reader) loadBalance(account common.Address) (*registrypb.Balance, error) {
+	balance := new(registrypb.Balance)
+	_, err := r.getMessage(balanceTable.makeBytesKey(account[:]), balance)
+	return balance, err
+}
+
+// updateBalance takes debit from the balance of account and adds credit, and keeps the supply counters in step.
+// It refuses to take more than is available.
+func (t *transaction) updateBalance(account common.Address, debit, credit funds) error {
+	balance := t.balances[account]
+	if balance == nil {
+		var err error
+		if balance, err = t.loadBalance(account); err != nil {
+			return err
+		}
+	}
+	if balance.Available < debit.available {
+		return apierror.New(apierror.InsufficientFunds, "account %s has %d available, but %d is required",
+			ledger.FormatAddress(account), balance.Available, debit.available)
+	}
+	if balance.Escrowed < debit.escrowed {
+		return t.database.failCorrupt("account %s has %d in escrow, less than its bond of %d", account, balance.Escrowed, debit.escrowed)
+	}
+	balance.Available += credit.available - debit.available
+	balance.Escrowed += credit.escrowed - debit.escrowed
+	t.counters.Available += credit.available - debit.available
+	t.counters.Escrowed += credit.escrowed - debit.escrowed
+	if t.balances == nil {
+		t.balances = make(map[common.Address]*registrypb.Balance)
+	}
+	t.balances[account] = balance
+	return nil
+}
+
+// funds is an amount in each part of a balance.
+type funds struct{ available, escrowed uint64 }
+
+func (t *transaction) applyTransfer(message *bcrv1.Transfer) (Result, error) {
+	transfer, err := claim.TransferFromProto(message)
+	if err != nil {
+		return Result{}, err
+	}
+	id := transfer.ID()
+	return t.applyOnce(id, func() (uint64, error) { return 0, t.moveFunds(id, &transfer) })
+}
+
+func (t *transaction) moveFunds(id common.Hash, transfer *claim.Transfer) error {
+	if err := transfer.Check(t.settings.registryID, t.settings.epoch, t.counters.ClockMs); err != nil {
+		return err
+	}
+	amount := funds{available: transfer.Amount}
+	if err := t.updateBalance(transfer.Account, amount, funds{}); err != nil {
+		return err
+	}
+	t.appendFeed(&registrypb.FeedRecord{Transfer: &bcrv1.AppliedTransfer{
+		TransferId: id.Hex(),
+		Sender:     ledger.FormatAddress(transfer.Account),
+		Recipient:  ledger.FormatAddress(transfer.Recipient),
+		Amount:     transfer.Amount,
+	}})
+	return t.updateBalance(transfer.Recipient, funds{}, amount)
+}
+
+// GetBalance returns the funds of account, which are zero for an unknown one.
+func (v *View) GetBalance(account common.Address) (*bcrv1.GetBalanceResponse, error) {
+	balance, err := v.loadBalance(account)
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.GetBalanceResponse{CommitIndex: v.CommitIndex(), Available: balance.GetAvailable(), Escrowed: balance.GetEscrowed()}, nil
+}
+
+// GetSupply returns the sums of all balances.
+func (v *View) GetSupply() *bcrv1.GetSupplyResponse {
+	return &bcrv1.GetSupplyResponse{
+		CommitIndex: v.CommitIndex(),
+		Total:       v.counters.Available + v.counters.Escrowed + v.counters.Burned,
+		Available:   v.counters.Available,
+		Escrowed:    v.counters.Escrowed,
+		Burned:      v.counters.Burned,
+	}
+}

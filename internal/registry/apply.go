@@ -1,0 +1,150 @@
+package registry
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/statemachine"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// Result is the result of one command.
+type Result struct {
+	// Err is the refusal, or nil.
+	Err *apierror.Error
+	// CommitIndex is the index at which the command was judged. For the retry of a claim, a transfer or a
+	// refutation, that is the index of the first attempt.
+	CommitIndex uint64
+	// Sequence is set for a seal.
+	Sequence uint64
+	// Settlement is set for a refutation.
+	Settlement *bcrv1.Settlement
+	// Frozen is set for a checkpoint if the registry is frozen.
+	Frozen bool
+}
+
+var pinStateCommand = EncodePinState()
+
+// Apply applies entries and returns a Result for each.
+func (s *Store) Apply(entries []statemachine.Entry, applied statemachine.Applied) ([]any, error) {
+	if s.database == nil {
+		return nil, apierror.New(apierror.StorageFailure, "state is closed")
+	}
+	results := make([]any, len(entries))
+	current := s.latest.Load().state
+	start := 0
+	for {
+		pin := slices.IndexFunc(entries[start:], func(entry statemachine.Entry) bool {
+			return bytes.Equal(entry.Command, pinStateCommand)
+		})
+		if pin < 0 {
+			break
+		}
+		// A Pebble snapshot can only be taken between batches. This batch keeps the previous Applied value, since
+		// the metadata at the pin is unknown; after a crash, applyEntry skips the entries that it already holds.
+		end := start + pin + 1
+		if err := s.applyBatch(&current, entries[start:end], results[start:end]); err != nil {
+			return nil, err
+		}
+		s.pinView(newView(s.database, current))
+		start = end
+	}
+	current.applied = applied
+	if err := s.applyBatch(&current, entries[start:], results[start:]); err != nil {
+		return nil, err
+	}
+	s.publishView(newView(s.database, current))
+	s.expirePin(current.counters.ClockMs)
+	return results, nil
+}
+
+// applyBatch applies entries in one atomic write, advances current and fills results.
+func (s *Store) applyBatch(current *state, entries []statemachine.Entry, results []any) error {
+	txn := beginTransaction(s.database, *current)
+	defer txn.close()
+	for i := range entries {
+		result, err := txn.applyEntry(&entries[i])
+		if err != nil {
+			return err
+		}
+		results[i] = result
+	}
+	txn.counters.CommitIndex = max(txn.counters.CommitIndex, txn.applied.Index)
+	*current = txn.state
+	return txn.commit()
+}
+
+// Simulate judges command against v without writing, and reports whether applying it would change the state.
+// It lets a replica refuse invalid and duplicate commands before they reach the log. It is not meant for seals.
+func (v *View) Simulate(command []byte) (result Result, changes bool, err error) {
+	txn := &transaction{reader: v.reader}
+	result, err = txn.finishResult(txn.applyCommand(&statemachine.Entry{Index: v.CommitIndex() + 1, Command: command}))
+	return result, txn.hasWrites, err
+}
+
+// applyEntry returns an error only if storage failed.
+func (t *transaction) applyEntry(entry *statemachine.Entry) (Result, error) {
+	if entry.Index <= t.counters.CommitIndex {
+		return t.finishResult(Result{}, apierror.New(apierror.OutcomeUnknown, "entry %d was applied before a restart", entry.Index))
+	}
+	t.counters.CommitIndex = entry.Index
+	if entry.Tick != nil {
+		return t.finishResult(Result{}, t.applyTick(entry.Tick))
+	}
+	return t.finishResult(t.applyCommand(entry))
+}
+
+// finishResult separates a refusal, which is a result, from a storage failure, which aborts the transaction.
+func (t *transaction) finishResult(result Result, err error) (Result, error) {
+	if failure := t.database.checkHealth(); failure != nil {
+		return Result{}, failure
+	}
+	if err != nil {
+		result = Result{Err: apierror.From(err)}
+		result.Err.CommitIndex = t.counters.CommitIndex
+	}
+	if result.CommitIndex == 0 {
+		result.CommitIndex = t.counters.CommitIndex
+	}
+	return result, nil
+}
+
+func (t *transaction) applyCommand(entry *statemachine.Entry) (Result, error) {
+	var command registrypb.Command
+	if err := proto.Unmarshal(entry.Command, &command); err != nil {
+		return Result{}, apierror.New(apierror.InvalidArgument, "command of %d bytes is malformed", len(entry.Command))
+	}
+	switch kind := command.GetKind().(type) {
+	case *registrypb.Command_Seal:
+		return t.applySeal(kind.Seal, entry)
+	case *registrypb.Command_Refutation:
+		return t.applyRefutation(kind.Refutation)
+	case *registrypb.Command_Evidence:
+		return Result{}, t.applyEvidence(kind.Evidence)
+	case *registrypb.Command_Transfer:
+		return t.applyTransfer(kind.Transfer)
+	case *registrypb.Command_Watermark:
+		return Result{}, t.applyWatermark(kind.Watermark, entry.Index)
+	case *registrypb.Command_Checkpoint:
+		err := t.applyCheckpoint(kind.Checkpoint)
+		return Result{Frozen: t.settings.frozen}, err
+	case *registrypb.Command_Conflict:
+		return Result{}, t.applyConflict(kind.Conflict)
+	case *registrypb.Command_Rotation:
+		return Result{}, t.applyRotation(kind.Rotation)
+	case *registrypb.Command_SweepQuorum:
+		return Result{}, t.applySweepQuorum(kind.SweepQuorum)
+	case *registrypb.Command_Limits:
+		return Result{}, t.applyLimits(kind.Limits)
+	case *registrypb.Command_Unfreeze:
+		return Result{}, t.applyUnfreeze(kind.Unfreeze)
+	case *registrypb.Command_PinState:
+		return Result{}, nil
+	default:
+		return Result{}, apierror.New(apierror.InvalidArgument, "command has an unknown kind")
+	}
+}

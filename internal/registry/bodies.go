@@ -1,0 +1,56 @@
+package registry
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+)
+
+// maxBodyScanCount is the number of claims that one ListExternalBodies call examines.
+const maxBodyScanCount = 4096
+
+// Body locates the members of a sealed claim.
+type Body struct {
+	ClaimID, MembersRoot common.Hash
+	MemberCount          uint32
+	// External reports that the body is in the body store.
+	External bool
+	// Inline is Seal.InlineBody.
+	Inline []byte
+}
+
+func describeBody(record *registrypb.Claim) Body {
+	return Body{
+		ClaimID:     getID(record),
+		MembersRoot: getMembersRoot(record),
+		MemberCount: record.GetMemberCount(),
+		External:    record.GetHasExternalBody(),
+	}
+}
+
+// GetBody returns the body of the claim with sequence.
+func (v *View) GetBody(sequence uint64) (Body, error) {
+	loader := v.newClaimLoader()
+	defer loader.close()
+	record, err := loader.loadRecord(sequence)
+	if err != nil {
+		return Body{}, err
+	}
+	body := describeBody(record)
+	if body.MemberCount > 0 && !body.External {
+		body.Inline, err = v.getBytes(inlineBodyTable.makeKey(sequence))
+	}
+	return body, err
+}
+
+// ListExternalBodies examines a bounded number of claims after afterSequence. It returns their external bodies
+// and the last sequence examined, which is afterSequence if there are no more claims.
+func (v *View) ListExternalBodies(afterSequence uint64) (bodies []Body, lastSequence uint64, err error) {
+	lastSequence = afterSequence
+	err = v.scanRecords(afterSequence+1, maxBodyScanCount, func(sequence uint64, record *registrypb.Claim) {
+		if lastSequence = sequence; record.GetHasExternalBody() {
+			bodies = append(bodies, describeBody(record))
+		}
+	})
+	return bodies, lastSequence, err
+}

@@ -1,0 +1,191 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// verifyCheckpoint decodes message and checks that the current attestor set signed it.
+func (s *settings) verifyCheckpoint(message *bcrv1.SignedCheckpoint) (ledger.SignedCheckpoint, error) {
+	signed, err := ledger.SignedCheckpointFromProto(message)
+	if err != nil {
+		return signed, err
+	}
+	if signed.Height < s.source.FirstHeight {
+		return signed, apierror.New(apierror.InvalidArgument,
+			"checkpoint height %d is below the source's first height %d", signed.Height, s.source.FirstHeight)
+	}
+	return signed, s.attestors.VerifyCheckpoint(s.source.ID, signed)
+}
+
+func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension) error {
+	signed, err := t.settings.verifyCheckpoint(extension.GetCheckpoint())
+	if err != nil {
+		return err
+	}
+	committed, err := t.loadCheckpoint(signed.AttestorEpoch, signed.Height)
+	if err == nil && committed != signed.Checkpoint {
+		t.freezeRegistry()
+	}
+	if apierror.ReasonOf(err) != apierror.NotFound {
+		return err
+	}
+	if err := t.settings.checkNotFrozen(); err != nil {
+		return err
+	}
+	if latest := t.settings.checkpoint; latest != nil {
+		proof, err := ledger.ParseHashes("consistency_proof", extension.GetConsistencyProof())
+		if err != nil {
+			return err
+		}
+		if err := t.settings.source.VerifyConsistency(*latest, signed.Checkpoint, proof); err != nil {
+			return err
+		}
+	}
+	t.putMessage(checkpointTable.makeKey(signed.AttestorEpoch, signed.Height), signed.ToProto())
+	t.editSettings().checkpoint = &signed.Checkpoint
+	return nil
+}
+
+func (t *transaction) applyConflict(conflict *registrypb.Conflict) error {
+	first, err := t.settings.verifyCheckpoint(conflict.GetFirst())
+	if err != nil {
+		return err
+	}
+	second, err := t.settings.verifyCheckpoint(conflict.GetSecond())
+	if err != nil {
+		return err
+	}
+	if first.Height != second.Height || first.Checkpoint == second.Checkpoint {
+		return apierror.New(apierror.InvalidArgument,
+			"checkpoints at heights %d and %d do not conflict: they must differ at one height", first.Height, second.Height)
+	}
+	t.freezeRegistry()
+	return nil
+}
+
+func (t *transaction) freezeRegistry() {
+	if !t.settings.frozen {
+		t.editSettings().frozen = true
+	}
+}
+
+func (t *transaction) applyRotation(message *bcrv1.Rotation) error {
+	rotation, err := ledger.RotationFromProto(message)
+	if err != nil {
+		return err
+	}
+	key := rotationTable.makeKey(rotation.Next.Epoch)
+	var committed bcrv1.Rotation
+	if _, err := t.getMessage(key, &committed); err != nil || proto.Equal(committed.GetNext(), rotation.Next.ToProto()) {
+		return err
+	}
+	// A set that signed conflicting checkpoints must not choose its successor.
+	if err := t.settings.checkNotFrozen(); err != nil {
+		return err
+	}
+	if err := t.settings.attestors.VerifyRotation(t.settings.source.ID, rotation); err != nil {
+		return err
+	}
+	t.putMessage(key, rotation.ToProto())
+	t.editSettings().attestors = rotation.Next
+	return nil
+}
+
+// applyUnfreeze revokes every checkpoint above the last good height. Open claims on a revoked checkpoint become
+// void, and reads ignore final claims on one and events above that height.
+func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
+	attestors, err := ledger.AttestorSetFromProto(unfreeze.GetAttestors())
+	if err != nil {
+		return err
+	}
+	revocation := &registrypb.Revocation{AttestorEpoch: attestors.Epoch, LastGoodHeight: unfreeze.GetLastGoodHeight()}
+	if !t.settings.frozen {
+		isRetry := proto.Equal(t.settings.attestors.ToProto(), attestors.ToProto()) &&
+			slices.ContainsFunc(t.settings.revocations, func(earlier *registrypb.Revocation) bool { return proto.Equal(earlier, revocation) })
+		if isRetry {
+			return nil
+		}
+		return apierror.New(apierror.FailedPrecondition, "registry is not frozen")
+	}
+	if attestors.Epoch <= t.settings.attestors.Epoch {
+		return apierror.New(apierror.InvalidArgument,
+			"attestor epoch %d is not above the frozen epoch %d", attestors.Epoch, t.settings.attestors.Epoch)
+	}
+	edited := t.editSettings()
+	edited.frozen, edited.attestors = false, attestors
+	edited.revocations = append(slices.Clip(edited.revocations), revocation)
+	if edited.checkpoint, err = t.findLatestValidCheckpoint(); err != nil {
+		return err
+	}
+	t.counters.VoidedCount, t.counters.VoidLimit = t.counters.SettledCount, t.counters.ClaimCount
+	t.counters.IsResuming = true
+	return t.voidRevokedClaims()
+}
+
+// findLatestValidCheckpoint returns the last committed checkpoint that is not revoked, or nil.
+func (r *reader) findLatestValidCheckpoint() (*ledger.Checkpoint, error) {
+	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: checkpointTable.makeKey(), UpperBound: checkpointTable.makeUpperBound()})
+	if err != nil {
+		return nil, r.database.fail(err)
+	}
+	defer iterator.Close()
+	for valid := iterator.Last(); valid; valid = iterator.Prev() {
+		epoch, height := readNumber(iterator.Key()[1:], 0), readNumber(iterator.Key()[1:], 1)
+		if !r.settings.isRevoked(epoch, height) {
+			checkpoint, err := r.loadCheckpoint(epoch, height)
+			return &checkpoint, err
+		}
+	}
+	return nil, r.database.fail(iterator.Error())
+}
+
+// loadCheckpoint returns a committed checkpoint, revoked or not.
+func (r *reader) loadCheckpoint(attestorEpoch, height uint64) (ledger.Checkpoint, error) {
+	if latest := r.settings.checkpoint; latest != nil && latest.AttestorEpoch == attestorEpoch && latest.Height == height {
+		return *latest, nil
+	}
+	signed, err := r.loadSignedCheckpoint(attestorEpoch, height)
+	if err != nil {
+		return ledger.Checkpoint{}, err
+	}
+	checkpoint, err := ledger.CheckpointFromProto(signed.GetCheckpoint())
+	if err != nil {
+		return ledger.Checkpoint{}, r.database.failCorrupt("checkpoint at height %d: %v", height, err)
+	}
+	return checkpoint, nil
+}
+
+func (r *reader) loadSignedCheckpoint(attestorEpoch, height uint64) (*bcrv1.SignedCheckpoint, error) {
+	signed := new(bcrv1.SignedCheckpoint)
+	found, err := r.getMessage(checkpointTable.makeKey(attestorEpoch, height), signed)
+	if err == nil && !found {
+		err = r.refuse(apierror.NotFound, "no checkpoint of attestor epoch %d is committed at height %d", attestorEpoch, height)
+	}
+	return signed, err
+}
+
+// GetCheckpoint returns a committed checkpoint with its attestations, and every rotation.
+func (v *View) GetCheckpoint(attestorEpoch, height uint64) (*bcrv1.GetCheckpointResponse, error) {
+	signed, err := v.loadSignedCheckpoint(attestorEpoch, height)
+	if err != nil {
+		return nil, err
+	}
+	response := &bcrv1.GetCheckpointResponse{CommitIndex: v.CommitIndex(), Checkpoint: signed}
+	err = v.scanRange(rotationTable.makeKey(), rotationTable.makeUpperBound(), func(key, value []byte) (bool, error) {
+		rotation := new(bcrv1.Rotation)
+		response.Rotations = append(response.Rotations, rotation)
+		return true, v.decodeValue(key, value, rotation)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}

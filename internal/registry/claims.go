@@ -1,0 +1,257 @@
+package registry
+
+import (
+	"math"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	statusOpen    = bcrv1.ClaimStatus_CLAIM_STATUS_OPEN
+	statusFinal   = bcrv1.ClaimStatus_CLAIM_STATUS_FINAL
+	statusRefuted = bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
+	statusVoid    = bcrv1.ClaimStatus_CLAIM_STATUS_VOID
+)
+
+// storedClaim is a sealed claim and its settlement.
+type storedClaim struct {
+	sequence uint64
+	record   *registrypb.Claim
+	// settlement is nil while the claim is open.
+	settlement *registrypb.Settlement
+}
+
+func (c storedClaim) getStatus() bcrv1.ClaimStatus {
+	if c.settlement == nil {
+		return statusOpen
+	}
+	return c.settlement.GetStatus()
+}
+
+func getID(record *registrypb.Claim) common.Hash { return common.BytesToHash(record.GetId()) }
+
+func getAccount(record *registrypb.Claim) common.Address {
+	return common.BytesToAddress(record.GetAccount())
+}
+
+// getSubject returns nil for a scope without a subject.
+func getSubject(record *registrypb.Claim) *common.Address {
+	if len(record.GetSubject()) != common.AddressLength {
+		return nil
+	}
+	return (*common.Address)(record.GetSubject())
+}
+
+func getMembersRoot(record *registrypb.Claim) common.Hash {
+	if record.GetMemberCount() == 0 {
+		return claim.EmptyMembersRoot
+	}
+	return common.BytesToHash(record.GetMembersRoot())
+}
+
+func getAuthorization(record *registrypb.Claim, registryID common.Hash) claim.Authorization {
+	return claim.Authorization{
+		Account:       getAccount(record),
+		RegistryID:    registryID,
+		RegistryEpoch: record.GetRegistryEpoch(),
+		Salt:          common.BytesToHash(record.GetSalt()),
+		ExpiryClockMs: record.GetExpiryClockMs(),
+	}
+}
+
+func getScope(record *registrypb.Claim, sourceID common.Hash, filter *claim.Filter) claim.Scope {
+	return claim.Scope{
+		SourceID:      sourceID,
+		FromHeight:    record.GetFromHeight(),
+		ThroughHeight: record.GetThroughHeight(),
+		Subject:       getSubject(record),
+		Filter:        filter,
+	}
+}
+
+// addSaturating returns clockMs + durationMs, or the largest value on overflow.
+func addSaturating(clockMs, durationMs uint64) uint64 {
+	return clockMs + min(durationMs, math.MaxUint64-clockMs)
+}
+
+// claimLoader reads claims, fastest in ascending order. In a transaction it may not see writes that follow its
+// creation. One goroutine owns it, and must close it.
+type claimLoader struct {
+	*reader
+	records, settlements, windowStarts tableCursor
+	// lastCheckpoint is that of the last claim described; consecutive claims mostly share it.
+	lastCheckpoint *bcrv1.Checkpoint
+}
+
+func (r *reader) newClaimLoader() *claimLoader {
+	return &claimLoader{
+		reader:       r,
+		records:      tableCursor{reader: r, table: claimTable},
+		settlements:  tableCursor{reader: r, table: settlementTable},
+		windowStarts: tableCursor{reader: r, table: windowStartTable},
+	}
+}
+
+func (l *claimLoader) close() {
+	l.records.close()
+	l.settlements.close()
+	l.windowStarts.close()
+}
+
+func (l *claimLoader) loadRecord(sequence uint64) (*registrypb.Claim, error) {
+	if sequence == 0 || sequence > l.counters.ClaimCount {
+		return nil, l.refuse(apierror.NotFound, "no claim has sequence %d; the claim count is %d", sequence, l.counters.ClaimCount)
+	}
+	record := new(registrypb.Claim)
+	found, err := l.records.getMessage(sequence, record)
+	if err == nil && !found {
+		err = l.database.failCorrupt("claim %d is missing", sequence)
+	}
+	return record, err
+}
+
+func (l *claimLoader) loadClaim(sequence uint64) (storedClaim, error) {
+	record, err := l.loadRecord(sequence)
+	if err != nil {
+		return storedClaim{}, err
+	}
+	loaded := storedClaim{sequence: sequence, record: record, settlement: new(registrypb.Settlement)}
+	isSettled, err := l.settlements.getMessage(sequence, loaded.settlement)
+	if !isSettled {
+		loaded.settlement = nil
+	}
+	return loaded, err
+}
+
+// loadDeadline returns the end of the window of stored, or 0 if no tick has started the window.
+func (l *claimLoader) loadDeadline(stored storedClaim) (uint64, error) {
+	if stored.settlement != nil || stored.sequence > l.counters.StartedCount {
+		return stored.settlement.GetDeadlineClockMs(), nil
+	}
+	_, value, err := l.windowStarts.seek(windowStartTable.makeKey(stored.sequence))
+	if err != nil {
+		return 0, err
+	}
+	if len(value) != numberSize {
+		return 0, l.database.failCorrupt("window start of claim %d is missing", stored.sequence)
+	}
+	return addSaturating(max(readNumber(value, 0), l.counters.EpochStartMs), stored.record.GetWindowMs()), nil
+}
+
+// scanRecords calls visit for up to maxCount claims from fromSequence. record is valid only during the call.
+func (r *reader) scanRecords(fromSequence uint64, maxCount int, visit func(sequence uint64, record *registrypb.Claim)) error {
+	if fromSequence > r.counters.ClaimCount || maxCount <= 0 {
+		return nil
+	}
+	var record registrypb.Claim
+	return r.scanRange(claimTable.makeKey(fromSequence), claimTable.makeUpperBound(), func(key, value []byte) (bool, error) {
+		if err := r.decodeValue(key, value, &record); err != nil {
+			return false, err
+		}
+		visit(readNumber(key[1:], 0), &record)
+		maxCount--
+		return maxCount > 0, nil
+	})
+}
+
+// describeSeal returns the API form of a claim as it was when sealed. encode selects the form of its filter.
+func (l *claimLoader) describeSeal(stored storedClaim, encode func(*claim.Claim) *bcrv1.Claim) (*bcrv1.SealedClaim, error) {
+	record := stored.record
+	filter, err := l.GetFilter(record.GetFilterId())
+	if err != nil {
+		return nil, err
+	}
+	epoch, height := record.GetAttestorEpoch(), record.GetCheckpointHeight()
+	if last := l.lastCheckpoint; last == nil || last.GetAttestorEpoch() != epoch || last.GetHeight() != height {
+		checkpoint, err := l.loadCheckpoint(epoch, height)
+		if err != nil {
+			return nil, err
+		}
+		l.lastCheckpoint = checkpoint.ToProto()
+	}
+	_, burned := claim.SplitBond(record.GetBond())
+	return &bcrv1.SealedClaim{
+		ClaimId:  getID(record).Hex(),
+		Sequence: stored.sequence,
+		Claim: encode(&claim.Claim{
+			Authorization: getAuthorization(record, l.settings.registryID),
+			Scope:         getScope(record, l.settings.source.ID, filter),
+			Bond:          record.GetBond(),
+			WindowMs:      record.GetWindowMs(),
+			MemberCount:   record.GetMemberCount(),
+			MembersRoot:   getMembersRoot(record),
+		}),
+		Checkpoint:        l.lastCheckpoint,
+		ThroughTimestamp:  record.GetThroughTimestamp(),
+		SealIndex:         record.GetSealIndex(),
+		Status:            statusOpen,
+		BurnIfRefuted:     burned,
+		RemainingWindowMs: record.GetWindowMs(),
+	}, nil
+}
+
+// describeClaim returns the API form of a claim as it is now.
+func (l *claimLoader) describeClaim(stored storedClaim) (*bcrv1.SealedClaim, error) {
+	described, err := l.describeSeal(stored, (*claim.Claim).ToProto)
+	if err != nil {
+		return nil, err
+	}
+	if described.DeadlineClockMs, err = l.loadDeadline(stored); err != nil {
+		return nil, err
+	}
+	switch deadline := described.GetDeadlineClockMs(); {
+	case stored.settlement != nil:
+		described.Status = stored.getStatus()
+		described.RemainingWindowMs = 0
+		described.Settlement = describeSettlement(stored)
+		described.HasLateEvidence = stored.settlement.GetHasLateEvidence()
+	case deadline > l.counters.ClockMs:
+		described.RemainingWindowMs = min(deadline-l.counters.ClockMs, stored.record.GetWindowMs())
+	case deadline != 0:
+		described.RemainingWindowMs = 0
+		described.LaggingWatchers = l.settings.listLaggingWatchers(stored.record.GetSealIndex())
+		described.AwaitingSweep = len(described.GetLaggingWatchers()) > 0
+	}
+	return described, nil
+}
+
+// describeSettlement returns the API form of the settlement of stored.
+func describeSettlement(stored storedClaim) *bcrv1.Settlement {
+	described := &bcrv1.Settlement{
+		ClaimId:     getID(stored.record).Hex(),
+		Status:      stored.getStatus(),
+		CommitIndex: stored.settlement.GetCommitIndex(),
+		ClockMs:     stored.settlement.GetClockMs(),
+		Account:     ledger.FormatAddress(getAccount(stored.record)),
+	}
+	if stored.getStatus() != statusRefuted {
+		described.ReturnedAmount = stored.record.GetBond()
+		return described
+	}
+	described.Payee = ledger.FormatAddress(common.BytesToAddress(stored.settlement.GetPayee()))
+	described.PaidAmount, described.BurnedAmount = claim.SplitBond(stored.record.GetBond())
+	described.Omission = stored.settlement.GetOmission()
+	return described
+}
+
+// GetClaim returns the claim with sequence.
+func (v *View) GetClaim(sequence uint64) (*bcrv1.SealedClaim, error) {
+	loader := v.newClaimLoader()
+	defer loader.close()
+	stored, err := loader.loadClaim(sequence)
+	if err != nil {
+		return nil, err
+	}
+	return loader.describeClaim(stored)
+}
+
+// GetPositions returns the member positions of the claim with sequence.
+func (r *reader) GetPositions(sequence uint64) (claim.Positions, error) {
+	return r.getBytes(positionsTable.makeKey(sequence))
+}

@@ -1,0 +1,196 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/ethereum/go-ethereum/common"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+)
+
+const (
+	// DefaultCacheBytes is the default of Config.CacheBytes.
+	DefaultCacheBytes = 384 << 20
+	maxMemTableBytes  = 32 << 20
+	filterCacheSize   = 1024
+	// failedRetryDelay paces Pebble, which retries a failed flush without a backoff until it is closed.
+	failedRetryDelay = 10 * time.Millisecond
+)
+
+// errCorrupt marks a failure after which the files of a database cannot be trusted.
+var errCorrupt = errors.New("state files are corrupt")
+
+// database is one open Pebble instance. The Store and each View hold a reference, and the last release closes it.
+//
+// The first storage error fails the database for good: it writes no more to its directory, which is left as a
+// crash would leave it. The Raft log is the write-ahead log, so Pebble's own is disabled.
+type database struct {
+	pebble    *pebble.DB
+	options   *pebble.Options
+	directory string
+	logger    *slog.Logger
+
+	references atomic.Int64
+	// obsolete makes the last release remove the directory.
+	obsolete atomic.Bool
+	closed   chan struct{}
+	// health is cancelled with the first failure as its cause.
+	health       context.Context
+	cancelHealth context.CancelCauseFunc
+
+	// Filter ids are permanent, so all views share these caches.
+	filtersByID     *lru.Cache[uint64, *claim.Filter]
+	filterIDsByHash *lru.Cache[common.Hash, uint64]
+}
+
+// openDatabase opens or creates the database in directory, with one reference.
+func openDatabase(config Config, directory string) (*database, error) {
+	d := &database{directory: directory, logger: config.Logger, closed: make(chan struct{})}
+	d.health, d.cancelHealth = context.WithCancelCause(context.Background())
+	d.filtersByID, _ = lru.New[uint64, *claim.Filter](filterCacheSize) // Fails only for a size below 1.
+	d.filterIDsByHash, _ = lru.New[common.Hash, uint64](filterCacheSize)
+	d.options = d.buildOptions(config)
+	var err error
+	if d.pebble, err = pebble.Open(directory, d.options); err != nil {
+		return nil, fmt.Errorf("open %s: %w", directory, err)
+	}
+	d.references.Store(1)
+	return d, nil
+}
+
+func (d *database) buildOptions(config Config) *pebble.Options {
+	comparer := *pebble.DefaultComparer
+	comparer.Name, comparer.Split = "bcr.registry.v1", splitKey
+	cacheBytes := cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	options := &pebble.Options{
+		FS:                          errorfs.Wrap(config.FS, errorfs.InjectorFunc(d.checkFileOperation)),
+		Comparer:                    &comparer,
+		FormatMajorVersion:          pebble.FormatTableFormatV6, // The first format with a checksummed table footer.
+		DisableWAL:                  true,
+		CacheSize:                   cacheBytes,
+		MemTableSize:                uint64(min(cacheBytes/8, maxMemTableBytes)),
+		MemTableStopWritesThreshold: 6,
+		// A write stall would delay refutations, so reads pay for a compaction backlog instead.
+		L0StopWritesThreshold:      200,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
+		MaxOpenFiles:               8192,
+		Logger:                     pebbleLogger{d},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = d.fail(fmt.Errorf("%w: %s: %w", errCorrupt, info.Path, info.Details))
+			},
+			BackgroundError: func(err error) {
+				if errors.Is(err, pebble.ErrCancelledCompaction) {
+					return
+				}
+				_ = d.fail(err)
+				time.Sleep(failedRetryDelay)
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
+	// Key suffixes are not versions, so values stay beside their keys.
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+// checkFileOperation refuses every write of a failed database.
+func (d *database) checkFileOperation(operation errorfs.Op) error {
+	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+		return nil
+	}
+	return context.Cause(d.health)
+}
+
+// fail records cause unless it is nil, and returns it as a StorageFailure.
+func (d *database) fail(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	if d.health.Err() == nil {
+		d.logger.Error("state storage failed", "directory", d.directory, "error", cause.Error())
+	}
+	d.cancelHealth(cause)
+	return d.checkHealth()
+}
+
+// failCorrupt records that stored data violates the format.
+func (d *database) failCorrupt(format string, args ...any) error {
+	return d.fail(fmt.Errorf("%w: %s", errCorrupt, fmt.Sprintf(format, args...)))
+}
+
+// checkHealth returns a StorageFailure if the database has failed.
+func (d *database) checkHealth() error {
+	if d.health.Err() == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", apierror.New(apierror.StorageFailure, "state storage failed"), context.Cause(d.health))
+}
+
+func isCorruption(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }
+
+// flush makes every committed batch durable.
+func (d *database) flush() error {
+	if err := d.checkHealth(); err != nil {
+		return err
+	}
+	flushed, err := d.pebble.AsyncFlush()
+	if err != nil {
+		return d.fail(err)
+	}
+	select {
+	case <-flushed:
+	case <-d.health.Done():
+	}
+	return d.checkHealth()
+}
+
+func (d *database) release() {
+	if d.references.Add(-1) == 0 {
+		go d.close() // Closing waits for compactions, and the caller may be serving a request.
+	}
+}
+
+func (d *database) close() {
+	defer close(d.closed)
+	err := d.pebble.Close()
+	if d.obsolete.Load() {
+		err = errors.Join(err, d.options.FS.Unwrap().RemoveAll(d.directory))
+	}
+	if err != nil && d.health.Err() == nil {
+		d.logger.Warn("closing state database failed", "directory", d.directory, "error", err)
+	}
+}
+
+// pebbleLogger adapts a database to pebble.Logger.
+type pebbleLogger struct{ database *database }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.database.logger.Debug(fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.database.logger.Warn(fmt.Sprintf(format, args...))
+}
+
+// Fatalf fails the database instead of ending the process. Pebble calls it when a manifest write fails, and
+// then returns the error; checkFileOperation prevents the writes that would be unsafe afterwards.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	_ = l.database.fail(fmt.Errorf(format, args...))
+}

@@ -1,0 +1,116 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+)
+
+const (
+	// formatVersion is the version of the keys, the values and the snapshot stream.
+	formatVersion = 1
+
+	generationPrefix = "generation-"
+	generationFormat = generationPrefix + "%d-format-%d"
+	markerName       = "current"
+	// quarantineName holds a corrupt generation until a snapshot replaces it, in case no peer has a good copy.
+	quarantineName = "quarantine"
+	lockName       = "LOCK"
+)
+
+// stateDirectory holds numbered generations, each a Pebble directory, and a marker file that names the current
+// one. A restore fills the next generation and then moves the marker, so a crash leaves the old or the new state.
+type stateDirectory struct {
+	fs   vfs.FS
+	path string
+}
+
+func formatGeneration(generation uint64) string {
+	return fmt.Sprintf(generationFormat, generation, formatVersion)
+}
+
+func (d stateDirectory) getGenerationPath(generation uint64) string {
+	return d.fs.PathJoin(d.path, formatGeneration(generation))
+}
+
+// create makes the directory and its missing parents durable.
+func (d stateDirectory) create() error {
+	if _, err := d.fs.Stat(d.path); err == nil {
+		return nil
+	}
+	parent := stateDirectory{d.fs, d.fs.PathDir(d.path)}
+	if parent.path == d.path {
+		return nil
+	}
+	if err := errors.Join(parent.create(), d.fs.MkdirAll(d.path, 0o700)); err != nil {
+		return err
+	}
+	return parent.sync()
+}
+
+func (d stateDirectory) sync() error {
+	file, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// readCurrent returns the current generation, or 0 if there is none.
+func (d stateDirectory) readCurrent() (uint64, error) {
+	name, err := atomicfs.ReadMarker(d.fs, d.path, markerName)
+	if err != nil || name == "" {
+		return 0, err
+	}
+	var generation, version uint64
+	if _, err := fmt.Sscanf(name, generationFormat, &generation, &version); err != nil || version != formatVersion {
+		return 0, fmt.Errorf("state %q in %s does not have format version %d", name, d.path, formatVersion)
+	}
+	return generation, nil
+}
+
+// setCurrent durably makes generation the current one.
+func (d stateDirectory) setCurrent(generation uint64) (err error) {
+	if err := d.sync(); err != nil {
+		return err
+	}
+	marker, _, err := atomicfs.LocateMarker(d.fs, d.path, markerName)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		// Move panics if the directory sync fails. Either generation is then a valid state.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("sync %s: %v", d.path, cause)
+		}
+		err = errors.Join(err, marker.Close())
+	}()
+	return marker.Move(formatGeneration(generation))
+}
+
+// removeGenerationsExcept removes what interrupted restores left behind.
+func (d stateDirectory) removeGenerationsExcept(current uint64) error {
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		if strings.HasPrefix(name, generationPrefix) && name != formatGeneration(current) {
+			err = errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(d.path, name)))
+		}
+	}
+	return err
+}
+
+// quarantine moves generation aside. An earlier quarantine is kept instead: no snapshot has replaced that state.
+func (d stateDirectory) quarantine(generation uint64) error {
+	source, target := d.getGenerationPath(generation), d.fs.PathJoin(d.path, quarantineName)
+	if _, err := d.fs.Stat(target); err == nil {
+		return d.fs.RemoveAll(source)
+	}
+	return d.fs.Rename(source, target)
+}
+
+func (d stateDirectory) removeQuarantine() error {
+	return d.fs.RemoveAll(d.fs.PathJoin(d.path, quarantineName))
+}

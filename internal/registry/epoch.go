@@ -1,0 +1,75 @@
+package registry
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/statemachine"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	firstEpoch = 1
+	// genesisRecordSize is the number of genesis balances in one feed record.
+	genesisRecordSize = 256
+)
+
+// writeGenesis writes the state at commit index 0 into the empty db.
+func (s *Store) writeGenesis(db *database) error {
+	initial := s.config.Genesis
+	txn := beginTransaction(db, state{counters: counters{QueueHead: emptyQueueHead}, settings: &settings{}})
+	defer txn.close()
+	*txn.editSettings() = settings{
+		registryID: initial.RegistryID,
+		epoch:      firstEpoch,
+		source:     initial.Source,
+		attestors:  initial.Attestors,
+		limits:     initial.Limits,
+		sweep:      initial.Sweep,
+		watermarks: make([]uint64, len(initial.Sweep.Watchers)),
+	}
+	accounts := slices.SortedFunc(maps.Keys(initial.Balances), common.Address.Cmp)
+	var decisionCount uint64
+	for chunk := range slices.Chunk(accounts, genesisRecordSize) {
+		var record registrypb.FeedRecord
+		for _, account := range chunk {
+			amount := initial.Balances[account]
+			if err := txn.updateBalance(account, funds{}, funds{available: amount}); err != nil {
+				return err
+			}
+			record.GenesisBalances = append(record.GenesisBalances, &bcrv1.Balance{Account: ledger.FormatAddress(account), Amount: amount})
+		}
+		decisionCount += uint64(len(chunk))
+		txn.putMessage(feedTable.makeKey(0, decisionCount-1), &record)
+	}
+	if err := txn.commit(); err != nil {
+		return err
+	}
+	return db.flush()
+}
+
+// BeginEpoch durably turns a state that was restored from a backup into the first state of a new cluster. The
+// commit index stays. Watermarks return to 0, and the window of every open claim starts again.
+func (s *Store) BeginEpoch(epoch uint64) error {
+	txn := beginTransaction(s.database, s.latest.Load().state)
+	defer txn.close()
+	if epoch <= txn.settings.epoch {
+		return fmt.Errorf("registry epoch %d is not above the backup's epoch %d", epoch, txn.settings.epoch)
+	}
+	edited := txn.editSettings()
+	edited.epoch = epoch
+	edited.watermarks = make([]uint64, len(edited.watermarks))
+	txn.applied = statemachine.Applied{Index: txn.counters.CommitIndex}
+	txn.counters.EpochStartMs = txn.counters.ClockMs
+	txn.resetQueue()
+	if err := txn.commit(); err != nil {
+		return err
+	}
+	s.publishView(newView(s.database, txn.state))
+	return s.database.flush()
+}

@@ -1,0 +1,172 @@
+package registry
+
+import (
+	"math"
+	"sort"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// minDecisionsPerPage is the count at which ReadDecisions stops. It finishes the feed record that it is reading.
+const minDecisionsPerPage = 256
+
+// maxPageFilterBytes bounds the encoded filters in one page of decisions.
+const maxPageFilterBytes = 1 << 20
+
+func countDecisions(record *registrypb.FeedRecord) int {
+	if record.GetTransfer() != nil || record.GetEvidence() != nil {
+		return 1
+	}
+	return len(record.GetGenesisBalances()) + len(record.GetSettledSequences())
+}
+
+// appendFeed stores the decisions of the current entry, if there are any. An entry calls it at most once.
+func (t *transaction) appendFeed(record *registrypb.FeedRecord) {
+	if count := countDecisions(record); count > 0 {
+		record.ClockMs = t.counters.ClockMs
+		t.putMessage(feedTable.makeKey(t.counters.CommitIndex, uint64(count-1)), record)
+	}
+}
+
+// ReadDecisions returns a page of the decisions from a cursor (nil: genesis) through a commit index (0: that of
+// v), and the cursor of the next page. The page's CommitIndex is the last index that is complete.
+func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex uint64) (*bcrv1.StreamDecisionsResponse, *bcrv1.Cursor, error) {
+	isGenesis := from.GetRegistryEpoch() == 0 && from.GetCommitIndex() == 0 && from.GetOrdinal() == 0
+	if !isGenesis && from.GetRegistryEpoch() != v.Epoch() {
+		return nil, nil, v.refuse(apierror.WrongEpoch, "cursor has registry epoch %d, but the current epoch is %d", from.GetRegistryEpoch(), v.Epoch())
+	}
+	if throughCommitIndex == 0 || throughCommitIndex > v.CommitIndex() {
+		throughCommitIndex = v.CommitIndex()
+	}
+	page := &feedPage{
+		claimLoader: v.newClaimLoader(),
+		feed:        tableCursor{reader: &v.reader, table: feedTable},
+		next:        &bcrv1.Cursor{RegistryEpoch: v.Epoch(), CommitIndex: from.GetCommitIndex(), Ordinal: from.GetOrdinal()},
+	}
+	defer page.close()
+	defer page.feed.close()
+	completeIndex, err := page.fill(throughCommitIndex)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &bcrv1.StreamDecisionsResponse{CommitIndex: completeIndex, Decisions: page.decisions}, page.next, nil
+}
+
+// feedPage merges the two sources of decisions by commit index: claimTable for seals, and feedTable for the rest.
+// An entry is one command, so no commit index is in both.
+type feedPage struct {
+	*claimLoader
+	feed        tableCursor
+	next        *bcrv1.Cursor
+	decisions   []*bcrv1.Decision
+	filterBytes int
+}
+
+// fill appends decisions through throughIndex until the page is full, and returns the last complete commit index.
+func (p *feedPage) fill(throughIndex uint64) (uint64, error) {
+	if p.next.GetCommitIndex() > throughIndex {
+		return throughIndex, nil
+	}
+	sequence, err := p.findFirstSeal(p.next.GetCommitIndex() + min(uint64(p.next.GetOrdinal()), 1))
+	if err != nil {
+		return 0, err
+	}
+	for len(p.decisions) < minDecisionsPerPage && p.filterBytes < maxPageFilterBytes {
+		seal := &registrypb.Claim{SealIndex: math.MaxUint64}
+		if sequence <= p.counters.ClaimCount {
+			if seal, err = p.loadRecord(sequence); err != nil {
+				return 0, err
+			}
+		}
+		key, value, err := p.feed.seek(feedTable.makeKey(p.next.GetCommitIndex(), uint64(p.next.GetOrdinal())))
+		switch {
+		case err != nil:
+		case key != nil && readNumber(key[1:], 0) <= min(seal.GetSealIndex(), throughIndex):
+			err = p.appendRecord(key, value)
+		case seal.GetSealIndex() <= throughIndex:
+			err = p.appendSeal(storedClaim{sequence: sequence, record: seal})
+			sequence++
+		default:
+			p.next.CommitIndex, p.next.Ordinal = throughIndex+1, 0
+			return throughIndex, nil
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	// Only genesis has several records, and its commit index 0 also stands for "nothing is complete".
+	return p.next.GetCommitIndex(), nil
+}
+
+// findFirstSeal returns the sequence of the first claim sealed at or after commitIndex, or ClaimCount+1.
+func (l *claimLoader) findFirstSeal(commitIndex uint64) (uint64, error) {
+	// Each seal takes a commit index of its own, so a recent index leaves few candidates.
+	laterEntryCount := l.counters.CommitIndex + 1 - min(commitIndex, l.counters.CommitIndex+1)
+	candidateCount := min(laterEntryCount, l.counters.ClaimCount)
+	first := l.counters.ClaimCount - candidateCount + 1
+	var searchErr error
+	offset := sort.Search(int(candidateCount), func(i int) bool {
+		record, err := l.loadRecord(first + uint64(i))
+		if err != nil {
+			searchErr = err
+		}
+		return record.GetSealIndex() >= commitIndex
+	})
+	return first + uint64(offset), searchErr
+}
+
+// appendDecision appends a decision without a kind, and moves the cursor past it.
+func (p *feedPage) appendDecision(commitIndex uint64, ordinal uint32, clockMs uint64) *bcrv1.Decision {
+	decision := &bcrv1.Decision{
+		Cursor:  &bcrv1.Cursor{RegistryEpoch: p.settings.epoch, CommitIndex: commitIndex, Ordinal: ordinal},
+		ClockMs: clockMs,
+	}
+	p.decisions = append(p.decisions, decision)
+	p.next.CommitIndex, p.next.Ordinal = commitIndex, ordinal+1
+	return decision
+}
+
+func (p *feedPage) appendSeal(sealed storedClaim) error {
+	described, err := p.describeSeal(sealed, (*claim.Claim).ToEncodedProto)
+	p.filterBytes += len(described.GetClaim().GetScope().GetFilter().GetEncoded())
+	p.appendDecision(sealed.record.GetSealIndex(), 0, sealed.record.GetSealClockMs()).Kind = &bcrv1.Decision_Seal{Seal: described}
+	return err
+}
+
+// appendRecord appends the decisions of one feed record that do not precede the cursor.
+func (p *feedPage) appendRecord(key, value []byte) error {
+	var record registrypb.FeedRecord
+	if err := p.decodeValue(key, value, &record); err != nil {
+		return err
+	}
+	count := countDecisions(&record)
+	if count == 0 {
+		return p.database.failCorrupt("feed record %x is empty", key)
+	}
+	commitIndex, firstOrdinal := readNumber(key[1:], 0), uint32(readNumber(key[1:], 1))+1-uint32(count)
+	for i := range count {
+		ordinal := firstOrdinal + uint32(i)
+		if commitIndex == p.next.GetCommitIndex() && ordinal < p.next.GetOrdinal() {
+			continue
+		}
+		decision := p.appendDecision(commitIndex, ordinal, record.GetClockMs())
+		switch {
+		case record.GetTransfer() != nil:
+			decision.Kind = &bcrv1.Decision_Transfer{Transfer: record.GetTransfer()}
+		case record.GetEvidence() != nil:
+			decision.Kind = &bcrv1.Decision_Evidence{Evidence: record.GetEvidence()}
+		case len(record.GetGenesisBalances()) > 0:
+			decision.Kind = &bcrv1.Decision_GenesisBalance{GenesisBalance: record.GetGenesisBalances()[i]}
+		default:
+			settled, err := p.loadClaim(record.GetSettledSequences()[i])
+			if err != nil {
+				return err
+			}
+			decision.Kind = &bcrv1.Decision_Settlement{Settlement: describeSettlement(settled)}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package registry
+
+import (
+	"encoding/binary"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// table is the first byte of a key. Numbers in keys are big-endian uint64 values, so a table that is keyed by
+// sequence or commit index grows only at its end and is rarely rewritten by compactions.
+type table byte
+
+const (
+	appliedTable     table = 'A' // () -> statemachine.Applied
+	countersTable    table = 'C' // () -> counters
+	settingsTable    table = 'S' // () -> Settings
+	balanceTable     table = 'a' // account -> Balance
+	inlineBodyTable  table = 'b' // sequence -> body
+	claimTable       table = 'c' // sequence -> Claim
+	deadlineTable    table = 'd' // due clock, sequence -> deadline
+	eventTable       table = 'e' // commit index -> ProvenEvents
+	feedTable        table = 'f' // commit index, last ordinal -> FeedRecord
+	filterTable      table = 'g' // filter id -> encoded filter
+	filterIDTable    table = 'h' // filter hash -> filter id
+	checkpointTable  table = 'k' // attestor epoch, height -> SignedCheckpoint
+	positionsTable   table = 'p' // sequence -> claim.Positions
+	rotationTable    table = 'r' // attestor epoch -> Rotation
+	settlementTable  table = 's' // sequence -> Settlement
+	windowStartTable table = 't' // last sequence whose window a tick started -> start clock
+	outcomeTable     table = 'v' // claim or transfer id -> Outcome
+	walletTable      table = 'w' // address, walletSection, ...
+)
+
+// walletSection follows the address in a key of walletTable. A verdict reads the sections in this order.
+// openSection is last because it collects tombstones, which a scan of another section must not step into.
+type walletSection byte
+
+const (
+	matchSection walletSection = iota + 1 // see makeMatchKey
+	finalSection                          // see makeSpanKey
+	claimSection                          // sequence -> ()
+	openSection                           // see makeSpanKey
+)
+
+const (
+	numberSize       = 8
+	walletPrefixSize = 1 + common.AddressLength
+	// walletHeaderSize is the size of a walletTable key through its section.
+	walletHeaderSize = walletPrefixSize + 1
+)
+
+// appendNumbers appends each number in big-endian order.
+func appendNumbers(dst []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		dst = binary.BigEndian.AppendUint64(dst, number)
+	}
+	return dst
+}
+
+// readNumber returns the number at index of a sequence that appendNumbers wrote.
+func readNumber(encoded []byte, index int) uint64 {
+	return binary.BigEndian.Uint64(encoded[index*numberSize:])
+}
+
+func (t table) makeKey(numbers ...uint64) []byte {
+	return appendNumbers(append(make([]byte, 0, 1+len(numbers)*numberSize), byte(t)), numbers...)
+}
+
+func (t table) makeBytesKey(suffix []byte) []byte {
+	return append(append(make([]byte, 0, 1+len(suffix)), byte(t)), suffix...)
+}
+
+// makeUpperBound returns the smallest key after every key of t.
+func (t table) makeUpperBound() []byte { return (t + 1).makeKey() }
+
+// appendKey appends the key of wallet's section that continues with numbers.
+func (s walletSection) appendKey(dst []byte, wallet common.Address, numbers ...uint64) []byte {
+	dst = append(append(dst, byte(walletTable)), wallet[:]...)
+	return appendNumbers(append(dst, byte(s)), numbers...)
+}
+
+// splitKey returns the size of the part of key that bloom filters hold. All keys of a wallet share that part,
+// so one filter probe skips a file that knows nothing about the wallet.
+func splitKey(key []byte) int {
+	if len(key) > walletPrefixSize && table(key[0]) == walletTable {
+		return walletPrefixSize
+	}
+	return len(key)
+}

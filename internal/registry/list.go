@@ -1,0 +1,82 @@
+package registry
+
+import (
+	"cmp"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	defaultPageSize = 100
+	// MaxPageSize is the largest ClaimQuery.PageSize.
+	MaxPageSize = 1000
+	// maxListScanCount is the number of claims that one ListClaims call examines.
+	maxListScanCount = 10_000
+)
+
+// ClaimQuery selects claims. A nil or zero condition holds for every claim.
+type ClaimQuery struct {
+	Subject, Account *common.Address
+	Status           bcrv1.ClaimStatus
+	FromSequence     uint64
+	// PageSize is at most MaxPageSize; 0 selects 100.
+	PageSize uint32
+}
+
+func (q ClaimQuery) matchesClaim(stored storedClaim) bool {
+	subject := getSubject(stored.record)
+	return (q.Subject == nil || subject != nil && *subject == *q.Subject) &&
+		(q.Account == nil || getAccount(stored.record) == *q.Account) &&
+		(q.Status == 0 || stored.getStatus() == q.Status)
+}
+
+// indexAddresses lists a new claim under its account and its subject. Usually they are one address, and one key.
+func (t *transaction) indexAddresses(sealed storedClaim) {
+	var buffer [walletHeaderSize + numberSize]byte
+	account := getAccount(sealed.record)
+	t.putBytes(claimSection.appendKey(buffer[:0], account, sealed.sequence), nil)
+	if subject := getSubject(sealed.record); subject != nil && *subject != account {
+		t.putBytes(claimSection.appendKey(buffer[:0], *subject, sealed.sequence), nil)
+	}
+}
+
+// ListClaims returns one page of the claims that query selects, in seal order.
+func (v *View) ListClaims(query ClaimQuery) (*bcrv1.ListClaimsResponse, error) {
+	if query.PageSize > MaxPageSize {
+		return nil, apierror.New(apierror.LimitExceeded, "page_size %d exceeds the limit of %d", query.PageSize, MaxPageSize)
+	}
+	pageSize := int(cmp.Or(query.PageSize, defaultPageSize))
+	// The keys of both ranges end in a sequence.
+	lower, upper := claimTable.makeKey(query.FromSequence), claimTable.makeUpperBound()
+	if address := cmp.Or(query.Subject, query.Account); address != nil {
+		lower, upper = claimSection.appendKey(nil, *address, query.FromSequence), (claimSection+1).appendKey(nil, *address)
+	}
+	if query.Status == statusOpen {
+		lower = appendNumbers(lower[:len(lower)-numberSize], max(query.FromSequence, v.OldestOpenSequence()))
+	}
+	loader := v.newClaimLoader()
+	defer loader.close()
+	response := &bcrv1.ListClaimsResponse{CommitIndex: v.CommitIndex()}
+	scannedCount := 0
+	err := v.scanRange(lower, upper, func(key, _ []byte) (bool, error) {
+		sequence := readNumber(key[len(key)-numberSize:], 0)
+		if scannedCount++; scannedCount > maxListScanCount || len(response.Claims) == pageSize {
+			response.NextSequence = sequence
+			return false, nil
+		}
+		stored, err := loader.loadClaim(sequence)
+		if err != nil || !query.matchesClaim(stored) {
+			return true, err
+		}
+		described, err := loader.describeClaim(stored)
+		response.Claims = append(response.Claims, described)
+		return true, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}

@@ -1,0 +1,73 @@
+package registry
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+)
+
+// applyOnce returns the stored result of the signed request id. If there is none, it calls apply and stores
+// what that returns, except a refusal that a later attempt must be free to overcome or that cannot change.
+func (t *transaction) applyOnce(id common.Hash, apply func() (sequence uint64, err error)) (Result, error) {
+	if result, found, err := t.GetStoredResult(id); found || err != nil {
+		return result, err
+	}
+	sequence, err := apply()
+	if apierror.IsRetryable(err) || apierror.ReasonOf(err) == apierror.WrongRegistry {
+		return Result{}, err
+	}
+	outcome := &registrypb.Outcome{CommitIndex: t.counters.CommitIndex, Sequence: sequence}
+	if err != nil {
+		refusal := apierror.From(err)
+		outcome.Reason, outcome.Message = refusal.Reason, strings.ToValidUTF8(refusal.Message, "?")
+	}
+	t.putMessage(outcomeTable.makeBytesKey(id[:]), outcome)
+	return resultFromOutcome(outcome), nil
+}
+
+func resultFromOutcome(outcome *registrypb.Outcome) Result {
+	result := Result{CommitIndex: outcome.GetCommitIndex(), Sequence: outcome.GetSequence()}
+	if outcome.GetReason() != 0 {
+		result.Err = &apierror.Error{
+			Reason:      outcome.GetReason(),
+			Message:     outcome.GetMessage(),
+			CommitIndex: outcome.GetCommitIndex(),
+			Stored:      true,
+		}
+	}
+	return result
+}
+
+// GetStoredResult returns the result that every attempt of the claim or transfer id gets. The request is a
+// sealed claim exactly if the result has a Sequence.
+func (r *reader) GetStoredResult(id common.Hash) (result Result, found bool, err error) {
+	// Most ids are new, and Pebble's Get ignores the bloom filters of the lowest level.
+	iterator, err := r.tables.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return Result{}, false, r.database.fail(err)
+	}
+	defer iterator.Close()
+	if !iterator.SeekPrefixGE(outcomeTable.makeBytesKey(id[:])) {
+		return Result{}, false, r.database.fail(iterator.Error())
+	}
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return Result{}, false, r.database.fail(err)
+	}
+	var outcome registrypb.Outcome
+	err = r.decodeValue(iterator.Key(), value, &outcome)
+	return resultFromOutcome(&outcome), err == nil, err
+}
+
+// FindClaim returns the sequence of the sealed claim id.
+func (r *reader) FindClaim(id common.Hash) (uint64, error) {
+	result, _, err := r.GetStoredResult(id)
+	if err == nil && result.Sequence == 0 {
+		return 0, r.refuse(apierror.NotFound, "claim %s is not sealed", id)
+	}
+	return result.Sequence, err
+}

@@ -1,0 +1,159 @@
+package registry
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+)
+
+// reader reads one consistent state: that of a View, or that of a transaction with its own writes. An I/O error
+// or an undecodable value fails the database and is returned as a StorageFailure, never as an absent key.
+type reader struct {
+	state
+	database *database
+	tables   pebble.Reader
+}
+
+// getBytes returns a copy of the value of key, or nil if there is none.
+func (r *reader) getBytes(key []byte) ([]byte, error) {
+	value, closer, err := r.tables.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, r.database.fail(err)
+	}
+	value = append([]byte{}, value...)
+	return value, r.database.fail(closer.Close())
+}
+
+// getMessage decodes the value of key into message, and reports whether key exists.
+func (r *reader) getMessage(key []byte, message proto.Message) (bool, error) {
+	value, err := r.getBytes(key)
+	if value == nil || err != nil {
+		return false, err
+	}
+	return true, r.decodeValue(key, value, message)
+}
+
+// requireMessage is getMessage for a key that other state refers to.
+func (r *reader) requireMessage(key []byte, message proto.Message) error {
+	found, err := r.getMessage(key, message)
+	if err == nil && !found {
+		return r.database.failCorrupt("key %x is missing", key)
+	}
+	return err
+}
+
+func (r *reader) decodeValue(key, value []byte, message proto.Message) error {
+	if err := proto.Unmarshal(value, message); err != nil {
+		return r.database.failCorrupt("value of key %x: %v", key, err)
+	}
+	return nil
+}
+
+// scanRange calls visit for each key in [lower, upper) until it returns false or an error. The arguments of
+// visit are valid only during the call.
+func (r *reader) scanRange(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return r.database.fail(err)
+	}
+	defer iterator.Close()
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return r.database.fail(err)
+		}
+		if proceed, err := visit(iterator.Key(), value); !proceed || err != nil {
+			return err
+		}
+	}
+	return r.database.fail(iterator.Error())
+}
+
+// tableCursor looks up keys of one table with one iterator, which makes ascending lookups of nearby keys several
+// times cheaper than separate gets. The iterator is opened by the first seek and does not see later writes.
+type tableCursor struct {
+	reader   *reader
+	table    table
+	iterator *pebble.Iterator
+}
+
+// seek returns the first key at or after target and its value, or nil. Both are valid until the next seek.
+func (c *tableCursor) seek(target []byte) (key, value []byte, err error) {
+	if c.iterator == nil {
+		options := pebble.IterOptions{LowerBound: c.table.makeKey(), UpperBound: c.table.makeUpperBound()}
+		if c.iterator, err = c.reader.tables.NewIter(&options); err != nil {
+			return nil, nil, c.reader.database.fail(err)
+		}
+	}
+	if !c.iterator.SeekGE(target) {
+		return nil, nil, c.reader.database.fail(c.iterator.Error())
+	}
+	value, err = c.iterator.ValueAndErr()
+	return c.iterator.Key(), value, c.reader.database.fail(err)
+}
+
+// getMessage decodes the value that is keyed by number into message, and reports whether it exists.
+func (c *tableCursor) getMessage(number uint64, message proto.Message) (bool, error) {
+	target := c.table.makeKey(number)
+	key, value, err := c.seek(target)
+	if err != nil || !bytes.Equal(key, target) {
+		return false, err
+	}
+	return true, c.reader.decodeValue(key, value, message)
+}
+
+func (c *tableCursor) close() {
+	if c.iterator != nil {
+		_ = c.iterator.Close() // seek has returned any error.
+	}
+}
+
+// GetFilter returns the filter that a seal registered as filterID.
+func (r *reader) GetFilter(filterID uint64) (*claim.Filter, error) {
+	if filterID == 0 || filterID > r.counters.FilterCount {
+		return nil, r.refuse(apierror.NotFound, "filter %d does not exist", filterID)
+	}
+	if filter, ok := r.database.filtersByID.Get(filterID); ok {
+		return filter, nil
+	}
+	encoded, err := r.getBytes(filterTable.makeKey(filterID))
+	if err != nil {
+		return nil, err
+	}
+	filter, err := claim.DecodeFilter(encoded)
+	if err != nil {
+		return nil, r.database.failCorrupt("filter %d: %v", filterID, err)
+	}
+	r.database.filtersByID.Add(filterID, filter)
+	return filter, nil
+}
+
+// findFilterID returns the id of the filter with hash, or 0.
+func (r *reader) findFilterID(hash common.Hash) (uint64, error) {
+	if filterID, ok := r.database.filterIDsByHash.Get(hash); ok && filterID <= r.counters.FilterCount {
+		return filterID, nil
+	}
+	value, err := r.getBytes(filterIDTable.makeBytesKey(hash[:]))
+	if value == nil || err != nil {
+		return 0, err
+	}
+	filterID := readNumber(value, 0)
+	r.database.filterIDsByHash.Add(hash, filterID)
+	return filterID, nil
+}
+
+// refuse returns an error that is tagged with the commit index of the state.
+func (r *reader) refuse(reason apierror.Reason, format string, args ...any) error {
+	refusal := apierror.New(reason, format, args...)
+	refusal.CommitIndex = r.counters.CommitIndex
+	return refusal
+}

@@ -1,0 +1,132 @@
+package registry
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/statemachine"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func (t *transaction) applySeal(seal *registrypb.Seal, entry *statemachine.Entry) (Result, error) {
+	record := seal.GetClaim()
+	if len(record.GetId()) != common.HashLength || len(record.GetAccount()) != common.AddressLength {
+		return Result{}, apierror.New(apierror.InvalidArgument, "seal lacks a claim id or an account")
+	}
+	lastMatches := make([]ledger.Event, len(seal.GetLastMatches()))
+	for i, packed := range seal.GetLastMatches() {
+		if rest, err := lastMatches[i].Decode(packed); err != nil || len(rest) > 0 || len(lastMatches[i].Topics) == 0 {
+			return Result{}, apierror.New(apierror.InvalidArgument, "last match %d of the seal is malformed", i)
+		}
+	}
+	return t.applyOnce(common.Hash(record.GetId()), func() (uint64, error) {
+		if err := t.checkSeal(seal, entry); err != nil {
+			return 0, err
+		}
+		newFilter, err := t.resolveFilter(seal)
+		if err != nil {
+			return 0, err
+		}
+		bond := record.GetBond()
+		if err := t.updateBalance(getAccount(record), funds{available: bond}, funds{escrowed: bond}); err != nil {
+			return 0, err
+		}
+		if newFilter != nil {
+			record.FilterId = t.registerFilter(newFilter)
+		}
+		return t.writeClaim(seal, lastMatches), nil
+	})
+}
+
+// checkSeal checks everything but the filter and the funds.
+func (t *transaction) checkSeal(seal *registrypb.Seal, entry *statemachine.Entry) error {
+	record := seal.GetClaim()
+	authorization := getAuthorization(record, common.BytesToHash(seal.GetRegistryId()))
+	if err := authorization.Check(t.settings.registryID, t.settings.epoch, t.counters.ClockMs); err != nil {
+		return err
+	}
+	if err := t.settings.checkNotFrozen(); err != nil {
+		return err
+	}
+	if err := t.settings.limits.Check(record.GetBond(), record.GetWindowMs()); err != nil {
+		return err
+	}
+	if err := t.checkSealCheckpoint(record); err != nil {
+		return err
+	}
+	scope := getScope(record, common.BytesToHash(seal.GetSourceId()), nil)
+	if err := scope.CheckAttested(t.settings.source, record.GetCheckpointHeight()); err != nil {
+		return err
+	}
+	isCurrent := entry.Index <= seal.GetKeepUntilIndex() &&
+		entry.Term == seal.GetTerm() && entry.ConfigurationIndex == seal.GetConfigurationIndex()
+	if record.GetHasExternalBody() && !isCurrent {
+		return apierror.New(apierror.StaleSeal,
+			"body was written in term %d under configuration %d and kept until index %d, but the seal has term %d, configuration %d and index %d",
+			seal.GetTerm(), seal.GetConfigurationIndex(), seal.GetKeepUntilIndex(), entry.Term, entry.ConfigurationIndex, entry.Index)
+	}
+	return nil
+}
+
+// checkSealCheckpoint refuses a claim whose members were verified under a checkpoint that is not committed, or
+// that has been revoked since.
+func (t *transaction) checkSealCheckpoint(record *registrypb.Claim) error {
+	_, err := t.loadCheckpoint(record.GetAttestorEpoch(), record.GetCheckpointHeight())
+	if apierror.ReasonOf(err) == apierror.NotFound || t.settings.hasRevokedCheckpoint(record) {
+		return apierror.New(apierror.HeadersMissing, "checkpoint of attestor epoch %d at height %d is revoked or not committed",
+			record.GetAttestorEpoch(), record.GetCheckpointHeight())
+	}
+	return err
+}
+
+// resolveFilter sets the filter id of the seal's claim if the filter is registered, and else returns the filter.
+func (t *transaction) resolveFilter(seal *registrypb.Seal) (*claim.Filter, error) {
+	hash := common.BytesToHash(seal.GetFilterHash())
+	filterID, err := t.findFilterID(hash)
+	if seal.Claim.FilterId = filterID; filterID != 0 || err != nil {
+		return nil, err
+	}
+	filter, err := claim.DecodeFilter(seal.GetFilter())
+	if err != nil || filter.Hash() != hash {
+		return nil, apierror.New(apierror.Unavailable, "filter %s is neither registered nor part of the seal", hash)
+	}
+	return filter, nil
+}
+
+func (t *transaction) registerFilter(filter *claim.Filter) uint64 {
+	t.counters.FilterCount++
+	filterID := t.counters.FilterCount
+	t.putBytes(filterTable.makeKey(filterID), filter.Encode())
+	t.putBytes(filterIDTable.makeBytesKey(filter.Hash().Bytes()), appendNumbers(nil, filterID))
+	return filterID
+}
+
+// writeClaim stores and indexes an accepted seal, and returns its sequence.
+func (t *transaction) writeClaim(seal *registrypb.Seal, lastMatches []ledger.Event) uint64 {
+	t.counters.ClaimCount++
+	t.counters.OpenClaimCount++
+	sealed := storedClaim{sequence: t.counters.ClaimCount, record: seal.GetClaim()}
+	sealed.record.SealIndex, sealed.record.SealClockMs = t.counters.CommitIndex, t.counters.ClockMs
+	t.putMessage(claimTable.makeKey(sealed.sequence), sealed.record)
+	if len(seal.GetPositions()) > 0 {
+		t.putBytes(positionsTable.makeKey(sealed.sequence), seal.GetPositions())
+	}
+	if len(seal.GetInlineBody()) > 0 {
+		t.putBytes(inlineBodyTable.makeKey(sealed.sequence), seal.GetInlineBody())
+	}
+	t.indexAddresses(sealed)
+	t.putSpan(openSection, sealed)
+	t.putMatches(sealed.record, lastMatches)
+	return sealed.sequence
+}
+
+func (t *transaction) applyLimits(message *bcrv1.Limits) error {
+	limits, err := claim.LimitsFromProto(message)
+	if err == nil {
+		t.editSettings().limits = limits
+	}
+	return err
+}

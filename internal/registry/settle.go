@@ -1,0 +1,158 @@
+package registry
+
+import (
+	"bytes"
+
+	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// settleClaim is the only way out of the open status. It completes and stores settlement, and moves the bond.
+// The caller has seen in this transaction that open has no settlement, and adds the feed record.
+func (t *transaction) settleClaim(open storedClaim, settlement *registrypb.Settlement) error {
+	settlement.CommitIndex, settlement.ClockMs = t.counters.CommitIndex, t.counters.ClockMs
+	t.putMessage(settlementTable.makeKey(open.sequence), settlement)
+	t.deleteSpan(openSection, open)
+	if t.counters.OpenClaimCount--; t.counters.OpenClaimCount == 0 {
+		t.counters.SettledCount = t.counters.ClaimCount
+	}
+	account, bond := getAccount(open.record), open.record.GetBond()
+	if settlement.GetStatus() == statusFinal {
+		t.putSpan(finalSection, open)
+	}
+	if settlement.GetStatus() != statusRefuted {
+		return t.updateBalance(account, funds{escrowed: bond}, funds{available: bond})
+	}
+	if err := t.updateBalance(account, funds{escrowed: bond}, funds{}); err != nil {
+		return err
+	}
+	paid, burned := claim.SplitBond(bond)
+	t.counters.Burned += burned
+	return t.updateBalance(common.BytesToAddress(settlement.GetPayee()), funds{}, funds{available: paid})
+}
+
+func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, error) {
+	loader := t.newClaimLoader()
+	defer loader.close()
+	target, err := loader.loadOmissionTarget(omission)
+	if err != nil {
+		return Result{}, err
+	}
+	if target.settlement != nil {
+		return answerLateRefutation(target, omission)
+	}
+	if t.settings.hasRevokedCheckpoint(target.record) {
+		return Result{}, apierror.New(apierror.Frozen, "claim %s has a revoked checkpoint and is about to be void", getID(target.record))
+	}
+	proof, err := t.verifyOmission(target, omission)
+	if err != nil {
+		return Result{}, err
+	}
+	deadline, err := loader.loadDeadline(target)
+	if err != nil {
+		return Result{}, err
+	}
+	settlement := &registrypb.Settlement{Status: statusRefuted, DeadlineClockMs: deadline, Payee: omission.GetPayee(), Omission: proof.ToProto()}
+	if err := t.settleClaim(target, settlement); err != nil {
+		return Result{}, err
+	}
+	t.putMatches(target.record, []ledger.Event{proof.Event})
+	t.appendFeed(&registrypb.FeedRecord{SettledSequences: []uint64{target.sequence}, Refuted: true})
+	target.settlement = settlement
+	return Result{Settlement: describeSettlement(target)}, nil
+}
+
+// answerLateRefutation acknowledges a retry of the refutation that settled target, and refuses any other.
+func answerLateRefutation(target storedClaim, omission *registrypb.Omission) (Result, error) {
+	settlement := target.settlement
+	if settlement.GetStatus() == statusRefuted && bytes.Equal(settlement.GetPayee(), omission.GetPayee()) &&
+		proto.Equal(settlement.GetOmission().GetEvent(), omission.GetProof().GetEvent()) {
+		return Result{CommitIndex: settlement.GetCommitIndex(), Settlement: describeSettlement(target)}, nil
+	}
+	return Result{}, apierror.New(apierror.ClaimSettled, "claim %s was settled as %s at commit index %d",
+		getID(target.record), settlement.GetStatus(), settlement.GetCommitIndex())
+}
+
+// applyEvidence stores an omission from a settled claim if it can change a verdict: it is the first against a
+// final claim, or the subject's latest event of its kind. Other valid evidence succeeds without a write, so
+// retries are idempotent and a claim with many omissions is no free storage.
+func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
+	loader := t.newClaimLoader()
+	defer loader.close()
+	target, err := loader.loadOmissionTarget(omission)
+	if err != nil {
+		return err
+	}
+	proof, err := t.verifyOmission(target, omission)
+	if err != nil {
+		return err
+	}
+	if target.settlement == nil {
+		return apierror.New(apierror.FailedPrecondition, "claim %s is open: submit the omission as a refutation", getID(target.record))
+	}
+	isLatest, err := t.isLatestMatch(target.record, &proof.Event)
+	endsCoverage := target.getStatus() == statusFinal && !target.settlement.GetHasLateEvidence()
+	if err != nil || !isLatest && !endsCoverage {
+		return err
+	}
+	if endsCoverage {
+		t.deleteSpan(finalSection, target)
+	}
+	if isLatest {
+		t.putMatches(target.record, []ledger.Event{proof.Event})
+	}
+	target.settlement.HasLateEvidence = true
+	t.putMessage(settlementTable.makeKey(target.sequence), target.settlement)
+	evidence := &bcrv1.Evidence{ClaimId: getID(target.record).Hex(), Event: proof.Event.ToProto()}
+	if subject := getSubject(target.record); subject != nil {
+		evidence.Subject = ledger.FormatAddress(*subject)
+	}
+	t.appendFeed(&registrypb.FeedRecord{Evidence: evidence})
+	return nil
+}
+
+func (l *claimLoader) loadOmissionTarget(omission *registrypb.Omission) (storedClaim, error) {
+	sequence, err := l.FindClaim(common.BytesToHash(omission.GetClaimId()))
+	if err != nil {
+		return storedClaim{}, err
+	}
+	return l.loadClaim(sequence)
+}
+
+// verifyOmission checks that the event of omission is in the scope of target, is no member, and is attested.
+func (r *reader) verifyOmission(target storedClaim, omission *registrypb.Omission) (*ledger.EventProof, error) {
+	if err := r.settings.checkNotFrozen(); err != nil {
+		return nil, err
+	}
+	proof, err := ledger.EventProofFromProto(omission.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	record := target.record
+	if r.settings.isRevoked(record.GetAttestorEpoch(), proof.Event.Height) {
+		return nil, apierror.New(apierror.InvalidProof, "event height %d is above the last good height of attestor epoch %d",
+			proof.Event.Height, record.GetAttestorEpoch())
+	}
+	filter, err := r.GetFilter(record.GetFilterId())
+	if err != nil {
+		return nil, err
+	}
+	var members claim.Positions
+	if record.GetMemberCount() > 0 {
+		if members, err = r.GetPositions(target.sequence); err != nil {
+			return nil, err
+		}
+	}
+	checkpoint, err := r.loadCheckpoint(record.GetAttestorEpoch(), record.GetCheckpointHeight())
+	if err != nil {
+		return nil, err
+	}
+	scope := getScope(record, r.settings.source.ID, filter)
+	return &proof, scope.VerifyOmission(r.settings.source, checkpoint, members, &proof)
+}

@@ -1,0 +1,165 @@
+package registry
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/statemachine"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// state is the part of the registry that is held in memory. Copying it is cheap.
+type state struct {
+	applied  statemachine.Applied
+	counters counters
+	// settings is shared between views, so a change replaces it. See transaction.editSettings.
+	settings *settings
+}
+
+// counters is the part of the state that most entries change. It is stored with encoding/binary, so the order
+// and types of the fields are part of the format.
+type counters struct {
+	CommitIndex    uint64
+	ClockMs        uint64
+	ClaimCount     uint64
+	OpenClaimCount uint64
+	FilterCount    uint64
+
+	// The parts of the supply. Each changes with the balances that it sums.
+	Available, Escrowed, Burned uint64
+
+	// Each of these is the length of a prefix of the claims in seal order. See schedule.go.
+	StartedCount, QueuedCount, SettledCount uint64
+	// The claims with a sequence in (VoidedCount, VoidLimit] are yet to be checked for a revoked checkpoint.
+	VoidedCount, VoidLimit uint64
+	// No key of deadlineTable precedes QueueHead.
+	QueueHead queuePosition
+	// No window of an open claim starts before EpochStartMs.
+	EpochStartMs uint64
+	// IsResuming is set from an unfreeze until the next tick, and WithheldMs is the credit that later ticks must
+	// still forfeit. See advanceClock.
+	IsResuming bool
+	WithheldMs uint64
+	HasBacklog bool
+}
+
+// settings is the decoded form of registrypb.Settings.
+type settings struct {
+	registryID common.Hash
+	epoch      uint64
+	source     ledger.Source
+	attestors  ledger.AttestorSet
+	// checkpoint is nil until one is committed.
+	checkpoint  *ledger.Checkpoint
+	frozen      bool
+	revocations []*registrypb.Revocation
+	limits      claim.Limits
+	sweep       claim.SweepQuorum
+	// watermarks[i] belongs to sweep.Watchers[i].
+	watermarks []uint64
+}
+
+// isRevoked reports whether an unfreeze withdrew what attestorEpoch attested at height.
+func (s *settings) isRevoked(attestorEpoch, height uint64) bool {
+	for _, revocation := range s.revocations {
+		if attestorEpoch < revocation.GetAttestorEpoch() && height > revocation.GetLastGoodHeight() {
+			return true
+		}
+	}
+	return false
+}
+
+// hasRevokedCheckpoint reports whether record's checkpoint is revoked. An honest prover may be unable to prove
+// any header against such a checkpoint, so the claim is worthless even if its range is below the last good height.
+func (s *settings) hasRevokedCheckpoint(record *registrypb.Claim) bool {
+	return s.isRevoked(record.GetAttestorEpoch(), record.GetCheckpointHeight())
+}
+
+// getSweptIndex returns the highest commit index that the threshold of designated watchers has passed.
+func (s *settings) getSweptIndex() uint64 {
+	if s.sweep.Threshold == 0 {
+		return math.MaxUint64
+	}
+	return slices.Sorted(slices.Values(s.watermarks))[len(s.watermarks)-s.sweep.Threshold]
+}
+
+func (s *settings) checkNotFrozen() error {
+	if s.frozen {
+		return apierror.New(apierror.Frozen, "registry is frozen by conflicting checkpoints of attestor epoch %d", s.attestors.Epoch)
+	}
+	return nil
+}
+
+func (s *settings) toProto() *registrypb.Settings {
+	message := &registrypb.Settings{
+		RegistryId:    s.registryID[:],
+		RegistryEpoch: s.epoch,
+		Source:        s.source.ToProto(s.attestors),
+		Frozen:        s.frozen,
+		Revocations:   s.revocations,
+		Limits:        s.limits.ToProto(),
+		Sweep:         s.sweep.ToProto(),
+		Watermarks:    s.watermarks,
+	}
+	if s.checkpoint != nil {
+		message.Checkpoint = s.checkpoint.ToProto()
+	}
+	return message
+}
+
+func settingsFromProto(message *registrypb.Settings) (*settings, error) {
+	s := &settings{
+		registryID:  common.BytesToHash(message.GetRegistryId()),
+		epoch:       message.GetRegistryEpoch(),
+		frozen:      message.GetFrozen(),
+		revocations: message.GetRevocations(),
+		watermarks:  message.GetWatermarks(),
+	}
+	var sourceErr, limitsErr, sweepErr, checkpointErr error
+	s.source, s.attestors, sourceErr = ledger.SourceFromProto(message.GetSource())
+	s.limits, limitsErr = claim.LimitsFromProto(message.GetLimits())
+	s.sweep, sweepErr = claim.SweepQuorumFromProto(message.GetSweep())
+	if sweepErr == nil && len(s.watermarks) != len(s.sweep.Watchers) {
+		sweepErr = errors.New("watermark count differs from designated watcher count")
+	}
+	if message.GetCheckpoint() != nil {
+		s.checkpoint = new(ledger.Checkpoint)
+		*s.checkpoint, checkpointErr = ledger.CheckpointFromProto(message.GetCheckpoint())
+	}
+	return s, errors.Join(sourceErr, limitsErr, sweepErr, checkpointErr)
+}
+
+// loadState reads the in-memory state from db, which must belong to registryID.
+func loadState(db *database, registryID common.Hash) (state, error) {
+	source := &reader{database: db, tables: db.pebble}
+	var loaded state
+	var stored registrypb.Settings
+	if err := source.requireMessage(settingsTable.makeKey(), &stored); err != nil {
+		return state{}, err
+	}
+	applied, appliedErr := source.getBytes(appliedTable.makeKey())
+	encodedCounters, countersErr := source.getBytes(countersTable.makeKey())
+	if err := errors.Join(appliedErr, countersErr); err != nil {
+		return state{}, err
+	}
+	if _, err := binary.Decode(encodedCounters, binary.BigEndian, &loaded.counters); err != nil || len(applied) < numberSize {
+		return state{}, db.failCorrupt("counters or applied index are truncated")
+	}
+	loaded.applied = statemachine.Applied{Index: readNumber(applied, 0), Metadata: append([]byte(nil), applied[numberSize:]...)}
+	var err error
+	if loaded.settings, err = settingsFromProto(&stored); err != nil {
+		return state{}, db.failCorrupt("settings: %v", err)
+	}
+	if loaded.settings.registryID != registryID {
+		return state{}, apierror.New(apierror.WrongRegistry,
+			"state belongs to registry %s, but genesis names registry %s", loaded.settings.registryID, registryID)
+	}
+	return loaded, nil
+}

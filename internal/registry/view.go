@@ -1,0 +1,116 @@
+package registry
+
+import (
+	"sync/atomic"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// View is the immutable state at one commit index. All readers of that index share one View, which is safe for
+// concurrent use. It pins a Pebble snapshot, so a caller releases it before waiting for a client.
+type View struct {
+	reader
+	references atomic.Int64
+	superseded chan struct{}
+}
+
+// newView returns a view of what db has committed, with one reference. The caller is the writer.
+func newView(db *database, committed state) *View {
+	db.references.Add(1)
+	view := &View{
+		reader:     reader{state: committed, database: db, tables: db.pebble.NewSnapshot()},
+		superseded: make(chan struct{}),
+	}
+	view.references.Store(1)
+	return view
+}
+
+// tryAcquire adds a reference, unless the last one has been released.
+func (v *View) tryAcquire() bool {
+	for count := v.references.Load(); count > 0; count = v.references.Load() {
+		if v.references.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+// Release ends the caller's use of v. The methods that cannot return an error stay usable.
+func (v *View) Release() {
+	if v.references.Add(-1) == 0 {
+		_ = v.tables.Close() // Closing a snapshot cannot fail.
+		v.database.release()
+	}
+}
+
+// Superseded returns a channel that is closed once a newer view exists.
+func (v *View) Superseded() <-chan struct{} { return v.superseded }
+
+// CommitIndex returns the index of the last log entry that v reflects.
+func (v *View) CommitIndex() uint64 { return v.counters.CommitIndex }
+
+// Epoch returns the registry epoch.
+func (v *View) Epoch() uint64 { return v.settings.epoch }
+
+// ClockMs returns the challenge clock.
+func (v *View) ClockMs() uint64 { return v.counters.ClockMs }
+
+// IsFrozen reports whether conflicting checkpoints have frozen the registry.
+func (v *View) IsFrozen() bool { return v.settings.frozen }
+
+// Limits returns the bounds on new claims.
+func (v *View) Limits() claim.Limits { return v.settings.limits }
+
+// ClaimCount returns the number of sealed claims, which is also the highest sequence.
+func (v *View) ClaimCount() uint64 { return v.counters.ClaimCount }
+
+// OldestOpenSequence returns a sequence that no open claim precedes: ClaimCount()+1 if none is open.
+func (v *View) OldestOpenSequence() uint64 { return v.counters.SettledCount + 1 }
+
+// LatestCheckpoint returns the latest committed checkpoint that is not revoked, if there is one.
+func (v *View) LatestCheckpoint() (ledger.Checkpoint, bool) {
+	if v.settings.checkpoint == nil {
+		return ledger.Checkpoint{}, false
+	}
+	return *v.settings.checkpoint, true
+}
+
+// LastGoodHeights returns the last good height of each unfreeze, oldest first.
+func (v *View) LastGoodHeights() []uint64 {
+	var heights []uint64
+	for _, revocation := range v.settings.revocations {
+		heights = append(heights, revocation.GetLastGoodHeight())
+	}
+	return heights
+}
+
+// HasFilter reports whether a sealed claim uses filter, so that a later seal need not carry it.
+func (v *View) HasFilter(filter *claim.Filter) (bool, error) {
+	filterID, err := v.findFilterID(filter.Hash())
+	return filterID != 0, err
+}
+
+// GetRegistry returns the registry's settings and counters.
+func (v *View) GetRegistry() *bcrv1.GetRegistryResponse {
+	stored := v.settings.toProto()
+	response := &bcrv1.GetRegistryResponse{
+		CommitIndex:    v.counters.CommitIndex,
+		RegistryId:     v.settings.registryID.Hex(),
+		RegistryEpoch:  v.settings.epoch,
+		Source:         stored.GetSource(),
+		Checkpoint:     stored.GetCheckpoint(),
+		ClockMs:        v.counters.ClockMs,
+		Frozen:         v.settings.frozen,
+		Limits:         stored.GetLimits(),
+		SweepThreshold: stored.GetSweep().GetThreshold(),
+		ClaimCount:     v.counters.ClaimCount,
+		OpenClaimCount: v.counters.OpenClaimCount,
+	}
+	for i, watcher := range stored.GetSweep().GetWatchers() {
+		response.DesignatedWatchers = append(response.DesignatedWatchers,
+			&bcrv1.WatcherProgress{Watcher: watcher, CommitIndex: v.settings.watermarks[i]})
+	}
+	return response
+}

@@ -1,0 +1,78 @@
+package registry
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// maxStepsBeforeSeek is the number of keys that WalletReader steps over before it seeks. A seek searches every
+// level again, and costs about as much as this many steps.
+const maxStepsBeforeSeek = 12
+
+// WalletReader reads what a verdict needs about one wallet after another. For each wallet, call FindEvent,
+// ScanFinalSpans and ScanOpenSpans in this order, each at most once: they share one forward pass over the wallet's
+// keys. Ascending wallets are fastest. One goroutine owns the reader, and closes it before releasing its View.
+type WalletReader struct {
+	view     *View
+	iterator *pebble.Iterator
+	wallet   common.Address
+	// isPositioned reports whether the iterator has sought into wallet.
+	isPositioned bool
+	target       []byte
+}
+
+// NewWalletReader returns a reader of v.
+func (v *View) NewWalletReader() (*WalletReader, error) {
+	iterator, err := v.tables.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, v.database.fail(err)
+	}
+	return &WalletReader{view: v, iterator: iterator, target: make([]byte, 0, matchKeySize)}, nil
+}
+
+// Close releases the reader. Errors have been returned by the reads.
+func (w *WalletReader) Close() { _ = w.iterator.Close() }
+
+// SelectWallet makes wallet the subject of the following reads.
+func (w *WalletReader) SelectWallet(wallet common.Address) { w.wallet, w.isPositioned = wallet, false }
+
+// advanceToTarget moves forward to the first key at or after w.target. It returns that key without its header,
+// and the value, or nil if the key is not in section. The expected sizes guard the callers' fixed offsets.
+func (w *WalletReader) advanceToTarget(section walletSection, keySize, valueSize int) (key, value []byte, err error) {
+	if !w.isPositioned {
+		w.isPositioned = true
+		w.iterator.SeekPrefixGE(w.target)
+	}
+	for stepCount := 0; w.iterator.Valid() && bytes.Compare(w.iterator.Key(), w.target) < 0; stepCount++ {
+		if stepCount < maxStepsBeforeSeek {
+			w.iterator.Next()
+		} else {
+			w.iterator.SeekPrefixGE(w.target)
+		}
+	}
+	if !w.iterator.Valid() {
+		return nil, nil, w.view.database.fail(w.iterator.Error())
+	}
+	if key = w.iterator.Key(); walletSection(key[walletPrefixSize]) != section {
+		return nil, nil, nil
+	}
+	if value, err = w.iterator.ValueAndErr(); err != nil {
+		return nil, nil, w.view.database.fail(err)
+	}
+	if len(key) != keySize || len(value) != valueSize {
+		return nil, nil, w.view.database.failCorrupt("wallet key %x with a value of %d bytes is malformed", key, len(value))
+	}
+	return key[walletHeaderSize:], value, nil
+}
+
+// skipPrefix sets the target past every key that equals the current one in its header and the next size bytes.
+func (w *WalletReader) skipPrefix(size int) {
+	w.target = append(w.target[:0], w.iterator.Key()[:walletHeaderSize+size]...)
+	// The section byte is below 0xff, so the carry stops there at the latest.
+	for w.target[len(w.target)-1] == 0xff {
+		w.target = w.target[:len(w.target)-1]
+	}
+	w.target[len(w.target)-1]++
+}
