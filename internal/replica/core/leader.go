@@ -1,0 +1,145 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/wuyan-lending/bcr/internal/clock"
+	"github.com/wuyan-lending/bcr/internal/raftlog"
+	pb "github.com/wuyan-lending/bcr/internal/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/transport"
+)
+
+// AnyVoter lets the leader choose its successor in TransferLeadership.
+const AnyVoter = raft.None
+
+// leadership is the state of one term as the leader. Queued proposals are dropped with it: their origins propose
+// them again once they apply an entry of a later term.
+type leadership struct {
+	queues          [queueCount]payloadQueue
+	reads           rounds[remoteRead]
+	meter           clock.Meter
+	heartbeatAt     time.Duration
+	lastTickAt      time.Duration
+	isTickDue       bool
+	acknowledgedAt  map[uint64]time.Duration // of each follower's last MsgAppResp
+	isChangePending bool                     // a membership change is in the log but not applied
+}
+
+type payloadQueue struct {
+	payloads [][]byte
+	bytes    uint64
+}
+
+func (q *payloadQueue) push(payloads [][]byte) {
+	for _, payload := range payloads {
+		q.payloads, q.bytes = append(q.payloads, payload), q.bytes+raftlog.GetEntrySize(payload)
+	}
+}
+
+func (q *payloadQueue) pop() []byte {
+	payload := q.payloads[0]
+	q.payloads[0] = nil
+	q.payloads, q.bytes = q.payloads[1:], q.bytes-raftlog.GetEntrySize(payload)
+	return payload
+}
+
+// TransferLeadership asks the leader to hand over to voter id. The request may be lost; Status shows the result.
+func (c *Core) TransferLeadership(id uint64) {
+	if c.election.leaderID != raft.None {
+		request := &pb.TransferLeadership{ReplicaId: id}
+		c.send(c.election.leaderID, transport.LaneRaft, &pb.Message{Body: &pb.Message_TransferLeadership{TransferLeadership: request}})
+	}
+}
+
+// startTransfer hands over to voter id, or to the most up-to-date one for AnyVoter. A leader appends nothing during
+// a transfer, so a voter that is silent or far behind is not eligible.
+func (c *Core) startTransfer(id uint64) {
+	if c.leadership == nil || c.isTransferringLeadership() {
+		return
+	}
+	var successor, matchIndex uint64
+	c.node.WithProgress(func(candidate uint64, kind raft.ProgressType, progress tracker.Progress) {
+		isEligible := candidate != c.config.ID && kind == raft.ProgressTypePeer &&
+			c.environment.Now()-c.leadership.acknowledgedAt[candidate] < c.config.ElectionTimeout &&
+			c.log.GetSizeAfter(progress.Match) <= 2*c.config.Limits.UnappliedBytes
+		if isEligible && (id == AnyVoter || id == candidate) && progress.Match > matchIndex {
+			successor, matchIndex = candidate, progress.Match
+		}
+	})
+	if successor != raft.None {
+		c.config.Logger.Info("handing over leadership", "successor", successor)
+		c.node.TransferLeader(successor)
+	}
+}
+
+func (c *Core) isTransferringLeadership() bool {
+	return c.node.BasicStatus().LeadTransferee != raft.None
+}
+
+func (c *Core) handleLeaderTimer(now time.Duration) {
+	leader := c.leadership
+	if now-leader.lastTickAt >= clock.TickInterval || c.state.hasBacklog {
+		leader.isTickDue = true
+	}
+	// If the followers have committed what this disk is still writing, theirs are faster. When all disks stall
+	// together, an election would only add to the outage.
+	isSlowest := c.isDiskStalled() && c.log.CommitIndex > c.disk.record.GetLastIndex()
+	if isSlowest || c.disk.err != nil || c.isApplyStalled() {
+		c.startTransfer(AnyVoter)
+	}
+	if now >= leader.heartbeatAt {
+		leader.heartbeatAt = now + c.config.ElectionTimeout/heartbeatsPerElectionTimeout - TimerInterval/2
+		c.node.Tick()
+		c.observeRole()
+	}
+}
+
+func (c *Core) handleForward(from uint64, forward *pb.Forward) {
+	if c.leadership == nil || forward.GetTerm() != c.election.term || uint(forward.GetQueue()) >= queueCount {
+		return
+	}
+	queue := &c.leadership.queues[forward.GetQueue()]
+	if queue.bytes >= MaxMemberCount*c.config.Limits.PendingBytes {
+		return // Origins limit themselves, so only proposals that they have abandoned can fill the queue.
+	}
+	queue.push(forward.GetPayloads())
+	receipt := &pb.ForwardReceipt{ForwardId: forward.GetForwardId()}
+	c.send(from, transport.LaneRaft, &pb.Message{Body: &pb.Message_ForwardReceipt{ForwardReceipt: receipt}})
+}
+
+// appendProposals moves queued proposals to the log. Refutations precede the tick that could close their window.
+func (c *Core) appendProposals() {
+	if c.isTransferringLeadership() {
+		return // Raft would drop them.
+	}
+	leader := c.leadership
+	var entries []*raftpb.Entry
+	for queue := &leader.queues[pb.Queue_QUEUE_REFUTATION]; queue.bytes > 0; {
+		entries = append(entries, &raftpb.Entry{Data: queue.pop()})
+	}
+	if queue := &leader.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && c.canChangeMembership() {
+		entry := c.state.membership.createChangeEntry(queue.pop())
+		entries, leader.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2
+	}
+	if leader.isTickDue {
+		entries = append(entries, c.createTickEntry())
+	}
+	queue, unappliedBytes := &leader.queues[pb.Queue_QUEUE_NORMAL], c.log.GetSizeAfter(c.state.applied.Index)
+	for queue.bytes > 0 && unappliedBytes < c.config.Limits.UnappliedBytes {
+		payload := queue.pop()
+		entries, unappliedBytes = append(entries, &raftpb.Entry{Data: payload}), unappliedBytes+raftlog.GetEntrySize(payload)
+	}
+	if len(entries) > 0 {
+		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
+	}
+}
+
+// canChangeMembership implies Raft's own condition, under which it would replace the change by an empty entry.
+func (c *Core) canChangeMembership() bool {
+	return c.state.applied.Term == c.election.term && !c.leadership.isChangePending &&
+		len(c.state.membership.previousVoters) == 0
+}

@@ -1,0 +1,123 @@
+package core
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	pb "github.com/wuyan-lending/bcr/internal/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/transport"
+)
+
+// unknownIndex is the index of a read that the leader has not answered.
+const unknownIndex = math.MaxUint64
+
+// reads holds this replica's linearizable reads. They are batched twice: each replica asks the leader once for all
+// of its readers, and the leader confirms its leadership once for all replicas.
+type reads struct {
+	pending []*read // in order of creation, and therefore of index
+	rounds  rounds[*read]
+}
+
+type read struct {
+	createdAt time.Duration
+	index     uint64
+	done      func(appliedIndex uint64, err error)
+}
+
+// remoteRead is a ReadRequest at the leader.
+type remoteRead struct {
+	from, roundID uint64
+}
+
+// Read calls done once the state reflects every write that completed on any replica before the call.
+func (c *Core) Read(done func(appliedIndex uint64, err error)) {
+	if err := c.getRefusal(); err != nil {
+		done(0, err)
+		return
+	}
+	c.addRead(done)
+}
+
+func (c *Core) addRead(done func(uint64, error)) {
+	added := &read{createdAt: c.environment.Now(), index: unknownIndex, done: done}
+	c.reads.pending = append(c.reads.pending, added)
+	c.reads.rounds.addReader(added)
+}
+
+func (c *Core) requestReadIndex() {
+	if now := c.environment.Now(); c.election.leaderID != raft.None && c.reads.rounds.isRoundDue(now) {
+		request := &pb.ReadRequest{RoundId: c.createID()}
+		c.reads.rounds.startRound(now, request.GetRoundId())
+		c.send(c.election.leaderID, transport.LaneRaft, &pb.Message{Body: &pb.Message_ReadRequest{ReadRequest: request}})
+	}
+}
+
+func (c *Core) handleReadRequest(from uint64, request *pb.ReadRequest) {
+	if c.leadership != nil {
+		c.leadership.reads.addReader(remoteRead{from: from, roundID: request.GetRoundId()})
+	}
+}
+
+// confirmReads starts a ReadIndex round, but not before the leader has committed an entry of its own term. Raft
+// would hold the request until then, even beyond the end of the term.
+func (c *Core) confirmReads() {
+	now := c.environment.Now()
+	if !c.leadership.reads.isRoundDue(now) {
+		return
+	}
+	if committed, _ := c.log.GetEntryID(c.log.CommitIndex); committed.Term == c.election.term {
+		id := c.createID()
+		c.leadership.reads.startRound(now, id)
+		c.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, id))
+	}
+}
+
+func (c *Core) handleConfirmedRead(confirmed raft.ReadState) {
+	if c.leadership == nil {
+		return
+	}
+	for _, reader := range c.leadership.reads.finishRound(binary.LittleEndian.Uint64(confirmed.RequestCtx)) {
+		reply := &pb.ReadReply{RoundId: reader.roundID, Index: confirmed.Index}
+		c.send(reader.from, transport.LaneRaft, &pb.Message{Body: &pb.Message_ReadReply{ReadReply: reply}})
+	}
+}
+
+func (c *Core) handleReadReply(reply *pb.ReadReply) {
+	for _, answered := range c.reads.rounds.finishRound(reply.GetRoundId()) {
+		answered.index = reply.GetIndex()
+	}
+	c.releaseReads()
+}
+
+func (c *Core) releaseReads() {
+	c.finishReads(func(pending *read) bool { return pending.index <= c.state.applied.Index }, nil)
+}
+
+func (c *Core) expireReads(now time.Duration) {
+	isExpired := func(pending *read) bool { return now-pending.createdAt >= requestTimeout }
+	if len(c.reads.pending) > 0 && isExpired(c.reads.pending[0]) {
+		c.finishReads(isExpired, c.createTimeoutError())
+	}
+}
+
+func (c *Core) failReads(cause error) {
+	c.reads.rounds = rounds[*read]{}
+	c.finishReads(func(*read) bool { return true }, cause)
+}
+
+// finishReads answers the longest prefix of the pending reads for which isFinished holds.
+func (c *Core) finishReads(isFinished func(*read) bool, err error) {
+	pending := c.reads.pending
+	count := slices.IndexFunc(pending, func(candidate *read) bool { return !isFinished(candidate) })
+	if count < 0 {
+		count = len(pending)
+	}
+	c.reads.pending = pending[count:]
+	for _, finished := range pending[:count] {
+		finished.done(c.state.applied.Index, err)
+	}
+}

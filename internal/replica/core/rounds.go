@@ -1,0 +1,57 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxBatchDelay is the longest that a batch grows while its predecessor is unanswered. Over short links the
+	// answer comes first; over long ones several batches are in flight.
+	maxBatchDelay = 5 * time.Millisecond
+	// roundResendInterval is the time after which an unanswered round is regarded as lost.
+	roundResendInterval = 250 * time.Millisecond
+)
+
+// rounds batches readers into requests for a read index. A reader never joins a round that was already sent, whose
+// index could precede the read. The answer to a round also serves all earlier ones, so a lost round is repeated by
+// starting another.
+type rounds[Reader any] struct {
+	unsent     []Reader
+	sent       []round[Reader]
+	lastSentAt time.Duration
+	resendAt   time.Duration
+}
+
+type round[Reader any] struct {
+	id      uint64
+	readers []Reader
+}
+
+func (r *rounds[Reader]) addReader(reader Reader) { r.unsent = append(r.unsent, reader) }
+
+// resend makes a new round due if any is unanswered.
+func (r *rounds[Reader]) resend() { r.resendAt = 0 }
+
+func (r *rounds[Reader]) isRoundDue(now time.Duration) bool {
+	if len(r.sent) == 0 {
+		return len(r.unsent) > 0
+	}
+	return now >= r.resendAt || (len(r.unsent) > 0 && now-r.lastSentAt >= maxBatchDelay)
+}
+
+func (r *rounds[Reader]) startRound(now time.Duration, id uint64) {
+	r.sent, r.unsent = append(r.sent, round[Reader]{id: id, readers: r.unsent}), nil
+	r.lastSentAt, r.resendAt = now, now+roundResendInterval
+}
+
+// finishRound returns the readers that the answer to round id serves.
+func (r *rounds[Reader]) finishRound(id uint64) []Reader {
+	count := slices.IndexFunc(r.sent, func(sent round[Reader]) bool { return sent.id == id }) + 1
+	var readers []Reader
+	for _, finished := range r.sent[:count] {
+		readers = append(readers, finished.readers...)
+	}
+	r.sent = slices.Delete(r.sent, 0, count)
+	return readers
+}

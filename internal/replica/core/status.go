@@ -1,0 +1,132 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	// requestTimeout bounds a proposal or read on a replica that makes progress, but too slowly.
+	requestTimeout = 5 * time.Second
+	// failoverAllowance is how long requests wait for a new leader after the election timeout.
+	failoverAllowance = 450 * time.Millisecond
+	// applyStallTimeout is the duration of one Apply after which a leader resigns.
+	applyStallTimeout = 2 * time.Second
+	// unresponsiveTimeout is the duration of one write or Apply after which the replica ignores Raft messages, so that
+	// the others regard it as down and its memory stays bounded.
+	unresponsiveTimeout = 3 * time.Second
+)
+
+// ErrStopped refuses the requests to a replica that has stopped.
+var ErrStopped = apierror.New(apierror.Unavailable, "the replica is shutting down")
+
+// Status describes a replica at one moment.
+type Status struct {
+	ID, LeaderID, Term        uint64
+	CommitIndex, AppliedIndex uint64
+	Role                      bcrv1.ReplicaRole
+	Membership                Membership
+	// LogBytes is the size of the retained log.
+	LogBytes uint64
+	// Recovered reports that recovery, a first linearizable read and the repair of bodies are done. Before that the
+	// state may be arbitrarily old, and no client may read it.
+	Recovered bool
+	// Refusal is the *apierror.Error that a request would get, or nil if the replica is ready.
+	Refusal error
+}
+
+// GetStatus returns the present status.
+func (c *Core) GetStatus() Status {
+	return Status{
+		ID:           c.config.ID,
+		LeaderID:     c.election.leaderID,
+		Term:         c.log.Term,
+		CommitIndex:  c.log.CommitIndex,
+		AppliedIndex: c.state.applied.Index,
+		Role:         c.getRole(),
+		Membership:   c.state.membership,
+		LogBytes:     c.log.GetSizeAfter(0),
+		Recovered:    c.startup.isRecovered,
+		Refusal:      c.getRefusal(),
+	}
+}
+
+func (c *Core) getRole() bcrv1.ReplicaRole {
+	member, isMember := c.state.membership.FindMember(c.config.ID)
+	switch {
+	case c.node == nil:
+		return bcrv1.ReplicaRole_REPLICA_ROLE_RECOVERING
+	case c.election.role == raft.StateLeader:
+		return bcrv1.ReplicaRole_REPLICA_ROLE_LEADER
+	case !isMember || member.Learner:
+		return bcrv1.ReplicaRole_REPLICA_ROLE_LEARNER
+	case c.election.role == raft.StateFollower:
+		return bcrv1.ReplicaRole_REPLICA_ROLE_FOLLOWER
+	default:
+		return bcrv1.ReplicaRole_REPLICA_ROLE_CANDIDATE
+	}
+}
+
+// getRefusal returns why the replica takes no request, or nil. Ticks are applied ten times a second, so a single
+// timeout on the applied index detects every failure between the replica and a working quorum.
+func (c *Core) getRefusal() error {
+	id := c.config.ID
+	switch {
+	case c.disk.err != nil:
+		return apierror.New(apierror.StorageFailure, "replica %d cannot %v", id, c.disk.err)
+	case c.state.err != nil:
+		return apierror.New(apierror.StorageFailure, "replica %d cannot store its state: %v", id, c.state.err)
+	case c.node == nil || !c.startup.isRecovered:
+		return apierror.New(apierror.Recovering, "replica %d is recovering: %s", id, c.describeStartup())
+	case c.environment.Now()-c.state.progressAt < c.getProgressTimeout():
+		return nil
+	case c.isDiskStalled():
+		return apierror.New(apierror.StorageFailure, "the disk of replica %d is stalled", id)
+	case c.getApplyDuration() >= c.config.ElectionTimeout:
+		return apierror.New(apierror.Overloaded, "replica %d is behind in applying the log", id)
+	default:
+		return apierror.New(apierror.NoQuorum, "replica %d has had no leader with a quorum for %v", id, c.getProgressTimeout())
+	}
+}
+
+func (c *Core) getProgressTimeout() time.Duration {
+	return c.config.ElectionTimeout + failoverAllowance
+}
+
+func (c *Core) getApplyDuration() time.Duration {
+	if !c.state.isBusy {
+		return 0
+	}
+	return c.environment.Now() - c.state.jobStartedAt
+}
+
+func (c *Core) isApplyStalled() bool { return c.getApplyDuration() >= applyStallTimeout }
+
+func (c *Core) isUnresponsive() bool {
+	return max(c.getWriteDuration(), c.getApplyDuration()) >= unresponsiveTimeout
+}
+
+func (c *Core) createTimeoutError() error {
+	return apierror.New(apierror.Overloaded, "replica %d did not finish the request within %v", c.config.ID, requestTimeout)
+}
+
+func (c *Core) expireRequests(now time.Duration) {
+	// Before isRecovered the only request is the replica's own first read. Behind a slow Apply, requests are
+	// probably committed, and failing them would only add retries to the load.
+	if c.startup.isRecovered && len(c.proposals.byID)+len(c.reads.pending) > 0 {
+		if err := c.getRefusal(); err != nil && apierror.ReasonOf(err) != apierror.Overloaded {
+			c.failRequests(err)
+		}
+	}
+	c.expireProposals(now)
+	c.expireReads(now)
+}
+
+func (c *Core) failRequests(cause error) {
+	c.failProposals(cause)
+	c.failReads(cause)
+}
