@@ -20,45 +20,53 @@ func CheckFreeDisk(dataDirectory string, blockCount, eventCount uint64) error {
 }
 
 // Build brings the headers, the index and the checkpoint up to the chain's head. After an interruption it
-// resumes from what is durable. The phases that onProgress sees are "headers" and those of the index.
-func (s *Source) Build(ctx context.Context, onProgress func(index.Progress)) error {
-	for {
-		if isBehind, err := s.advance(ctx, onProgress); err != nil || !isBehind {
+// resumes from what is durable. The phases that onProgress sees are "headers" and those of the index. If the
+// threshold of attestors is out of reach, it leaves the checkpoint to Run.
+func (s *Source) Build(ctx context.Context, onProgress func(index.Progress)) (err error) {
+	for isBehind := true; isBehind; {
+		if isBehind, err = s.addBlocks(ctx, onProgress); err != nil {
 			return err
 		}
 	}
+	if err = s.publishCheckpoint(ctx); apierror.ReasonOf(err) == apierror.TooFewAttestors {
+		s.logger.Warn("the head is not attested", "error", err)
+		return nil
+	}
+	return err
 }
 
-// Run follows the chain until ctx ends. GetStallReason reports a failure, which Run retries.
-func (s *Source) Run(ctx context.Context, pollInterval time.Duration) {
-	s.pollChain(ctx, pollInterval, func() (bool, error) { return s.advance(ctx, func(index.Progress) {}) })
+// Run follows the chain until ctx ends. GetStallReason reports a failure, which Run retries. onProgress
+// sees only backlogs.
+func (s *Source) Run(ctx context.Context, pollInterval time.Duration, onProgress func(index.Progress)) {
+	s.pollChain(ctx, pollInterval, func() (bool, error) {
+		isBehind, err := s.addBlocks(ctx, onProgress)
+		return isBehind, cmp.Or(err, s.publishCheckpoint(ctx))
+	})
 }
 
-// advance processes the blocks of one Chain.Sync, also those that precede a failure.
-func (s *Source) advance(ctx context.Context, onProgress func(index.Progress)) (isBehind bool, err error) {
+// addBlocks stores the headers of, and indexes, the blocks of one Chain.Sync, also those that precede a failure.
+func (s *Source) addBlocks(ctx context.Context, onProgress func(index.Progress)) (isBehind bool, err error) {
 	nextHeight, isBehind, syncErr := s.Chain.Sync(ctx)
 	firstHeight := s.Headers.Source().FirstHeight
 	err = s.Headers.Extend(ctx, s.Chain, nextHeight, func() {
-		onProgress(index.Progress{Phase: "headers", Done: s.Headers.NextHeight() - firstHeight, Total: nextHeight - firstHeight})
+		if reachedHeight := s.Headers.NextHeight(); reachedHeight < nextHeight {
+			onProgress(index.Progress{Phase: "headers", Done: reachedHeight - firstHeight, Total: nextHeight - firstHeight})
+		}
 	})
-	if err != nil || s.Headers.NextHeight() == firstHeight {
-		return false, cmp.Or(err, syncErr)
+	if err == nil {
+		err = s.extendIndex(ctx, onProgress)
 	}
-	head := s.Headers.NextHeight() - 1
-	if err := s.extendIndex(ctx, head, onProgress); err != nil {
-		return false, err
-	}
-	return isBehind, cmp.Or(syncErr, s.publishCheckpoint(ctx, head))
+	return isBehind, cmp.Or(err, syncErr)
 }
 
-func (s *Source) extendIndex(ctx context.Context, head uint64, onProgress func(index.Progress)) error {
-	switch fromHeight := s.Index.NextHeight(); {
-	case fromHeight > head:
+func (s *Source) extendIndex(ctx context.Context, onProgress func(index.Progress)) error {
+	switch fromHeight, nextHeight := s.Index.NextHeight(), s.Headers.NextHeight(); {
+	case fromHeight >= nextHeight:
 		return nil
-	case head-fromHeight < maxAppendedBlocks:
-		return s.scanBlocks(ctx, fromHeight, head, s.Index.Append)
+	case nextHeight-fromHeight <= maxAppendedBlocks:
+		return s.scanBlocks(ctx, fromHeight, nextHeight-1, s.Index.Append)
 	default:
-		return s.Index.Build(ctx, head, s.scanBlocks, onProgress)
+		return s.Index.Build(ctx, nextHeight-1, s.scanBlocks, onProgress)
 	}
 }
 
@@ -83,12 +91,13 @@ func (s *Source) scanBlocks(ctx context.Context, fromHeight, throughHeight uint6
 	return nil
 }
 
-// publishCheckpoint attests the highest height up to head that the attestors have reached.
-func (s *Source) publishCheckpoint(ctx context.Context, head uint64) error {
-	if s.hasCheckpoint(s.GetAttestors().Epoch, head) {
+// publishCheckpoint attests the highest indexed height that the attestors have reached.
+func (s *Source) publishCheckpoint(ctx context.Context) error {
+	nextHeight := min(s.Headers.NextHeight(), s.Index.NextHeight())
+	if nextHeight == s.Headers.Source().FirstHeight || s.hasCheckpoint(s.GetAttestors().Epoch, nextHeight-1) {
 		return nil
 	}
-	signed, err := s.Attest(ctx, head)
+	signed, err := s.Attest(ctx, nextHeight-1)
 	if err != nil {
 		return err
 	}

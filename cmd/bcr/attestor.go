@@ -1,0 +1,92 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/internal/source/attestor"
+	"github.com/wuyan-lending/bcr/internal/source/evm"
+)
+
+func init() { register(newAttestorCommand) }
+
+// attestorFlags are the flags of bcr attestor.
+type attestorFlags struct {
+	dataDirectory, descriptorPath, keyPath, rpcURL string
+	listener                                       httpserver.Config
+}
+
+func newAttestorCommand() *cobra.Command {
+	var flags attestorFlags
+	command := &cobra.Command{
+		Use:   "attestor",
+		Short: "Run one attestor of an EVM source, or manage attestor keys",
+		Args:  cobra.NoArgs,
+		RunE:  flags.runAttestor,
+	}
+	bindRequiredString(command, &flags.dataDirectory, "data-dir", "the attestor's data `directory`")
+	bindRequiredString(command, &flags.descriptorPath, "descriptor", "the source's "+source.DescriptorFile+" `file`")
+	bindRequiredString(command, &flags.keyPath, "key", "the attestor's key `file`")
+	bindRequiredString(command, &flags.rpcURL, "rpc-url", "`URL` of the attestor's own JSON-RPC endpoint")
+	flags.listener.BindFlags(command.Flags(), "127.0.0.1:7410")
+	command.AddCommand(newAttestorKeyCommand(), newProposeRotationCommand(), newSignRotationCommand(), newSubmitRotationCommand())
+	return command
+}
+
+func bindRequiredString(command *cobra.Command, value *string, name, usage string) {
+	command.Flags().StringVar(value, name, "", usage)
+	cobra.CheckErr(command.MarkFlagRequired(name))
+}
+
+func (f *attestorFlags) runAttestor(command *cobra.Command, _ []string) error {
+	descriptor, descriptorErr := source.LoadDescriptor(f.descriptorPath)
+	keys, keyErr := attestor.LoadKeys(f.keyPath)
+	endpoint, endpointErr := evm.NewEndpoint(f.rpcURL, slog.Default())
+	listener, listenErr := httpserver.Listen(f.listener)
+	if err := cmp.Or(descriptorErr, keyErr, endpointErr, listenErr); err != nil {
+		return err
+	}
+	opened, err := source.OpenAttestor(f.dataDirectory, descriptor.Source, keys, slog.Default())
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+
+	metrics := httpserver.NewMetrics()
+	opened.RegisterMetrics(metrics)
+	mux := httpserver.NewMux(metrics, func() error {
+		if reason := opened.GetStallReason(); reason != "" {
+			return errors.New(reason)
+		}
+		return nil
+	})
+	mux.Handle(attestor.NewHandler(opened.Signer()))
+	slog.Info("attesting", "source_id", descriptor.Source.ID, "address", listener.Addr())
+	group, ctx := errgroup.WithContext(command.Context())
+	group.Go(func() error { opened.Run(ctx, endpoint.FetchBlocks, endpointPollInterval); return nil })
+	group.Go(func() error { return httpserver.Serve(ctx, listener, mux) })
+	return group.Wait()
+}
+
+func newAttestorKeyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "new-key FILE",
+		Short: "Create an attestor key and print its public key",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			publicKey, err := attestor.CreateKey(arguments[0])
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), hexutil.Encode(publicKey))
+			}
+			return err
+		},
+	}
+}

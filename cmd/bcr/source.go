@@ -1,0 +1,249 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/internal/source/attestor"
+	"github.com/wuyan-lending/bcr/internal/source/evm"
+	"github.com/wuyan-lending/bcr/internal/source/relay"
+	"github.com/wuyan-lending/bcr/internal/source/server"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+const buildProgressInterval = 2 * time.Second
+
+func init() { register(newSourceCommand) }
+
+func newSourceCommand() *cobra.Command {
+	command := &cobra.Command{Use: "source", Short: "Create, build and serve a source ledger"}
+	dataDirectory := command.PersistentFlags().String("data-dir", "bcr-source", "the source's data `directory`")
+	command.AddCommand(
+		newSourceInitCommand(dataDirectory),
+		newSourceBuildCommand(dataDirectory),
+		newSourceImportCommand(dataDirectory),
+		newSourceServeCommand(dataDirectory),
+	)
+	return command
+}
+
+func newSourceInitCommand(dataDirectory *string) *cobra.Command {
+	var options source.InitOptions
+	var publicKeys []string
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a source's id, attestor keys and descriptor",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.ExternalKeys, err = parsePublicKeys(publicKeys); err != nil {
+				return err
+			}
+			descriptor, err := source.Init(*dataDirectory, options)
+			if err != nil {
+				return err
+			}
+			return sourceReport{SourceID: descriptor.Source.ID.Hex(), FirstHeight: descriptor.Source.FirstHeight}.print(command)
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&options.FirstHeight, "first-height", 0, "the lowest `height` of the source")
+	flags.IntVar(&options.AttestorCount, "attestors", 0,
+		fmt.Sprintf("`number` of attestor keys to generate (default %d, or none with --attestor-public-key)", source.DefaultAttestorCount))
+	flags.StringSliceVar(&publicKeys, "attestor-public-key", nil, "public `keys` of attestors that run as their own processes")
+	flags.IntVar(&options.Threshold, "threshold", 0, "`number` of attestors that must sign (default: more than two thirds)")
+	flags.Bool("json", false, "print JSON")
+	return command
+}
+
+func parsePublicKeys(texts []string) ([]ed25519.PublicKey, error) {
+	var parser ledger.FieldParser
+	var keys []ed25519.PublicKey
+	for _, text := range texts {
+		keys = append(keys, parser.ParseBytes("attestor public key", text, ed25519.PublicKeySize))
+	}
+	return keys, parser.Err()
+}
+
+func newSourceBuildCommand(dataDirectory *string) *cobra.Command {
+	var chain chainFlags
+	command := &cobra.Command{
+		Use:   "build",
+		Short: "Build the headers, index and checkpoint up to the chain's head; run it again to resume",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			opened, err := chain.openSource(source.Config{DataDirectory: *dataDirectory, Logger: slog.Default()})
+			if err != nil {
+				return err
+			}
+			defer opened.Close()
+			return buildSource(command, opened, 0)
+		},
+	}
+	chain.bind(command)
+	command.Flags().Bool("json", false, "print JSON")
+	return command
+}
+
+func newSourceImportCommand(dataDirectory *string) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE...",
+		Short: "Add consecutive EVM blocks from files, creating the source if need be",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			blocks, excludedLogCount, err := evm.ReadFiles(paths...)
+			if err != nil {
+				return err
+			}
+			if err := ensureSource(*dataDirectory, blocks[0].Height); err != nil {
+				return err
+			}
+			openChain := func(identity ledger.Source, _ uint64) (source.Chain, error) {
+				return openEVMChain(*dataDirectory, identity, "")
+			}
+			opened, err := source.Open(source.Config{DataDirectory: *dataDirectory, OpenChain: openChain, Logger: slog.Default()})
+			if err != nil {
+				return err
+			}
+			defer opened.Close()
+			if err := opened.Chain.(*evm.Chain).AppendBlocks(blocks); err != nil {
+				return err
+			}
+			return buildSource(command, opened, excludedLogCount)
+		},
+	}
+	command.Flags().Bool("json", false, "print JSON")
+	return command
+}
+
+// ensureSource creates a source with the default attestors unless dataDirectory holds one.
+func ensureSource(dataDirectory string, firstHeight uint64) error {
+	if _, err := source.Init(dataDirectory, source.InitOptions{FirstHeight: firstHeight}); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+func buildSource(command *cobra.Command, opened *source.Source, excludedLogCount int) error {
+	if err := opened.Build(command.Context(), newProgressLogger()); err != nil {
+		return err
+	}
+	identity := opened.Headers.Source()
+	return sourceReport{
+		SourceID:         identity.ID.Hex(),
+		FirstHeight:      identity.FirstHeight,
+		BlockCount:       opened.Headers.NextHeight() - identity.FirstHeight,
+		ExcludedLogCount: excludedLogCount,
+	}.print(command)
+}
+
+// newProgressLogger logs the progress of a build at intervals.
+func newProgressLogger() func(index.Progress) {
+	throttle := rate.Sometimes{Interval: buildProgressInterval}
+	return func(progress index.Progress) {
+		throttle.Do(func() {
+			slog.Info("building", "phase", progress.Phase, "done", progress.Done, "total", progress.Total, "percent", 100*progress.Done/max(1, progress.Total))
+		})
+	}
+}
+
+// sourceReport is the result of a command that creates or extends a source.
+type sourceReport struct {
+	SourceID         string `json:"source_id"`
+	FirstHeight      uint64 `json:"first_height"`
+	BlockCount       uint64 `json:"block_count"`
+	ExcludedLogCount int    `json:"excluded_log_count"`
+}
+
+func (r sourceReport) print(command *cobra.Command) error {
+	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
+		return json.NewEncoder(command.OutOrStdout()).Encode(r)
+	}
+	text := fmt.Sprintf("Source %s has %d blocks from height %d.\n", r.SourceID, r.BlockCount, r.FirstHeight)
+	if r.ExcludedLogCount > 0 {
+		text += fmt.Sprintf("State-sync logs left out, because no header commits to them: %d.\n", r.ExcludedLogCount)
+	}
+	_, err := fmt.Fprint(command.OutOrStdout(), text)
+	return err
+}
+
+// sourceServeFlags are the flags of bcr source serve.
+type sourceServeFlags struct {
+	chain        chainFlags
+	connection   connectionFlags
+	listener     httpserver.Config
+	attestorURLs []string
+}
+
+func newSourceServeCommand(dataDirectory *string) *cobra.Command {
+	var flags sourceServeFlags
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Follow the chain, serve its proofs and index, and relay its checkpoints to a registry",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return flags.serveSource(command, *dataDirectory) },
+	}
+	flags.chain.bind(command)
+	flags.connection.bind(command)
+	flags.listener.BindFlags(command.Flags(), "127.0.0.1:7400")
+	command.Flags().StringSliceVar(&flags.attestorURLs, "attestor", nil, "`URLs` of attestors that run as their own processes")
+	return command
+}
+
+func (f *sourceServeFlags) serveSource(command *cobra.Command, dataDirectory string) error {
+	signers, err := f.newRemoteSigners()
+	if err != nil {
+		return err
+	}
+	listener, err := httpserver.Listen(f.listener)
+	if err != nil {
+		return err
+	}
+	opened, err := f.chain.openSource(source.Config{DataDirectory: dataDirectory, RemoteSigners: signers, Logger: slog.Default()})
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+
+	group, ctx := errgroup.WithContext(command.Context())
+	if f.connection.genesisPath != "" || len(f.connection.registryURLs) > 0 {
+		registry, err := f.connection.newClient()
+		if err != nil {
+			return err
+		}
+		group.Go(func() error { relay.Run(ctx, opened, registry, slog.Default()); return nil })
+	}
+	slog.Info("serving", "source_id", opened.Headers.Source().ID, "address", listener.Addr())
+	group.Go(func() error { opened.Run(ctx, getPollInterval(opened.Chain), newProgressLogger()); return nil })
+	group.Go(func() error {
+		return httpserver.Serve(ctx, listener, server.NewHandler(opened, httpserver.NewMetrics()))
+	})
+	return group.Wait()
+}
+
+func (f *sourceServeFlags) newRemoteSigners() ([]attestor.Signer, error) {
+	httpClient, err := f.connection.newHTTPClient()
+	if err != nil {
+		return nil, err
+	}
+	var signers []attestor.Signer
+	for _, url := range f.attestorURLs {
+		if _, err := genesis.ParseURL(url); err != nil {
+			return nil, fmt.Errorf("attestor %w", err)
+		}
+		signers = append(signers, attestor.NewRemoteSigner(httpClient, url))
+	}
+	return signers, nil
+}

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/internal/source/evm"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+const (
+	simulatedPollInterval = 20 * time.Millisecond
+	endpointPollInterval  = time.Second
+)
+
+// chainFlags choose the chain behind a source: an EVM chain, or by default a simulated one.
+type chainFlags struct {
+	flags       *pflag.FlagSet
+	rpcURL      string
+	firstHeight uint64
+
+	// simulatedFlags is the subset of flags that applies only to a simulated chain.
+	simulatedFlags  *pflag.FlagSet
+	preset          string
+	blockInterval   time.Duration
+	extraEventsPath string
+}
+
+func (f *chainFlags) bind(command *cobra.Command) {
+	defaults, _ := simulated.GetPreset(simulated.DefaultPreset)
+	f.simulatedFlags = newShapeFlags(&defaults)
+	f.simulatedFlags.StringVar(&f.preset, "preset", simulated.DefaultPreset, "simulated chain: `name` of its size, small, medium or full")
+	f.simulatedFlags.DurationVar(&f.blockInterval, "block-interval", time.Duration(defaults.BlockIntervalMs)*time.Millisecond, "simulated chain: time between blocks")
+	f.simulatedFlags.StringVar(&f.extraEventsPath, "extra-events", "", "simulated chain: JSON Lines `file` of events to add")
+
+	f.flags = command.Flags()
+	f.flags.AddFlagSet(f.simulatedFlags)
+	f.flags.StringVar(&f.rpcURL, "rpc-url", "", "EVM chain: `URL` of the JSON-RPC endpoint to follow")
+	f.flags.Uint64Var(&f.firstHeight, "first-height", 0, "EVM chain: the lowest `height` of the source")
+}
+
+// newShapeFlags returns flags that set the fields of config.
+func newShapeFlags(config *simulated.Config) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("shape", pflag.ContinueOnError)
+	flags.Uint64Var(&config.Seed, "seed", config.Seed, "simulated chain: seed of its blocks")
+	flags.Uint64Var(&config.BlockCount, "blocks", config.BlockCount, "simulated chain: `number` of initial blocks, in place of the preset's")
+	flags.Float64Var(&config.EventsPerBlock, "events-per-block", config.EventsPerBlock, "simulated chain: mean `number` of events in a block")
+	flags.IntVar(&config.WalletCount, "wallets", config.WalletCount, "simulated chain: `number` of wallets")
+	flags.Float64Var(&config.WalletSkew, "wallet-skew", config.WalletSkew, "simulated chain: Zipf `exponent` of the wallets' activity")
+	flags.IntVar(&config.ContractCount, "contracts", config.ContractCount, "simulated chain: `number` of contracts")
+	flags.Float64Var(&config.LiquidatedWalletShare, "liquidated-share", config.LiquidatedWalletShare, "simulated chain: `fraction` of the wallets that can be liquidated")
+	return flags
+}
+
+// openSource opens the data directory of config with the chosen chain, and creates the source if need be.
+func (f *chainFlags) openSource(config source.Config) (*source.Source, error) {
+	isEVM := f.rpcURL != "" || evm.HasChain(config.DataDirectory)
+	var err error
+	f.flags.Visit(func(flag *pflag.Flag) {
+		// bcr dev always names a preset, so an EVM source ignores that flag.
+		if isEVM && flag.Name != "preset" && f.simulatedFlags.Lookup(flag.Name) != nil {
+			err = fmt.Errorf("--%s applies only to a simulated chain", flag.Name)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := ensureSource(config.DataDirectory, f.firstHeight); err != nil {
+		return nil, err
+	}
+	config.OpenChain = func(identity ledger.Source, nextHeight uint64) (source.Chain, error) {
+		switch {
+		case f.flags.Changed("first-height") && f.firstHeight != identity.FirstHeight:
+			return nil, fmt.Errorf("--first-height is %d, but the source starts at height %d", f.firstHeight, identity.FirstHeight)
+		case isEVM:
+			return openEVMChain(config.DataDirectory, identity, f.rpcURL)
+		case identity.FirstHeight != 0:
+			return nil, fmt.Errorf("a source that starts at height %d needs --rpc-url or bcr source import", identity.FirstHeight)
+		}
+		return f.openSimulatedChain(config.DataDirectory, nextHeight)
+	}
+	return source.Open(config)
+}
+
+func openEVMChain(dataDirectory string, identity ledger.Source, rpcURL string) (_ source.Chain, err error) {
+	if _, err := simulated.Load(dataDirectory); !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds a simulated chain", dataDirectory)
+	}
+	var endpoint *evm.Endpoint
+	if rpcURL != "" {
+		if endpoint, err = evm.NewEndpoint(rpcURL, slog.Default()); err != nil {
+			return nil, err
+		}
+	}
+	return evm.OpenChain(dataDirectory, identity.FirstHeight, endpoint)
+}
+
+func (f *chainFlags) openSimulatedChain(dataDirectory string, attestedCount uint64) (source.Chain, error) {
+	config, configErr := f.resolveConfig(dataDirectory)
+	extraEvents, extraErr := readExtraEvents(f.extraEventsPath)
+	if err := cmp.Or(configErr, extraErr); err != nil {
+		return nil, err
+	}
+	chain, err := simulated.Open(dataDirectory, config, extraEvents, attestedCount)
+	if err == nil && attestedCount <= config.BlockCount {
+		err = source.CheckFreeDisk(dataDirectory, config.BlockCount, uint64(float64(config.BlockCount)*config.EventsPerBlock))
+	}
+	return chain, err
+}
+
+// resolveConfig applies the flags that are set to the stored configuration, or to the preset if there is none.
+func (f *chainFlags) resolveConfig(dataDirectory string) (simulated.Config, error) {
+	preset, err := simulated.GetPreset(f.preset)
+	config := preset
+	if stored, err := simulated.Load(dataDirectory); err == nil {
+		config = stored.Config()
+	}
+	if f.flags.Changed("preset") {
+		config.BlockCount = preset.BlockCount
+	}
+	if f.flags.Changed("block-interval") {
+		config.BlockIntervalMs = uint64(max(0, f.blockInterval.Milliseconds()))
+	}
+	newShapeFlags(&config).VisitAll(func(field *pflag.Flag) {
+		if flag := f.flags.Lookup(field.Name); flag.Changed {
+			err = cmp.Or(err, field.Value.Set(flag.Value.String()))
+		}
+	})
+	return config, err
+}
+
+func readExtraEvents(path string) ([]simulated.ExtraEvent, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	events, err := simulated.ParseExtraEvents(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return events, nil
+}
+
+func getPollInterval(chain source.Chain) time.Duration {
+	if _, isSimulated := chain.(*simulated.Chain); isSimulated {
+		return simulatedPollInterval
+	}
+	return endpointPollInterval
+}
