@@ -1,0 +1,83 @@
+package claim_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// buildSparseClaim returns a claim with one member in each block of 50 to 150 token transfers, and the
+// events root of each height.
+func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, claim.ProvenMembers, []common.Hash) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var builder claim.Builder
+	var roots []common.Hash
+	template := ledger.Event{Contract: topicTerm.Contract, Topics: []common.Hash{topicTerm.Topic0, walletWord, {}}}
+	template.SetData(make([]byte, 32))
+	for height := range uint64(memberCount) {
+		block := ledger.Block{Height: height}
+		for logIndex := range 50 + random.Uint32N(101) {
+			template.Position = ledger.Position{Height: height, TxIndex: logIndex / 3, LogIndex: logIndex}
+			block.Events = append(block.Events, template)
+		}
+		builder.AddBlock(&block, []uint32{random.Uint32N(uint32(len(block.Events)))})
+		roots = append(roots, block.EventsRoot())
+	}
+	return &claim.Claim{
+		Scope:       claim.Scope{ThroughHeight: uint64(memberCount), Subject: &wallet, Filter: newFilter(b, topicTerm)},
+		MemberCount: uint32(memberCount),
+		MembersRoot: builder.MembersRoot(),
+	}, builder.ProvenMembers(), roots
+}
+
+func BenchmarkVerifyMembers(b *testing.B) {
+	for _, memberCount := range []int{1, 10, 100, claim.MaxMembers} {
+		statement, proven, roots := buildSparseClaim(b, memberCount)
+		lookup := func(height uint64) (common.Hash, error) { return roots[height], nil }
+		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := statement.VerifyMembers(proven, lookup); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*memberCount), "ns/member")
+			b.ReportMetric(float64(len(proven))/float64(memberCount), "bytes/member")
+		})
+	}
+}
+
+func BenchmarkFilterFromProto(b *testing.B) {
+	filter := newFilter(b, listTerms(53)...)
+	for name, message := range map[string]*bcrv1.Filter{"encoded": filter.ToEncodedProto(), "clauses": filter.ToProto()} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := claim.FilterFromProto(message); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func BenchmarkClaimID(b *testing.B) {
+	statement := newSignableClaim(b)
+	for b.Loop() {
+		statement.ID()
+	}
+}
+
+func BenchmarkVerifySignature(b *testing.B) {
+	statement := newSignableClaim(b)
+	signature, err := statement.Sign(accountKey)
+	require.NoError(b, err)
+	for b.Loop() {
+		require.NoError(b, statement.VerifySignature(signature))
+	}
+}
