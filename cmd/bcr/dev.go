@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/internal/devnet"
+	"github.com/wuyan-lending/bcr/internal/provision"
+)
+
+func init() { register(newDevCommand) }
+
+const devInstructions = `
+source:     %[1]s
+replicas:   %[2]s
+logs:       %[3]s
+funded key: %[4]s (%[5]s)
+
+In another terminal:
+
+  export BCR_GENESIS=%[6]q
+  export BCR_SOURCE=%[1]s
+  export BCR_KEY=%[4]q
+  bcr cluster status
+  bcr claim submit --wallet %[5]s --policy never-liquidated --wait
+  bcr verdict --wallet %[5]s --policy never-liquidated
+  bcr account balance %[5]s
+
+Each replica URL also serves the explorer. The cluster is ready; press Ctrl-C to stop it.
+`
+
+func newDevCommand() *cobra.Command {
+	var config devnet.Config
+	var extraEventsPath string
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a source, replicas and watchers as separate processes on loopback",
+		Long: `Run a source, replicas and watchers as separate processes on loopback.
+
+The data is kept across restarts. The replica count, ports and sweep threshold are fixed by the first run.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config.DesignatedCount = min(config.WatcherCount, max(provision.DefaultWatcherCount, config.SweepThreshold))
+			if !command.Flags().Changed("sweep-threshold") {
+				config.SweepThreshold = min(config.SweepThreshold, config.DesignatedCount)
+			}
+			if extraEventsPath != "" {
+				config.SourceArgs = append(config.SourceArgs, "--extra-events", extraEventsPath)
+			}
+			return runDevCluster(command, config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.Directory, "data-dir", "bcr-dev", "`directory` for keys, data and logs")
+	flags.IntVar(&config.ReplicaCount, "replicas", 0, "number of replicas (default 5)")
+	flags.IntVar(&config.WatcherCount, "watchers", provision.DefaultWatcherCount, "number of watcher processes")
+	flags.IntVar(&config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final")
+	flags.IntVar(&config.PreferredBasePort, "base-port", 7400, "first of 200 consecutive `port`s; another range is used if one is taken")
+	flags.StringVar(&config.Preset, "preset", "", "simulated chain: small (default), medium or full")
+	flags.StringVar(&config.SourceDirectory, "source-dir", "", "existing source `directory` to serve, such as one from bcr source import")
+	flags.StringVar(&extraEventsPath, "extra-events", "", "JSON Lines `file` of events to add to the simulated chain")
+	flags.StringArrayVar(&config.SourceArgs, "source-arg", nil, "`argument` for bcr source serve, such as --block-interval=200ms (repeatable)")
+	return command
+}
+
+func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
+	if config.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
+		return err
+	}
+	fmt.Fprintln(command.OutOrStdout(), "Starting a cluster in", config.Directory)
+	cluster, err := devnet.Start(command.Context(), config)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if err := printDevInstructions(command.OutOrStdout(), cluster); err != nil {
+		return err
+	}
+	<-command.Context().Done()
+	return nil
+}
+
+func printDevInstructions(output io.Writer, cluster *devnet.Cluster) error {
+	keyPath := cluster.Layout.FundedKeyPath()
+	account, err := provision.EnsureAccountKey(keyPath)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(output, devInstructions, cluster.SourceURL, strings.Join(cluster.ListClientURLs(), " "),
+		cluster.LogDirectory(), keyPath, account, cluster.Layout.GenesisPath())
+	return err
+}

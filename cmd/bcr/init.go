@@ -1,0 +1,179 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/provision"
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+func init() { register(newInitCommand) }
+
+type initFlags struct {
+	config               provision.Config
+	descriptorPath       string
+	hosts                []string
+	replicaCount         int
+	clientPort, peerPort uint16
+	minWindow, maxWindow time.Duration
+	balances             map[string]string
+	watcherAddresses     []string
+}
+
+func newInitCommand() *cobra.Command {
+	var layout provision.Layout
+	var options initFlags
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Write a new registry's genesis, keys, certificates and replica directories",
+		Example: `  bcr init --dir cluster --source source/source.json
+  bcr init --dir cluster --source source.json --hosts bcr1,bcr2,bcr3,bcr4,bcr5`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := options.buildConfig()
+			if err != nil {
+				return err
+			}
+			document, err := provision.Initialize(layout, config)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "registry id:    %s\ngenesis:        %s\noperator token: %s\nfunded key:     %s\n",
+				document.RegistryID, layout.GenesisPath(), layout.OperatorTokenPath(), layout.FundedKeyPath())
+			for _, replica := range document.Replicas {
+				printReplicaDirectory(command, layout, replica)
+			}
+			return nil
+		},
+	}
+	command.PersistentFlags().StringVar((*string)(&layout), "dir", "", "cluster `directory` (required)")
+	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
+	options.bind(command)
+	command.AddCommand(newInitReplicaCommand(&layout), newInitCertificateCommand(&layout))
+	return command
+}
+
+func (f *initFlags) bind(command *cobra.Command) {
+	flags, limits := command.Flags(), claim.DefaultLimits()
+	flags.StringVar(&f.descriptorPath, "source", "", "the source's source.json `file` (required)")
+	flags.IntVar(&f.replicaCount, "replicas", provision.DefaultReplicaCount, "number of replicas on loopback, with consecutive ports")
+	flags.StringSliceVar(&f.hosts, "hosts", nil, "DNS `names` or IP addresses, one for each replica")
+	flags.Uint16Var(&f.clientPort, "client-port", 7401, "`port` of the API")
+	flags.Uint16Var(&f.peerPort, "peer-port", 7501, "`port` for connections between replicas")
+	flags.Uint64Var(&f.config.FundedBalance, "funded-balance", provision.DefaultFundedBalance, "`amount` for the account of funded.key")
+	flags.StringToStringVar(&f.balances, "balance", nil, "another funded account, as `ADDRESS=AMOUNT` (repeatable)")
+	flags.Uint64Var(&f.config.Limits.MinBond, "min-bond", limits.MinBond, "smallest bond `amount`")
+	flags.DurationVar(&f.minWindow, "min-window", time.Duration(limits.MinWindowMs)*time.Millisecond, "shortest challenge window")
+	flags.DurationVar(&f.maxWindow, "max-window", time.Duration(limits.MaxWindowMs)*time.Millisecond, "longest challenge window")
+	flags.IntVar(&f.config.WatcherCount, "watchers", provision.DefaultWatcherCount, "number of designated watchers whose keys are generated")
+	flags.StringSliceVar(&f.watcherAddresses, "watcher-address", nil, "`addresses` of designated watchers that have their own keys")
+	flags.IntVar(&f.config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final")
+	cobra.CheckErr(command.MarkFlagRequired("source"))
+	command.MarkFlagsMutuallyExclusive("replicas", "hosts")
+	command.MarkFlagsMutuallyExclusive("watchers", "watcher-address")
+}
+
+func (f *initFlags) buildConfig() (provision.Config, error) {
+	config := f.config
+	descriptor, err := source.LoadDescriptor(f.descriptorPath)
+	if err != nil {
+		return config, err
+	}
+	if f.minWindow <= 0 || f.maxWindow <= 0 {
+		return config, fmt.Errorf("--min-window %s and --max-window %s must be positive", f.minWindow, f.maxWindow)
+	}
+	config.Source, config.Attestors, config.Replicas = descriptor.Source, descriptor.Attestors, f.listReplicas()
+	config.Limits.MinWindowMs, config.Limits.MaxWindowMs = uint64(f.minWindow.Milliseconds()), uint64(f.maxWindow.Milliseconds())
+	for _, text := range f.watcherAddresses {
+		address, err := ledger.ParseAddress("--watcher-address", text)
+		if err != nil {
+			return config, err
+		}
+		config.ExternalWatchers, config.WatcherCount = append(config.ExternalWatchers, address), 0
+	}
+	config.Balances, err = parseBalances(f.balances)
+	return config, err
+}
+
+func parseBalances(texts map[string]string) (map[common.Address]uint64, error) {
+	balances := make(map[common.Address]uint64)
+	for addressText, amountText := range texts {
+		address, err := ledger.ParseAddress("--balance", addressText)
+		if err != nil {
+			return nil, err
+		}
+		if balances[address], err = strconv.ParseUint(amountText, 10, 64); err != nil {
+			return nil, fmt.Errorf("--balance: amount %q is not an unsigned 64-bit integer", amountText)
+		}
+	}
+	return balances, nil
+}
+
+func (f *initFlags) listReplicas() (replicas []genesis.Replica) {
+	addReplica := func(scheme, host string, portOffset int) {
+		replicas = append(replicas, genesis.Replica{
+			ID:          uint64(len(replicas) + 1),
+			PeerAddress: net.JoinHostPort(host, strconv.Itoa(int(f.peerPort)+portOffset)),
+			ClientURL:   scheme + "://" + net.JoinHostPort(host, strconv.Itoa(int(f.clientPort)+portOffset)),
+		})
+	}
+	for _, host := range f.hosts {
+		addReplica("https", host, 0)
+	}
+	if len(f.hosts) == 0 {
+		for i := range f.replicaCount {
+			addReplica("http", "127.0.0.1", i)
+		}
+	}
+	return replicas
+}
+
+func printReplicaDirectory(command *cobra.Command, layout provision.Layout, replica genesis.Replica) {
+	fmt.Fprintf(command.OutOrStdout(), "replica %d:      %s (%s)\n", replica.ID, layout.ReplicaDirectory(replica.ID), replica.ClientURL)
+}
+
+func newInitReplicaCommand(layout *provision.Layout) *cobra.Command {
+	var replica genesis.Replica
+	command := &cobra.Command{
+		Use:     "replica",
+		Short:   "Write the directory of a replica to add with bcr cluster add",
+		Example: "  bcr init replica --dir cluster --id 6 --peer-address bcr6:7501 --client-url https://bcr6:7401",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := provision.AddReplica(*layout, replica); err != nil {
+				return err
+			}
+			printReplicaDirectory(command, *layout, replica)
+			return nil
+		},
+	}
+	command.Flags().Uint64Var(&replica.ID, "id", 0, "replica `id` that the cluster has never used (required)")
+	command.Flags().StringVar(&replica.PeerAddress, "peer-address", "", "`host:port` for connections between replicas (required)")
+	command.Flags().StringVar(&replica.ClientURL, "client-url", "", "`URL` of the API (required)")
+	return command
+}
+
+func newInitCertificateCommand(layout *provision.Layout) *cobra.Command {
+	var pathPrefix string
+	command := &cobra.Command{
+		Use:     "certificate HOST...",
+		Short:   "Issue a TLS certificate for a source, index, attestor or watcher",
+		Example: "  bcr init certificate --dir cluster --output cluster/source source.example.com",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, hosts []string) error {
+			return provision.IssueServerCertificate(*layout, pathPrefix, hosts...)
+		},
+	}
+	command.Flags().StringVar(&pathPrefix, "output", "", "write `PATH`.crt and PATH.key (required)")
+	cobra.CheckErr(command.MarkFlagRequired("output"))
+	return command
+}

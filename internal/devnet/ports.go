@@ -1,0 +1,82 @@
+package devnet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+
+	"github.com/wuyan-lending/bcr/genesis"
+)
+
+// The blocks lie below the ephemeral port range, so no outgoing connection takes the port of a stopped process.
+const (
+	firstBlockPort = 10000
+	portBlockCount = 110
+	portsPerBlock  = 200
+	peerPortOffset = portsPerBlock / 2
+	maxReplicaID   = peerPortOffset - 1
+)
+
+// portBlock is a cluster's range of loopback TCP ports: the source's, then the replicas' client ports, and in
+// the second half their peer ports. A UDP socket on the first port reserves the block among all processes of
+// the host, and the kernel releases it however its owner ends.
+type portBlock struct {
+	basePort    int
+	reservation net.PacketConn
+}
+
+// reserveFreePorts tries the block at preferredBasePort, unless that is 0, and then the others in random order.
+func reserveFreePorts(preferredBasePort int) (block *portBlock, err error) {
+	if preferredBasePort != 0 {
+		if block, err = reservePorts(preferredBasePort); err == nil {
+			return block, nil
+		}
+	}
+	for _, blockIndex := range rand.Perm(portBlockCount) {
+		if block, err = reservePorts(firstBlockPort + blockIndex*portsPerBlock); err == nil {
+			return block, nil
+		}
+	}
+	return nil, fmt.Errorf("no block of %d loopback ports is free: %w", portsPerBlock, err)
+}
+
+func reservePorts(basePort int) (*portBlock, error) {
+	reservation, err := net.ListenPacket("udp", formatAddress(basePort))
+	if err != nil {
+		return nil, fmt.Errorf("another cluster uses the ports from %d: %w", basePort, err)
+	}
+	for offset := range portsPerBlock {
+		listener, err := net.Listen("tcp", formatAddress(basePort+offset))
+		if err != nil {
+			reservation.Close()
+			return nil, err
+		}
+		listener.Close()
+	}
+	return &portBlock{basePort: basePort, reservation: reservation}, nil
+}
+
+// reserveGenesisPorts reserves the block of an existing cluster.
+func reserveGenesisPorts(document *genesis.Genesis) (*portBlock, error) {
+	first := document.Replicas[0]
+	var peerPort int
+	if _, err := fmt.Sscanf(first.PeerAddress, addressFormat, &peerPort); err != nil {
+		return nil, fmt.Errorf("peer address %s is not that of a local cluster", first.PeerAddress)
+	}
+	return reservePorts(peerPort - peerPortOffset - int(first.ID))
+}
+
+func (b *portBlock) describeReplica(id uint64) (genesis.Replica, error) {
+	if id > maxReplicaID {
+		return genesis.Replica{}, fmt.Errorf("replica id %d exceeds the local limit of %d", id, maxReplicaID)
+	}
+	return genesis.Replica{
+		ID:          id,
+		PeerAddress: formatAddress(b.basePort + peerPortOffset + int(id)),
+		ClientURL:   "http://" + formatAddress(b.basePort+int(id)),
+	}, nil
+}
+
+const addressFormat = "127.0.0.1:%d"
+
+func formatAddress(port int) string { return fmt.Sprintf(addressFormat, port) }
