@@ -36,8 +36,8 @@ type Host interface {
 	// SendProbe and SendFetch may lose the message.
 	SendProbe(to uint64, probe *pb.Probe)
 	SendFetch(to uint64, fetch *pb.Fetch)
-	// AddPeer makes a replica reachable.
-	AddPeer(id uint64, address string)
+	// SetPeers replaces the addresses of the replicas to connect to.
+	SetPeers(addresses map[uint64]string)
 	// InstallSnapshot replaces the state with a newer one from source, aligns the log with it, and calls done.
 	InstallSnapshot(source uint64, done func(error))
 }
@@ -55,10 +55,12 @@ const (
 
 // Procedure is one run of the recovery protocol.
 type Procedure struct {
-	id    uint64
-	log   *raftlog.Log
-	host  Host
-	peers []uint64 // every other replica that any log has named
+	id   uint64
+	log  *raftlog.Log
+	host Host
+	// addresses holds every other replica that a log has named. If two logs disagree, newestLog decides.
+	addresses map[uint64]string
+	newestLog *pb.ProbeReply
 	attempt
 }
 
@@ -77,7 +79,7 @@ type attempt struct {
 
 // Start begins the recovery of log, which the procedure modifies until IsDone.
 func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
-	procedure := &Procedure{id: id, log: log, host: host}
+	procedure := &Procedure{id: id, log: log, host: host, addresses: map[uint64]string{}}
 	procedure.addPeers(host.DescribeLog())
 	procedure.restart()
 	return procedure
@@ -90,7 +92,7 @@ func (p *Procedure) IsDone() bool { return p.phase == phaseDone }
 func (p *Procedure) Describe() string { return p.description }
 
 // ListPeers returns the ids of the other replicas that the procedure has learned of.
-func (p *Procedure) ListPeers() []uint64 { return p.peers }
+func (p *Procedure) ListPeers() []uint64 { return slices.Sorted(maps.Keys(p.addresses)) }
 
 // HandleTimer repeats unanswered requests. Call it every few milliseconds.
 func (p *Procedure) HandleTimer() {
@@ -126,17 +128,19 @@ func (p *Procedure) restart() {
 }
 
 func (p *Procedure) addPeers(reply *pb.ProbeReply) {
-	for _, member := range reply.GetMembers() {
-		if member.GetId() != p.id && !slices.Contains(p.peers, member.GetId()) {
-			p.peers = append(p.peers, member.GetId())
-			p.host.AddPeer(member.GetId(), member.GetPeerAddress())
-		}
+	if compareLogs(reply, p.newestLog) >= 0 {
+		p.newestLog = reply
 	}
+	for _, member := range slices.Concat(reply.GetMembers(), p.newestLog.GetMembers()) {
+		p.addresses[member.GetId()] = member.GetPeerAddress()
+	}
+	delete(p.addresses, p.id)
+	p.host.SetPeers(p.addresses)
 }
 
 func (p *Procedure) sendProbes() {
 	p.nextProbeAt = p.host.Now() + probeInterval
-	for _, peer := range p.peers {
+	for _, peer := range p.ListPeers() {
 		p.host.SendProbe(peer, &pb.Probe{Nonce: p.nonce, FenceTerm: p.fenceTerm})
 	}
 }

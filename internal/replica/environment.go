@@ -94,7 +94,7 @@ func (e *environment) Send(to uint64, lane transport.Lane, message *pb.Message) 
 	}
 }
 
-func (e *environment) AddPeer(id uint64, address string) { e.transport.AddPeer(id, address) }
+func (e *environment) SetPeers(addresses map[uint64]string) { e.transport.SetPeers(addresses) }
 
 func (e *environment) StartJob(worker core.Worker, work func() error, done func(error)) {
 	e.jobs[worker] <- job{work: work, done: done}

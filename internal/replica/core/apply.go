@@ -78,9 +78,9 @@ func (c *Core) loadApplied() error {
 	c.state.applied = raftlog.EntryID{Term: metadata.GetTerm(), Index: applied.Index}
 	c.compaction.durableIndex = applied.Index
 	if metadata.GetMembership() == nil {
-		c.setMembership(newMembership(c.config.InitialMembers))
+		c.state.membership = newMembership(c.config.InitialMembers)
 	} else {
-		c.setMembership(membershipFromProto(metadata.GetMembership()))
+		c.state.membership = membershipFromProto(metadata.GetMembership())
 	}
 	if applied.Index < c.log.GetBase().Index {
 		c.config.Logger.Error("the state is older than the compacted log and will be copied from a peer",
@@ -95,13 +95,12 @@ func (c *Core) loadApplied() error {
 	return nil
 }
 
-func (c *Core) setMembership(membership Membership) {
-	c.state.membership = membership
-	for _, member := range membership.Members {
-		if member.ID != c.config.ID {
-			c.environment.AddPeer(member.ID, member.PeerAddress)
-		}
+func (c *Core) connectToMembers() {
+	addresses := map[uint64]string{}
+	for _, member := range c.state.membership.Members {
+		addresses[member.ID] = member.PeerAddress
 	}
+	c.environment.SetPeers(addresses)
 }
 
 func (c *Core) startStateJob(work func() error, done func(error)) {
@@ -172,10 +171,6 @@ func (c *Core) finishApply(work *batch) {
 	previousTerm := c.state.applied.Term
 	c.state.applied, c.state.hasBacklog = work.entries[len(work.entries)-1].id, work.hasBacklog
 	c.state.progressAt = c.environment.Now()
-	if work.membership.Index != c.state.membership.Index {
-		c.config.Logger.Info("applied a membership change", "index", work.membership.Index, "voters", work.membership.GetVoters())
-		c.setMembership(work.membership)
-	}
 	c.state.membership = work.membership
 	for _, entry := range work.entries {
 		if entry.payload.GetOriginId() == c.config.ID {
@@ -196,7 +191,10 @@ func (c *Core) finishApply(work *batch) {
 func (c *Core) acknowledgeApply(work *batch, messages []*raftpb.Message) {
 	for _, entry := range work.entries {
 		if entry.confChange != nil {
-			c.node.ApplyConfChange(entry.confChange)
+			applied := c.node.ApplyConfChange(entry.confChange)
+			c.config.Logger.Info("applied a membership change",
+				"index", entry.id.Index, "voters", applied.GetVoters(), "learners", applied.GetLearners())
+			c.connectToMembers()
 			if c.leadership != nil {
 				c.leadership.isChangePending = false
 			}

@@ -38,8 +38,8 @@ type Environment interface {
 	Now() time.Duration
 	// Send delivers message at most once. The message is not modified afterwards.
 	Send(to uint64, lane transport.Lane, message *pb.Message)
-	// AddPeer makes a replica reachable at address.
-	AddPeer(id uint64, address string)
+	// SetPeers replaces the addresses of the replicas to connect to. It does not retain the map.
+	SetPeers(addresses map[uint64]string)
 	// StartJob runs work outside the core, and later calls done with its result as an event of the core.
 	StartJob(worker Worker, work func() error, done func(error))
 	// IsAcceptingRefutations reports whether the client listener admits refutations without delay.

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -62,7 +60,7 @@ func (c *Core) describeLog() *pb.ProbeReply {
 		Leader:      c.election.role == raft.StateLeader,
 	}
 	memberships := c.listLiveMemberships()
-	for _, membership := range slices.Backward(memberships) {
+	for _, membership := range memberships {
 		reply.VoterSets = append(reply.VoterSets, &pb.VoterSet{Ids: membership.GetVoters()})
 		reply.Members = append(reply.Members, membership.toProto().GetMembers()...)
 	}

@@ -39,6 +39,7 @@ func (c *Core) startRaft() {
 		panic(err) // NewRawNode itself panics on an invalid configuration and has no other failure.
 	}
 	c.node = node
+	c.connectToMembers()
 	c.state.progressAt = c.environment.Now()
 	c.election = election{term: c.log.Term}
 	c.postponeCampaign()
