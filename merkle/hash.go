@@ -7,8 +7,10 @@ package merkle
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/prysmaticlabs/gohashtree"
 )
 
 const (
@@ -54,9 +56,11 @@ func hashLevel(parents, children []common.Hash) {
 
 // hashPairs sets parents[i] to the hash of children[2i] and children[2i+1]. parents must not be empty.
 func hashPairs(parents, children []common.Hash) {
-	for i := range parents {
-		parents[i] = hashPair(children[2*i], children[2*i+1])
-	}
+	gohashtree.HashChunks(castHashes(parents), castHashes(children))
+}
+
+func castHashes(hashes []common.Hash) [][common.HashLength]byte {
+	return unsafe.Slice((*[common.HashLength]byte)(&hashes[0]), len(hashes))
 }
 
 func hashPair(left, right common.Hash) common.Hash {
