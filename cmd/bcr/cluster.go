@@ -1,0 +1,203 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+func init() { register(newClusterCommand) }
+
+type clusterFlags struct {
+	connectionFlags
+	tokenPath string
+}
+
+func newClusterCommand() *cobra.Command {
+	flags := &clusterFlags{}
+	command := &cobra.Command{Use: "cluster", Short: "Inspect and administer the replicas"}
+	flags.bind(command)
+	bindJSONFlag(command)
+	command.PersistentFlags().StringVar(&flags.tokenPath, "token-file", os.Getenv("BCR_TOKEN_FILE"),
+		"`file` with the operator's token (BCR_TOKEN_FILE)")
+	command.AddCommand(newClusterStatusCommand(flags), newAddReplicaCommand(flags), newRemoveReplicaCommand(flags),
+		newTransferLeaderCommand(flags), newVouchCommand(flags), newSetWatchersCommand(flags), newSetLimitsCommand(flags),
+		newUnfreezeCommand(flags))
+	return command
+}
+
+// adminResponse is any response of AdminService.
+type adminResponse interface {
+	proto.Message
+	GetCommitIndex() uint64
+}
+
+// callAdmin calls method with the operator's token, and prints summary or the response.
+func callAdmin[Request any, Response adminResponse](
+	command *cobra.Command, flags *clusterFlags, summary string,
+	method func(bcrv1connect.AdminServiceClient, context.Context, Request) (Response, error), request Request,
+) error {
+	if flags.tokenPath == "" {
+		return errors.New("set --token-file or BCR_TOKEN_FILE to the operator.token file that bcr init wrote")
+	}
+	token, err := os.ReadFile(flags.tokenPath)
+	if err != nil {
+		return err
+	}
+	registry, err := flags.newClient()
+	if err != nil {
+		return err
+	}
+	defer registry.Close()
+	response, err := method(registry.NewAdmin(strings.TrimSpace(string(token))), command.Context(), request)
+	if err != nil {
+		return err
+	}
+	return printResult(command, response, fmt.Sprintf("%s (commit index %d)", summary, response.GetCommitIndex()))
+}
+
+// newReplicaCommand returns a command whose one argument is a replica id.
+func newReplicaCommand(use, short string, run func(command *cobra.Command, id uint64) error) *cobra.Command {
+	return &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
+		id, err := strconv.ParseUint(arguments[0], 10, 64)
+		if err != nil || id == 0 {
+			return fmt.Errorf("replica id %q is not a positive integer", arguments[0])
+		}
+		return run(command, id)
+	}}
+}
+
+func newAddReplicaCommand(flags *clusterFlags) *cobra.Command {
+	added := &bcrv1.Replica{}
+	command := newReplicaCommand("add ID --peer-address HOST:PORT --client-url URL",
+		"Add a running replica as a learner, and make it a voter once it has caught up",
+		func(command *cobra.Command, id uint64) error {
+			added.Id = id
+			return callAdmin(command, flags, fmt.Sprintf("Replica %d is a voter", id),
+				bcrv1connect.AdminServiceClient.AddReplica, &bcrv1.AddReplicaRequest{Replica: added})
+		})
+	command.Flags().StringVar(&added.PeerAddress, "peer-address", "", "`host:port` at which peers reach the replica")
+	command.Flags().StringVar(&added.ClientUrl, "client-url", "", "`URL` at which clients reach the replica")
+	requireFlags(command, "peer-address", "client-url")
+	return command
+}
+
+func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
+	return newReplicaCommand("remove ID", "Remove a replica once the others hold its bodies", func(command *cobra.Command, id uint64) error {
+		return callAdmin(command, flags, fmt.Sprintf("Replica %d is removed", id),
+			bcrv1connect.AdminServiceClient.RemoveReplica, &bcrv1.RemoveReplicaRequest{ReplicaId: id})
+	})
+}
+
+func newTransferLeaderCommand(flags *clusterFlags) *cobra.Command {
+	return newReplicaCommand("transfer-leader ID", "Make a voter the leader", func(command *cobra.Command, id uint64) error {
+		return callAdmin(command, flags, fmt.Sprintf("Replica %d is the leader", id),
+			bcrv1connect.AdminServiceClient.TransferLeader, &bcrv1.TransferLeaderRequest{ReplicaId: id})
+	})
+}
+
+func newVouchCommand(flags *clusterFlags) *cobra.Command {
+	command := newReplicaCommand("vouch ID", "Declare that a waiting replica's disk is current", func(command *cobra.Command, id uint64) error {
+		status, err := flags.fetchClusterStatus(command.Context())
+		if err != nil {
+			return err
+		}
+		for _, report := range status.GetReplicas() {
+			if report.GetStatus().GetReplicaId() == id {
+				flags.registryURLs = []string{report.GetClientUrl()}
+				return callAdmin(command, flags, fmt.Sprintf("Replica %d starts from its own disk", id),
+					bcrv1connect.AdminServiceClient.Vouch, &bcrv1.VouchRequest{ReplicaId: id})
+			}
+		}
+		return fmt.Errorf("replica %d does not answer", id)
+	})
+	command.Long = command.Short + ", so that it starts although too few voters answer.\n" +
+		"Vouching for a disk that was restored from a copy can lose acknowledged writes."
+	return command
+}
+
+func newSetWatchersCommand(flags *clusterFlags) *cobra.Command {
+	quorum := &bcrv1.SweepQuorum{}
+	command := &cobra.Command{
+		Use:   "set-watchers --threshold COUNT [ADDRESS...]",
+		Short: "Replace the designated watchers",
+		RunE: func(command *cobra.Command, addresses []string) error {
+			quorum.Watchers = addresses
+			summary := fmt.Sprintf("A claim needs %d of %d designated watchers", quorum.GetThreshold(), len(addresses))
+			return callAdmin(command, flags, summary, bcrv1connect.AdminServiceClient.SetSweepQuorum, &bcrv1.SetSweepQuorumRequest{Quorum: quorum})
+		},
+	}
+	command.Flags().Uint32Var(&quorum.Threshold, "threshold", 0, "`count` of them that must pass a claim before it is final")
+	requireFlags(command, "threshold")
+	return command
+}
+
+func newSetLimitsCommand(flags *clusterFlags) *cobra.Command {
+	var minBond uint64
+	var minWindow, maxWindow time.Duration
+	command := &cobra.Command{
+		Use:   "set-limits [--min-bond AMOUNT] [--min-window DURATION] [--max-window DURATION]",
+		Short: "Change the limits on new claims; a limit that is not named stays",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			limits, err := flags.fetchLimits(command.Context())
+			if err != nil {
+				return err
+			}
+			if command.Flags().Changed("min-bond") {
+				limits.MinBond = minBond
+			}
+			if command.Flags().Changed("min-window") {
+				limits.MinWindowMs = uint64(max(0, minWindow.Milliseconds()))
+			}
+			if command.Flags().Changed("max-window") {
+				limits.MaxWindowMs = uint64(max(0, maxWindow.Milliseconds()))
+			}
+			return callAdmin(command, flags, "The limits are set", bcrv1connect.AdminServiceClient.SetLimits, &bcrv1.SetLimitsRequest{Limits: limits})
+		},
+	}
+	command.Flags().Uint64Var(&minBond, "min-bond", 0, "smallest bond `amount`")
+	command.Flags().DurationVar(&minWindow, "min-window", 0, "shortest challenge window")
+	command.Flags().DurationVar(&maxWindow, "max-window", 0, "longest challenge window")
+	command.MarkFlagsOneRequired("min-bond", "min-window", "max-window")
+	return command
+}
+
+func (f *clusterFlags) fetchLimits(ctx context.Context) (*bcrv1.Limits, error) {
+	registry, err := f.newClient()
+	if err != nil {
+		return nil, err
+	}
+	defer registry.Close()
+	response, err := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	return response.GetLimits(), err
+}
+
+func newUnfreezeCommand(flags *clusterFlags) *cobra.Command {
+	attestors := &bcrv1.AttestorSet{}
+	request := &bcrv1.UnfreezeRequest{Attestors: attestors}
+	command := &cobra.Command{
+		Use:   "unfreeze --last-good-height HEIGHT --epoch EPOCH --threshold COUNT PUBLIC_KEY...",
+		Short: "End a freeze with a new attestor set; claims above the last good height stop counting",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, publicKeys []string) error {
+			attestors.PublicKeys = publicKeys
+			return callAdmin(command, flags, "The registry is unfrozen", bcrv1connect.AdminServiceClient.Unfreeze, request)
+		},
+	}
+	command.Flags().Uint64Var(&request.LastGoodHeight, "last-good-height", 0, "last `height` at which the attested chain is correct")
+	command.Flags().Uint64Var(&attestors.Epoch, "epoch", 0, "the new attestor `epoch`")
+	command.Flags().Uint32Var(&attestors.Threshold, "threshold", 0, "`count` of the new attestors that must sign a checkpoint")
+	requireFlags(command, "last-good-height", "epoch", "threshold")
+	return command
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/client"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const replicaStatusTimeout = 2 * time.Second
+
+func newClusterStatusCommand(flags *clusterFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show each replica's view of the cluster; exit 1 if none is ready",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			status, err := flags.fetchClusterStatus(command.Context())
+			if err != nil {
+				return err
+			}
+			if err := printResult(command, status, formatClusterStatus(status)); err != nil {
+				return err
+			}
+			if !slices.ContainsFunc(status.GetReplicas(), func(report *bcrv1.ReplicaReport) bool { return report.GetStatus().GetReady() }) {
+				return exitError{1}
+			}
+			return nil
+		},
+	}
+}
+
+// fetchClusterStatus asks the configured replicas, and reports the members that the most advanced one names.
+func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterStatus, error) {
+	config, err := f.getClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	if len(config.ReplicaURLs) == 0 {
+		_, err = f.loadGenesis()
+		return nil, err
+	}
+	httpClient, err := f.newHTTPClient()
+	if err != nil {
+		return nil, err
+	}
+	reports := map[string]*bcrv1.ReplicaReport{}
+	fetchReports := func(urls []string) (ordered []*bcrv1.ReplicaReport) {
+		var group sync.WaitGroup
+		for _, url := range urls {
+			if reports[url] == nil {
+				report := &bcrv1.ReplicaReport{ClientUrl: url}
+				reports[url] = report
+				group.Go(func() { fillReport(ctx, report, bcrv1connect.NewRegistryServiceClient(httpClient, url, client.WithDefaults())) })
+			}
+			ordered = append(ordered, reports[url])
+		}
+		group.Wait()
+		return ordered
+	}
+	configured := fetchReports(config.ReplicaURLs)
+	newest := slices.MaxFunc(configured, func(left, right *bcrv1.ReplicaReport) int {
+		return cmp.Compare(left.GetStatus().GetCommitIndex(), right.GetStatus().GetCommitIndex())
+	}).GetStatus()
+	var memberURLs []string
+	for _, member := range slices.Concat(newest.GetVoters(), newest.GetLearners()) {
+		memberURLs = append(memberURLs, member.GetClientUrl())
+	}
+	if len(memberURLs) == 0 {
+		return &bcrv1.ClusterStatus{Replicas: configured}, nil
+	}
+	return &bcrv1.ClusterStatus{Replicas: fetchReports(memberURLs)}, nil
+}
+
+func fillReport(ctx context.Context, report *bcrv1.ReplicaReport, replica bcrv1connect.RegistryServiceClient) {
+	ctx, cancel := context.WithTimeout(ctx, replicaStatusTimeout)
+	defer cancel()
+	var err error
+	if report.Status, err = replica.GetReplicaStatus(ctx, &bcrv1.GetReplicaStatusRequest{}); err != nil {
+		report.Error = err.Error()
+	}
+}
+
+func formatClusterStatus(cluster *bcrv1.ClusterStatus) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "ID\tURL\tROLE\tTERM\tCOMMIT INDEX\tCLOCK\tHEADERS\tMISSING BODIES\tSTATE")
+	for _, report := range cluster.GetReplicas() {
+		status := report.GetStatus()
+		if status == nil {
+			fmt.Fprintf(table, "\n-\t%s\t-\t-\t-\t-\t-\t-\t%s", report.GetClientUrl(), report.GetError())
+			continue
+		}
+		fmt.Fprintf(table, "\n%d\t%s\t%s\t%d\t%d\t%v\t%d\t%d\t%s", status.GetReplicaId(), report.GetClientUrl(),
+			strings.ToLower(strings.TrimPrefix(status.GetRole().String(), "REPLICA_ROLE_")), status.GetTerm(), status.GetCommitIndex(),
+			time.Duration(status.GetClockMs())*time.Millisecond, status.GetHeaderCount(), status.GetMissingBodyCount(),
+			cmp.Or(status.GetDetail(), "ready"))
+	}
+	table.Flush()
+	return text.String()
+}

@@ -1,0 +1,23 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/internal/node"
+)
+
+func init() { register(newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	var config node.Config
+	command := &cobra.Command{
+		Use:   "node --data-dir DIRECTORY [--source URL]",
+		Short: "Run a replica",
+		Long: "Run a replica from a directory that bcr init wrote. It listens on the addresses given there.\n" +
+			"On SIGTERM it hands over leadership and finishes the requests in progress.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return node.Run(command.Context(), config) },
+	}
+	config.BindFlags(command.Flags())
+	return command
+}

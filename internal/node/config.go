@@ -1,0 +1,72 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/pflag"
+
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/internal/replica"
+	"github.com/wuyan-lending/bcr/internal/transport"
+)
+
+const (
+	defaultUploadMemoryBytes = 256 << 20
+	minUploadMemoryBytes     = 1 << 20
+	defaultInlineBodyBytes   = 4 << 10
+	// maxInlineBodyBytes leaves room in a command for the rest of the seal record.
+	maxInlineBodyBytes = replica.MaxCommandBytes / 2
+)
+
+// Config configures Run. Only DataDirectory is required; a zero field selects its default.
+type Config struct {
+	// DataDirectory is a replica's directory as `bcr init` wrote it.
+	DataDirectory string
+	// Listener defaults to the host and port of the replica's client URL, and to its own certificate.
+	Listener httpserver.Config
+	// PeerListenAddress defaults to the replica's peer address.
+	PeerListenAddress string
+	// SourceURLs serve header chunks. Without any, the replica copies them from its peers.
+	SourceURLs        []string
+	UploadMemoryBytes int
+	InlineBodyBytes   int
+	ElectionTimeout   time.Duration
+
+	FS     vfs.FS
+	Dial   transport.DialFunc
+	Logger *slog.Logger
+}
+
+// BindFlags defines the flags that set c.
+func (c *Config) BindFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.DataDirectory, "data-dir", "", "the replica's `directory`, written by bcr init")
+	flags.StringSliceVar(&c.SourceURLs, "source", nil, "source `URLs` that serve headers; without any, headers come from peers")
+	c.Listener.BindFlags(flags, "")
+	flags.StringVar(&c.PeerListenAddress, "peer-listen", "", "`host:port` to listen on for peers, in place of the replica's peer address")
+	flags.IntVar(&c.UploadMemoryBytes, "upload-memory-bytes", defaultUploadMemoryBytes, "memory for claims in progress; further claims are refused")
+	flags.IntVar(&c.InlineBodyBytes, "inline-body-bytes", defaultInlineBodyBytes, "largest compressed body that travels in the Raft log")
+	flags.DurationVar(&c.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout, "silence from the leader that starts an election")
+}
+
+// applyDefaults fills in the zero fields of c and validates it.
+func (c *Config) applyDefaults() error {
+	c.UploadMemoryBytes = cmp.Or(c.UploadMemoryBytes, defaultUploadMemoryBytes)
+	c.InlineBodyBytes = cmp.Or(c.InlineBodyBytes, defaultInlineBodyBytes)
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	switch {
+	case c.DataDirectory == "":
+		return errors.New("--data-dir is required")
+	case c.UploadMemoryBytes < minUploadMemoryBytes:
+		return fmt.Errorf("--upload-memory-bytes is %d, but must be at least %d", c.UploadMemoryBytes, minUploadMemoryBytes)
+	case c.InlineBodyBytes < 0 || c.InlineBodyBytes > maxInlineBodyBytes:
+		return fmt.Errorf("--inline-body-bytes is %d, but must be from 1 to %d", c.InlineBodyBytes, maxInlineBodyBytes)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,93 @@
+// Package node assembles a replica from its stores, consensus and services, and runs it.
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/internal/provision"
+	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// statePollInterval is the wait for a state that is being rebuilt.
+const statePollInterval = 20 * time.Millisecond
+
+// Run serves until ctx ends, and then hands over leadership, finishes the requests in progress and returns nil.
+func Run(ctx context.Context, config Config) error {
+	if err := config.applyDefaults(); err != nil {
+		return err
+	}
+	identity, err := provision.LoadReplica(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	config.Logger = config.Logger.With("replica", identity.ID)
+	parts := &node{config: config, identity: identity}
+	if err = parts.open(); err == nil {
+		err = parts.serve(ctx)
+	}
+	return errors.Join(err, parts.close())
+}
+
+// serve runs the open parts until ctx ends or one of them fails. Consensus outlives the client listener, so
+// that every request in progress gets its result.
+func (n *node) serve(ctx context.Context) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	backgroundCtx, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopBackground()
+	listenerCtx, stopListener := context.WithCancel(backgroundCtx)
+	defer stopListener()
+
+	failures := make(chan error, 2)
+	n.transport.Start()
+	background.Go(func() { failures <- n.replica.Run(backgroundCtx) })
+	for _, run := range []func(context.Context){n.bodies.Run, n.headers.Run, n.server.Run, n.disk.run, n.followCheckpoints} {
+		background.Go(func() { run(backgroundCtx) })
+	}
+	var listener sync.WaitGroup
+	listener.Go(func() { failures <- httpserver.Serve(listenerCtx, n.listener, n.newHandler()) })
+	n.config.Logger.Info("listening", "clients", n.listener.Addr().String(), "peers", n.identity.PeerAddress)
+
+	var err error
+	select {
+	case <-ctx.Done():
+	case err = <-failures:
+	}
+	n.config.Logger.Info("shutting down")
+	n.server.Drain()
+	n.replica.ResignLeadership(backgroundCtx)
+	stopListener()
+	listener.Wait()
+	n.server.WaitForHandlers()
+	return err
+}
+
+// followCheckpoints tells the header table of each committed checkpoint.
+func (n *node) followCheckpoints(ctx context.Context) {
+	var lastCheckpoint ledger.Checkpoint
+	var unfreezeCount int
+	for {
+		view, err := n.state.View()
+		if err != nil {
+			if wait.Sleep(ctx, statePollInterval) != nil {
+				return
+			}
+			continue
+		}
+		if checkpoint, ok := view.LatestCheckpoint(); ok && (checkpoint != lastCheckpoint || len(view.LastGoodHeights()) != unfreezeCount) {
+			lastCheckpoint, unfreezeCount = checkpoint, len(view.LastGoodHeights())
+			n.headers.SetCheckpoint(checkpoint, view.LastGoodHeights())
+		}
+		view.Release()
+		select {
+		case <-view.Superseded():
+		case <-ctx.Done():
+			return
+		}
+	}
+}

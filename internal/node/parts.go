@@ -1,0 +1,185 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/bodystore"
+	"github.com/wuyan-lending/bcr/internal/bodysync"
+	"github.com/wuyan-lending/bcr/internal/headerstore"
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/internal/provision"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/replica"
+	"github.com/wuyan-lending/bcr/internal/server"
+	"github.com/wuyan-lending/bcr/internal/transport"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// The subdirectories of a replica's data directory.
+const (
+	logDirectory     = "raft"
+	stateDirectory   = "state"
+	bodiesDirectory  = "bodies"
+	headersDirectory = "headers"
+)
+
+// node holds the parts of one replica.
+type node struct {
+	config   Config
+	identity *provision.Replica
+	// closers are in the order of opening.
+	closers []io.Closer
+
+	metrics   *prometheus.Registry
+	listener  net.Listener
+	transport *transport.Transport
+	state     *registry.Store
+	bodies    *bodysync.Syncer
+	headers   *headerstore.Store
+	disk      *diskMonitor
+	replica   *replica.Replica
+	server    *server.Server
+}
+
+// open creates the parts in dependency order. The caller must call close, also after an error.
+func (n *node) open() error {
+	n.metrics = httpserver.NewMetrics()
+	for _, openPart := range []func() error{n.openListener, n.openState, n.openTransport, n.openBodies, n.openHeaders, n.openServer} {
+		if err := openPart(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *node) close() (err error) {
+	// The transport goes first, because its handlers use the stores.
+	if n.transport != nil {
+		err = n.transport.Close()
+	}
+	for _, closer := range slices.Backward(n.closers) {
+		if closeErr := closer.Close(); !errors.Is(closeErr, net.ErrClosed) {
+			err = errors.Join(err, closeErr)
+		}
+	}
+	return err
+}
+
+func (n *node) getPath(subdirectory string) string {
+	return n.config.FS.PathJoin(n.identity.DataDirectory, subdirectory)
+}
+
+func (n *node) openListener() error {
+	clientURL, err := genesis.ParseURL(n.identity.ClientURL)
+	if err != nil {
+		return err
+	}
+	config := n.config.Listener
+	config.Address = cmp.Or(config.Address, net.JoinHostPort(clientURL.Hostname(), cmp.Or(clientURL.Port(), clientURL.Scheme)))
+	if clientURL.Scheme == "https" && config.CertificateFile == "" {
+		config.CertificateFile, config.KeyFile = n.identity.APICertificatePath, n.identity.APIKeyPath
+	}
+	if n.listener, err = httpserver.Listen(config); err != nil {
+		return fmt.Errorf("listen for clients: %w", err)
+	}
+	n.closers = append(n.closers, n.listener)
+	return nil
+}
+
+func (n *node) openState() (err error) {
+	n.state, err = registry.Open(registry.Config{
+		FS: n.config.FS, Directory: n.getPath(stateDirectory), Genesis: n.identity.Genesis,
+		Logger: n.config.Logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return fmt.Errorf("open the state database: %w", err)
+	}
+	n.closers = append(n.closers, n.state)
+	n.disk = newDiskMonitor(n.config.FS, n.identity.DataDirectory, n.metrics)
+	return nil
+}
+
+func (n *node) openTransport() error {
+	listener, err := net.Listen("tcp", cmp.Or(n.config.PeerListenAddress, n.identity.PeerAddress))
+	if err != nil {
+		return fmt.Errorf("listen for peers: %w", err)
+	}
+	n.transport = transport.New(transport.Config{
+		Identity: n.identity.Identity, Listener: listener, Address: n.identity.PeerAddress, Dial: n.config.Dial,
+		Logger: n.config.Logger, Metrics: n.metrics,
+	})
+	return nil
+}
+
+func (n *node) openBodies() error {
+	store, err := bodystore.Open(bodystore.Config{FS: n.config.FS, Directory: n.getPath(bodiesDirectory), Logger: n.config.Logger})
+	if err != nil {
+		return fmt.Errorf("open the body store: %w", err)
+	}
+	n.closers = append(n.closers, store)
+	n.bodies = bodysync.New(bodysync.Config{
+		Store: store, Transport: n.transport, State: sealedBodies{n.state}, Logger: n.config.Logger, Metrics: n.metrics,
+	})
+	return nil
+}
+
+func (n *node) openHeaders() error {
+	httpClient, err := client.NewHTTPClient(n.identity.Genesis.CACertificate)
+	if err != nil {
+		return err
+	}
+	var sources []bcrv1connect.SourceServiceClient
+	for _, url := range n.config.SourceURLs {
+		if _, err := genesis.ParseURL(url); err != nil {
+			return fmt.Errorf("--source: %w", err)
+		}
+		sources = append(sources, bcrv1connect.NewSourceServiceClient(httpClient, url, client.WithDefaults()))
+	}
+	n.headers, err = headerstore.Open(headerstore.Config{
+		Directory: n.getPath(headersDirectory), Source: n.identity.Genesis.Source, Sources: sources,
+		Transport: n.transport, Logger: n.config.Logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return fmt.Errorf("open the header table: %w", err)
+	}
+	n.closers = append(n.closers, n.headers)
+	return nil
+}
+
+func (n *node) openServer() (err error) {
+	var members []replica.Member
+	for _, initial := range n.identity.Genesis.Replicas {
+		members = append(members, replica.Member{ID: initial.ID, PeerAddress: initial.PeerAddress, ClientURL: initial.ClientURL})
+	}
+	classes := server.NewClasses(n.config.UploadMemoryBytes)
+	n.replica, err = replica.New(replica.Config{
+		ID: n.identity.ID, InitialMembers: members, FS: n.config.FS, Directory: n.getPath(logDirectory),
+		StateMachine: n.state, Transport: n.transport, Bodies: n.bodies,
+		IsAcceptingRefutations: classes.IsAcceptingRefutations, ElectionTimeout: n.config.ElectionTimeout,
+		Logger: n.config.Logger, Registerer: n.metrics,
+	})
+	if err != nil {
+		return fmt.Errorf("open the log: %w", err)
+	}
+	n.server = server.New(server.Config{
+		Genesis: n.identity.Genesis, Replica: n.replica, State: n.state, Bodies: n.bodies, Headers: n.headers,
+		Classes: classes, InlineBodyBytes: n.config.InlineBodyBytes, CheckDiskSpace: n.disk.checkSpace, Metrics: n.metrics,
+	})
+	return nil
+}
+
+func (n *node) newHandler() http.Handler {
+	mux := httpserver.NewMux(n.metrics, n.server.CheckReady)
+	n.server.Register(mux)
+	return mux
+}

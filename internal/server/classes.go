@@ -1,0 +1,130 @@
+package server
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/admission"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	kibibyte = 1 << 10
+	mebibyte = 1 << 20
+
+	// maxClaimRequestBytes fits claim.MaxProvenMembersSize in base64, and the other fields.
+	maxClaimRequestBytes = 16*mebibyte - 1
+	// maxMessageBytes fits maxBatchWallets addresses and a filter of claim.MaxTerms clauses, in JSON.
+	maxMessageBytes = mebibyte
+	// maxProofRequestBytes fits an event proof, or two checkpoints of ledger.MaxAttestors, in JSON.
+	maxProofRequestBytes = 64 * kibibyte
+
+	// impairmentDuration is how long a shed or late refutation keeps the replica from accepting refutations.
+	// It exceeds the backoff after which a client retries.
+	impairmentDuration = 500 * time.Millisecond
+)
+
+// class is a kind of request with its own memory budget and workers, so that it cannot starve another kind.
+type class struct {
+	name    string
+	gate    *admission.Gate
+	workers *admission.Scheduler
+}
+
+// run calls task on a worker, unless the client has gone by then.
+func (c *class) run(ctx context.Context, task func() error) error {
+	call, _ := connect.CallInfoForHandlerContext(ctx)
+	return c.workers.Run(call.Peer().Addr, func() error {
+		if err := ctx.Err(); err != nil {
+			return apierror.New(apierror.Overloaded, "the request ended while it was queued: %v", err)
+		}
+		return task()
+	})
+}
+
+// compute is class.run for a task with a result.
+func compute[T any](ctx context.Context, c *class, task func() (T, error)) (result T, err error) {
+	err = c.run(ctx, func() (err error) {
+		result, err = task()
+		return err
+	})
+	return result, err
+}
+
+// Classes holds the admission state of a replica. It exists before the Server, because the replica reads
+// IsAcceptingRefutations.
+type Classes struct {
+	claims, refutations, control, reads, bulkReads, streams *class
+
+	all       []*class
+	isServing atomic.Bool
+}
+
+// NewClasses returns the request classes. Claims and transfers in progress use at most uploadMemoryBytes.
+func NewClasses(uploadMemoryBytes int) *Classes {
+	// Bulk work shares one scheduler that leaves a processor free for refutations and consensus.
+	processorCount := runtime.GOMAXPROCS(0)
+	bulkWorkers := admission.NewScheduler(max(1, processorCount-1))
+	c := &Classes{}
+	c.claims = c.addClass("claims", bulkWorkers,
+		admission.Limits{CapacityBytes: uploadMemoryBytes, OverheadBytes: 64 * kibibyte, MaxRequestBytes: maxClaimRequestBytes})
+	c.refutations = c.addClass("refutations", admission.NewScheduler(max(1, processorCount/2)),
+		admission.Limits{CapacityBytes: 128 * mebibyte, OverheadBytes: 16 * kibibyte, MaxRequestBytes: maxProofRequestBytes})
+	c.control = c.addClass("control", admission.NewScheduler(1),
+		admission.Limits{CapacityBytes: 32 * mebibyte, OverheadBytes: 16 * kibibyte, MaxRequestBytes: maxProofRequestBytes})
+	c.reads = c.addClass("reads", admission.NewScheduler(processorCount),
+		admission.Limits{CapacityBytes: 128 * mebibyte, OverheadBytes: 16 * kibibyte, MaxRequestBytes: maxMessageBytes})
+	c.bulkReads = c.addClass("bulk_reads", bulkWorkers,
+		admission.Limits{CapacityBytes: 256 * mebibyte, OverheadBytes: 4 * mebibyte, MaxRequestBytes: maxMessageBytes})
+	c.streams = c.addClass("streams", bulkWorkers,
+		admission.Limits{CapacityBytes: 256 * mebibyte, OverheadBytes: 128 * kibibyte, MaxRequestBytes: kibibyte})
+	return c
+}
+
+func (c *Classes) addClass(name string, workers *admission.Scheduler, limits admission.Limits) *class {
+	added := &class{name: name, gate: admission.NewGate(limits), workers: workers}
+	c.all = append(c.all, added)
+	return added
+}
+
+func (c *Classes) getClass(procedure string) *class {
+	switch procedure {
+	case bcrv1connect.RegistryServiceSubmitClaimProcedure,
+		bcrv1connect.RegistryServiceSubmitTransferProcedure:
+		return c.claims
+	case bcrv1connect.RegistryServiceRefuteProcedure:
+		return c.refutations
+	case bcrv1connect.RegistryServiceGetRegistryProcedure,
+		bcrv1connect.RegistryServiceGetCheckpointProcedure,
+		bcrv1connect.RegistryServiceGetBalanceProcedure,
+		bcrv1connect.RegistryServiceGetSupplyProcedure,
+		bcrv1connect.RegistryServiceGetClaimProcedure,
+		bcrv1connect.RegistryServiceGetVerdictProcedure,
+		bcrv1connect.RegistryServiceGetGapsProcedure:
+		return c.reads
+	case bcrv1connect.RegistryServiceListClaimsProcedure,
+		bcrv1connect.RegistryServiceListMembersProcedure,
+		bcrv1connect.RegistryServiceGetAbsenceProofProcedure,
+		bcrv1connect.RegistryServiceBatchGetVerdictsProcedure:
+		return c.bulkReads
+	case bcrv1connect.RegistryServiceStreamDecisionsProcedure,
+		bcrv1connect.RegistryServiceStreamSweepProcedure:
+		return c.streams
+	default:
+		return c.control
+	}
+}
+
+// IsAcceptingRefutations is this replica's input to the challenge clock: the listener is serving, and no
+// refutation from a connection within its fair share was recently shed or late. A connection that floods the
+// replica delays only itself, so it does not stop the clock.
+func (c *Classes) IsAcceptingRefutations() bool {
+	return c.isServing.Load() &&
+		time.Since(c.refutations.gate.GetLastShedTime()) > impairmentDuration &&
+		time.Since(c.refutations.workers.GetLastLateTime()) > impairmentDuration
+}

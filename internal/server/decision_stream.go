@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	// feedBatchInterval is the least time between the messages of a feed that has caught up.
+	feedBatchInterval = 20 * time.Millisecond
+	// feedHeartbeatInterval is the longest wait for a new state before a feed sends a message anyway.
+	feedHeartbeatInterval = 200 * time.Millisecond
+)
+
+// StreamDecisions implements RegistryService. Each subscriber reads its own pages from the state, and holds no
+// view while it sends.
+func (s *Server) StreamDecisions(
+	ctx context.Context, request *bcrv1.StreamDecisionsRequest, stream *connect.ServerStream[bcrv1.StreamDecisionsResponse],
+) error {
+	cursor, lastIndex := request.GetFrom(), request.GetThroughCommitIndex()
+	for {
+		if err := s.checkStream(ctx); err != nil {
+			return err
+		}
+		var superseded <-chan struct{}
+		var appliedIndex uint64
+		page, err := compute(ctx, s.config.Classes.streams, func() (*bcrv1.StreamDecisionsResponse, error) {
+			return readLocal(s, func(view *registry.View) (page *bcrv1.StreamDecisionsResponse, err error) {
+				superseded, appliedIndex = view.Superseded(), view.CommitIndex()
+				page, cursor, err = view.ReadDecisions(cursor, lastIndex)
+				return page, err
+			})
+		})
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(page); err != nil {
+			return err
+		}
+		if lastIndex != 0 && page.GetCommitIndex() >= lastIndex {
+			return nil
+		}
+		if page.GetCommitIndex() >= appliedIndex {
+			waitForNextBatch(ctx, superseded)
+		}
+	}
+}
+
+// checkStream returns the error that ends a stream. A replica without a quorum ends its streams, so that
+// subscribers move to one that learns of new claims.
+func (s *Server) checkStream(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return apierror.New(apierror.Unavailable, "the stream ended: %v", err)
+	}
+	return s.CheckReady()
+}
+
+// waitForNextBatch waits for feedBatchInterval, and then until superseded is closed or a heartbeat is due.
+func waitForNextBatch(ctx context.Context, superseded <-chan struct{}) {
+	time.Sleep(feedBatchInterval)
+	select {
+	case <-superseded:
+	case <-time.After(feedHeartbeatInterval):
+	case <-ctx.Done():
+	}
+}

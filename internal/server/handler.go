@@ -1,0 +1,83 @@
+package server
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// Register adds both services to mux. The listener must be open, because the replica counts as accepting
+// refutations from now on.
+func (s *Server) Register(mux *http.ServeMux) {
+	options := connect.WithHandlerOptions(
+		httpserver.WithDefaults(maxClaimRequestBytes),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.metrics.observeUnary)),
+		// Admission charges the bytes on the wire, so a request must not expand after it.
+		connect.WithCompression("gzip", nil, nil),
+	)
+	_, registryHandler := bcrv1connect.NewRegistryServiceHandler(s, options)
+	s.registerService(mux, bcrv1.File_bcr_v1_registry_proto.Services().Get(0), registryHandler, false)
+	_, adminHandler := bcrv1connect.NewAdminServiceHandler(s, options)
+	s.registerService(mux, bcrv1.File_bcr_v1_admin_proto.Services().Get(0), adminHandler, true)
+	s.config.Classes.isServing.Store(true)
+}
+
+func (s *Server) registerService(mux *http.ServeMux, service protoreflect.ServiceDescriptor, next http.Handler, needsToken bool) {
+	errorWriter := connect.NewErrorWriter()
+	for i := range service.Methods().Len() {
+		procedure := "/" + string(service.FullName()) + "/" + string(service.Methods().Get(i).Name())
+		target := &route{procedure: procedure, class: s.config.Classes.getClass(procedure), needsToken: needsToken, next: next}
+		mux.HandleFunc(procedure, func(writer http.ResponseWriter, request *http.Request) {
+			if refusal := s.serveRoute(target, writer, request); refusal != nil {
+				s.metrics.countRequest(procedure, refusal)
+				_ = errorWriter.Write(writer, request, apierror.ToConnect(refusal)) // It fails if the client has gone.
+			}
+		})
+	}
+}
+
+// route is one procedure and its Connect handler.
+type route struct {
+	procedure  string
+	class      *class
+	needsToken bool
+	next       http.Handler
+}
+
+// serveRoute admits the request and passes it to Connect, or returns its refusal without having written anything.
+func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *http.Request) error {
+	s.handlers.RLock()
+	defer s.handlers.RUnlock()
+	if s.isDraining() {
+		return errDraining
+	}
+	if target.needsToken {
+		if err := s.checkOperatorToken(request.Header); err != nil {
+			return err
+		}
+	}
+	exchange, err := target.class.gate.Admit(writer, request)
+	if err != nil {
+		return err
+	}
+	defer exchange.Close()
+
+	ctx, body := request.Context(), exchange.Body
+	if target.procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure {
+		if ctx, body, err = detachProvenMembers(ctx, request.Header.Get("Content-Type"), body); err != nil {
+			return err
+		}
+	}
+	admitted := request.WithContext(ctx)
+	admitted.Body = io.NopCloser(bytes.NewReader(body))
+	target.next.ServeHTTP(exchange, admitted)
+	return nil
+}

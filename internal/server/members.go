@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/bodystore"
+	"github.com/wuyan-lending/bcr/internal/bodysync"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// ListMembers implements RegistryService.
+func (s *Server) ListMembers(ctx context.Context, request *bcrv1.ListMembersRequest) (*bcrv1.ListMembersResponse, error) {
+	body, err := s.loadBody(ctx, request.GetConsistency(), request.GetClaimId())
+	if err != nil {
+		return nil, err
+	}
+	if request.GetOffset() > body.MemberCount {
+		return nil, apierror.New(apierror.InvalidArgument, "offset %d exceeds the member count %d", request.GetOffset(), body.MemberCount)
+	}
+	return compute(ctx, s.config.Classes.bulkReads, func() (*bcrv1.ListMembersResponse, error) {
+		events, err := body.members.Decode()
+		if err != nil {
+			return nil, err
+		}
+		events = events[request.GetOffset():]
+		if limit := request.GetLimit(); limit > 0 {
+			events = events[:min(limit, uint32(len(events)))]
+		}
+		response := &bcrv1.ListMembersResponse{CommitIndex: body.commitIndex, MemberCount: body.MemberCount}
+		for i := range events {
+			response.Members = append(response.Members, events[i].ToProto())
+		}
+		return response, nil
+	})
+}
+
+// GetAbsenceProof implements RegistryService.
+func (s *Server) GetAbsenceProof(ctx context.Context, request *bcrv1.GetAbsenceProofRequest) (*bcrv1.GetAbsenceProofResponse, error) {
+	if request.GetPosition() == nil {
+		return nil, apierror.New(apierror.InvalidArgument, "position is required")
+	}
+	body, err := s.loadBody(ctx, request.GetConsistency(), request.GetClaimId())
+	if err != nil {
+		return nil, err
+	}
+	proof, err := compute(ctx, s.config.Classes.bulkReads, func() (claim.AbsenceProof, error) {
+		return body.members.ProveAbsence(ledger.PositionFromProto(request.GetPosition()))
+	})
+	if err != nil {
+		return nil, tagError(err, body.commitIndex)
+	}
+	return &bcrv1.GetAbsenceProofResponse{CommitIndex: body.commitIndex, MembersRoot: body.MembersRoot.Hex(), Proof: proof.ToProto()}, nil
+}
+
+// loadedBody is a sealed claim's members, and the commit index at which the claim was read.
+type loadedBody struct {
+	registry.Body
+	members     claim.Members
+	commitIndex uint64
+}
+
+func (s *Server) loadBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string) (loaded loadedBody, err error) {
+	loaded.Body, err = readConsistent(ctx, s, consistency, func(view *registry.View) (registry.Body, error) {
+		loaded.commitIndex = view.CommitIndex()
+		sequence, err := findClaim(view, claimIDText)
+		if err != nil {
+			return registry.Body{}, err
+		}
+		return view.GetBody(sequence)
+	})
+	if err != nil || loaded.MemberCount == 0 {
+		return loaded, err
+	}
+	if loaded.External {
+		loaded.members, err = s.config.Bodies.GetMembers(ctx, bodysync.Reference{ClaimID: loaded.ClaimID, MembersRoot: loaded.MembersRoot})
+	} else {
+		loaded.members, err = bodystore.Decompress(loaded.Inline)
+	}
+	return loaded, err
+}

@@ -1,0 +1,135 @@
+package server
+
+import (
+	"context"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/bodystore"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/replica"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// maxSealAttempts bounds the repetitions of a stale seal, each of which follows an election, a membership
+// change or the end of the body's retention.
+const maxSealAttempts = 3
+
+// SubmitClaim implements RegistryService.
+func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
+	statement, err := claim.FromProto(request.GetClaim())
+	if err != nil {
+		return nil, err
+	}
+	if err := verifySignature(ctx, s.config.Classes.claims, &statement, request.GetSignature()); err != nil {
+		return nil, err
+	}
+	seal := &registry.Seal{ID: statement.ID(), Claim: &statement}
+	result, err := s.sealClaim(ctx, seal, getProvenMembers(ctx, request))
+	if err != nil {
+		return nil, err
+	}
+	_, burned := claim.SplitBond(statement.Bond)
+	return &bcrv1.SubmitClaimResponse{
+		CommitIndex: result.CommitIndex, ClaimId: seal.ID.Hex(), Sequence: result.Sequence, BurnIfRefuted: burned,
+	}, nil
+}
+
+// sealClaim fills in seal stage by stage, cheapest first, and commits it.
+func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven claim.ProvenMembers) (registry.Result, error) {
+	stored, err := checkWrite(ctx, s, func(view *registry.View) (*registry.Result, error) {
+		stored, found, err := view.GetStoredResult(seal.ID)
+		if found || err != nil {
+			return &stored, err
+		}
+		if seal.FilterKnown, err = view.HasFilter(seal.Claim.Filter); err != nil {
+			return nil, err
+		}
+		return nil, tagError(s.checkClaim(view, seal.Claim), view.CommitIndex())
+	})
+	if err != nil {
+		return registry.Result{}, err
+	}
+	if stored != nil {
+		return splitResult(*stored)
+	}
+	body, err := s.verifyMembers(ctx, seal, proven)
+	if err != nil {
+		return registry.Result{}, err
+	}
+	if len(body) > s.config.InlineBodyBytes {
+		return s.sealWithExternalBody(ctx, seal, body)
+	}
+	seal.InlineBody = body
+	return s.propose(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
+}
+
+// checkClaim refuses a claim that could not be sealed now, before any work is spent on its members. The
+// balance is left to apply, which stores an overdraft under the claim's id.
+func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
+	if err := statement.Check(s.config.Genesis.RegistryID, view.Epoch(), view.ClockMs()); err != nil {
+		return err
+	}
+	if err := s.config.Replica.GetStatus().Refusal; err != nil {
+		return err
+	}
+	if view.IsFrozen() {
+		return apierror.New(apierror.Frozen, "the registry is frozen by conflicting checkpoints")
+	}
+	if err := view.Limits().Check(statement.Bond, statement.WindowMs); err != nil {
+		return err
+	}
+	checkpoint, ok := view.LatestCheckpoint()
+	if !ok {
+		return apierror.New(apierror.RangeNotAttested, "the registry has no checkpoint yet")
+	}
+	if err := statement.CheckAttested(s.config.Genesis.Source, checkpoint.Height); err != nil {
+		return err
+	}
+	return s.config.CheckDiskSpace()
+}
+
+// verifyMembers checks every proof against the header table, sets the members and the checkpoint of seal, and
+// returns the compressed body, which is nil for an empty claim.
+func (s *Server) verifyMembers(ctx context.Context, seal *registry.Seal, proven claim.ProvenMembers) (body []byte, err error) {
+	headers, err := s.config.Headers.WaitForHeight(ctx, seal.Claim.ThroughHeight)
+	if err != nil {
+		return nil, err
+	}
+	seal.Checkpoint = headers.Checkpoint
+	if seal.ThroughTimestamp, err = headers.GetTimestamp(seal.Claim.ThroughHeight); err != nil {
+		return nil, err
+	}
+	if len(proven) == 0 {
+		seal.Members, err = seal.Claim.VerifyMembers(proven, headers.GetEventsRoot)
+		return nil, err
+	}
+	err = s.config.Classes.claims.run(ctx, func() (err error) {
+		if seal.Members, err = seal.Claim.VerifyMembers(proven, headers.GetEventsRoot); err != nil {
+			return err
+		}
+		s.metrics.verifiedMembers.Add(float64(seal.Claim.MemberCount))
+		body = bodystore.Compress(seal.Members.Members)
+		return nil
+	})
+	return body, err
+}
+
+// sealWithExternalBody makes body durable on a majority of the voters and then commits seal. The seal names the
+// term and configuration from before the writes, so that apply rejects it if that majority may no longer count.
+func (s *Server) sealWithExternalBody(ctx context.Context, seal *registry.Seal, body []byte) (result registry.Result, err error) {
+	for range maxSealAttempts {
+		status := s.config.Replica.GetStatus()
+		seal.Term, seal.ConfigurationIndex = status.Term, status.Membership.Index
+		seal.KeepUntilIndex, err = s.config.Bodies.Replicate(ctx, seal.ID, body, status.Membership.GetVoters())
+		if err != nil {
+			break
+		}
+		result, err = s.propose(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
+		if apierror.ReasonOf(err) != apierror.StaleSeal {
+			break
+		}
+		s.metrics.staleSeals.Inc()
+	}
+	return result, err
+}

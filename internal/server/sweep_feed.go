@@ -1,0 +1,117 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// A message of the sweep feed ends at the record that reaches either limit.
+const (
+	maxSweepRecords     = 2048
+	maxSweepFilterBytes = 128 * kibibyte
+)
+
+// sweepBatch is the seals with sequences from firstSequence to nextSequence-1, and the state that they were
+// read in. It is immutable once published, except for its link to the next batch.
+type sweepBatch struct {
+	commitIndex, registryEpoch, clockMs uint64
+	firstSequence, nextSequence         uint64
+	records                             []byte
+	filters                             []*bcrv1.SweepFilter
+	refutedSequences                    []uint64
+
+	// err, if set, replaces the fields above and ends every stream.
+	err         error
+	publishTime time.Time
+	// next is set before superseded is closed.
+	next       *sweepBatch
+	superseded chan struct{}
+}
+
+// sweepFeed reads and encodes new seals once for all subscribers. The batches form a linked list of which the
+// feed holds only the end, so a batch is garbage once every subscriber has passed it, and the feed never
+// waits for a subscriber.
+type sweepFeed struct {
+	state *registry.Store
+	// latest is written only by the goroutine in run.
+	latest atomic.Pointer[sweepBatch]
+}
+
+func newSweepFeed(state *registry.Store) *sweepFeed {
+	feed := &sweepFeed{state: state}
+	feed.latest.Store(&sweepBatch{err: apierror.New(apierror.Recovering, "the replica is starting"), superseded: make(chan struct{})})
+	return feed
+}
+
+func (f *sweepFeed) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		previous := f.latest.Load()
+		batch, stateSuperseded, err := f.readNextBatch(previous)
+		if err != nil {
+			batch = &sweepBatch{err: err}
+		}
+		batch.publishTime, batch.superseded = time.Now(), make(chan struct{})
+		previous.next = batch
+		f.latest.Store(batch)
+		close(previous.superseded)
+		waitForNextBatch(ctx, stateSuperseded)
+	}
+}
+
+// readNextBatch reads the seals since previous. If they are more than one message holds, as at the start or
+// after a snapshot, the batch is empty and subscribers read the gap from the state.
+func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stateSuperseded <-chan struct{}, err error) {
+	view, err := f.state.View()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer view.Release()
+	firstSequence, endSequence := previous.nextSequence, view.ClaimCount()+1
+	if previous.err != nil || firstSequence > endSequence || endSequence-firstSequence > maxSweepRecords {
+		firstSequence = endSequence
+	}
+	if batch, err = readSweepBatch(view, firstSequence, endSequence); err != nil {
+		return nil, nil, err
+	}
+	batch.refutedSequences, err = view.ListRefutedSequences(previous.commitIndex)
+	return batch, view.Superseded(), err
+}
+
+// readSweepBatch reads as many of the seals from firstSequence to endSequence-1 as one message holds. view must
+// contain all of them.
+func readSweepBatch(view *registry.View, firstSequence, endSequence uint64) (*sweepBatch, error) {
+	records, err := view.AppendSweepRecords(nil, firstSequence, int(min(endSequence-firstSequence, maxSweepRecords)))
+	if err != nil {
+		return nil, err
+	}
+	batch := &sweepBatch{commitIndex: view.CommitIndex(), registryEpoch: view.Epoch(), clockMs: view.ClockMs(), firstSequence: firstSequence}
+	filterBytes, hasFilter := 0, map[uint64]bool{}
+	for i, record := range records {
+		if hasFilter[record.FilterID] {
+			continue
+		}
+		filter, err := view.GetFilter(record.FilterID)
+		if err != nil {
+			return nil, err
+		}
+		hasFilter[record.FilterID] = true
+		batch.filters = append(batch.filters, &bcrv1.SweepFilter{FilterId: record.FilterID, Encoded: filter.Encode()})
+		if filterBytes += len(filter.Encode()); filterBytes >= maxSweepFilterBytes {
+			records = records[:i+1]
+			break
+		}
+	}
+	batch.records = claim.AppendSweepRecords(nil, records)
+	batch.nextSequence = firstSequence + uint64(len(records))
+	if batch.nextSequence <= view.ClaimCount() {
+		// Each log entry seals at most one claim, so the claims left out have higher commit indexes.
+		batch.commitIndex = records[len(records)-1].CommitIndex
+	}
+	return batch, nil
+}
