@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -13,8 +14,13 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// minScanHeights keeps a short build from splitting into ranges that are mostly overhead.
-const minScanHeights = 64
+const (
+	// minScanHeights keeps a short build from splitting into ranges that are mostly overhead.
+	minScanHeights = 64
+	// buildGCPercent is the garbage collector's target during a long build. The heap is then gigabytes of buffers
+	// without pointers, which are cheap to collect but would double the peak memory at the default of 100.
+	buildGCPercent = 25
+)
 
 // The values of Progress.Phase.
 const (
@@ -83,18 +89,40 @@ type batchScanner struct {
 	progress   Progress
 }
 
+// fillGap scans one batch while it writes the previous one, which has serial phases and waits for the disk.
 func (s *batchScanner) fillGap(ctx context.Context, gap HeightRange) error {
 	s.unassigned = gap
 	s.rangeLength = min(max(gap.countHeights()/uint64(len(s.builders))+1, minScanHeights), s.writer.tuning.scanHeights)
-	for s.unassigned.From <= gap.Through {
-		if err := s.writer.compact(ctx, selectByFanIn, len(s.builders), nil); err != nil {
-			return err
+	if s.rangeLength == defaultTuning.scanHeights {
+		defer debug.SetGCPercent(debug.SetGCPercent(buildGCPercent))
+	}
+	batches := make(chan []*segment)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.writeBatches(ctx, batches) })
+	group.Go(func() error {
+		defer close(batches)
+		for s.unassigned.From <= gap.Through {
+			runs, err := s.scanBatch(ctx)
+			if err != nil {
+				return err
+			}
+			select {
+			case batches <- runs:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
-		runs, err := s.scanBatch(ctx)
-		if err != nil {
-			return err
-		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (s *batchScanner) writeBatches(ctx context.Context, batches <-chan []*segment) error {
+	for runs := range batches {
 		if _, err := s.writer.commitRuns(ctx, runs); err != nil {
+			return err
+		}
+		if err := s.writer.compact(ctx, selectByFanIn, len(s.builders), nil); err != nil {
 			return err
 		}
 	}

@@ -160,10 +160,9 @@ type inputRecord struct {
 
 // inputList locates a list in an input of a merge.
 type inputList struct {
-	inputIndex  uint32
-	outputKeyID uint32
-	start       uint64
-	count       uint64
+	inputIndex int
+	start      uint64
+	count      uint64
 }
 
 // mergeWorker encodes partitions of a merge. It belongs to one goroutine.
@@ -174,6 +173,8 @@ type mergeWorker struct {
 	records []owned[inputRecord]
 	sorter  ownerSorter[inputRecord]
 	lists   []inputList
+	// listKeys has the output key id and the index of each element of lists.
+	listKeys []keyedValue
 }
 
 func (m *merger) newWorker() *mergeWorker {
@@ -242,21 +243,26 @@ func (w *mergeWorker) collectRecords(inputIndex int, partitionIndex uint64) erro
 
 // mergeRecord concatenates the lists of one address. records is in order of input, and thus of height.
 func (w *mergeWorker) mergeRecord(records []owned[inputRecord]) error {
-	w.lists = w.lists[:0]
+	w.lists, w.listKeys = w.lists[:0], w.listKeys[:0]
 	for i := range records {
 		if err := w.collectLists(records[i].value); err != nil {
 			return err
 		}
 	}
+	listKeys := w.encoder.sortByKey(w.listKeys, len(w.keys.entries))
+	for _, key := range listKeys {
+		w.encoder.addCount(key.keyID(), w.lists[key.value()].count)
+	}
 	if err := w.encoder.beginRecord(records[0].owner); err != nil {
 		return err
 	}
-	for _, list := range w.lists {
-		reader, output := &w.readers[list.inputIndex], w.encoder.getList(list.outputKeyID)
+	for _, key := range listKeys {
+		list := &w.lists[key.value()]
+		reader := &w.readers[list.inputIndex]
 		heightShift := reader.Summary.From - w.summary.From
 		cursor := listCursor{postingList: layOutList(list.start, list.count, reader.heightCount)}
 		for cursor.seek(reader, 0); cursor.index < list.count; {
-			output.appendValue(w.encoder.buffer, cursor.readValue(reader)+heightShift)
+			w.encoder.appendPosting(cursor.readValue(reader) + heightShift)
 		}
 		if reader.err != nil {
 			return reader.err
@@ -270,9 +276,8 @@ func (w *mergeWorker) collectLists(record inputRecord) error {
 	var cursor recordCursor
 	var postingCount uint64
 	for cursor.open(reader, record.offset); cursor.advance(reader); {
-		keyID := outputKeyIDs[cursor.keyID]
-		w.encoder.addCount(keyID, cursor.count)
-		w.lists = append(w.lists, inputList{uint32(record.inputIndex), keyID, cursor.listStart, cursor.count})
+		w.listKeys = append(w.listKeys, newKeyedValue(outputKeyIDs[cursor.keyID], uint32(len(w.lists))))
+		w.lists = append(w.lists, inputList{record.inputIndex, cursor.listStart, cursor.count})
 		postingCount += cursor.count
 	}
 	if postingCount == 0 || postingCount > reader.Summary.PostingCount {

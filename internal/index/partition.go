@@ -130,6 +130,7 @@ func (r *segmentReader) searchSlots(table partition, target hashedAddress) uint6
 // partitionEncoder encodes one partition at a time. It belongs to one goroutine.
 type partitionEncoder struct {
 	recordEncoder
+	keySorter
 	partitionBits uint64
 	slots         []slot
 	hashes        []uint64
@@ -144,12 +145,7 @@ type encodedPartition struct {
 func newPartitionEncoder(keys *keyTable, summary *segmentSummary) *partitionEncoder {
 	return &partitionEncoder{
 		partitionBits: computePartitionBits(summary.PostingCount),
-		recordEncoder: recordEncoder{
-			keys:        keys,
-			heightCount: summary.countHeights(),
-			countByKey:  make([]uint64, len(keys.entries)),
-			listByKey:   make([]uint32, len(keys.entries)),
-		},
+		recordEncoder: recordEncoder{keys: keys, heightCount: summary.countHeights()},
 	}
 }
 
@@ -166,7 +162,7 @@ func (e *partitionEncoder) beginRecord(owner hashedAddress) error {
 
 // finishPartition returns the records added since the last call, padded to a multiple of slotSize.
 func (e *partitionEncoder) finishPartition() encodedPartition {
-	table := partition{homeSlotCount: uint64(len(e.slots)) * 3 / 2}
+	table := partition{homeSlotCount: uint64(len(e.slots)) * 9 / 8}
 	slotIndexes := e.hashes
 	for i, hash := range e.hashes {
 		slotIndexes[i] = max(table.slotCount, selectHomeSlot(hash, e.partitionBits, table.homeSlotCount))

@@ -131,9 +131,24 @@ func (c *recordCursor) getList(reader *segmentReader) postingList {
 	return layOutList(c.listStart, c.count, reader.heightCount)
 }
 
+// listSummary is what a record's layout needs to know about one list.
+type listSummary struct {
+	keyID uint64
+	count uint64
+	// start is the list's position in the buffer, which layOutRecord sets.
+	start uint64
+}
+
+type groupLayout struct {
+	lists      []listSummary
+	offset     uint64
+	gapWidth   uint64
+	countWidth uint64
+}
+
 // recordEncoder appends records to a buffer. For each record, the caller declares the postings with addCount, calls
-// layOutRecord, and then passes each posting to appendPosting. Lists may be filled in any interleaving, so neither
-// the builder nor a merge has to sort postings or hold them decoded.
+// layOutRecord, and passes the postings to appendPosting, both times in order of key id and then of height. Knowing
+// the counts first lets a merge stream a list of any length without holding it decoded.
 type recordEncoder struct {
 	keys        *keyTable
 	heightCount uint64
@@ -141,41 +156,34 @@ type recordEncoder struct {
 	// byteCount is the size of the records in buffer.
 	byteCount uint64
 
-	// keyIDs are the keys with a non-zero element in countByKey.
-	keyIDs     []uint32
-	countByKey []uint64
-	// listByKey has indexes into lists. It is valid for the keys of the record that was laid out last.
-	listByKey []uint32
-	lists     []listEncoder
-	groups    []groupLayout
+	declared []listSummary
+	groups   []groupLayout
+	// unwritten shares its array with declared, and has the lists after current.
+	unwritten []listSummary
+	current   listEncoder
 }
 
-type groupLayout struct {
-	keyIDs     []uint32
-	offset     uint64
-	gapWidth   uint64
-	countWidth uint64
-}
-
-func (e *recordEncoder) addCount(keyID uint32, count uint64) {
-	if e.countByKey[keyID] == 0 {
-		e.keyIDs = append(e.keyIDs, keyID)
+func (e *recordEncoder) addCount(keyID, count uint64) {
+	if last := len(e.declared) - 1; last >= 0 && e.declared[last].keyID == keyID {
+		e.declared[last].count += count
+	} else {
+		e.declared = append(e.declared, listSummary{keyID: keyID, count: count})
 	}
-	e.countByKey[keyID] += count
 }
 
-func (e *recordEncoder) getList(keyID uint32) *listEncoder { return &e.lists[e.listByKey[keyID]] }
-
-func (e *recordEncoder) appendPosting(keyID uint32, heightOffset uint64) {
-	e.getList(keyID).appendValue(e.buffer, heightOffset)
+func (e *recordEncoder) appendPosting(heightOffset uint64) {
+	if e.current.index == e.current.count {
+		e.current = listEncoder{postingList: layOutList(e.unwritten[0].start, e.unwritten[0].count, e.heightCount)}
+		e.unwritten = e.unwritten[1:]
+	}
+	e.current.appendValue(e.buffer, heightOffset)
 }
 
 // layOutRecord writes all of a record except its postings, and returns its topic signature.
 func (e *recordEncoder) layOutRecord() (signature uint64, err error) {
-	slices.Sort(e.keyIDs)
 	groupsSize := e.layOutGroups()
-	listCount := uint64(len(e.keyIDs))
-	keyWidth, offsetWidth := countBits(uint64(len(e.countByKey))), countBits(e.groups[len(e.groups)-1].offset)
+	listCount := uint64(len(e.declared))
+	keyWidth, offsetWidth := countBits(uint64(len(e.keys.entries))), countBits(e.groups[len(e.groups)-1].offset)
 	start := e.byteCount * 8
 	tableStart := start + widthPairSize + countBits(listCount)
 	groupsStart := tableStart + uint64(len(e.groups))*(keyWidth+offsetWidth)
@@ -185,52 +193,48 @@ func (e *recordEncoder) layOutRecord() (signature uint64, err error) {
 	}
 	e.buffer.grow(e.byteCount * 8)
 	e.buffer.put(start, packWidths(countBits(listCount), offsetWidth)|listCount<<widthPairSize)
-	e.lists = e.lists[:0]
 	for i := range e.groups {
 		group := &e.groups[i]
-		e.buffer.put(tableStart+uint64(i)*(keyWidth+offsetWidth), uint64(group.keyIDs[0])|group.offset<<keyWidth)
+		e.buffer.put(tableStart+uint64(i)*(keyWidth+offsetWidth), group.lists[0].keyID|group.offset<<keyWidth)
 		e.writeGroup(group, groupsStart+group.offset)
 	}
-	for _, keyID := range e.keyIDs {
-		signature |= 1 << e.keys.signatureBits[keyID]
-		e.countByKey[keyID] = 0
+	for _, list := range e.declared {
+		signature |= 1 << e.keys.signatureBits[list.keyID]
 	}
-	e.keyIDs = e.keyIDs[:0]
+	e.unwritten, e.declared = e.declared, e.declared[:0]
 	return signature, nil
 }
 
 // layOutGroups fills e.groups and returns their total size in bits.
 func (e *recordEncoder) layOutGroups() (size uint64) {
 	e.groups = e.groups[:0]
-	for keyIDs := range slices.Chunk(e.keyIDs, groupLength) {
+	for lists := range slices.Chunk(e.declared, groupLength) {
 		var gaps, counts, listsSize uint64
-		for i, keyID := range keyIDs {
-			gaps |= computeKeyGap(keyIDs, i)
-			counts |= e.countByKey[keyID] - 1
-			listsSize += computeListSize(e.countByKey[keyID], e.heightCount)
+		for i, list := range lists {
+			gaps |= computeKeyGap(lists, i)
+			counts |= list.count - 1
+			lists[i].start = listsSize
+			listsSize += computeListSize(list.count, e.heightCount)
 		}
-		e.groups = append(e.groups, groupLayout{keyIDs, size, countBits(gaps), countBits(counts)})
-		size += widthPairSize + uint64(len(keyIDs))*(countBits(gaps)+countBits(counts)) + listsSize
+		e.groups = append(e.groups, groupLayout{lists, size, countBits(gaps), countBits(counts)})
+		size += widthPairSize + uint64(len(lists))*(countBits(gaps)+countBits(counts)) + listsSize
 	}
 	return size
 }
 
+// writeGroup also turns the start of each list from an offset among the group's lists into a position.
 func (e *recordEncoder) writeGroup(group *groupLayout, start uint64) {
 	e.buffer.put(start, packWidths(group.gapWidth, group.countWidth))
 	entriesStart, entrySize := start+widthPairSize, group.gapWidth+group.countWidth
-	listStart := entriesStart + uint64(len(group.keyIDs))*entrySize
-	for i, keyID := range group.keyIDs {
-		count := e.countByKey[keyID]
-		e.buffer.put(entriesStart+uint64(i)*entrySize, computeKeyGap(group.keyIDs, i)|(count-1)<<group.gapWidth)
-		e.listByKey[keyID] = uint32(len(e.lists))
-		e.lists = append(e.lists, listEncoder{postingList: layOutList(listStart, count, e.heightCount)})
-		listStart += computeListSize(count, e.heightCount)
+	for i, list := range group.lists {
+		e.buffer.put(entriesStart+uint64(i)*entrySize, computeKeyGap(group.lists, i)|(list.count-1)<<group.gapWidth)
+		group.lists[i].start += entriesStart + uint64(len(group.lists))*entrySize
 	}
 }
 
-func computeKeyGap(keyIDs []uint32, index int) uint64 {
+func computeKeyGap(lists []listSummary, index int) uint64 {
 	if index == 0 {
 		return 0
 	}
-	return uint64(keyIDs[index] - keyIDs[index-1] - 1)
+	return lists[index].keyID - lists[index-1].keyID - 1
 }

@@ -35,7 +35,12 @@ func (d *dictionary[T]) reset() {
 	d.values = d.values[:0]
 }
 
+// bucketBits is the number of hash bits by which a run's postings are scattered as they arrive. A bucket then fits the
+// processor's cache while it is sorted. No run has enough postings for more partitions than buckets.
+const bucketBits = 8
+
 type posting struct {
+	owner        common.Address
 	keyID        uint32
 	heightOffset uint32
 }
@@ -46,16 +51,16 @@ type runBuilder struct {
 	summary    segmentSummary
 	nextHeight uint64
 	keys       dictionary[listKey]
-	addresses  dictionary[common.Address]
-	// postings and addressIDs are parallel and in height order. Their ids are those of the dictionaries.
-	postings   []posting
-	addressIDs []uint32
+	// buckets hold postings in height order, with the ids of keys.
+	buckets [1 << bucketBits][]posting
 
-	matches []claim.Match
-	grouped []posting
-	owners  []owned[uint32]
-	sorter  ownerSorter[uint32]
-	output  bytes.Buffer
+	matches   []claim.Match
+	addresses dictionary[common.Address]
+	ownerIDs  []uint32
+	owners    []owned[uint32]
+	sorter    ownerSorter[uint32]
+	grouped   []keyedValue
+	output    bytes.Buffer
 }
 
 // begin starts an empty run at a height.
@@ -63,8 +68,9 @@ func (b *runBuilder) begin(sourceID common.Hash, shard Shard, from uint64) {
 	b.summary = segmentSummary{SourceID: sourceID, Shard: shard, HeightRange: HeightRange{From: from}}
 	b.nextHeight = from
 	b.keys.reset()
-	b.addresses.reset()
-	b.postings, b.addressIDs = b.postings[:0], b.addressIDs[:0]
+	for i := range b.buckets {
+		b.buckets[i] = b.buckets[i][:0]
+	}
 }
 
 func (b *runBuilder) addBlock(block *ledger.Block) error {
@@ -76,7 +82,6 @@ func (b *runBuilder) addBlock(block *ledger.Block) error {
 	}
 	b.summary.Through = block.Height
 	b.summary.EventCount += uint64(len(block.Events))
-	b.summary.PostingCount = uint64(len(b.postings))
 	b.nextHeight++
 	return nil
 }
@@ -100,25 +105,22 @@ func (b *runBuilder) addEvent(event *ledger.Event) {
 }
 
 func (b *runBuilder) addPosting(owner *common.Address, key *listKey) {
-	b.postings = append(b.postings, posting{b.keys.intern(key), uint32(b.nextHeight - b.summary.From)})
-	b.addressIDs = append(b.addressIDs, b.addresses.intern(owner))
+	bucket := &b.buckets[selectPartition(hashAddress(owner), bucketBits)]
+	*bucket = append(*bucket, posting{*owner, b.keys.intern(key), uint32(b.nextHeight - b.summary.From)})
+	b.summary.PostingCount++
 }
 
 // finish encodes the run, which must have at least one block.
 func (b *runBuilder) finish() (*segment, error) {
 	keys, sortedKeyIDs := b.sortKeys()
-	owners, postingEnds := b.groupPostings(sortedKeyIDs)
 	b.output.Reset()
 	output := segmentEncoder{output: &b.output}
 	encoder := newPartitionEncoder(keys, &b.summary)
-	var rank int
-	var postingStart uint32
-	for partitionIndex := range uint64(1) << encoder.partitionBits {
-		for ; rank < len(owners) && selectPartition(owners[rank].owner.hash, encoder.partitionBits) == partitionIndex; rank++ {
-			if err := encodeRecord(encoder, owners[rank].owner, b.grouped[postingStart:postingEnds[rank]]); err != nil {
+	for buckets := range slices.Chunk(b.buckets[:], len(b.buckets)>>encoder.partitionBits) {
+		for _, postings := range buckets {
+			if err := b.encodeBucket(encoder, postings, sortedKeyIDs); err != nil {
 				return nil, err
 			}
-			postingStart = postingEnds[rank]
 		}
 		if err := output.addPartition(encoder.finishPartition()); err != nil {
 			return nil, err
@@ -143,49 +145,53 @@ func (b *runBuilder) sortKeys() (*keyTable, []uint32) {
 		entries[sortedID].key = &keys[dictionaryID]
 		sortedKeyIDs[dictionaryID] = uint32(sortedID)
 	}
-	for _, added := range b.postings {
-		entries[sortedKeyIDs[added.keyID]].postingCount++
+	for _, postings := range &b.buckets {
+		for i := range postings {
+			entries[sortedKeyIDs[postings[i].keyID]].postingCount++
+		}
 	}
 	return newKeyTable(entries), sortedKeyIDs
 }
 
-// groupPostings fills b.grouped with the postings in order of owner and then of height, by a counting sort. It returns
-// the owners in that order, and the end of each one's postings.
-func (b *runBuilder) groupPostings(sortedKeyIDs []uint32) (owners []owned[uint32], postingEnds []uint32) {
+func (b *runBuilder) encodeBucket(encoder *partitionEncoder, postings []posting, sortedKeyIDs []uint32) error {
+	starts := b.groupByOwner(postings, sortedKeyIDs)
 	b.owners = b.owners[:0]
-	for addressID := range b.addresses.values {
-		b.owners = append(b.owners, owned[uint32]{newHashedAddress(&b.addresses.values[addressID]), uint32(addressID)})
+	for ownerID := range b.addresses.values {
+		b.owners = append(b.owners, owned[uint32]{newHashedAddress(&b.addresses.values[ownerID]), uint32(ownerID)})
 	}
-	owners = b.sorter.sortStably(b.owners, 0)
-	ranks := make([]uint32, len(owners))
-	for rank := range owners {
-		ranks[owners[rank].value] = uint32(rank)
-	}
-	postingEnds = make([]uint32, len(owners))
-	postingRanks := b.addressIDs
-	for i, addressID := range b.addressIDs {
-		postingRanks[i] = ranks[addressID]
-		postingEnds[postingRanks[i]]++
-	}
-	convertCountsToStarts(postingEnds)
-	b.grouped = slices.Grow(b.grouped[:0], len(b.postings))[:len(b.postings)]
-	for i, added := range b.postings {
-		end := &postingEnds[postingRanks[i]]
-		b.grouped[*end] = posting{sortedKeyIDs[added.keyID], added.heightOffset}
-		*end++
-	}
-	return owners, postingEnds
-}
-
-func encodeRecord(encoder *partitionEncoder, owner hashedAddress, postings []posting) error {
-	for _, added := range postings {
-		encoder.addCount(added.keyID, 1)
-	}
-	if err := encoder.beginRecord(owner); err != nil {
-		return err
-	}
-	for _, added := range postings {
-		encoder.appendPosting(added.keyID, uint64(added.heightOffset))
+	for _, record := range b.sorter.sortStably(b.owners, bucketBits) {
+		sorted := encoder.sortByKey(b.grouped[starts[record.value]:starts[record.value+1]], len(sortedKeyIDs))
+		for _, keyedHeight := range sorted {
+			encoder.addCount(keyedHeight.keyID(), 1)
+		}
+		if err := encoder.beginRecord(record.owner); err != nil {
+			return err
+		}
+		for _, keyedHeight := range sorted {
+			encoder.appendPosting(keyedHeight.value())
+		}
 	}
 	return nil
+}
+
+// groupByOwner fills b.addresses, and b.grouped by a counting sort. The owner with id i has the postings from
+// starts[i] to starts[i+1].
+func (b *runBuilder) groupByOwner(postings []posting, sortedKeyIDs []uint32) (starts []uint32) {
+	b.addresses.reset()
+	b.ownerIDs = b.ownerIDs[:0]
+	for i := range postings {
+		b.ownerIDs = append(b.ownerIDs, b.addresses.intern(&postings[i].owner))
+	}
+	starts = make([]uint32, len(b.addresses.values)+1)
+	ends := starts[1:]
+	for _, ownerID := range b.ownerIDs {
+		ends[ownerID]++
+	}
+	convertCountsToStarts(ends)
+	b.grouped = slices.Grow(b.grouped[:0], len(postings))[:len(postings)]
+	for i, ownerID := range b.ownerIDs {
+		b.grouped[ends[ownerID]] = newKeyedValue(sortedKeyIDs[postings[i].keyID], postings[i].heightOffset)
+		ends[ownerID]++
+	}
+	return starts
 }

@@ -17,15 +17,15 @@ type ownerSorter[T any] struct {
 // sortStably returns values in ascending order of owner, in a buffer that is valid until the next call. The first
 // sharedBits bits of all hashes must be equal.
 func (s *ownerSorter[T]) sortStably(values []owned[T], sharedBits uint64) []owned[T] {
-	bucketBits := countBits(uint64(len(values)))
+	radixBits := countBits(uint64(len(values)))
 	s.sorted = slices.Grow(s.sorted[:0], len(values))[:len(values)]
-	s.bucketEnds = append(s.bucketEnds[:0], make([]uint32, 1<<bucketBits)...)
+	s.bucketEnds = append(s.bucketEnds[:0], make([]uint32, 1<<radixBits)...)
 	for i := range values {
-		s.bucketEnds[selectPartition(values[i].owner.hash<<sharedBits, bucketBits)]++
+		s.bucketEnds[selectPartition(values[i].owner.hash<<sharedBits, radixBits)]++
 	}
 	convertCountsToStarts(s.bucketEnds)
 	for i := range values {
-		end := &s.bucketEnds[selectPartition(values[i].owner.hash<<sharedBits, bucketBits)]
+		end := &s.bucketEnds[selectPartition(values[i].owner.hash<<sharedBits, radixBits)]
 		s.sorted[*end] = values[i]
 		*end++
 	}
@@ -48,4 +48,45 @@ func convertCountsToStarts(counts []uint32) {
 		counts[i] = total
 		total += count
 	}
+}
+
+// keyedValue packs a key id and a 32-bit value so that they sort in that order.
+type keyedValue uint64
+
+func newKeyedValue(keyID, value uint32) keyedValue { return keyedValue(keyID)<<32 | keyedValue(value) }
+
+func (v keyedValue) keyID() uint64 { return uint64(v >> 32) }
+func (v keyedValue) value() uint64 { return uint64(uint32(v)) }
+
+// minRadixSortLength is the length from which a radix sort is faster than a comparison sort.
+const minRadixSortLength = 48
+
+// keySorter sorts the postings or lists of one record, and reuses its buffer between calls.
+type keySorter struct {
+	scratch []keyedValue
+}
+
+// sortByKey returns values in ascending order. Their value parts must already ascend, and their key ids must be below
+// keyCount. It overwrites values, and the result is valid until the next call.
+func (s *keySorter) sortByKey(values []keyedValue, keyCount int) []keyedValue {
+	if len(values) < minRadixSortLength {
+		slices.Sort(values)
+		return values
+	}
+	s.scratch = slices.Grow(s.scratch[:0], len(values))
+	sorted := s.scratch[:len(values)]
+	for shift := uint64(32); shift < 32+countBits(uint64(keyCount)); shift += 8 {
+		var ends [256]uint32
+		for _, value := range values {
+			ends[uint8(value>>(shift%64))]++
+		}
+		convertCountsToStarts(ends[:])
+		for _, value := range values {
+			end := &ends[uint8(value>>(shift%64))]
+			sorted[*end] = value
+			*end++
+		}
+		values, sorted = sorted, values
+	}
+	return values
 }
