@@ -14,6 +14,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
@@ -54,6 +56,22 @@ func NewHTTPClient(caCertificate string) (*http.Client, error) {
 		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,
 	}}, nil
+}
+
+// NewSources returns a client of each source URL.
+func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServiceClient, error) {
+	httpClient, err := NewHTTPClient(caCertificate)
+	if err != nil {
+		return nil, err
+	}
+	var sources []bcrv1connect.SourceServiceClient
+	for _, url := range urls {
+		if _, err := genesis.ParseURL(url); err != nil {
+			return nil, fmt.Errorf("source %w", err)
+		}
+		sources = append(sources, bcrv1connect.NewSourceServiceClient(httpClient, url, WithDefaults()))
+	}
+	return sources, nil
 }
 
 // WithDefaults returns the options of a generated client that calls one server, without retries. Its unary

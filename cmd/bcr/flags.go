@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -81,18 +80,11 @@ func (f *connectionFlags) newSources() ([]bcrv1connect.SourceServiceClient, erro
 	if len(f.sourceURLs) == 0 {
 		return nil, errors.New("no source is named: set --source or BCR_SOURCE")
 	}
-	httpClient, err := f.newHTTPClient()
+	config, err := f.getClientConfig()
 	if err != nil {
 		return nil, err
 	}
-	var sources []bcrv1connect.SourceServiceClient
-	for _, url := range f.sourceURLs {
-		if _, err := genesis.ParseURL(url); err != nil {
-			return nil, fmt.Errorf("source %w", err)
-		}
-		sources = append(sources, bcrv1connect.NewSourceServiceClient(httpClient, url, client.WithDefaults()))
-	}
-	return sources, nil
+	return client.NewSources(f.sourceURLs, config.CACertificate)
 }
 
 // newSource returns a client of the first source.

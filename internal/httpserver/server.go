@@ -12,12 +12,16 @@ import (
 
 	"github.com/rs/cors"
 	"github.com/spf13/pflag"
+	"golang.org/x/net/netutil"
 )
 
 const (
 	readHeaderTimeout    = 10 * time.Second
 	idleTimeout          = 2 * time.Minute
 	drainTimeout         = 3 * time.Second
+	writeByteTimeout     = 10 * time.Second
+	maxConnections       = 16_000
+	receiveBufferBytes   = 4<<20 - 1
 	maxHeaderBytes       = 32 << 10
 	maxConcurrentStreams = 1000
 	preflightMaxAge      = 2 * time.Hour
@@ -39,24 +43,27 @@ func (c *Config) BindFlags(flags *pflag.FlagSet, defaultAddress string) {
 
 // Listen opens the listener. Without a certificate it accepts only a loopback address.
 func Listen(config Config) (net.Listener, error) {
-	if config.CertificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(config.CertificateFile, config.KeyFile)
-		if err != nil {
-			return nil, fmt.Errorf("load TLS certificate %s: %w", config.CertificateFile, err)
-		}
-		return tls.Listen("tcp", config.Address, &tls.Config{
-			Certificates: []tls.Certificate{certificate},
-			NextProtos:   []string{"h2", "http/1.1"},
-		})
-	}
 	address, err := net.ResolveTCPAddr("tcp", config.Address)
 	if err != nil {
 		return nil, fmt.Errorf("listen address: %w", err)
 	}
-	if !address.IP.IsLoopback() {
+	if config.CertificateFile == "" && !address.IP.IsLoopback() {
 		return nil, fmt.Errorf("listen address %q is not loopback, so it needs TLS: set --tls-certificate and --tls-key", config.Address)
 	}
-	return net.Listen("tcp", address.String())
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return nil, err
+	}
+	listener = netutil.LimitListener(listener, maxConnections)
+	if config.CertificateFile == "" {
+		return listener, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(config.CertificateFile, config.KeyFile)
+	if err != nil {
+		listener.Close()
+		return nil, fmt.Errorf("load TLS certificate %s: %w", config.CertificateFile, err)
+	}
+	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}), nil
 }
 
 // Serve serves HTTP/1.1 and HTTP/2 until ctx ends, and then gives active requests drainTimeout to finish.
@@ -72,8 +79,13 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 			ExposedHeaders: []string{"*"},
 			MaxAge:         int(preflightMaxAge.Seconds()),
 		}).Handler(handler),
-		Protocols:         &protocols,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams},
+		Protocols: &protocols,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxConcurrentStreams,
+			MaxReceiveBufferPerConnection: receiveBufferBytes,
+			MaxReceiveBufferPerStream:     receiveBufferBytes,
+			WriteByteTimeout:              writeByteTimeout,
+		},
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

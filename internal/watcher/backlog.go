@@ -1,0 +1,182 @@
+package watcher
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common/prque"
+	"golang.org/x/sync/semaphore"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// maxBacklogClaims bounds a watcher's memory: with this many unresolved claims it stops reading the feed.
+const maxBacklogClaims = 1 << 18
+
+// task is unresolved claims in seal order: a batch to count, or one disputed claim. Whoever took it from the
+// backlog owns it, and changes claims only through the backlog.
+type task struct {
+	claims       []sealedClaim
+	priority     uint64
+	failureCount int
+}
+
+// backlog holds every claim that was received and is not yet resolved.
+//
+// Invariant: a received claim that is in no task is complete, or is settled with its omissions stored. The
+// watermark and the cursor are derived from that alone.
+type backlog struct {
+	capacity *semaphore.Weighted
+	wakeup   chan struct{}
+
+	mutex sync.Mutex
+	tasks map[*task]int64 // The value is the capacity that the task holds.
+	queue *prque.Prque[int64, *task]
+	// settled holds the statuses of the claims that are known to be no longer open.
+	settled     map[uint64]bcrv1.ClaimStatus
+	received    cursor
+	commitIndex uint64
+	sealIndex   uint64
+	clockMs     uint64
+}
+
+// progress is a snapshot of a backlog.
+type progress struct {
+	// received is the next claim of the feed, and resolved is the oldest one that still needs work.
+	received, resolved cursor
+	// watermark is a commit index at or before which every sealed claim is complete or settled.
+	watermark uint64
+	// sealIndex is at least the commit index of the latest seal received.
+	sealIndex       uint64
+	unresolvedCount int
+	// remainingMs is the least window left on an open claim that is unresolved, or +Inf.
+	remainingMs float64
+}
+
+func newBacklog(start cursor) *backlog {
+	return &backlog{
+		capacity: semaphore.NewWeighted(maxBacklogClaims),
+		wakeup:   make(chan struct{}, 1),
+		tasks:    map[*task]int64{},
+		queue:    prque.New[int64, *task](nil),
+		settled:  map[uint64]bcrv1.ClaimStatus{},
+		received: start,
+	}
+}
+
+// receive records one response of the feed. It blocks while the backlog is full.
+func (b *backlog) receive(ctx context.Context, response *bcrv1.StreamSweepResponse, claims []sealedClaim, priority uint64) error {
+	if err := b.capacity.Acquire(ctx, int64(len(claims))); err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(claims) > 0 {
+		batch := &task{claims: claims, priority: priority}
+		b.tasks[batch] = int64(len(claims))
+		b.enqueue(batch)
+		b.sealIndex = max(b.sealIndex, claims[len(claims)-1].CommitIndex)
+	}
+	if b.commitIndex == 0 {
+		// The claims before the starting cursor were resolved earlier, but may not have been reported.
+		b.sealIndex = max(b.sealIndex, response.GetCommitIndex())
+	}
+	for _, sequence := range response.GetRefutedSequences() {
+		b.settled[sequence] = statusRefuted
+	}
+	b.received = cursor{RegistryEpoch: response.GetRegistryEpoch(), Sequence: response.GetNextSequence()}
+	b.commitIndex = max(b.commitIndex, response.GetCommitIndex())
+	b.clockMs = max(b.clockMs, response.GetClockMs())
+	return nil
+}
+
+// takeNext blocks until a batch is queued, and returns the one with the lowest priority value.
+func (b *backlog) takeNext(ctx context.Context) (*task, error) {
+	for ctx.Err() == nil {
+		b.mutex.Lock()
+		if !b.queue.Empty() {
+			defer b.mutex.Unlock()
+			return b.queue.PopItem(), nil
+		}
+		b.mutex.Unlock()
+		select {
+		case <-b.wakeup:
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// split gives one claim of batch a task of its own, which is not queued.
+func (b *backlog) split(batch *task, sealed sealedClaim) *task {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	single := &task{claims: []sealedClaim{sealed}}
+	b.tasks[single] = 1
+	b.tasks[batch]--
+	return single
+}
+
+// finish resolves every claim of a task.
+func (b *backlog) finish(finished *task) {
+	b.requeue(finished, nil)
+}
+
+// requeue resolves every claim of a task but remaining, and queues those again.
+func (b *backlog) requeue(current *task, remaining []sealedClaim) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.capacity.Release(b.tasks[current] - int64(len(remaining)))
+	if len(remaining) == 0 {
+		delete(b.tasks, current)
+		return
+	}
+	current.claims, b.tasks[current] = remaining, int64(len(remaining))
+	b.enqueue(current)
+}
+
+func (b *backlog) enqueue(batch *task) {
+	b.queue.Push(batch, -int64(batch.priority))
+	select {
+	case b.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// setStatus records that a claim is settled, so that it no longer holds the watermark.
+func (b *backlog) setStatus(sequence uint64, status bcrv1.ClaimStatus) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.settled[sequence] = status
+}
+
+// getStatus returns the last known status of an unresolved claim.
+func (b *backlog) getStatus(sequence uint64) bcrv1.ClaimStatus {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return cmp.Or(b.settled[sequence], statusOpen)
+}
+
+// getProgress also forgets the statuses of resolved claims.
+func (b *backlog) getProgress() progress {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	result := progress{received: b.received, resolved: b.received, watermark: b.commitIndex, sealIndex: b.sealIndex, remainingMs: math.Inf(1)}
+	stillSettled := map[uint64]bcrv1.ClaimStatus{}
+	for unresolved := range b.tasks {
+		result.unresolvedCount += len(unresolved.claims)
+		result.resolved.Sequence = min(result.resolved.Sequence, unresolved.claims[0].Sequence)
+		for _, sealed := range unresolved.claims {
+			if status, ok := b.settled[sealed.Sequence]; ok {
+				stillSettled[sealed.Sequence] = status
+				continue
+			}
+			result.watermark = min(result.watermark, sealed.CommitIndex-1)
+			result.remainingMs = min(result.remainingMs, float64(sealed.DeadlineClockMs)-float64(b.clockMs))
+		}
+	}
+	b.settled = stillSettled
+	return result
+}

@@ -1,0 +1,189 @@
+package watcher_test
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+func scanChain(chain *ledgertest.Chain, scope claim.Scope) []ledger.Position {
+	var positions []ledger.Position
+	var block ledger.Block
+	for height := scope.FromHeight; height <= scope.ThroughHeight && chain.ReadBlock(height, &block) == nil; height++ {
+		for i := range block.Events {
+			if scope.Contains(&block.Events[i]) {
+				positions = append(positions, block.Events[i].Position)
+			}
+		}
+	}
+	return positions
+}
+
+// fakeIndex scans the chain, and silently lacks the events at missingHeight.
+type fakeIndex struct {
+	index.Index
+	chain         *ledgertest.Chain
+	missingHeight uint64
+	headHeight    atomic.Uint64
+}
+
+func (f *fakeIndex) scan(scope claim.Scope) []ledger.Position {
+	return slices.DeleteFunc(scanChain(f.chain, scope), func(position ledger.Position) bool { return position.Height == f.missingHeight })
+}
+
+func (f *fakeIndex) CountEvents(_ context.Context, scopes []claim.Scope, results []index.CountResult) {
+	for i, scope := range scopes {
+		results[i] = index.CountResult{Count: uint64(len(f.scan(scope)))}
+		if scope.ThroughHeight > f.headHeight.Load() {
+			results[i] = index.CountResult{Err: apierror.New(apierror.RangeNotCovered, "past the head")}
+		}
+	}
+}
+
+// ListHeights relies on one event per block.
+func (f *fakeIndex) ListHeights(_ context.Context, scope claim.Scope, limit index.Limit) ([]index.HeightCount, error) {
+	var heights []index.HeightCount
+	for _, position := range f.scan(scope) {
+		heights = append(heights, index.HeightCount{Height: position.Height, Count: 1})
+	}
+	return heights[max(0, len(heights)-int(limit.EventCount)):], nil
+}
+
+type fakeSource struct {
+	bcrv1connect.SourceServiceClient
+	chain         *ledgertest.Chain
+	isWithholding atomic.Bool
+	requestCount  atomic.Int64
+}
+
+func (f *fakeSource) ProveEvents(_ context.Context, request *bcrv1.ProveEventsRequest) (*bcrv1.ProveEventsResponse, error) {
+	f.requestCount.Add(1)
+	response := &bcrv1.ProveEventsResponse{}
+	scope, err := claim.ScopeFromProto(request.GetScope())
+	if err != nil || f.isWithholding.Load() {
+		return response, err
+	}
+	for _, position := range scanChain(f.chain, scope) {
+		if !slices.Contains(request.GetExcludedLogIndexes(), position.LogIndex) {
+			response.Proofs = append(response.Proofs, f.chain.ProveEvent(position, request.GetCheckpointHeight()).ToProto())
+		}
+	}
+	return response, nil
+}
+
+const (
+	feedInterval  = 10 * time.Millisecond
+	commitLatency = 10 * time.Millisecond
+)
+
+type fakeClaim struct {
+	record    claim.SweepRecord
+	positions claim.Positions
+	status    bcrv1.ClaimStatus
+}
+
+// fakeRegistry seals the claim with sequence n at commit index n.
+type fakeRegistry struct {
+	checkpoint ledger.Checkpoint
+	filter     *claim.Filter
+	designated string
+
+	mutex           sync.Mutex
+	epoch           uint64
+	claims          []fakeClaim
+	refuted         []uint64
+	evidenceHeights []uint64
+	watermark       uint64
+	startSequence   uint64
+}
+
+// readLocked returns the value of one of the registry's fields.
+func readLocked[Value any](registry *fakeRegistry, field *Value) Value {
+	registry.mutex.Lock()
+	defer registry.mutex.Unlock()
+	return *field
+}
+
+func (f *fakeRegistry) FollowSweep(ctx context.Context, request *bcrv1.StreamSweepRequest, handle func(*bcrv1.StreamSweepResponse) error) error {
+	if cmp.Or(request.GetRegistryEpoch(), f.epoch) != f.epoch {
+		return apierror.New(apierror.WrongEpoch, "wrong epoch")
+	}
+	next, refutedCount := max(request.GetFromSequence(), 1), 0
+	for {
+		f.mutex.Lock()
+		f.startSequence = request.GetFromSequence()
+		response := &bcrv1.StreamSweepResponse{
+			CommitIndex:      uint64(len(f.claims)),
+			RegistryEpoch:    f.epoch,
+			Filters:          []*bcrv1.SweepFilter{{FilterId: 1, Encoded: f.filter.Encode()}},
+			NextSequence:     uint64(len(f.claims)) + 1,
+			RefutedSequences: f.refuted[refutedCount:],
+		}
+		for _, sealed := range f.claims[next-1:] {
+			response.Records = claim.AppendSweepRecords(response.Records, []claim.SweepRecord{sealed.record})
+		}
+		next, refutedCount = response.GetNextSequence(), len(f.refuted)
+		f.mutex.Unlock()
+		if err := cmp.Or(handle(response), wait.Sleep(ctx, feedInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *fakeRegistry) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
+	progress := &bcrv1.WatcherProgress{Watcher: f.designated, CommitIndex: readLocked(f, &f.watermark)}
+	return &bcrv1.GetRegistryResponse{RegistryId: registryID.Hex(), DesignatedWatchers: []*bcrv1.WatcherProgress{progress}}, nil
+}
+
+func (f *fakeRegistry) GetClaim(_ context.Context, request *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	sealed := f.claims[request.GetSequence()-1]
+	return &bcrv1.GetClaimResponse{
+		Claim:     &bcrv1.SealedClaim{ClaimId: strconv.FormatUint(request.GetSequence(), 10), Status: sealed.status, Checkpoint: f.checkpoint.ToProto()},
+		Positions: sealed.positions,
+	}, nil
+}
+
+func (f *fakeRegistry) Refute(_ context.Context, request *bcrv1.RefuteRequest) (*bcrv1.RefuteResponse, error) {
+	sequence, err := strconv.ParseUint(request.GetClaimId(), 10, 64)
+	if err != nil {
+		return nil, err
+	}
+	time.Sleep(commitLatency)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.claims[sequence-1].status != statusOpen {
+		return nil, apierror.New(apierror.ClaimSettled, "settled")
+	}
+	f.claims[sequence-1].status = bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
+	f.refuted = append(f.refuted, sequence)
+	return &bcrv1.RefuteResponse{}, nil
+}
+
+func (f *fakeRegistry) SubmitEvidence(_ context.Context, request *bcrv1.SubmitEvidenceRequest) (*bcrv1.SubmitEvidenceResponse, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.evidenceHeights = append(f.evidenceHeights, request.GetProof().GetEvent().GetPosition().GetHeight())
+	return &bcrv1.SubmitEvidenceResponse{}, nil
+}
+
+func (f *fakeRegistry) ReportSweep(_ context.Context, request *bcrv1.ReportSweepRequest) (*bcrv1.ReportSweepResponse, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.watermark = max(f.watermark, request.GetWatermark().GetCommitIndex())
+	return &bcrv1.ReportSweepResponse{}, nil
+}

@@ -1,0 +1,103 @@
+package watcher
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// attemptTimeout is short so that a silent replica costs a refutation little of its window.
+const attemptTimeout = 750 * time.Millisecond
+
+// Identity is one watcher's account. Key is nil for a watcher that only refutes.
+type Identity struct {
+	Payee common.Address
+	Key   *ecdsa.PrivateKey
+}
+
+// HostConfig configures a process of watchers, each with its own account, connection and cursor.
+type HostConfig struct {
+	Genesis    *genesis.Genesis
+	Identities []Identity
+	Client     client.Config
+	Sources    []bcrv1connect.SourceServiceClient
+	// IndexLocations has one location per index, in the form of remote.Open.
+	IndexLocations []string
+	// DataDirectory holds the cursors. It may be empty.
+	DataDirectory string
+	// Monitoring serves metrics and probes, unless its address is empty.
+	Monitoring httpserver.Config
+	Logger     *slog.Logger
+}
+
+// RunHost runs the watchers until ctx ends or one of them fails.
+func RunHost(ctx context.Context, host HostConfig) error {
+	httpClient, err := client.NewHTTPClient(host.Client.CACertificate)
+	if err != nil {
+		return err
+	}
+	indexes := &IndexSet{}
+	for _, location := range host.IndexLocations {
+		opened, closeIndex, err := remote.Open(httpClient, location)
+		if err != nil {
+			return fmt.Errorf("open index %s: %w", location, err)
+		}
+		defer closeIndex() //nolint:errcheck // The index is read-only.
+		indexes.Add(location, opened)
+	}
+	if host.DataDirectory != "" {
+		if err := os.MkdirAll(host.DataDirectory, 0o700); err != nil {
+			return err
+		}
+	}
+	metrics := httpserver.NewMetrics()
+	shared := Config{Genesis: host.Genesis, Sources: host.Sources, Indexes: indexes, Metrics: NewMetrics(metrics)}
+	group, ctx := errgroup.WithContext(ctx)
+	if host.Monitoring.Address != "" {
+		listener, err := httpserver.Listen(host.Monitoring)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error { return httpserver.Serve(ctx, listener, httpserver.NewMux(metrics, indexes.CheckTrusted)) })
+	}
+	host.Logger.Info("watching", "registry_id", host.Genesis.RegistryID, "watcher_count", len(host.Identities))
+	for _, identity := range host.Identities {
+		group.Go(func() error { return host.runWatcher(ctx, shared, identity) })
+	}
+	return group.Wait()
+}
+
+func (h HostConfig) runWatcher(ctx context.Context, config Config, identity Identity) error {
+	// The payee picks the first replica, which spreads the watchers evenly.
+	urls := h.Client.ReplicaURLs
+	firstIndex := int(identity.Payee[common.AddressLength-1]) % len(urls)
+	h.Client.ReplicaURLs = slices.Concat(urls[firstIndex:], urls[:firstIndex])
+	h.Client.AttemptTimeout = attemptTimeout
+	registry, err := client.New(h.Client)
+	if err != nil {
+		return err
+	}
+	defer registry.Close()
+	name := ledger.FormatAddress(identity.Payee)
+	config.Registry, config.Payee, config.Key = registry, identity.Payee, identity.Key
+	config.Logger = h.Logger.With("watcher", name)
+	if h.DataDirectory != "" {
+		config.CursorPath = filepath.Join(h.DataDirectory, name+".cursor")
+	}
+	return Run(ctx, config)
+}

@@ -1,0 +1,125 @@
+package watcher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index"
+)
+
+const (
+	// queryTimeout bounds one call to an index or a source.
+	queryTimeout = 5 * time.Second
+	// timedOutIndexPause is how long an index that timed out is skipped, if there is another one.
+	timedOutIndexPause = 30 * time.Second
+)
+
+// IndexSet is the indexes in which every claim is counted. Add them all before the first watcher starts.
+type IndexSet struct {
+	indexes []*namedIndex
+}
+
+type namedIndex struct {
+	index.Index
+	name string
+	// isFaulty is set once the index has lacked a proven event. Its surpluses are still pursued, because a
+	// refutation proves itself, but it no longer shows a claim complete.
+	isFaulty atomic.Bool
+	isPaused atomic.Bool
+}
+
+// Add adds an index. name identifies it in errors.
+func (s *IndexSet) Add(name string, added index.Index) {
+	s.indexes = append(s.indexes, &namedIndex{Index: added, name: name})
+}
+
+// CheckTrusted returns an error if every index has proven faulty.
+func (s *IndexSet) CheckTrusted() error {
+	if slices.ContainsFunc(s.indexes, func(candidate *namedIndex) bool { return !candidate.isFaulty.Load() }) {
+		return nil
+	}
+	return errors.New("every index lacks proven events")
+}
+
+// checkResult combines what the indexes say about one claim. A surplus outranks isComplete.
+type checkResult struct {
+	// isComplete reports that an index that is not faulty counted exactly the members.
+	isComplete bool
+	// surplus is the largest excess of a count over the member count.
+	surplus uint64
+	// deficientIndex is not yet marked faulty, but counted fewer events than the claim has members.
+	deficientIndex *namedIndex
+	// err is why an index could not check the claim.
+	err error
+}
+
+// isOutage reports whether the claim is unchecked for a reason that has nothing to do with the claim.
+func (r checkResult) isOutage() bool {
+	return r.deficientIndex == nil && apierror.ReasonOf(r.err) != apierror.RangeNotCovered
+}
+
+var errFaultyIndex = errors.New("the index is faulty")
+
+func (r *checkResult) addCount(source *namedIndex, count index.CountResult, memberCount uint64) {
+	switch {
+	case count.Err != nil:
+		r.err = fmt.Errorf("index %s: %w", source.name, count.Err)
+	case count.Count > memberCount:
+		r.surplus = max(r.surplus, count.Count-memberCount)
+	case source.isFaulty.Load():
+		r.err = errFaultyIndex
+	case count.Count < memberCount:
+		r.deficientIndex = source
+	default:
+		r.isComplete = true
+	}
+}
+
+// checker holds the buffers of one goroutine's checks.
+type checker struct {
+	indexes  []*namedIndex
+	sourceID common.Hash
+	scopes   []claim.Scope
+	counts   []index.CountResult
+	results  []checkResult
+}
+
+func (s *IndexSet) newChecker(sourceID common.Hash) *checker {
+	return &checker{indexes: s.indexes, sourceID: sourceID}
+}
+
+// checkClaims returns one result per claim, valid until the next call.
+func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []checkResult {
+	c.scopes, c.results = c.scopes[:0], c.results[:0]
+	for _, sealed := range claims {
+		c.scopes, c.results = append(c.scopes, sealed.getScope(c.sourceID)), append(c.results, checkResult{})
+	}
+	c.counts = slices.Grow(c.counts[:0], len(claims))[:len(claims)]
+	for _, source := range c.indexes {
+		if source.isPaused.Load() {
+			continue
+		}
+		c.countEvents(ctx, source)
+		for i, count := range c.counts {
+			c.results[i].addCount(source, count, uint64(claims[i].MemberCount))
+		}
+	}
+	return c.results
+}
+
+func (c *checker) countEvents(ctx context.Context, source *namedIndex) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	source.CountEvents(ctx, c.scopes, c.counts)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && len(c.indexes) > 1 && !source.isPaused.Swap(true) {
+		time.AfterFunc(timedOutIndexPause, func() { source.isPaused.Store(false) })
+	}
+}

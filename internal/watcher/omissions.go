@@ -1,0 +1,172 @@
+package watcher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+var errUnprovenSurplus = errors.New("no source proves an event that the index counts")
+
+// omissionFinder locates one claim's omissions in the watcher's indexes, and has the sources prove them.
+type omissionFinder struct {
+	*Config
+	claimID    string
+	status     bcrv1.ClaimStatus
+	scope      claim.Scope
+	checkpoint ledger.Checkpoint
+	positions  claim.Positions
+	members    []ledger.Position
+}
+
+// readClaim reads a claim from any replica that has applied its seal. A status of open may be stale.
+func (w *watcher) readClaim(ctx context.Context, sealed sealedClaim) (*bcrv1.GetClaimResponse, error) {
+	return w.Registry.GetClaim(ctx, &bcrv1.GetClaimRequest{
+		Consistency:      &bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: sealed.CommitIndex}},
+		Sequence:         sealed.Sequence,
+		IncludePositions: true,
+	})
+}
+
+func (w *watcher) newOmissionFinder(ctx context.Context, sealed sealedClaim) (*omissionFinder, error) {
+	response, err := w.readClaim(ctx, sealed)
+	if err != nil {
+		return nil, err
+	}
+	finder := &omissionFinder{
+		Config:    &w.Config,
+		claimID:   response.GetClaim().GetClaimId(),
+		status:    response.GetClaim().GetStatus(),
+		scope:     sealed.getScope(w.Genesis.Source.ID),
+		positions: response.GetPositions(),
+	}
+	if finder.checkpoint, err = ledger.CheckpointFromProto(response.GetClaim().GetCheckpoint()); err != nil {
+		return nil, err
+	}
+	finder.members, err = finder.positions.Decode()
+	return finder, err
+}
+
+// proveLatestOmissions returns at least one proof, from the latest block in which an index has a surplus.
+func (f *omissionFinder) proveLatestOmissions(ctx context.Context) ([]*bcrv1.EventProof, error) {
+	failure := errUnprovenSurplus
+	for _, candidate := range f.Indexes.indexes {
+		if candidate.isPaused.Load() {
+			continue
+		}
+		queryCtx, cancel := context.WithTimeout(ctx, queryTimeout)
+		height, found, err := index.FindLatestSurplus(queryCtx, candidate, f.scope, f.members)
+		cancel()
+		var proofs []*bcrv1.EventProof
+		if found {
+			proofs, err = f.proveBlock(ctx, height)
+		}
+		if len(proofs) > 0 {
+			return proofs, nil
+		}
+		if err != nil {
+			failure = err
+		}
+	}
+	return nil, failure
+}
+
+// proveLatestOfEachTerm proves the latest event of each term, unless it is a member. It fails if no index
+// answers.
+func (f *omissionFinder) proveLatestOfEachTerm(ctx context.Context) ([]*bcrv1.EventProof, error) {
+	heights := map[uint64]bool{}
+	var errs []error
+	for _, candidate := range f.Indexes.indexes {
+		if err := f.addLatestHeights(ctx, candidate, heights); err != nil {
+			errs = append(errs, fmt.Errorf("index %s: %w", candidate.name, err))
+		}
+	}
+	if len(errs) == len(f.Indexes.indexes) {
+		return nil, errors.Join(errs...)
+	}
+	var proofs []*bcrv1.EventProof
+	for height := range heights {
+		blockProofs, err := f.proveBlock(ctx, height)
+		if err != nil {
+			return nil, err
+		}
+		proofs = append(proofs, blockProofs...)
+	}
+	return proofs, nil
+}
+
+func (f *omissionFinder) addLatestHeights(ctx context.Context, source index.Index, heights map[uint64]bool) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	terms := f.scope.Filter.Terms()
+	scopes := make([]claim.Scope, len(terms))
+	for i := range terms {
+		filter, err := claim.NewFilter([]claim.Term{terms[i]})
+		if err != nil {
+			return err
+		}
+		scopes[i] = f.scope
+		scopes[i].Filter = filter
+	}
+	counts := make([]index.CountResult, len(scopes))
+	source.CountEvents(ctx, scopes, counts)
+	for i, count := range counts {
+		if count.Err == nil && count.Count == 0 {
+			continue
+		}
+		latest, err := source.ListHeights(ctx, scopes[i], index.Limit{EventCount: 1, Latest: true})
+		if err != nil {
+			return err
+		}
+		for _, block := range latest {
+			heights[block.Height] = true
+		}
+	}
+	return nil
+}
+
+// proveBlock returns verified proofs of omissions at height, from the first source that has any. It returns
+// none if every source says that there is none.
+func (f *omissionFinder) proveBlock(ctx context.Context, height uint64) ([]*bcrv1.EventProof, error) {
+	scope := f.scope
+	scope.FromHeight, scope.ThroughHeight = height, height
+	request := &bcrv1.ProveEventsRequest{
+		Scope:              scope.ToEncodedProto(),
+		CheckpointHeight:   f.checkpoint.Height,
+		ExcludedLogIndexes: index.ListLogIndexes(f.members, height),
+	}
+	var errs []error
+	for _, source := range f.Sources {
+		proofs, err := f.fetchProofs(ctx, source, request)
+		if len(proofs) > 0 {
+			return proofs, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, errors.Join(errs...)
+}
+
+func (f *omissionFinder) fetchProofs(ctx context.Context, source bcrv1connect.SourceServiceClient, request *bcrv1.ProveEventsRequest) ([]*bcrv1.EventProof, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	response, err := source.ProveEvents(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, message := range response.GetProofs() {
+		proof, err := ledger.EventProofFromProto(message)
+		if err == nil {
+			err = f.scope.VerifyOmission(f.Genesis.Source, f.checkpoint, f.positions, &proof)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the source returned an invalid proof: %w", err)
+		}
+	}
+	return response.GetProofs(), nil
+}
