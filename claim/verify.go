@@ -96,6 +96,7 @@ type memberVerifier struct {
 	nodes      []common.Hash
 	// lastMatches[group][slot] is 1 plus the offset in Members of the last such match, or 0.
 	lastMatches [][Data7 + 1]uint32
+	hasher      merkle.LeafHasher
 	batch       merkle.Batch
 	// firstMembers has the index of the first member of each block in batch.
 	firstMembers []int
@@ -107,7 +108,8 @@ var memberVerifiers = sync.Pool{New: func() any { return new(memberVerifier) }}
 
 // readMembers decodes and hashes memberCount members from the start of packed, and checks their order and scope.
 func (v *memberVerifier) readMembers(scope *Scope, memberCount int, packed []byte) (Members, error) {
-	v.positions, v.logIndexes, v.leaves = v.positions[:0], v.logIndexes[:0], v.leaves[:0]
+	v.positions, v.logIndexes = v.positions[:0], v.logIndexes[:0]
+	v.hasher.Reset()
 	v.lastMatches = append(v.lastMatches[:0], make([][Data7 + 1]uint32, len(scope.Filter.groups))...)
 	var event ledger.Event
 	offset := 0
@@ -129,9 +131,10 @@ func (v *memberVerifier) readMembers(scope *Scope, memberCount int, packed []byt
 		end := len(packed) - len(rest)
 		v.positions = append(v.positions, event.Position)
 		v.logIndexes = append(v.logIndexes, event.LogIndex)
-		v.leaves = append(v.leaves, merkle.HashLeaf(packed[offset:end]))
+		v.hasher.Add(packed[offset:end])
 		offset = end
 	}
+	v.leaves = v.hasher.Flush()
 	return slices.Clip(packed[:offset]), nil
 }
 

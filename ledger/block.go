@@ -56,32 +56,29 @@ func (b *Block) Validate() error {
 	return nil
 }
 
-var leafBuffers = sync.Pool{New: func() any { return new([]common.Hash) }}
+var leafHashers = sync.Pool{New: func() any { return new(merkle.LeafHasher) }}
 
-// hashLeaves returns the block's leaves in a buffer, which the caller puts back in leafBuffers.
-func (b *Block) hashLeaves() *[]common.Hash {
-	buffer := leafBuffers.Get().(*[]common.Hash)
-	leaves := (*buffer)[:0]
+func (b *Block) hashLeaves(hasher *merkle.LeafHasher) []common.Hash {
+	hasher.Reset()
 	var packed [MaxPackedEventSize]byte
 	for i := range b.Events {
-		leaves = append(leaves, merkle.HashLeaf(b.Events[i].AppendPacked(packed[:0])))
+		hasher.Add(b.Events[i].AppendPacked(packed[:0]))
 	}
-	*buffer = leaves
-	return buffer
+	return hasher.Flush()
 }
 
 // EventsRoot returns the root of the block's events tree. It does not allocate.
 func (b *Block) EventsRoot() common.Hash {
-	leaves := b.hashLeaves()
-	defer leafBuffers.Put(leaves)
-	return merkle.ComputeRoot(*leaves)
+	hasher := leafHashers.Get().(*merkle.LeafHasher)
+	defer leafHashers.Put(hasher)
+	return merkle.ComputeRoot(b.hashLeaves(hasher))
 }
 
 // BuildTree replaces tree with the block's events tree.
 func (b *Block) BuildTree(tree *merkle.Tree) {
-	leaves := b.hashLeaves()
-	defer leafBuffers.Put(leaves)
-	tree.Build(*leaves)
+	hasher := leafHashers.Get().(*merkle.LeafHasher)
+	defer leafHashers.Put(hasher)
+	tree.Build(b.hashLeaves(hasher))
 }
 
 // Header computes the block's header.

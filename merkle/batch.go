@@ -124,8 +124,10 @@ func (b *Batch) reservePairs(pairCount int) []common.Hash {
 // Reset empties the batch and drops its references to proofs.
 func (b *Batch) Reset() {
 	for depth, steps := range b.levels[:] {
-		clear(steps)
-		b.levels[depth] = steps[:0]
+		if len(steps) > 0 {
+			clear(steps)
+			b.levels[depth] = steps[:0]
+		}
 	}
 	b.tops = b.tops[:0]
 }

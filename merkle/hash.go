@@ -18,18 +18,9 @@ const (
 	MaxDepth = 32
 
 	innerNodeSize = 2 * common.HashLength
+	// laneCount is the number of messages that hashLanes hashes at once.
+	laneCount = 16
 )
-
-// HashLeaf returns the leaf for an encoding, which must be self-delimiting. An encoding of 64 bytes gets a
-// zero byte appended, so no leaf has the preimage of an inner node.
-func HashLeaf(encoding []byte) common.Hash {
-	if len(encoding) == innerNodeSize {
-		var padded [innerNodeSize + 1]byte
-		copy(padded[:], encoding)
-		return sha256.Sum256(padded[:])
-	}
-	return sha256.Sum256(encoding)
-}
 
 // ComputeRoot returns the root over leaves, which it overwrites.
 func ComputeRoot(leaves []common.Hash) common.Hash {
@@ -54,9 +45,14 @@ func hashLevel(parents, children []common.Hash) {
 	}
 }
 
-// hashPairs sets parents[i] to the hash of children[2i] and children[2i+1]. parents must not be empty.
+// hashPairs sets parents[i] to the hash of children[2i] and children[2i+1].
 func hashPairs(parents, children []common.Hash) {
-	gohashtree.HashChunks(castHashes(parents), castHashes(children))
+	for ; hasLanes && len(parents) >= laneCount; parents, children = parents[laneCount:], children[2*laneCount:] {
+		hashLanes((*[laneCount]common.Hash)(parents), &children[0][0], 1, true)
+	}
+	if len(parents) > 0 {
+		gohashtree.HashChunks(castHashes(parents), castHashes(children))
+	}
 }
 
 func castHashes(hashes []common.Hash) [][common.HashLength]byte {

@@ -146,3 +146,19 @@ func FuzzMultiproof(f *testing.F) {
 		}
 	})
 }
+
+func TestLeafHasherEqualsHashLeafForEverySize(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{1})
+	var hasher merkle.LeafHasher
+	for firstSize := range 600 {
+		hasher.Reset()
+		var expected []common.Hash
+		for i := range 1 + firstSize%67 {
+			encoding := make([]byte, firstSize+i%3*40)
+			_, _ = random.Read(encoding)
+			hasher.Add(encoding)
+			expected = append(expected, merkle.HashLeaf(encoding))
+		}
+		require.Equal(t, expected, hasher.Flush(), "first size %d", firstSize)
+	}
+}
