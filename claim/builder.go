@@ -20,17 +20,18 @@ const (
 	MaxProvenMembersSize = countSize + MaxMembersSize + MaxMembers*(countSize+maxEventPathLength*common.HashLength)
 )
 
-// ProvenMembers is the members of a claim with their proofs: the member count, the Members, and for each
-// block with a member its event count and one multiproof. It is empty for a claim without members.
+// ProvenMembers is the members of a claim with their proofs: the member count, the Members, the event
+// count of each block with a member, and each such block's multiproof. It is empty for a claim without members.
 type ProvenMembers []byte
 
 // Builder assembles ProvenMembers from blocks in ascending order. It checks nothing; Claim.VerifyMembers
 // does. The zero value is empty, and a Builder belongs to one goroutine.
 type Builder struct {
-	members []byte
-	proofs  []byte
-	leaves  []common.Hash
-	tree    merkle.Tree
+	members     []byte
+	eventCounts []byte
+	proofs      []byte
+	leaves      []common.Hash
+	tree        merkle.Tree
 }
 
 // AddBlock adds the events of block at logIndexes, which must be ascending. It keeps no reference to block.
@@ -42,7 +43,8 @@ func (b *Builder) AddBlock(block *ledger.Block, logIndexes []uint32) {
 		b.addMember(&block.Events[logIndex])
 	}
 	block.BuildTree(&b.tree)
-	b.proofs = b.tree.AppendMultiproof(binary.BigEndian.AppendUint32(b.proofs, uint32(len(block.Events))), logIndexes)
+	b.eventCounts = binary.BigEndian.AppendUint32(b.eventCounts, uint32(len(block.Events)))
+	b.proofs = b.tree.AppendMultiproof(b.proofs, logIndexes)
 }
 
 // AddProven adds events of one block of eventCount events, with their multiproof.
@@ -50,7 +52,8 @@ func (b *Builder) AddProven(events []ledger.Event, eventCount uint32, multiproof
 	for i := range events {
 		b.addMember(&events[i])
 	}
-	b.proofs = append(binary.BigEndian.AppendUint32(b.proofs, eventCount), multiproof...)
+	b.eventCounts = binary.BigEndian.AppendUint32(b.eventCounts, eventCount)
+	b.proofs = append(b.proofs, multiproof...)
 }
 
 func (b *Builder) addMember(event *ledger.Event) {
@@ -62,6 +65,7 @@ func (b *Builder) addMember(event *ledger.Event) {
 // Append adds the members of other, whose blocks must follow those of b.
 func (b *Builder) Append(other *Builder) {
 	b.members = append(b.members, other.members...)
+	b.eventCounts = append(b.eventCounts, other.eventCounts...)
 	b.proofs = append(b.proofs, other.proofs...)
 	b.leaves = append(b.leaves, other.leaves...)
 }
@@ -77,5 +81,5 @@ func (b *Builder) ProvenMembers() ProvenMembers {
 	if len(b.leaves) == 0 {
 		return nil
 	}
-	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(b.leaves))), b.members, b.proofs)
+	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(b.leaves))), b.members, b.eventCounts, b.proofs)
 }

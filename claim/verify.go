@@ -94,11 +94,13 @@ type memberVerifier struct {
 	logIndexes []uint32
 	leaves     []common.Hash
 	nodes      []common.Hash
+	// blockStarts has the index of the first member of each block.
+	blockStarts []int
 	// lastMatches[group][slot] is 1 plus the offset in Members of the last such match, or 0.
 	lastMatches [][Data7 + 1]uint32
 	hasher      merkle.LeafHasher
 	batch       merkle.Batch
-	// firstMembers has the index of the first member of each block in batch.
+	// firstMembers has the entries of blockStarts whose blocks are in batch.
 	firstMembers []int
 	// roots has the attested events root of each block in batch.
 	roots [blocksPerBatch]common.Hash
@@ -108,7 +110,7 @@ var memberVerifiers = sync.Pool{New: func() any { return new(memberVerifier) }}
 
 // readMembers decodes and hashes memberCount members from the start of packed, and checks their order and scope.
 func (v *memberVerifier) readMembers(scope *Scope, memberCount int, packed []byte) (Members, error) {
-	v.positions, v.logIndexes = v.positions[:0], v.logIndexes[:0]
+	v.positions, v.logIndexes, v.blockStarts = v.positions[:0], v.logIndexes[:0], v.blockStarts[:0]
 	v.hasher.Reset()
 	v.lastMatches = append(v.lastMatches[:0], make([][Data7 + 1]uint32, len(scope.Filter.groups))...)
 	var event ledger.Event
@@ -127,6 +129,9 @@ func (v *memberVerifier) readMembers(scope *Scope, memberCount int, packed []byt
 		}
 		for slot := range slots.All() {
 			v.lastMatches[groupIndex][slot] = uint32(offset) + 1
+		}
+		if index == 0 || event.Height != v.positions[index-1].Height {
+			v.blockStarts = append(v.blockStarts, index)
 		}
 		end := len(packed) - len(rest)
 		v.positions = append(v.positions, event.Position)
@@ -152,18 +157,20 @@ func newOrderError(previous, next ledger.Position) *apierror.Error {
 	return apierror.New(apierror.MemberUnordered, "the event at %s is out of order: the previous member is at %s", next, previous)
 }
 
-// verifyProofs checks that proofs is exactly one valid multiproof for each block with a member.
-func (v *memberVerifier) verifyProofs(proofs []byte, lookup RootLookup) error {
+// verifyProofs checks that packed is exactly the event count and a valid multiproof of each block with a member.
+func (v *memberVerifier) verifyProofs(packed []byte, lookup RootLookup) error {
+	if len(packed) < len(v.blockStarts)*countSize {
+		return v.newProofError(v.blockStarts[len(packed)/countSize], "the proof is missing")
+	}
+	proofs := packed[len(v.blockStarts)*countSize:]
 	v.nodes, v.firstMembers = append(v.nodes[:0], v.leaves...), v.firstMembers[:0]
-	for start, end := 0, 0; start < len(v.positions); start = end {
-		for end < len(v.positions) && v.positions[end].Height == v.positions[start].Height {
-			end++
-		}
-		if len(proofs) < countSize {
-			return v.reportFirstFailure(lookup, start, "the proof is missing")
+	for i, start := range v.blockStarts {
+		end := len(v.positions)
+		if i+1 < len(v.blockStarts) {
+			end = v.blockStarts[i+1]
 		}
 		var err error
-		proofs, err = v.batch.Add(binary.BigEndian.Uint32(proofs), v.logIndexes[start:end], v.nodes[start:end], proofs[countSize:])
+		proofs, err = v.batch.Add(binary.BigEndian.Uint32(packed[i*countSize:]), v.logIndexes[start:end], v.nodes[start:end], proofs)
 		if err != nil {
 			return v.reportFirstFailure(lookup, start, err.Error())
 		}
