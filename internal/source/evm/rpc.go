@@ -24,6 +24,8 @@ const (
 
 	// limitExceededCode is the JSON-RPC error code of a rate limit in EIP-1474.
 	limitExceededCode = -32005
+	// unavailableCode is "resource unavailable" in EIP-1474, which go-ethereum also sends for a timeout.
+	unavailableCode = -32002
 )
 
 // callMethod decodes the result of a JSON-RPC method into result, and retries transient failures.
@@ -52,7 +54,8 @@ func isTransient(err error) bool {
 		return status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status >= http.StatusInternalServerError
 	}
 	if rpcError, ok := errors.AsType[rpc.Error](err); ok {
-		return rpcError.ErrorCode() == limitExceededCode || rpcError.ErrorCode() == http.StatusTooManyRequests
+		code := rpcError.ErrorCode()
+		return code == limitExceededCode || code == unavailableCode || code == http.StatusTooManyRequests
 	}
 	_, isNetworkError := errors.AsType[net.Error](err)
 	return isNetworkError || errors.Is(err, io.ErrUnexpectedEOF)

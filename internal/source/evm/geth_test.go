@@ -1,0 +1,90 @@
+package evm
+
+import (
+	"fmt"
+	"math/big"
+	"net"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	gethsimulated "github.com/ethereum/go-ethereum/ethclient/simulated"
+	"github.com/ethereum/go-ethereum/node"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/source/prover"
+	"github.com/wuyan-lending/bcr/internal/source/sourcetest"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+)
+
+// gethEpochLength is the interval at which go-ethereum's simulated beacon finalizes blocks.
+const gethEpochLength = 32
+
+var aavePool = common.HexToAddress("0x87870Bca3F3fD6335C3F4ce8392D69350B4fA4E2")
+
+// assemblePool returns code that emits Aave's LiquidationCall for the borrower in the first call data word.
+func assemblePool() []byte {
+	const collateralAsset, debtAsset, dataLength = 1, 2, 128
+	topic0 := crypto.Keccak256([]byte("LiquidationCall(address,address,address,uint256,uint256,address,bool)"))
+	return program.New().Push(0).Op(vm.CALLDATALOAD).Push(debtAsset).Push(collateralAsset).Push(topic0).
+		Push(dataLength).Push(0).Op(vm.LOG4).Bytes()
+}
+
+// startGeth returns a node that serves JSON-RPC at url, with a pending liquidation of each borrower.
+func startGeth(t *testing.T, borrowers ...common.Address) (backend *gethsimulated.Backend, url string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	port := listener.Addr().(*net.TCPAddr).Port
+	require.NoError(t, listener.Close())
+	key, err := crypto.GenerateKey()
+	require.NoError(t, err)
+	accounts := types.GenesisAlloc{
+		crypto.PubkeyToAddress(key.PublicKey): {Balance: big.NewInt(params.Ether)},
+		aavePool:                              {Code: assemblePool()},
+	}
+	backend = gethsimulated.NewBackend(accounts, func(config *node.Config, _ *ethconfig.Config) {
+		config.HTTPHost, config.HTTPPort, config.HTTPModules = "127.0.0.1", port, []string{"eth"}
+	})
+	t.Cleanup(func() { require.NoError(t, backend.Close()) })
+	for nonce, borrower := range borrowers {
+		call := &types.LegacyTx{Nonce: uint64(nonce), To: &aavePool, Gas: 100_000, GasPrice: big.NewInt(10 * params.GWei), Data: common.LeftPadBytes(borrower[:], 32)}
+		signed := types.MustSignNewTx(key, types.LatestSigner(params.AllDevChainProtocolChanges), call)
+		require.NoError(t, backend.Client().SendTransaction(t.Context(), signed))
+	}
+	return backend, fmt.Sprintf("http://127.0.0.1:%d", port)
+}
+
+func TestLiquidationOnGethIsProvenOnceFinalized(t *testing.T) {
+	borrower := common.Address{0xb0}
+	backend, url := startGeth(t, common.Address{0xa0}, borrower)
+	backend.Commit()
+	directory := t.TempDir()
+	chain, err := OpenChain(directory, 0, newTestEndpoint(t, url))
+	require.NoError(t, err)
+	built := sourcetest.Build(t, directory, chain)
+	require.Zero(t, built.GetCheckpoint().Height)
+
+	const finalizedHeight = fetchBatchSize + gethEpochLength
+	for range finalizedHeight {
+		backend.Commit()
+	}
+	require.NoError(t, built.Build(t.Context(), sourcetest.IgnoreProgress))
+	checkpoint := built.GetCheckpoint().Checkpoint
+	require.EqualValues(t, finalizedHeight, checkpoint.Height)
+
+	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
+	require.NoError(t, err)
+	scope := claim.Scope{SourceID: checkpoint.SourceID, ThroughHeight: finalizedHeight, Subject: &borrower, Filter: builtin.Filter}
+	proofs, err := (&prover.Prover{Blocks: chain, Headers: built.Headers, Index: built.Index}).FindOmissions(t.Context(), scope, finalizedHeight, nil)
+	require.NoError(t, err)
+	require.Len(t, proofs, 1)
+	require.Equal(t, ledger.Position{Height: 1, TxIndex: 1, LogIndex: 1}, proofs[0].Event.Position)
+	require.NoError(t, scope.VerifyOmission(built.Headers.Source(), checkpoint, nil, &proofs[0]))
+}

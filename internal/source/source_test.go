@@ -1,0 +1,145 @@
+package source_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/internal/source/sourcetest"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+const (
+	testTimeout  = 30 * time.Second
+	pollInterval = 10 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func TestInitCreatesFiveOfSevenAttestorsOnce(t *testing.T) {
+	directory := t.TempDir()
+	created, err := source.Init(directory, source.InitOptions{FirstHeight: 9})
+	require.NoError(t, err)
+	require.Equal(t, 5, created.Attestors.Threshold)
+	require.Len(t, created.Attestors.PublicKeys, 7)
+
+	_, err = source.Init(directory, source.InitOptions{})
+	require.ErrorIs(t, err, fs.ErrExist)
+	loaded, err := source.LoadDescriptor(filepath.Join(directory, source.DescriptorFile))
+	require.NoError(t, err)
+	require.Equal(t, created, loaded)
+}
+
+func TestInitWithExternalKeysStoresNoPrivateKey(t *testing.T) {
+	directory, publicKeys := t.TempDir(), []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}
+	created, err := source.Init(directory, source.InitOptions{ExternalKeys: publicKeys})
+	require.NoError(t, err)
+	require.Equal(t, publicKeys, created.Attestors.PublicKeys)
+	require.NoFileExists(t, filepath.Join(directory, "attestors", "attestor-1.key"))
+}
+
+func TestInitSucceedsAfterInvalidThreshold(t *testing.T) {
+	directory := t.TempDir()
+	_, err := source.Init(directory, source.InitOptions{Threshold: 8})
+	require.ErrorContains(t, err, "threshold is 8")
+	_, err = source.Init(directory, source.InitOptions{})
+	require.NoError(t, err)
+}
+
+func TestOpenExcludesSecondUser(t *testing.T) {
+	directory, chain := t.TempDir(), sourcetest.NewChain(1)
+	sourcetest.Build(t, directory, chain)
+	_, err := sourcetest.Open(t, directory, chain)
+	require.ErrorContains(t, err, "in use by another process")
+}
+
+func TestOpenRejectsChainThatDiffersFromHeaders(t *testing.T) {
+	directory, other := t.TempDir(), sourcetest.NewChain(2)
+	require.NoError(t, sourcetest.Build(t, directory, sourcetest.NewChain(3)).Close())
+	other.AddBlock(ledger.Event{})
+	_, err := sourcetest.Open(t, directory, other)
+	require.ErrorContains(t, err, "block 2 differs from its stored header")
+}
+
+func TestBuildRecreatesDeletedDerivedData(t *testing.T) {
+	directory, chain := t.TempDir(), sourcetest.NewChain(100)
+	built := sourcetest.Build(t, directory, chain)
+	expected := built.GetCheckpoint()
+	require.NoError(t, built.GetAttestors().VerifyCheckpoint(built.Headers.Source().ID, *expected))
+	require.EqualValues(t, 99, expected.Height)
+	for _, name := range []string{"headers", "index"} {
+		require.NoError(t, built.Close())
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
+		built = sourcetest.Build(t, directory, chain)
+		require.Equal(t, expected, built.GetCheckpoint())
+		require.EqualValues(t, 100, built.Index.NextHeight())
+	}
+}
+
+// unstableChain drops the events of each block after its first read.
+type unstableChain struct {
+	sourcetest.Chain
+	readHeights sync.Map
+}
+
+func (c *unstableChain) ReadBlock(height uint64, block *ledger.Block) error {
+	err := c.Chain.ReadBlock(height, block)
+	if _, wasRead := c.readHeights.LoadOrStore(height, true); wasRead {
+		block.Events = nil
+	}
+	return err
+}
+
+func TestBuildDoesNotIndexBlockThatDiffersFromItsHeader(t *testing.T) {
+	chain := &unstableChain{Chain: sourcetest.NewChain(50)}
+	chain.AddBlock(ledger.Event{})
+	opened, err := sourcetest.Open(t, t.TempDir(), chain)
+	require.NoError(t, err)
+	require.ErrorContains(t, opened.Build(t.Context(), sourcetest.IgnoreProgress), "block 50 differs")
+	require.Error(t, opened.CheckReady())
+}
+
+// failingChain reports an error with each Sync while isFailing is set.
+type failingChain struct {
+	sourcetest.Chain
+	isFailing atomic.Bool
+}
+
+func (c *failingChain) Sync(ctx context.Context) (uint64, bool, error) {
+	nextHeight, isBehind, err := c.Chain.Sync(ctx)
+	if c.isFailing.Load() {
+		err = errors.New("block 3 is missing")
+	}
+	return nextHeight, isBehind, err
+}
+
+func TestRunAttestsUpToFailureAndResumes(t *testing.T) {
+	chain := &failingChain{Chain: sourcetest.NewChain(3)}
+	chain.isFailing.Store(true)
+	opened, err := sourcetest.Open(t, t.TempDir(), chain)
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	running.Go(func() { opened.Run(t.Context(), pollInterval, sourcetest.IgnoreProgress) })
+	t.Cleanup(running.Wait)
+
+	require.Eventually(t, func() bool { return opened.GetStallReason() == "block 3 is missing" }, testTimeout, pollInterval)
+	require.EqualValues(t, 2, opened.GetCheckpoint().Height)
+	chain.AddBlock()
+	chain.isFailing.Store(false)
+	require.Eventually(t, func() bool { return opened.GetStallReason() == "" && opened.GetCheckpoint().Height == 3 }, testTimeout, pollInterval)
+}
+
+func TestCheckFreeDiskRefusesOversizedChain(t *testing.T) {
+	require.ErrorContains(t, source.CheckFreeDisk(t.TempDir(), 1<<40, 1<<50), "free disk")
+}
