@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// maxAppendedBlocks is the longest backlog that Extend indexes block by block.
+	maxAppendedBlocks = 32
 	// minScanHeights keeps a short build from splitting into ranges that are mostly overhead.
 	minScanHeights = 64
 	// buildGCPercent is the garbage collector's target during a long build. The heap is then gigabytes of buffers
@@ -50,6 +52,16 @@ func (f progressFunc) report(progress Progress) {
 	}
 }
 
+// Extend indexes every missing height up to throughHeight: a short backlog by Append, which never waits for a merge,
+// and a long one by Build.
+func (w *Writer) Extend(ctx context.Context, throughHeight uint64, scan ScanFunc, onProgress func(Progress)) error {
+	gaps := w.getMappedCoverage().listGaps(HeightRange{w.config.Source.FirstHeight, throughHeight})
+	if len(gaps) == 1 && gaps[0].countHeights() <= maxAppendedBlocks {
+		return scan(ctx, gaps[0].From, gaps[0].Through, w.Append)
+	}
+	return w.Build(ctx, throughHeight, scan, onProgress)
+}
+
 // Build indexes every missing height up to throughHeight, on all cores. It writes a durable segment for each batch of
 // blocks, so another call resumes an interrupted build. onProgress may be nil, and is never called concurrently.
 func (w *Writer) Build(ctx context.Context, throughHeight uint64, scan ScanFunc, onProgress func(Progress)) error {
@@ -70,6 +82,11 @@ func (w *Writer) Build(ctx context.Context, throughHeight uint64, scan ScanFunc,
 	}
 	scanner.builders = nil
 	return w.compact(ctx, selectByRatio, workerCount, onProgress)
+}
+
+// CheckFreeDisk returns an error unless there is room to build the writer's shard of a source with eventCount events.
+func (w *Writer) CheckFreeDisk(eventCount uint64) error {
+	return CheckFreeDisk(w.directory, EstimateBuildBytes(eventCount/uint64(w.config.Shard.Count)))
 }
 
 // batchScanner turns ranges of blocks into runs in parallel, a batch at a time.

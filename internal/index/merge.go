@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// maxPendingPartitions bounds the partitions that are encoded ahead of the one being written. The partition of a
-	// very busy address takes far longer than the others, and the workers continue meanwhile.
-	maxPendingPartitions = 256
+	// lookaheadBytes is about how much is encoded ahead of the partition being written. The partition of a very busy
+	// address takes far longer than the others, and the workers continue meanwhile.
+	lookaheadBytes = 3 << 30
 	// releaseInterval is the number of output bytes after which a merge unmaps the input pages that it has read.
 	releaseInterval = 256 << 20
 )
@@ -113,8 +113,13 @@ func translateKeyIDs(keyIDs [][]uint32, translation []uint32) {
 // writeSegment encodes the partitions on workerCount goroutines and writes the merged segment to output.
 func (m *merger) writeSegment(ctx context.Context, output io.Writer, workerCount int, onProgress progressFunc) error {
 	partitionCount := uint64(1) << computePartitionBits(m.summary.PostingCount)
+	var inputBytes uint64
+	for _, input := range m.inputs {
+		inputBytes += uint64(len(input.data))
+	}
+	lookaheadCount := min(partitionCount*lookaheadBytes/inputBytes+1, partitionCount)
 	// Both channels get every job: workers take from jobs, and this goroutine awaits the results in the order of pending.
-	jobs, pending := make(chan partitionJob, maxPendingPartitions), make(chan partitionJob, maxPendingPartitions)
+	jobs, pending := make(chan partitionJob, lookaheadCount), make(chan partitionJob, lookaheadCount)
 	ctx, cancel := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	defer func() {
@@ -128,7 +133,7 @@ func (m *merger) writeSegment(ctx context.Context, output io.Writer, workerCount
 	encoder := segmentEncoder{output: output}
 	var startedCount, releasedSize uint64
 	for writtenCount := range partitionCount {
-		for ; startedCount < min(partitionCount, writtenCount+maxPendingPartitions); startedCount++ {
+		for ; startedCount < min(partitionCount, writtenCount+lookaheadCount); startedCount++ {
 			job := partitionJob{startedCount, make(chan encodedPartition, 1)}
 			jobs <- job
 			pending <- job

@@ -13,27 +13,24 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// Verify rebuilds each segment of directory from the blocks of scan, and compares the bytes. It returns the verified
-// coverage, or an error that names the first gap or differing segment. A Writer may be running meanwhile.
-func Verify(ctx context.Context, directory string, source ledger.Source, scan ScanFunc, onProgress func(Progress)) (Coverage, error) {
-	reader, err := OpenReader(directory)
-	if err != nil {
-		return Coverage{}, err
-	}
-	defer reader.Close()
-	coverage := reader.getMappedCoverage()
-	if reader.openErr != nil || len(coverage.Segments) == 0 {
-		return Coverage{}, cmp.Or(reader.openErr, fmt.Errorf("%s has no index segments", directory))
+// Verify rebuilds each mapped segment from the blocks of scan, and compares the bytes. It returns the verified coverage,
+// or an error that names the first gap or differing segment. Meanwhile r does not follow changes of the directory.
+func (r *Reader) Verify(ctx context.Context, source ledger.Source, scan ScanFunc, onProgress func(Progress)) (Coverage, error) {
+	r.refreshMutex.Lock()
+	defer r.refreshMutex.Unlock()
+	coverage := r.getMappedCoverage()
+	if r.openErr != nil || len(coverage.Segments) == 0 {
+		return Coverage{}, cmp.Or(r.openErr, fmt.Errorf("%s has no index segments", r.directory))
 	}
 	head := coverage.Segments[len(coverage.Segments)-1].Through
 	if gaps := coverage.listGaps(HeightRange{source.FirstHeight, head}); len(gaps) > 0 {
 		return Coverage{}, newGapError(gaps[0])
 	}
-	for _, original := range reader.segments {
+	for _, original := range r.segments {
 		if err := original.checkIdentity(source.ID, coverage.Shard); err != nil {
 			return Coverage{}, err
 		}
-		if err := verifySegment(ctx, directory, original, scan, onProgress); err != nil {
+		if err := verifySegment(ctx, r.directory, original, scan, onProgress); err != nil {
 			return Coverage{}, err
 		}
 	}

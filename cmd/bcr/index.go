@@ -1,0 +1,226 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func init() { register(newIndexCommand) }
+
+// indexFlags are the flags of the bcr index commands.
+type indexFlags struct {
+	directory      string
+	connection     connectionFlags
+	descriptorPath string
+	shard          index.Shard
+	listener       httpserver.Config
+}
+
+func newIndexCommand() *cobra.Command {
+	var flags indexFlags
+	build := &cobra.Command{
+		Use: "build", Short: "Build an index from a source's attested blocks; run it again to resume or extend",
+		Args: cobra.NoArgs, RunE: flags.buildIndex,
+	}
+	serve := &cobra.Command{
+		Use: "serve", Short: "Serve an index, and with --source extend it with each attested block",
+		Args: cobra.NoArgs, RunE: flags.serveIndex,
+	}
+	download := &cobra.Command{
+		Use: "download URL", Short: "Copy the index of a source or index server; run it again to resume or update",
+		Args: cobra.ExactArgs(1), RunE: flags.downloadIndex,
+	}
+	verify := &cobra.Command{
+		Use: "verify", Short: "Rebuild each segment from a source's attested blocks and compare the bytes",
+		Args: cobra.NoArgs, RunE: flags.verifyIndex,
+	}
+	for _, command := range []*cobra.Command{build, serve, verify} {
+		flags.connection.bindSource(command)
+		command.Flags().StringVar(&flags.descriptorPath, "descriptor", "", "the source's source.json `file`, in place of --genesis")
+	}
+	for _, command := range []*cobra.Command{build, serve} {
+		command.Flags().Func("shard", "build only the shard `INDEX/COUNT`, such as 0/4", func(text string) (err error) {
+			flags.shard, err = index.ParseShard(text)
+			return err
+		})
+	}
+	flags.listener.BindFlags(serve.Flags(), "127.0.0.1:7450")
+
+	command := &cobra.Command{Use: "index", Short: "Build, serve, copy and verify an event index"}
+	command.PersistentFlags().StringVar(&flags.directory, "data-dir", "bcr-index", "the index `directory`")
+	flags.connection.bind(command)
+	bindJSONFlag(command)
+	command.AddCommand(build, serve, download, verify)
+	return command
+}
+
+func (f *indexFlags) buildIndex(command *cobra.Command, _ []string) error {
+	upstream, writer, err := f.openWriter()
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	blocks, err := upstream.FetchCheckpoint(command.Context())
+	if err != nil {
+		return err
+	}
+	if err := blocks.BuildIndex(command.Context(), writer, newProgressLogger()); err != nil {
+		return err
+	}
+	coverage, err := writer.GetCoverage(command.Context())
+	if err != nil {
+		return err
+	}
+	return printIndexCoverage(command, coverage)
+}
+
+func (f *indexFlags) serveIndex(command *cobra.Command, _ []string) error {
+	// BCR_SOURCE alone does not make the server a writer.
+	if !command.Flags().Changed("source") {
+		reader, err := index.OpenReader(f.directory)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		return f.serveReader(command.Context(), reader)
+	}
+	upstream, writer, err := f.openWriter()
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	var follower sync.WaitGroup
+	defer follower.Wait()
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	follower.Go(func() { upstream.Follow(ctx, writer, slog.Default(), newProgressLogger()) })
+	return f.serveReader(ctx, writer.Reader)
+}
+
+func (f *indexFlags) serveReader(ctx context.Context, reader *index.Reader) error {
+	listener, err := httpserver.Listen(f.listener)
+	if err != nil {
+		return err
+	}
+	slog.Info("serving", "directory", f.directory, "address", listener.Addr())
+	return httpserver.Serve(ctx, listener, remote.NewServerHandler(reader, httpserver.NewMetrics()))
+}
+
+func (f *indexFlags) downloadIndex(command *cobra.Command, arguments []string) error {
+	if _, err := genesis.ParseURL(arguments[0]); err != nil {
+		return fmt.Errorf("index %w", err)
+	}
+	httpClient, err := f.connection.newHTTPClient()
+	if err != nil {
+		return err
+	}
+	coverage, err := index.Download(command.Context(), f.directory, remote.NewClient(httpClient, arguments[0]), newProgressLogger())
+	if err != nil {
+		return err
+	}
+	return printIndexCoverage(command, coverage)
+}
+
+func (f *indexFlags) verifyIndex(command *cobra.Command, _ []string) error {
+	upstream, err := f.newUpstream()
+	if err != nil {
+		return err
+	}
+	// The segments are mapped before the checkpoint is fetched, so a growing index cannot overtake the checkpoint.
+	reader, err := index.OpenReader(f.directory)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	blocks, err := upstream.FetchCheckpoint(command.Context())
+	if err != nil {
+		return err
+	}
+	coverage, err := reader.Verify(command.Context(), upstream.Source, blocks.ScanBlocks, newProgressLogger())
+	if err != nil {
+		return err
+	}
+	return printIndexCoverage(command, coverage)
+}
+
+func (f *indexFlags) openWriter() (*remote.Upstream, *index.Writer, error) {
+	upstream, err := f.newUpstream()
+	if err != nil {
+		return nil, nil, err
+	}
+	writer, err := index.OpenWriter(index.WriterConfig{Directory: f.directory, Source: upstream.Source, Shard: f.shard})
+	return upstream, writer, err
+}
+
+// newUpstream trusts the attestors of the descriptor or genesis file, and after a rotation those of the registry.
+func (f *indexFlags) newUpstream() (*remote.Upstream, error) {
+	service, err := f.connection.newSource()
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := f.loadDescriptor()
+	getAttestors := func(ctx context.Context, epoch uint64) (ledger.AttestorSet, error) {
+		if epoch > descriptor.Attestors.Epoch {
+			current, err := f.fetchCurrentAttestors(ctx)
+			if err != nil {
+				return ledger.AttestorSet{}, err
+			}
+			descriptor.Attestors = current
+		}
+		return descriptor.Attestors, nil
+	}
+	return &remote.Upstream{Service: service, Source: descriptor.Source, GetAttestors: getAttestors}, err
+}
+
+func (f *indexFlags) loadDescriptor() (source.Descriptor, error) {
+	if f.descriptorPath != "" {
+		return source.LoadDescriptor(f.descriptorPath)
+	}
+	if f.connection.genesisPath == "" {
+		return source.Descriptor{}, errors.New("the attestors to trust are unknown: set --genesis (BCR_GENESIS) or --descriptor")
+	}
+	loaded, err := f.connection.loadGenesis()
+	if err != nil {
+		return source.Descriptor{}, err
+	}
+	return source.Descriptor{Source: loaded.Source, Attestors: loaded.Attestors}, nil
+}
+
+func (f *indexFlags) fetchCurrentAttestors(ctx context.Context) (ledger.AttestorSet, error) {
+	registry, err := f.connection.newClient()
+	if err != nil {
+		return ledger.AttestorSet{}, fmt.Errorf("read the rotated attestor set: %w", err)
+	}
+	defer registry.Close()
+	response, err := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	if err != nil {
+		return ledger.AttestorSet{}, err
+	}
+	_, attestors, err := ledger.SourceFromProto(response.GetSource())
+	return attestors, err
+}
+
+func printIndexCoverage(command *cobra.Command, coverage index.Coverage) error {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Shard %s of the index of source %s:\nFROM\tTHROUGH\tEVENTS\tBYTES", coverage.Shard, coverage.SourceID)
+	for _, segment := range coverage.Segments {
+		fmt.Fprintf(table, "\n%d\t%d\t%d\t%d", segment.From, segment.Through, segment.EventCount, segment.Size)
+	}
+	return errors.Join(table.Flush(), printResult(command, remote.CoverageToProto(coverage), text.String()))
+}

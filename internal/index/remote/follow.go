@@ -1,0 +1,38 @@
+package remote
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/wait"
+)
+
+const (
+	pollInterval      = 20 * time.Millisecond
+	failureRetryDelay = time.Second
+)
+
+// Follow extends writer with each newly attested block until ctx ends. It logs failures and retries.
+func (u *Upstream) Follow(ctx context.Context, writer *index.Writer, logger *slog.Logger, onProgress func(index.Progress)) {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
+		delay = pollInterval
+		if err := u.catchUp(ctx, writer, onProgress); err != nil && ctx.Err() == nil {
+			logger.Warn("the index cannot advance", "next_height", writer.NextHeight(), "error", err)
+			delay = failureRetryDelay
+		}
+	}
+}
+
+func (u *Upstream) catchUp(ctx context.Context, writer *index.Writer, onProgress func(index.Progress)) error {
+	signed, err := u.fetchUnverifiedCheckpoint(ctx)
+	if err != nil || signed.Height < writer.NextHeight() {
+		return err
+	}
+	blocks, err := u.verifyCheckpoint(ctx, signed)
+	if err != nil {
+		return err
+	}
+	return blocks.BuildIndex(ctx, writer, onProgress)
+}

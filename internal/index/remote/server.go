@@ -1,0 +1,37 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/internal/index"
+)
+
+// NewServerHandler returns all routes of a standalone index server: the IndexService, metrics and health checks.
+// The server is ready once it has a segment.
+func NewServerHandler(reader *index.Reader, metrics *prometheus.Registry) http.Handler {
+	metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "bcr_index_head_height", Help: "The highest height that the index covers."},
+		func() float64 {
+			head, _ := getHeadHeight(reader) // Readiness reports the error.
+			return float64(head)
+		}))
+	mux := httpserver.NewMux(metrics, func() error {
+		_, err := getHeadHeight(reader)
+		return err
+	})
+	mux.Handle(NewHandler(reader))
+	return mux
+}
+
+func getHeadHeight(reader *index.Reader) (uint64, error) {
+	coverage, err := reader.GetCoverage(context.Background())
+	if len(coverage.Segments) == 0 {
+		return 0, errors.Join(errors.New("the index has no segments"), err)
+	}
+	return coverage.Segments[len(coverage.Segments)-1].Through, nil
+}
