@@ -85,7 +85,7 @@ func (x *index) open() (err error) {
 
 // reset replaces the index with an empty one.
 func (x *index) reset() error {
-	_ = x.close() // The content is discarded.
+	x.close()
 	if err := x.fs.RemoveAll(x.directory); err != nil {
 		return err
 	}
@@ -96,15 +96,15 @@ func (x *index) reset() error {
 	return x.open()
 }
 
-func (x *index) close() error {
+// close ignores errors, because the next open replays or rebuilds whatever the index lacks.
+func (x *index) close() {
 	x.retrier.isEnabled.Store(false)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.database == nil {
-		return nil
+	if x.database != nil {
+		x.database.Close()
+		x.database = nil
 	}
-	defer func() { x.database = nil }()
-	return x.database.Close()
 }
 
 func (x *index) useDatabase(operation func(*pebble.DB) error) error {

@@ -63,6 +63,8 @@ type Store struct {
 	writerDone   chan struct{}
 	// firstMutableSegment is the lowest segment that the writer may still append to.
 	firstMutableSegment atomic.Uint32
+	// damagedSegment is the segment of the latest failed read. The writer stops appending to it.
+	damagedSegment atomic.Uint32
 	// locationMutex makes the deletion of an orphan atomic with the checks that precede it.
 	locationMutex sync.Mutex
 	// rebuildMutex is held exclusively while the index is rebuilt, and guards generation.
@@ -102,7 +104,8 @@ func Open(config Config) (*Store, error) {
 		err = appender.rebuildIndex(err)
 	}
 	if err != nil {
-		err = errors.Join(err, store.index.close(), lock.Close())
+		store.index.close()
+		lock.Close()
 		return nil, fmt.Errorf("open the body store in %s: %w", config.Directory, err)
 	}
 	go appender.run()
@@ -132,7 +135,8 @@ func syncDirectory(fs vfs.FS, path string) error {
 func (s *Store) Close() error {
 	close(s.closing)
 	<-s.writerDone
-	return errors.Join(s.index.close(), s.lock.Close())
+	s.index.close()
+	return s.lock.Close()
 }
 
 // Put returns nil once body is durable. If the claim is not sealed, the body is kept at least until the applied
@@ -177,6 +181,7 @@ func (s *Store) Get(claimID common.Hash) ([]byte, error) {
 	if current, findErr := s.index.findBody(claimID); findErr == nil && current != found {
 		return s.Get(claimID) // DeleteOrphans removed the segment after the lookup.
 	}
+	s.damagedSegment.Store(uint32(found.Segment))
 	if !errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

@@ -72,6 +72,9 @@ func (w *writer) collectGroup(first *pendingWrite) []*pendingWrite {
 }
 
 func (w *writer) commitGroup(group []*pendingWrite) {
+	if w.store.damagedSegment.Load() == uint32(w.lastSegment) {
+		w.closeSegment()
+	}
 	isFirstGroup := w.file == nil
 	err := w.appendGroup(group)
 	if err != nil {
@@ -154,9 +157,9 @@ func (w *writer) rebuildIndex(cause error) error {
 		err = w.replaySegments()
 	}
 	if err != nil {
-		return errors.Join(err, w.store.index.close())
+		w.store.index.close()
 	}
-	return nil
+	return err
 }
 
 // replaySegments adds the records that the index does not cover.
