@@ -21,7 +21,7 @@ const (
 // the headers up to it. It fails at once if a replica or the source is not running.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	source := bcrv1connect.NewSourceServiceClient(c.httpClient, c.SourceURL, client.WithDefaults())
-	err := pollUntilSuccess(ctx, c.checkServersRunning, func(ctx context.Context) error {
+	err := pollUntilSuccess(ctx, c.CheckServersRunning, func(ctx context.Context) error {
 		_, err := source.GetSource(ctx, &bcrv1.GetSourceRequest{})
 		return err
 	})
@@ -38,7 +38,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 
 func (c *Cluster) waitForReplica(ctx context.Context, replica *Replica) error {
 	var checkpoint *bcrv1.Checkpoint
-	return pollUntilSuccess(ctx, c.checkServersRunning, func(ctx context.Context) error {
+	return pollUntilSuccess(ctx, c.CheckServersRunning, func(ctx context.Context) error {
 		if checkpoint == nil {
 			registry, err := replica.Client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
 			if err != nil {
@@ -62,7 +62,8 @@ func (c *Cluster) waitForReplica(ctx context.Context, replica *Replica) error {
 	})
 }
 
-func (c *Cluster) checkServersRunning() error {
+// CheckServersRunning returns an error with the end of its log if a replica or the source is not running.
+func (c *Cluster) CheckServersRunning() error {
 	for _, replica := range c.ListReplicas() {
 		if err := replica.CheckRunning(); err != nil {
 			return err
