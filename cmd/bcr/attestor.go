@@ -32,18 +32,14 @@ func newAttestorCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  flags.runAttestor,
 	}
-	bindRequiredString(command, &flags.dataDirectory, "data-dir", "the attestor's data `directory`")
-	bindRequiredString(command, &flags.descriptorPath, "descriptor", "the source's "+source.DescriptorFile+" `file`")
-	bindRequiredString(command, &flags.keyPath, "key", "the attestor's key `file`")
-	bindRequiredString(command, &flags.rpcURL, "rpc-url", "`URL` of the attestor's own JSON-RPC endpoint")
-	flags.listener.BindFlags(command.Flags(), "127.0.0.1:7410")
+	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "the attestor's data `directory`")
+	command.Flags().StringVar(&flags.descriptorPath, "descriptor", "", "the source's "+source.DescriptorFile+" `file`")
+	command.Flags().StringVar(&flags.keyPath, "key", "", "the attestor's key `file`")
+	command.Flags().StringVar(&flags.rpcURL, "rpc-url", "", "`URL` of the attestor's own JSON-RPC endpoint")
+	requireFlags(command, "data-dir", "descriptor", "key", "rpc-url")
+	flags.listener.BindFlags(command.Flags(), "127.0.0.1:7390")
 	command.AddCommand(newAttestorKeyCommand(), newProposeRotationCommand(), newSignRotationCommand(), newSubmitRotationCommand())
 	return command
-}
-
-func bindRequiredString(command *cobra.Command, value *string, name, usage string) {
-	command.Flags().StringVar(value, name, "", usage)
-	cobra.CheckErr(command.MarkFlagRequired(name))
 }
 
 func (f *attestorFlags) runAttestor(command *cobra.Command, _ []string) error {

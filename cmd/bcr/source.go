@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,6 +21,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/relay"
 	"github.com/wuyan-lending/bcr/internal/source/server"
 	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 const buildProgressInterval = 2 * time.Second
@@ -55,7 +55,7 @@ func newSourceInitCommand(dataDirectory *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return sourceReport{SourceID: descriptor.Source.ID.Hex(), FirstHeight: descriptor.Source.FirstHeight}.print(command)
+			return printSourceReport(command, &bcrv1.SourceReport{Source: descriptor.Source.ToProto(descriptor.Attestors)})
 		},
 	}
 	flags := command.Flags()
@@ -64,7 +64,7 @@ func newSourceInitCommand(dataDirectory *string) *cobra.Command {
 		fmt.Sprintf("`number` of attestor keys to generate (default %d, or none with --attestor-public-key)", source.DefaultAttestorCount))
 	flags.StringSliceVar(&publicKeys, "attestor-public-key", nil, "public `keys` of attestors that run as their own processes")
 	flags.IntVar(&options.Threshold, "threshold", 0, "`number` of attestors that must sign (default: more than two thirds)")
-	flags.Bool("json", false, "print JSON")
+	bindJSONFlag(command)
 	return command
 }
 
@@ -93,7 +93,7 @@ func newSourceBuildCommand(dataDirectory *string) *cobra.Command {
 		},
 	}
 	chain.bind(command)
-	command.Flags().Bool("json", false, "print JSON")
+	bindJSONFlag(command)
 	return command
 }
 
@@ -124,7 +124,7 @@ func newSourceImportCommand(dataDirectory *string) *cobra.Command {
 			return buildSource(command, opened, excludedLogCount)
 		},
 	}
-	command.Flags().Bool("json", false, "print JSON")
+	bindJSONFlag(command)
 	return command
 }
 
@@ -141,12 +141,11 @@ func buildSource(command *cobra.Command, opened *source.Source, excludedLogCount
 		return err
 	}
 	identity := opened.Headers.Source()
-	return sourceReport{
-		SourceID:         identity.ID.Hex(),
-		FirstHeight:      identity.FirstHeight,
+	return printSourceReport(command, &bcrv1.SourceReport{
+		Source:           identity.ToProto(opened.GetAttestors()),
 		BlockCount:       opened.Headers.NextHeight() - identity.FirstHeight,
-		ExcludedLogCount: excludedLogCount,
-	}.print(command)
+		ExcludedLogCount: uint32(excludedLogCount),
+	})
 }
 
 // newProgressLogger logs the progress of a build at intervals.
@@ -159,24 +158,13 @@ func newProgressLogger() func(index.Progress) {
 	}
 }
 
-// sourceReport is the result of a command that creates or extends a source.
-type sourceReport struct {
-	SourceID         string `json:"source_id"`
-	FirstHeight      uint64 `json:"first_height"`
-	BlockCount       uint64 `json:"block_count"`
-	ExcludedLogCount int    `json:"excluded_log_count"`
-}
-
-func (r sourceReport) print(command *cobra.Command) error {
-	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
-		return json.NewEncoder(command.OutOrStdout()).Encode(r)
+func printSourceReport(command *cobra.Command, report *bcrv1.SourceReport) error {
+	descriptor := report.GetSource()
+	text := fmt.Sprintf("Source %s\nFirst height: %d\nBlocks: %d", descriptor.GetSourceId(), descriptor.GetFirstHeight(), report.GetBlockCount())
+	if count := report.GetExcludedLogCount(); count > 0 {
+		text += fmt.Sprintf("\nUnprovable state-sync logs left out: %d", count)
 	}
-	text := fmt.Sprintf("Source %s has %d blocks from height %d.\n", r.SourceID, r.BlockCount, r.FirstHeight)
-	if r.ExcludedLogCount > 0 {
-		text += fmt.Sprintf("State-sync logs left out, because no header commits to them: %d.\n", r.ExcludedLogCount)
-	}
-	_, err := fmt.Fprint(command.OutOrStdout(), text)
-	return err
+	return printResult(command, report, text)
 }
 
 // sourceServeFlags are the flags of bcr source serve.

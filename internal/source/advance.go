@@ -11,9 +11,6 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// maxAppendedBlocks is the longest backlog that is indexed block by block instead of by a parallel build.
-const maxAppendedBlocks = 32
-
 // CheckFreeDisk fails if dataDirectory has no room for the headers and the index of a chain of this size.
 func CheckFreeDisk(dataDirectory string, blockCount, eventCount uint64) error {
 	return index.CheckFreeDisk(dataDirectory, blockCount*headerlog.BytesPerHeader+index.EstimateBuildBytes(eventCount))
@@ -38,6 +35,8 @@ func (s *Source) Build(ctx context.Context, onProgress func(index.Progress)) (er
 // Run follows the chain until ctx ends. GetStallReason reports a failure, which Run retries. onProgress
 // sees only backlogs.
 func (s *Source) Run(ctx context.Context, pollInterval time.Duration, onProgress func(index.Progress)) {
+	// A crash can lose the index's tail. Proofs need it, so it does not wait for a slow Chain.Sync.
+	s.recordStall(s.extendIndex(ctx, onProgress))
 	s.pollChain(ctx, pollInterval, func() (bool, error) {
 		isBehind, err := s.addBlocks(ctx, onProgress)
 		return isBehind, cmp.Or(err, s.publishCheckpoint(ctx))
@@ -60,14 +59,10 @@ func (s *Source) addBlocks(ctx context.Context, onProgress func(index.Progress))
 }
 
 func (s *Source) extendIndex(ctx context.Context, onProgress func(index.Progress)) error {
-	switch fromHeight, nextHeight := s.Index.NextHeight(), s.Headers.NextHeight(); {
-	case fromHeight >= nextHeight:
-		return nil
-	case nextHeight-fromHeight <= maxAppendedBlocks:
-		return s.scanBlocks(ctx, fromHeight, nextHeight-1, s.Index.Append)
-	default:
-		return s.Index.Build(ctx, nextHeight-1, s.scanBlocks, onProgress)
+	if nextHeight := s.Headers.NextHeight(); s.Index.NextHeight() < nextHeight {
+		return s.Index.Extend(ctx, nextHeight-1, s.scanBlocks, onProgress)
 	}
+	return nil
 }
 
 // scanBlocks is an index.ScanFunc that checks each block against its header.

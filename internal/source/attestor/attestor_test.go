@@ -32,7 +32,9 @@ func TestAttestorSignsNoHigherThanItsHead(t *testing.T) {
 	require.NoError(t, chain.Attestors.VerifyCheckpoint(chain.Source.ID, signed))
 }
 
-func newForkedChain(sharedCount, blockCount int) sourcetest.Chain {
+// newForkedChain returns a chain that differs from sourcetest.NewChain from height 3.
+func newForkedChain(blockCount int) sourcetest.Chain {
+	const sharedCount = 3
 	chain := sourcetest.NewChain(sharedCount)
 	for range blockCount - sharedCount {
 		chain.AddBlock(ledger.Event{})
@@ -47,10 +49,10 @@ func TestAttestorSignsOnlyFromLogThatReproducesItsSignatures(t *testing.T) {
 		require.NoError(t, err)
 	}
 	for _, height := range []uint64{3, 4, 5} {
-		_, err := signAfterRestart(t, newForkedChain(3, 6), statePath, height)
+		_, err := signAfterRestart(t, newForkedChain(6), statePath, height)
 		require.Equal(t, apierror.CheckpointMismatch, apierror.ReasonOf(err))
 	}
-	_, err := signAfterRestart(t, newForkedChain(3, 4), statePath, 3)
+	_, err := signAfterRestart(t, newForkedChain(4), statePath, 3)
 	require.Equal(t, apierror.RangeNotCovered, apierror.ReasonOf(err))
 	_, err = signAfterRestart(t, sourcetest.NewChain(6), statePath, 5)
 	require.NoError(t, err)

@@ -49,7 +49,7 @@ func (unresponsiveSigner) SignCheckpoint(ctx context.Context, _, _ uint64) (ledg
 }
 
 func TestCollectToleratesUnresponsiveAndForkedMinority(t *testing.T) {
-	forked := newSigners(t, newForkedChain(3, 10), 5, 9)[0]
+	forked := newSigners(t, newForkedChain(10), 5, 9)[0]
 	// After this signature the forked attestor writes no file, so it may outlive the test's directory.
 	_, err := forked.SignCheckpoint(t.Context(), 1, 9)
 	require.NoError(t, err)
@@ -65,7 +65,7 @@ func TestCollectCountsEachKeyOnce(t *testing.T) {
 }
 
 func TestCollectReportsAttestorOnAnotherChain(t *testing.T) {
-	_, err := collectHeight(t, newSigners(t, newForkedChain(3, 10), 0, 9, 9, 9, 9, 9))
+	_, err := collectHeight(t, newSigners(t, newForkedChain(10), 0, 9, 9, 9, 9, 9))
 	require.ErrorContains(t, err, "signs a different checkpoint at height 9")
 }
 

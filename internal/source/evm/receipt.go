@@ -11,8 +11,12 @@ import (
 	"github.com/ethereum/go-ethereum/trie"
 )
 
-// depositType is the transaction type of an OP Stack deposit.
-const depositType = 0x7e
+const (
+	// depositType is the transaction type of an OP Stack deposit.
+	depositType = 0x7e
+	// stateSyncType is that of a Polygon state sync since PIP-74, whose receipt is under the receipts root.
+	stateSyncType = 0x7f
+)
 
 // receipt holds the consensus fields of a JSON-RPC receipt. go-ethereum's type cannot encode a deposit, and
 // requires fields that no hash covers.
@@ -67,8 +71,8 @@ func (l receiptList) EncodeIndex(index int, buffer *bytes.Buffer) {
 // verifyRoot returns the number of leading receipts that root commits to: all, or all but a state-sync one.
 func (l receiptList) verifyRoot(root common.Hash) (committedCount int, err error) {
 	for i := range l {
-		if l[i].Type > types.SetCodeTxType && l[i].Type != depositType {
-			return 0, fmt.Errorf("receipt %d has the unknown type %s", i, l[i].Type)
+		if kind := l[i].Type; kind > types.SetCodeTxType && kind != depositType && kind != stateSyncType {
+			return 0, fmt.Errorf("receipt %d has the unknown type %s", i, kind)
 		}
 	}
 	computed := l.computeRoot()

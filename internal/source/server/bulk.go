@@ -23,11 +23,13 @@ func (s *service) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimR
 		return nil, err
 	}
 	defer s.bulkLimit.releaseSlot()
+	// The header log, unlike the checkpoint, does not depend on attestors being reachable after a restart.
+	log := s.source.Headers
 	statement, err := s.parseDraft(request)
-	if err := cmp.Or(err, s.source.CheckReady()); err != nil {
+	if err := cmp.Or(err, log.CheckCovered(log.Source().FirstHeight)); err != nil {
 		return nil, err
 	}
-	if err := statement.CheckAttested(s.source.Headers.Source(), s.source.GetCheckpoint().Height); err != nil {
+	if err := statement.CheckAttested(log.Source(), log.NextHeight()-1); err != nil {
 		return nil, err
 	}
 	provenMembers, err := s.prover.CompleteClaim(ctx, &statement)
