@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/ethereum/go-ethereum/common"
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -24,7 +23,7 @@ const (
 	DefaultCacheBytes = 384 << 20
 	maxMemTableBytes  = 32 << 20
 	filterCacheSize   = 1024
-	// failedRetryDelay paces Pebble, which retries a failed flush without a backoff until it is closed.
+	// failedRetryDelay paces Pebble, which retries a failed compaction without a backoff until it is closed.
 	failedRetryDelay = 10 * time.Millisecond
 )
 
@@ -33,8 +32,8 @@ var errCorrupt = errors.New("state files are corrupt")
 
 // database is one open Pebble instance. The Store and each View hold a reference, and the last release closes it.
 //
-// The first storage error fails the database for good: it writes no more to its directory, which is left as a
-// crash would leave it. The Raft log is the write-ahead log, so Pebble's own is disabled.
+// The first storage error fails the database permanently; see failStopFS. The Raft log is the write-ahead log, so
+// Pebble's own is disabled.
 type database struct {
 	pebble    *pebble.DB
 	options   *pebble.Options
@@ -63,7 +62,11 @@ func openDatabase(config Config, directory string) (*database, error) {
 	d.options = d.buildOptions(config)
 	var err error
 	if d.pebble, err = pebble.Open(directory, d.options); err != nil {
-		return nil, fmt.Errorf("open %s: %w", directory, err)
+		return nil, fmt.Errorf("open %s: %w", directory, cmp.Or(d.checkHealth(), err))
+	}
+	if err := d.checkHealth(); err != nil {
+		d.close()
+		return nil, err
 	}
 	d.references.Store(1)
 	return d, nil
@@ -74,7 +77,7 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	comparer.Name, comparer.Split = "bcr.registry.v1", splitKey
 	cacheBytes := cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	options := &pebble.Options{
-		FS:                          errorfs.Wrap(config.FS, errorfs.InjectorFunc(d.checkFileOperation)),
+		FS:                          failStopFS{FS: config.FS, database: d},
 		Comparer:                    &comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6, // The first format with a checksummed table footer.
 		DisableWAL:                  true,
@@ -108,14 +111,6 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	}
 	options.EnsureDefaults()
 	return options
-}
-
-// checkFileOperation refuses every write of a failed database.
-func (d *database) checkFileOperation(operation errorfs.Op) error {
-	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
-		return nil
-	}
-	return context.Cause(d.health)
 }
 
 // fail records cause unless it is nil, and returns it as a StorageFailure.
@@ -189,8 +184,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.database.logger.Warn(fmt.Sprintf(format, args...))
 }
 
-// Fatalf fails the database instead of ending the process. Pebble calls it when a manifest write fails, and
-// then returns the error; checkFileOperation prevents the writes that would be unsafe afterwards.
+// Fatalf fails the database and panics. Behind failStopFS, Pebble calls it only for a violated invariant.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	_ = l.database.fail(fmt.Errorf(format, args...))
+	panic(l.database.fail(fmt.Errorf(format, args...)))
 }

@@ -104,9 +104,7 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	if endsCoverage {
 		t.deleteSpan(finalSection, target)
 	}
-	if isLatest {
-		t.putMatches(target.record, []ledger.Event{proof.Event})
-	}
+	t.putMatches(target.record, []ledger.Event{proof.Event})
 	target.settlement.HasLateEvidence = true
 	t.putMessage(settlementTable.makeKey(target.sequence), target.settlement)
 	evidence := &bcrv1.Evidence{ClaimId: getID(target.record).Hex(), Event: proof.Event.ToProto()}

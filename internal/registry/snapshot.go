@@ -2,6 +2,8 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -85,7 +87,8 @@ func (s *Store) RestoreSnapshot(reader io.Reader) error {
 		if err := errors.Join(readSnapshot(reader, builder.addPair), builder.finishTable()); err != nil {
 			return err
 		}
-		return db.pebble.Ingest(db.health, builder.paths)
+		err := db.pebble.Ingest(context.Background(), builder.paths)
+		return cmp.Or(db.checkHealth(), err)
 	})
 	if err != nil {
 		return fmt.Errorf("restore snapshot: %w", err)
@@ -190,5 +193,5 @@ func (b *tableBuilder) finishTable() error {
 	if b.writer, b.tableBytes = nil, 0; writer == nil {
 		return nil
 	}
-	return writer.Close()
+	return errors.Join(writer.Close(), b.database.checkHealth())
 }

@@ -1,0 +1,131 @@
+package registry_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/registrytest"
+	"github.com/wuyan-lending/bcr/internal/statemachine"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+func encodeRotation(state *registrytest.Registry, signerCount int) []byte {
+	rotation := ledger.Rotation{SourceID: state.Chain.Source.ID, Next: state.Chain.Attestors}
+	rotation.Next.Epoch++
+	for _, key := range state.Chain.Keys[:signerCount] {
+		rotation.Attestations = append(rotation.Attestations, rotation.Sign(key))
+	}
+	return registry.EncodeRotation(rotation)
+}
+
+func TestCheckpointNeedsDistinctAttestorsAndAConsistencyProof(t *testing.T) {
+	state := newRegistry(t)
+	state.Chain.AddBlock()
+	signed := state.Chain.SignCheckpoint(21)
+	requireRefusal(t, apierror.CheckpointMismatch, state.Apply(registry.EncodeCheckpoint(signed, nil)))
+	requireRefusal(t, apierror.CheckpointMismatch, state.Apply(state.EncodeCheckpoint(19)))
+	signed.Attestations[1] = signed.Attestations[0]
+	requireRefusal(t, apierror.TooFewAttestors, state.Apply(registry.EncodeCheckpoint(signed, nil)))
+	require.EqualValues(t, 20, state.View().GetRegistry().GetCheckpoint().GetHeight())
+}
+
+func TestRepeatedCheckpointChangesNothing(t *testing.T) {
+	state := newRegistry(t)
+	require.False(t, state.MustApply(state.EncodeCheckpoint(11)).Frozen)
+	require.EqualValues(t, 20, state.View().GetRegistry().GetCheckpoint().GetHeight())
+}
+
+func TestRotationReplacesTheAttestorSet(t *testing.T) {
+	state := newRegistry(t)
+	seal := state.Seal(state.NewClaim(0, 20), firstEvent)
+	requireRefusal(t, apierror.TooFewAttestors, state.Apply(encodeRotation(state, 4)))
+	state.MustApply(encodeRotation(state, 5))
+	state.MustApply(encodeRotation(state, 5))
+	requireRefusal(t, apierror.WrongEpoch, state.Apply(registry.EncodeCheckpoint(state.SignFork(20), nil)))
+
+	state.Chain.Attestors.Epoch++
+	state.MustApply(state.EncodeCheckpoint(20))
+	response, err := state.View().GetCheckpoint(2, 20)
+	require.NoError(t, err)
+	require.Len(t, response.GetRotations(), 1)
+	require.Nil(t, state.Refute(seal, firstEvent).Err)
+}
+
+func TestConflictNeedsTwoDifferentCheckpointsAtOneHeight(t *testing.T) {
+	state := newRegistry(t)
+	honest := state.Chain.SignCheckpoint(15)
+	requireRefusal(t, apierror.InvalidArgument, state.Apply(registry.EncodeConflict(honest, honest)))
+	requireRefusal(t, apierror.InvalidArgument, state.Apply(registry.EncodeConflict(honest, state.SignFork(16))))
+	require.False(t, state.View().IsFrozen())
+}
+
+func TestFreezeStopsTheClockSealsAndRefutations(t *testing.T) {
+	state := newRegistry(t)
+	sealed, refused := state.Seal(state.NewClaim(0, 20), firstEvent), registry.EncodeSeal(state.BuildSeal(state.NewClaim(0, 9)))
+	require.True(t, state.MustApply(registry.EncodeCheckpoint(state.SignFork(11), nil)).Frozen)
+
+	state.AdvanceClock(10 * windowMs)
+	require.Zero(t, state.View().ClockMs())
+	requireRefusal(t, apierror.Frozen, state.Apply(refused))
+	requireRefusal(t, apierror.Frozen, state.Refute(sealed, firstEvent))
+	requireRefusal(t, apierror.Frozen, state.Apply(encodeRotation(state, 7)))
+
+	state.Unfreeze(20)
+	state.MustApply(refused)
+	require.Nil(t, state.Refute(sealed, firstEvent).Err)
+}
+
+func TestTimeBeforeAnUnfreezeIsNotCredited(t *testing.T) {
+	state := newRegistry(t)
+	state.Freeze()
+	state.Unfreeze(20)
+	state.Append(statemachine.Entry{Tick: &statemachine.Tick{CreditMs: 100, StartDelayMs: 130}})
+	state.Tick(100)
+	state.Tick(100)
+	require.EqualValues(t, 70, state.View().ClockMs())
+}
+
+func TestUnfreezeNeedsAFreezeAndANewEpoch(t *testing.T) {
+	state := newRegistry(t)
+	requireRefusal(t, apierror.FailedPrecondition, state.Apply(registry.EncodeUnfreeze(state.Chain.Attestors, 15)))
+	state.Freeze()
+	requireRefusal(t, apierror.InvalidArgument, state.Apply(registry.EncodeUnfreeze(state.Chain.Attestors, 15)))
+	state.Unfreeze(15)
+	state.MustApply(registry.EncodeUnfreeze(state.Chain.Attestors, 15))
+	require.Equal(t, []uint64{15}, state.View().LastGoodHeights())
+	require.EqualValues(t, 11, state.View().GetRegistry().GetCheckpoint().GetHeight())
+}
+
+func TestUnfreezeVoidsExactlyTheOpenClaimsOnRevokedCheckpoints(t *testing.T) {
+	state := newRegistry(t)
+	valid := state.Seal(state.NewClaim(0, 20), firstEvent)
+	state.AddBlocks(5)
+	revoked, delayed := state.Seal(state.NewClaim(0, 9)), state.BuildSeal(state.NewClaim(0, 9))
+	state.Freeze()
+	state.Unfreeze(22)
+
+	require.Equal(t, statusVoid, state.GetClaim(revoked.ID).GetStatus())
+	require.Equal(t, supply-bond, state.GetBalance(borrower).GetAvailable())
+	requireRefusal(t, apierror.HeadersMissing, state.Apply(registry.EncodeSeal(delayed)))
+	require.Nil(t, state.Refute(valid, firstEvent).Err)
+}
+
+func TestClaimThatAwaitsVoidingIsNeitherRefutedNorFinalized(t *testing.T) {
+	state := newRegistry(t)
+	sealEmptyClaims(state, 1100)
+	last := state.Seal(state.NewClaim(0, 20), firstEvent)
+	state.AdvanceClock(windowMs - 1)
+	state.Freeze()
+	state.Unfreeze(9)
+	requireRefusal(t, apierror.Frozen, state.Refute(last, firstEvent))
+
+	state.AdvanceClock(windowMs)
+	require.Equal(t, supply, state.GetBalance(borrower).GetAvailable())
+	for _, decision := range state.ListDecisions(nil) {
+		require.NotEqual(t, statusFinal, decision.GetSettlement().GetStatus())
+	}
+	requireRefusal(t, apierror.InvalidProof, state.SubmitEvidence(last, firstEvent))
+}
