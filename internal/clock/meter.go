@@ -37,7 +37,8 @@ type Meter struct {
 	intervals []interval // oldest first; the first serves only as the predecessor of the second
 	credit    time.Duration
 	// isHealthy is false at first and after an outage, until a majority reports in time.
-	isHealthy bool
+	isHealthy    bool
+	healthySince time.Duration
 }
 
 // CreateTick returns the tick to propose at now, and its sequence number.
@@ -48,7 +49,7 @@ func (m *Meter) CreateTick(now time.Duration) (sequence uint64, tick statemachin
 	if len(m.intervals) > 0 {
 		previous := m.intervals[len(m.intervals)-1]
 		next.sequence, next.start = previous.sequence+1, previous.end
-		next.isCreditable = m.isHealthy && now-previous.end <= MaxReportDelay
+		next.isCreditable = m.isHealthy && previous.end >= m.healthySince && now-previous.end <= MaxReportDelay
 	}
 	m.intervals = append(m.intervals, next)
 
@@ -77,7 +78,9 @@ func (m *Meter) AddReport(now time.Duration, sequence, replicaID uint64, voters 
 	if !isMajorityInBoth(voters, current.reporters, current.reporters) {
 		return
 	}
-	current.isConfirmed, m.isHealthy = true, true
+	if current.isConfirmed = true; !m.isHealthy {
+		m.isHealthy, m.healthySince = true, now
+	}
 	if current.isCreditable && index > 0 && isMajorityInBoth(voters, m.intervals[index-1].reporters, current.reporters) {
 		current.isCreditable = false
 		m.credit += current.end - current.start

@@ -117,6 +117,7 @@ func (c *Core) HandleTimer() {
 	case c.node != nil:
 		c.handleElectionTimer(now, elapsed)
 	}
+	c.pingLeader(now)
 	c.sampleHealth(elapsed)
 	c.expireRequests(now)
 	c.requestLogRetention(now)

@@ -158,6 +158,7 @@ func (c *Core) observeRole() {
 		return
 	}
 	c.election.failedTermCount, c.election.hasYielded = 0, false
+	c.proposals.receiptAt = c.environment.Now()
 	c.config.Logger.Info("found the leader", "leader", status.Lead, "term", status.GetTerm())
 	if status.RaftState == raft.StateLeader {
 		c.leadership = &leadership{acknowledgedAt: map[uint64]time.Duration{}}

@@ -30,7 +30,8 @@ func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 	reply := c.describeLog()
 	fencedAt, hasFenced := c.startup.fencedAt[from]
 	reply.Probe = probe
-	reply.FenceDeferred = hasFenced && now-fencedAt < recovery.MinFenceInterval && c.node != nil
+	// A cluster that makes no progress has nothing to lose by a fence, and may need the prober for its quorum.
+	reply.FenceDeferred = hasFenced && now-fencedAt < recovery.MinFenceInterval && c.getRefusal() == nil
 	c.runAfterSync(func() {
 		c.send(from, transport.LaneRaft, &pb.Message{Body: &pb.Message_ProbeReply{ProbeReply: reply}})
 	})

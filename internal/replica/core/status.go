@@ -71,8 +71,8 @@ func (c *Core) getRole() bcrv1.ReplicaRole {
 	}
 }
 
-// getRefusal returns why the replica takes no request, or nil. Ticks are applied ten times a second, so a single
-// timeout on the applied index detects every failure between the replica and a working quorum.
+// getRefusal returns why the replica takes no request, or nil. Ticks and receipts arrive ten times a second, so a
+// single timeout detects every failure between the replica and a working quorum, in either direction.
 func (c *Core) getRefusal() error {
 	id := c.config.ID
 	switch {
@@ -82,7 +82,7 @@ func (c *Core) getRefusal() error {
 		return apierror.New(apierror.StorageFailure, "replica %d cannot store its state: %v", id, c.state.err)
 	case c.node == nil || !c.startup.isRecovered:
 		return apierror.New(apierror.Recovering, "replica %d is recovering: %s", id, c.describeStartup())
-	case c.environment.Now()-c.state.progressAt < c.getProgressTimeout():
+	case c.environment.Now()-min(c.state.progressAt, c.proposals.receiptAt) < c.getProgressTimeout():
 		return nil
 	case c.isDiskStalled():
 		return apierror.New(apierror.StorageFailure, "the disk of replica %d is stalled", id)
