@@ -1,0 +1,237 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/internal/replica/core"
+)
+
+const (
+	faultPhaseDuration = 8 * time.Second
+	maxFaultDuration   = 3 * time.Second
+	minVoterCount      = 3
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 24, "number of seeds of TestRandomFaults")
+)
+
+func TestRandomFaults(t *testing.T) {
+	var entryCount, termCount, snapshotCount, replacedDiskCount, changeCount atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		group.Go(func() error {
+			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+				finished := runRandomFaults(t, seed)
+				entryCount.Add(int64(len(finished.entries)))
+				termCount.Add(int64(len(finished.leaders)))
+				snapshotCount.Add(int64(finished.snapshotCount))
+				replacedDiskCount.Add(int64(finished.replacedDiskCount))
+				changeCount.Add(int64(finished.countMembershipChanges()))
+			})
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	t.Logf("%d entries, %d elections, %d snapshots, %d old or empty disks, %d membership changes",
+		entryCount.Load(), termCount.Load(), snapshotCount.Load(), replacedDiskCount.Load(), changeCount.Load())
+}
+
+func TestSeedDeterminesHistory(t *testing.T) {
+	require.Equal(t, runRandomFaults(t, 7).history, runRandomFaults(t, 7).history)
+}
+
+// faultInjector draws faults within the limits of the recovery protocol: at any time either one disk is old, or
+// fewer than half are empty.
+type faultInjector struct {
+	*cluster
+	backups map[*host]disk
+	// damagedHosts have not recovered from an old or empty disk yet.
+	damagedHosts      []*host
+	hasOldDisk        bool
+	replacedDiskCount int
+	// removals holds the proposed removals, any of which may still commit while the membership has its index.
+	removals []core.MembershipChange
+}
+
+func runRandomFaults(t *testing.T, seed uint64) *faultInjector {
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.Fatalf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	c := newCluster(t, seed, []int{3, 5, 5, 7}[seed%4])
+	c.getLatency = drawElement(&c.scheduler, getLANLatency, getLANLatency, getWANLatency)
+	c.diskLatency = drawElement(&c.scheduler, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond)
+	faults := &faultInjector{cluster: c, backups: map[*host]disk{}}
+	if c.drawChance(0.9) { // Otherwise the faults also hit the first start.
+		c.startHosts()
+	}
+	c.addHost()
+	for _, started := range c.hosts {
+		c.schedule(c.drawDuration(100*time.Millisecond), started.start)
+	}
+
+	end := c.now + faultPhaseDuration
+	c.startRandomLoad(end)
+	for maxGap := drawElement(&c.scheduler, 500*time.Millisecond, 1500*time.Millisecond); c.now < end; {
+		c.runFor(c.drawDuration(drawElement(&c.scheduler, 10*c.diskLatency, maxGap, maxGap)))
+		faults.injectFault()
+	}
+	c.runFor(maxFaultDuration)
+	c.healNetwork()
+
+	leader, _ := c.getRoles()
+	for c.waitForAnswer(c.proposeTransfer(leader)) != nil && c.now < end+livenessTimeout {
+		c.runFor(electionTimeout)
+		leader, _ = c.getRoles()
+	}
+	finalIndex := c.getLastAppliedIndex()
+	c.waitUntil("every member applies new entries", func() bool {
+		return !slices.ContainsFunc(c.membership.Members, func(member core.Member) bool {
+			return !c.getHost(member.ID).isReady() || c.getHost(member.ID).getStatus().AppliedIndex <= finalIndex
+		})
+	})
+	c.checkClock()
+	return faults
+}
+
+func (f *faultInjector) injectFault() {
+	victim := drawElement(&f.scheduler, f.hosts...)
+	if leader := f.findLeader(); leader != nil && f.drawChance(0.3) {
+		victim = leader
+	}
+	group := append(slices.DeleteFunc(f.listHostsExcept(victim), func(*host) bool { return f.drawChance(0.5) }), victim)
+	victims := drawElement(&f.scheduler, []*host{victim}, []*host{victim}, []*host{victim}, group)
+	duration := f.drawDuration(drawElement(&f.scheduler, 50*time.Millisecond, time.Second, maxFaultDuration))
+	switch kind := f.random.IntN(20); {
+	case kind < 7:
+		f.impairHosts(victims, duration)
+	case kind < 8:
+		f.impairHosts(f.hosts, duration)
+	case kind < 11:
+		f.impairNetwork(victims, duration)
+	case kind < 13:
+		for _, copied := range group {
+			f.backups[copied] = copied.disk.copySynced()
+		}
+	case kind < 16:
+		f.replaceDisk(victim)
+	default:
+		f.changeMember(victim)
+	}
+}
+
+func (f *faultInjector) impairHosts(victims []*host, duration time.Duration) {
+	kind := drawElement(&f.scheduler, "kill", "power loss", "power loss", "pause", "stalled disk", "failing disk", "shedding")
+	for _, victim := range victims {
+		f.logger.Info("fault", "kind", kind, "replica", victim.id, "duration", duration)
+		switch until := f.now + duration; kind {
+		case "kill":
+			victim.kill()
+		case "power loss":
+			victim.cutPower()
+		case "pause":
+			victim.pausedUntil = max(victim.pausedUntil, until)
+		case "stalled disk":
+			victim.diskStalledUntil = max(victim.diskStalledUntil, until)
+		case "failing disk":
+			victim.diskFailingUntil = until
+			victim.failingOperation = drawElement(&f.scheduler, errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData, errorfs.OpRemove)
+		case "shedding":
+			victim.sheddingUntil = until
+		}
+		f.schedule(duration, victim.start)
+	}
+}
+
+func (f *faultInjector) impairNetwork(side []*host, duration time.Duration) {
+	kind := drawElement(&f.scheduler, "partition", "no outbound traffic", "no inbound traffic", "partial partition", "loss")
+	f.logger.Info("fault", "kind", kind, "replica", side[len(side)-1].id, "host_count", len(side), "duration", duration)
+	if kind == "loss" {
+		f.lossProbability = drawElement(&f.scheduler, 0.01, 0.15)
+	}
+	f.blockLinks(side, func(link direction) {
+		isCut := kind == "partition" || (kind == "partial partition" && f.drawChance(0.5))
+		f.blocked[link] = isCut || kind == "no outbound traffic"
+		f.blocked[direction{from: link.to, to: link.from}] = isCut || kind == "no inbound traffic"
+	})
+	f.schedule(duration, f.healNetwork)
+}
+
+func (f *faultInjector) replaceDisk(victim *host) {
+	backup, hasBackup := f.backups[victim]
+	isOld := hasBackup && f.drawChance(0.8)
+	membership := f.membership
+	voterCount := len(membership.GetVoters())
+	if slices.ContainsFunc(f.removals, func(removal core.MembershipChange) bool { return removal.ExpectedIndex >= membership.Index }) {
+		voterCount--
+	}
+	damagedCount := f.countDamagedHosts()
+	if _, isMember := membership.FindMember(victim.id); !isMember || len(f.entries) == 0 ||
+		damagedCount >= (voterCount-1)/2 || (damagedCount > 0 && (isOld || f.hasOldDisk)) {
+		return
+	}
+	if !isOld {
+		backup = newDisk()
+	}
+	part := drawElement(&f.scheduler, "log and state", "log and state", "log", "state")
+	switch part {
+	case "log":
+		backup.state = victim.disk.state
+	case "state":
+		backup.log = victim.disk.log
+	}
+	f.logger.Info("fault", "kind", "replaced disk", "replica", victim.id, "is_old", isOld, "part", part)
+	f.damagedHosts, f.hasOldDisk = append(f.damagedHosts, victim), isOld
+	f.replacedDiskCount++
+	victim.restartWithDisk(backup)
+}
+
+func (f *faultInjector) countDamagedHosts() int {
+	f.damagedHosts = slices.DeleteFunc(f.damagedHosts, (*host).hasStartedRaft)
+	return len(f.damagedHosts)
+}
+
+func (f *faultInjector) changeMember(victim *host) {
+	proposer := drawElement(&f.scheduler, f.hosts...)
+	if !proposer.isReady() {
+		return
+	}
+	membership := proposer.getStatus().Membership
+	if f.drawChance(0.4) {
+		victim = f.hosts[len(f.hosts)-1]
+	}
+	member, isMember := membership.FindMember(victim.id)
+	change := core.MembershipChange{
+		ExpectedIndex: membership.Index, Member: core.Member{ID: victim.id, Learner: !isMember}, Remove: isMember && !member.Learner,
+	}
+	if change.Remove {
+		if voterCount := len(membership.GetVoters()); voterCount <= minVoterCount || f.countDamagedHosts() > (voterCount-2)/2 {
+			return
+		}
+		f.removals = append(f.removals, change)
+	}
+	f.changeMembership(proposer, change)
+}
+
+func (f *faultInjector) countMembershipChanges() int {
+	indexes := map[uint64]bool{0: true}
+	for _, entry := range f.entries {
+		indexes[entry.configurationIndex] = true
+	}
+	return len(indexes) - 1
+}

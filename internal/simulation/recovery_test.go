@@ -1,0 +1,248 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/internal/replica/core"
+)
+
+// decodeRaftMessage returns nil for a message that is not Raft's.
+func decodeRaftMessage(t *testing.T, sent envelope) *raftpb.Message {
+	if sent.message.GetRaft() == nil {
+		return nil
+	}
+	message := &raftpb.Message{}
+	require.NoError(t, proto.Unmarshal(sent.message.GetRaft(), message))
+	return message
+}
+
+func (c *cluster) vouch(target *host) error {
+	return c.waitForAnswer(c.startRequest(target, func(replica *core.Core, answer func(any, error)) { answer(nil, replica.Vouch()) }))
+}
+
+func TestLeaderCannotCommitWithStaleAcknowledgement(t *testing.T) {
+	c := startCluster(t, 5)
+	leader, followers := c.getRoles()
+	victim, backup := followers[0], followers[0].disk.copySynced()
+	c.partition(leader, victim)
+	write := c.proposeTransfer(leader)
+	c.runFor(20 * time.Millisecond) // The leader now counts two of the three copies that it needs.
+
+	c.healNetwork()
+	c.partition(leader)
+	victim.restartWithDisk(backup)
+	c.waitUntil("the victim has recovered", victim.hasStartedRaft)
+	c.healNetwork()
+	c.partition(leader, followers[1]) // This follower would be the third copy, in a minority.
+
+	require.Error(t, c.waitForAnswer(write))
+	c.waitUntilReady(victim)
+	c.requireWrite(victim)
+}
+
+// startLonelyCampaign leaves hosts[0] a candidate that is one term ahead of every other replica. It returns that
+// term, and the pre-vote grants of an earlier attempt, which were never delivered.
+func startLonelyCampaign(c *cluster) (term uint64, staleGrants []envelope) {
+	candidate := c.hosts[0]
+	term = candidate.getStatus().Term + 1
+	c.intercept = func(sent envelope) bool {
+		switch decodeRaftMessage(c.t, sent).GetType() {
+		case raftpb.MsgPreVote:
+			return sent.from != candidate.id
+		case raftpb.MsgPreVoteResp:
+			isFirst := !slices.ContainsFunc(staleGrants, func(held envelope) bool { return held.from == sent.from })
+			if isFirst {
+				staleGrants = append(staleGrants, sent)
+			}
+			return isFirst
+		}
+		return true
+	}
+	c.waitUntil("the candidate has raised its term", func() bool { return candidate.getStatus().Term == term })
+	c.runFor(10 * time.Millisecond)
+	return term, staleGrants
+}
+
+func TestForgottenVoteCannotElectSecondLeader(t *testing.T) {
+	c := startCluster(t, 5)
+	candidate, victim, lateVoter := c.hosts[0], c.hosts[1], c.hosts[2]
+	backup := victim.disk.copySynced()
+	term, _ := startLonelyCampaign(c)
+
+	var lateRequest envelope
+	c.intercept = func(sent envelope) bool {
+		switch decodeRaftMessage(t, sent).GetType() {
+		case raftpb.MsgPreVote:
+			return sent.from != candidate.id
+		case raftpb.MsgVote:
+			if sent.to == lateVoter.id {
+				lateRequest = sent
+			}
+			return sent.to != victim.id
+		}
+		return false
+	}
+	c.waitUntil("the victim has voted", func() bool { return victim.getStatus().Term == term+1 })
+	c.runFor(10 * time.Millisecond)
+
+	// The victim forgets its vote and recovers from replicas that know nothing of the candidate's term.
+	candidate.pausedUntil = c.now + 3*time.Second
+	victim.restartWithDisk(backup)
+	c.waitUntil("the victim has recovered", victim.hasStartedRaft)
+	c.healNetwork()
+	c.partition(candidate, lateVoter)
+	c.deliver(lateRequest)
+	c.runFor(4 * time.Second)
+
+	leader, _ := c.getRoles()
+	require.Greater(t, leader.getStatus().Term, term+1)
+}
+
+func TestPreVoteGrantsOfEarlierTermAreIgnored(t *testing.T) {
+	c := startCluster(t, 5)
+	term, staleGrants := startLonelyCampaign(c)
+	c.partition(c.hosts[0])
+	c.runFor(2 * time.Second)
+	for _, grant := range staleGrants {
+		c.deliver(grant)
+	}
+	c.runFor(time.Second)
+	require.Equal(t, term, c.hosts[0].getStatus().Term)
+}
+
+func TestOldDiskRegainsCommittedEntryBeforeVoting(t *testing.T) {
+	c := startCluster(t, 5)
+	leader, followers := c.getRoles()
+	victim, holder, backup := followers[0], followers[1], followers[0].disk.copySynced()
+	c.partition(leader, victim, holder)
+	// The holder never learns that the entry is committed, so only the floor carries it to the victim.
+	commitIndex := leader.getStatus().CommitIndex
+	c.intercept = func(sent envelope) bool { return decodeRaftMessage(t, sent).GetCommit() > commitIndex }
+	index := c.requireWrite(leader)
+
+	leader.cutPower()
+	c.healNetwork()
+	victim.restartWithDisk(backup)
+	c.waitUntil("the victim has recovered", victim.hasStartedRaft)
+	holder.cutPower()
+	c.waitUntilReady(victim)
+	require.Greater(t, c.requireWrite(victim), index)
+}
+
+func TestEmptyMajorityNeverStartsSecondCluster(t *testing.T) {
+	c := startCluster(t, 5)
+	c.partition(c.hosts[0])
+	for _, wiped := range c.hosts[1:] {
+		wiped.restartWithDisk(newDisk())
+	}
+	c.runFor(5 * time.Second)
+	c.healNetwork()
+	c.runFor(5 * time.Second)
+	require.False(t, slices.ContainsFunc(c.hosts[1:], (*host).hasStartedRaft))
+	require.ErrorContains(t, c.vouch(c.hosts[1]), "empty or damaged")
+}
+
+func TestEmptyDisksDoNotWitnessForEachOther(t *testing.T) {
+	c := startCluster(t, 5)
+	c.runFor(15 * time.Second) // The log is compacted, so both need a snapshot.
+	leader, followers := c.getRoles()
+	c.partition(leader, followers[0], followers[1])
+	index := c.requireWrite(leader)
+
+	c.healNetwork()
+	c.partition(leader)
+	followers[0].restartWithDisk(newDisk())
+	followers[1].restartWithDisk(newDisk())
+	c.runFor(5 * time.Second)
+	require.False(t, followers[0].hasStartedRaft() || followers[1].hasStartedRaft())
+
+	c.healNetwork()
+	c.waitUntilReady(c.hosts...)
+	require.Greater(t, c.requireWrite(followers[0]), index)
+	require.Equal(t, 2, c.snapshotCount)
+}
+
+func TestWholeClusterRestartsAfterPowerLossWithOneOldDisk(t *testing.T) {
+	c := startCluster(t, 5)
+	backup := c.hosts[0].disk.copySynced()
+	index := c.requireWrite(c.hosts[0])
+	for _, stopped := range c.hosts {
+		stopped.cutPower()
+	}
+	c.hosts[0].disk = backup
+	c.startHosts()
+	require.Greater(t, c.requireWrite(c.hosts[0]), index)
+}
+
+func TestVouchEndsWaitForUnreachableVoters(t *testing.T) {
+	c := startCluster(t, 5)
+	for _, stopped := range c.hosts[:3] {
+		stopped.kill()
+	}
+	waiting := c.hosts[0]
+	waiting.start()
+	c.runFor(5 * time.Second)
+	require.ErrorContains(t, waiting.getStatus().Refusal, "needs replies from 3 other voters")
+
+	require.NoError(t, c.vouch(waiting))
+	c.waitUntilReady(waiting)
+	c.requireWrite(waiting)
+}
+
+func TestWrongVouchLeadsBackToRecovery(t *testing.T) {
+	c := startCluster(t, 3)
+	_, followers := c.getRoles()
+	victim, backup := followers[0], followers[0].disk.copySynced()
+	c.requireWrite(victim)
+	c.runFor(10 * time.Millisecond)
+	c.partition(victim)
+	victim.restartWithDisk(backup)
+	require.NoError(t, c.vouch(victim))
+	c.healNetwork()
+	c.waitUntilReady(victim)
+}
+
+func TestDiskWithOldMembershipRecovers(t *testing.T) {
+	c := startCluster(t, 3)
+	victim, backup := c.hosts[0], c.hosts[0].disk.copySynced()
+	for range 3 {
+		added := c.addHost()
+		added.start()
+		for _, isLearner := range []bool{true, false} {
+			require.NoError(t, c.waitForAnswer(c.changeMembership(victim, core.MembershipChange{Member: core.Member{ID: added.id, Learner: isLearner}})))
+			c.waitUntilReady(added)
+		}
+	}
+	c.runFor(time.Second)
+
+	// The other initial replicas cover the old membership, but not the current one.
+	c.partition(c.hosts[:3]...)
+	victim.restartWithDisk(backup)
+	c.runFor(5 * time.Second)
+	require.ErrorContains(t, victim.getStatus().Refusal, "[1 2 3 4 5 6]")
+
+	// The current one suffices, although the old one can no longer be covered.
+	c.hosts[2].kill()
+	c.healNetwork()
+	victim.restartWithDisk(backup)
+	c.waitUntilReady(victim)
+}
+
+func TestLaggingFollowerInstallsSnapshotWithoutElection(t *testing.T) {
+	c := startCluster(t, 3)
+	leader, followers := c.getRoles()
+	term := leader.getStatus().Term
+	c.partition(followers[0])
+	c.runFor(15 * time.Second)
+	c.healNetwork()
+	c.waitUntilReady(followers[0])
+	c.requireWrite(followers[0])
+	require.Equal(t, 1, c.snapshotCount)
+	require.Equal(t, term, leader.getStatus().Term)
+}
