@@ -1,0 +1,155 @@
+package node_test
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/devnet"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+func pauseReplicas(t *testing.T, duration time.Duration, replicas ...*devnet.Replica) {
+	for _, replica := range replicas {
+		require.NoError(t, replica.Pause())
+	}
+	time.Sleep(duration)
+	for _, replica := range replicas {
+		require.NoError(t, replica.Resume())
+	}
+}
+
+func TestWindowDoesNotRunWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	const windowMs, outage = 3000, 3500 * time.Millisecond
+	for name, pausedCount := range map[string]int{"the leader keeps running": 3, "the leader is paused too": 5} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			leader, followers := cluster.splitRoles()
+			refutation := cluster.sealFalseClaim(windowMs)
+			cluster.waitForClock(1)
+			pauseReplicas(t, outage, append(followers, leader)[:pausedCount]...)
+			cluster.waitForClock(1)
+			cluster.requireRefuted(refutation)
+		})
+	}
+}
+
+func TestResumedLeaderCreditsNoTimeTwice(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	leader, _ := cluster.splitRoles()
+	draft := cluster.draftClaim(emptyHistory)
+	draft.WindowMs = 3000
+	start := time.Now()
+	sealed := cluster.sealClaim(draft)
+	pauseReplicas(t, 2*time.Second, leader)
+	_, err := cluster.client.WaitForSettlement(t.Context(), sealed.GetClaimId())
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, uint64(time.Since(start).Milliseconds()), draft.WindowMs)
+}
+
+func TestOverloadIsRefusedExplicitlyAndSparesRefutations(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--upload-memory-bytes=1048576")
+	refutation := cluster.sealFalseClaim(longWindowMs)
+	draft := cluster.draftClaim(inlineHistory)
+	var sealedCount, overloadedCount atomic.Uint64
+	stop := repeatInBackground(t, 40, func(int) {
+		request, _ := draft.sign()
+		_, err := cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request)
+		if apierror.ReasonOf(err) == apierror.OutcomeUnknown {
+			_, err = cluster.client.SubmitClaim(t.Context(), request)
+		}
+		if err == nil {
+			sealedCount.Add(1)
+		} else if assert.True(t, apierror.IsRetryable(err), err) && apierror.ReasonOf(err) == apierror.Overloaded {
+			overloadedCount.Add(1)
+		}
+	})
+	cluster.waitUntil(func() bool { return overloadedCount.Load() > 100 && sealedCount.Load() > 50 })
+	cluster.requireRefuted(refutation)
+	cluster.waitForClock(300)
+	stop()
+	require.Equal(t, 1+sealedCount.Load(), cluster.getRegistry().GetClaimCount())
+}
+
+// listInvalidRefutations returns one variant of valid for each of badRefutations.
+func listInvalidRefutations(valid *bcrv1.RefuteRequest) (requests []*bcrv1.RefuteRequest) {
+	for _, bad := range badRefutations {
+		request := proto.CloneOf(valid)
+		bad.change(request)
+		requests = append(requests, request)
+	}
+	return requests
+}
+
+func TestInvalidRefutationsReachNeitherTheLogNorTheClock(t *testing.T) {
+	t.Parallel()
+	const floodCount = 2000
+	cluster := startCluster(t)
+	refutation := cluster.sealFalseClaim(longWindowMs)
+	invalid := listInvalidRefutations(refutation)
+	flooder := cluster.newHTTP2Client(cluster.GetReplica(1), nil)
+	var refusedCount atomic.Uint64
+	repeatInBackground(t, 100, func(worker int) {
+		_, err := flooder.Refute(t.Context(), invalid[worker%len(invalid)])
+		assert.Error(t, err)
+		refusedCount.Add(1)
+	})
+	cluster.waitUntil(func() bool { return refusedCount.Load() > floodCount })
+	cluster.waitForClock(500)
+	require.Less(t, cluster.getRegistry().GetCommitIndex(), uint64(floodCount/len(invalid)))
+	cluster.requireRefuted(refutation)
+}
+
+// stallUpload sends half of a claim of byteCount bytes, or as much as the replica reads, and then nothing.
+func stallUpload(t testing.TB, replica *devnet.Replica, byteCount int) {
+	connection, err := net.Dial("tcp", strings.TrimPrefix(replica.ClientURL, "http://"))
+	if !assert.NoError(t, err) {
+		return
+	}
+	t.Cleanup(func() { connection.Close() })
+	_ = connection.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+	fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: replica\r\nContent-Type: application/proto\r\nContent-Length: %d\r\n\r\n",
+		bcrv1connect.RegistryServiceSubmitClaimProcedure, byteCount)
+	_, _ = connection.Write(make([]byte, byteCount/2))
+}
+
+func TestStalledUploadsDoNotHoldCapacity(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--upload-memory-bytes=8388608")
+	for _, replica := range cluster.ListReplicas() {
+		runConcurrently(12, func(int) { stallUpload(t, replica, 1_000_000) })
+	}
+	cluster.sealClaim(cluster.draftClaim(externalHistory))
+	cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
+	cluster.waitUntil(func() bool { return cluster.getMetric(1, `bcr_admitted_bytes{class="claims"}`) == 0 })
+}
+
+func TestSubscriberThatStopsReadingIsDisconnected(t *testing.T) {
+	t.Parallel()
+	const streamBytes = `bcr_admitted_bytes{class="streams"}`
+	cluster := startCluster(t)
+	subscriber := cluster.newHTTP2Client(cluster.GetReplica(1), &http.HTTP2Config{MaxReceiveBufferPerStream: 100})
+	_, err := subscriber.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{})
+	require.NoError(t, err)
+	_, err = subscriber.StreamDecisions(t.Context(), &bcrv1.StreamDecisionsRequest{})
+	require.NoError(t, err)
+	cluster.waitUntil(func() bool { return cluster.getMetric(1, streamBytes) > 0 })
+	for range 5 {
+		cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
+	}
+	cluster.waitUntil(func() bool { return cluster.getMetric(1, streamBytes) == 0 })
+}

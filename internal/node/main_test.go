@@ -1,0 +1,31 @@
+// The tests of this package run real clusters, with one process for each replica. Those processes are the test
+// binary itself, so that the race detector covers them.
+package node_test
+
+import (
+	"context"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+	"testing"
+
+	"github.com/spf13/pflag"
+
+	"github.com/wuyan-lending/bcr/internal/node"
+)
+
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != "node" {
+		m.Run()
+		return
+	}
+	var config node.Config
+	config.BindFlags(pflag.CommandLine)
+	pflag.Parse()
+	config.FS = newFullDiskFS(config.DataDirectory)
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	if err := node.Run(ctx, config); err != nil {
+		log.Fatal(err)
+	}
+}

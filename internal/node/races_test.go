@@ -1,0 +1,133 @@
+package node_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func TestOneOf300RefutersIsPaid(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	refutation := cluster.sealFalseClaim(longWindowMs)
+	paid, burned := claim.SplitBond(testBond)
+	var winnerCount atomic.Int64
+	runConcurrently(300, func(i int) {
+		refuter, payee := cluster.newClientFrom(i), common.Address{1, byte(i >> 8), byte(i)}.Hex()
+		expectedBalance := uint64(0)
+		_, err := refuter.Refute(t.Context(), &bcrv1.RefuteRequest{ClaimId: refutation.GetClaimId(), Payee: payee, Proof: refutation.GetProof()})
+		if err == nil {
+			winnerCount.Add(1)
+			expectedBalance = paid
+		} else {
+			assert.Equal(t, apierror.ClaimSettled, apierror.ReasonOf(err), err)
+		}
+		balance, err := refuter.GetBalance(t.Context(), &bcrv1.GetBalanceRequest{Account: payee})
+		assert.NoError(t, err)
+		assert.Equal(t, expectedBalance, balance.GetAvailable())
+	})
+	require.EqualValues(t, 1, winnerCount.Load())
+	require.Equal(t, burned, cluster.getSupply().GetBurned())
+}
+
+// The refutations are sent 1 ms apart, across the interval in which the claims' windows close.
+func TestRefutationsAroundTheClosingTickSettleOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	draft := cluster.draftClaim(inlineHistory, omittedPosition)
+	draft.WindowMs = minWindowMs
+	var refutedCount atomic.Uint64
+	runConcurrently(250, func(i int) {
+		refuter := cluster.newClientFrom(i)
+		request, claimID := draft.sign()
+		_, err := refuter.SubmitClaim(t.Context(), request)
+		assert.NoError(t, err)
+		var open *bcrv1.GetClaimResponse
+		for ; err == nil && open.GetClaim().GetDeadlineClockMs() == 0; time.Sleep(pollInterval) {
+			open, err = refuter.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: claimID})
+		}
+		time.Sleep(time.Duration(int(open.GetClaim().GetRemainingWindowMs())+i-100) * time.Millisecond)
+		_, refuteErr := refuter.Refute(t.Context(), &bcrv1.RefuteRequest{ClaimId: claimID, Payee: testPayee, Proof: proveEvent(omittedPosition)})
+
+		response, err := cluster.client.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: claimID})
+		assert.NoError(t, err)
+		if sealed := response.GetClaim(); refuteErr == nil {
+			refutedCount.Add(1)
+			assert.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED, sealed.GetStatus())
+		} else {
+			assert.Equal(t, apierror.ClaimSettled, apierror.ReasonOf(refuteErr), refuteErr)
+			assert.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL, sealed.GetStatus())
+			assert.GreaterOrEqual(t, sealed.GetSettlement().GetClockMs(), sealed.GetDeadlineClockMs())
+		}
+	})
+	t.Logf("%d of 250 refutations were in time", refutedCount.Load())
+	_, burned := claim.SplitBond(testBond)
+	require.Equal(t, refutedCount.Load()*burned, cluster.getSupply().GetBurned())
+	require.Zero(t, cluster.getSupply().GetEscrowed())
+}
+
+func TestOneRequestSentToEveryReplicaTakesEffectOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	request, _ := cluster.draftClaim(externalHistory).sign()
+	transfer := claim.Transfer{Authorization: cluster.newAuthorization(cluster.key), Recipient: common.HexToAddress(testPayee), Amount: 7}
+	signature, err := transfer.Sign(cluster.key)
+	require.NoError(t, err)
+	var commitIndexes [10][2]uint64
+	runConcurrently(len(commitIndexes), func(i int) {
+		sender := cluster.newClientFrom(i)
+		sealed, err := sender.SubmitClaim(t.Context(), request)
+		assert.NoError(t, err)
+		moved, err := sender.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{Transfer: transfer.ToProto(), Signature: signature.Hex()})
+		assert.NoError(t, err)
+		commitIndexes[i] = [2]uint64{sealed.GetCommitIndex(), moved.GetCommitIndex()}
+	})
+	for _, indexes := range commitIndexes {
+		require.Equal(t, commitIndexes[0], indexes)
+	}
+	require.EqualValues(t, testBond, cluster.getSupply().GetEscrowed())
+	balance, err := cluster.client.GetBalance(t.Context(), &bcrv1.GetBalanceRequest{Account: testPayee})
+	require.NoError(t, err)
+	require.Equal(t, transfer.Amount, balance.GetAvailable())
+}
+
+func TestTwoClaimsOnFundsForOne(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for range 10 {
+		draft := cluster.draftClaim(emptyHistory)
+		draft.key = cluster.fundAccount(testBond)
+		draft.Authorization = cluster.newAuthorization(draft.key)
+		var reasons [2]apierror.Reason
+		runConcurrently(len(reasons), func(i int) {
+			request, _ := draft.sign()
+			_, err := cluster.newClientFrom(i).SubmitClaim(t.Context(), request)
+			reasons[i] = apierror.ReasonOf(err)
+		})
+		require.ElementsMatch(t, []apierror.Reason{0, apierror.InsufficientFunds}, reasons)
+	}
+	require.EqualValues(t, 10*testBond, cluster.getSupply().GetEscrowed())
+}
+
+func TestRetriesAcrossLeaderChangesSealOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	load := cluster.startLoad()
+	for range 2 {
+		load.waitForProgress()
+		leader, _ := cluster.splitRoles()
+		leader.Kill()
+		load.waitForProgress()
+		require.NoError(t, leader.Start())
+		cluster.waitUntilReady()
+	}
+	load.stopAndVerify()
+}

@@ -1,0 +1,101 @@
+package node_test
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func TestMembersAndAbsenceProofsAreServedByEveryReplica(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for subject, protocol := range map[history]connect.ClientOption{
+		emptyHistory: connect.WithGRPC(), inlineHistory: connect.WithGRPCWeb(),
+		externalHistory: connect.WithProtoJSON(), largestHistory: connect.WithGRPC(),
+	} {
+		draft := cluster.draftClaim(subject)
+		request, claimID := draft.sign()
+		_, err := cluster.newHTTP2Client(cluster.GetReplica(1), nil, protocol).SubmitClaim(t.Context(), request)
+		require.NoError(t, err)
+		for i := range cluster.ListReplicas() {
+			replica := cluster.newClientFrom(i)
+			page, err := replica.ListMembers(t.Context(), &bcrv1.ListMembersRequest{ClaimId: claimID, Offset: draft.MemberCount / 2, Limit: 1})
+			require.NoError(t, err)
+			require.EqualValues(t, subject.eventCount, page.GetMemberCount())
+			require.Len(t, page.GetMembers(), int(min(1, subject.eventCount)))
+			for _, member := range page.GetMembers() {
+				require.Equal(t, subject.eventCount/2+1, member.GetPosition().GetHeight())
+			}
+
+			absent := ledger.Position{Height: 2, LogIndex: 7}
+			response, err := replica.GetAbsenceProof(t.Context(), &bcrv1.GetAbsenceProofRequest{ClaimId: claimID, Position: absent.ToProto()})
+			require.NoError(t, err)
+			proof, err := claim.AbsenceProofFromProto(response.GetProof())
+			require.NoError(t, err)
+			require.NoError(t, proof.Verify(draft.MembersRoot, absent))
+		}
+	}
+}
+
+func TestVerdictsFollowSettlementAndEvidence(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	honest := cluster.draftClaim(emptyHistory)
+	honest.ThroughHeight, honest.WindowMs = inlineHistory.eventCount, minWindowMs
+	cluster.sealClaim(honest)
+	unrefuted := cluster.sealFalseClaim(minWindowMs)
+	cluster.waitUntil(func() bool { return cluster.getRegistry().GetOpenClaimCount() == 0 })
+	_, err := cluster.client.Refute(t.Context(), unrefuted)
+	requireReason(t, apierror.ClaimSettled, err)
+	_, err = cluster.client.SubmitEvidence(t.Context(), &bcrv1.SubmitEvidenceRequest{ClaimId: unrefuted.GetClaimId(), Proof: unrefuted.GetProof()})
+	require.NoError(t, err)
+
+	policy := &bcrv1.Policy{Filter: testFilter.ToProto(), Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: honest.ThroughHeight}}
+	wallets := []string{emptyHistory.wallet.Hex(), inlineHistory.wallet.Hex(), externalHistory.wallet.Hex()}
+	batch, err := cluster.client.BatchGetVerdicts(t.Context(), &bcrv1.BatchGetVerdictsRequest{Wallets: wallets, Policy: policy})
+	require.NoError(t, err)
+	for i, expected := range []bcrv1.VerdictKind{
+		bcrv1.VerdictKind_VERDICT_KIND_CLEAN, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN,
+	} {
+		single, err := cluster.client.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{Wallet: wallets[i], Policy: policy})
+		require.NoError(t, err)
+		require.Equal(t, expected, single.GetVerdict().GetKind())
+		require.Equal(t, expected, batch.GetVerdicts()[i].GetKind())
+	}
+}
+
+func TestReplicaWithoutAQuorumServesOnlyWeakReads(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	sealed := cluster.sealClaim(cluster.draftClaim(inlineHistory))
+	survivor := cluster.GetReplica(1).Client
+	readClaim := func(consistency *bcrv1.Consistency) error {
+		_, err := survivor.GetClaim(t.Context(), &bcrv1.GetClaimRequest{Consistency: consistency, Sequence: 1})
+		return err
+	}
+	require.NoError(t, readClaim(nil))
+	stream, err := survivor.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{})
+	require.NoError(t, err)
+	defer stream.Close()
+	for _, replica := range cluster.ListReplicas()[2:] {
+		replica.Kill()
+	}
+
+	for stream.Receive() {
+		require.LessOrEqual(t, stream.Msg().GetNextSequence(), uint64(2))
+	}
+	requireReason(t, apierror.NoQuorum, apierror.FromConnect(stream.Err()))
+	request, _ := cluster.draftClaim(emptyHistory).sign()
+	_, err = survivor.SubmitClaim(t.Context(), request)
+	requireReason(t, apierror.NoQuorum, err)
+	requireReason(t, apierror.NoQuorum, readClaim(nil))
+	require.NoError(t, readClaim(&bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}}))
+	require.NoError(t, readClaim(&bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: sealed.GetCommitIndex()}}))
+	require.True(t, apierror.IsRetryable(readClaim(&bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: 1 << 40}})))
+}

@@ -1,0 +1,127 @@
+package node_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/provision"
+)
+
+// While a file with one of these names is in a replica's directory, its disk is in that condition.
+const (
+	nearlyFullMarker = "nearly-full"
+	fullMarker       = "full"
+)
+
+// fullDiskFS is the file system of every test replica.
+type fullDiskFS struct {
+	vfs.FS
+	directory string
+}
+
+func newFullDiskFS(directory string) vfs.FS {
+	disk := &fullDiskFS{directory: directory}
+	disk.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) && disk.hasMarker(fullMarker) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	return disk
+}
+
+func (d *fullDiskFS) hasMarker(name string) bool {
+	_, err := os.Stat(filepath.Join(d.directory, name))
+	return err == nil
+}
+
+func (d *fullDiskFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.hasMarker(nearlyFullMarker) {
+		return vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 40}, nil
+	}
+	return vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40}, nil
+}
+
+// setDiskCondition puts every replica's disk in the condition of marker, until restore is called.
+func (c *testCluster) setDiskCondition(marker string) (restore func()) {
+	for _, replica := range c.ListReplicas() {
+		require.NoError(c.t, os.WriteFile(filepath.Join(replica.Directory, marker), nil, 0o600))
+	}
+	return func() {
+		for _, replica := range c.ListReplicas() {
+			require.NoError(c.t, os.Remove(filepath.Join(replica.Directory, marker)))
+		}
+	}
+}
+
+func TestNearlyFullDisksRefuseClaimsButAcceptRefutations(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	refutation := cluster.sealFalseClaim(longWindowMs)
+	cluster.setDiskCondition(nearlyFullMarker)
+	cluster.waitUntil(func() bool {
+		request, _ := cluster.draftClaim(emptyHistory).sign()
+		_, err := cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request)
+		return apierror.ReasonOf(err) == apierror.StorageFailure
+	})
+	cluster.requireRefuted(refutation)
+}
+
+func TestFullDisksAcknowledgeNothingAndRecover(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	refutation := cluster.sealFalseClaim(longWindowMs)
+	restore := cluster.setDiskCondition(fullMarker)
+	for _, subject := range []history{externalHistory, emptyHistory} {
+		request, _ := cluster.draftClaim(subject).sign()
+		cluster.waitUntil(func() bool {
+			_, err := cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request)
+			require.True(t, apierror.IsRetryable(err), err)
+			return apierror.ReasonOf(err) == apierror.StorageFailure || apierror.ReasonOf(err) == apierror.NoQuorum
+		})
+	}
+	restore()
+	cluster.waitUntilReady()
+	cluster.requireRefuted(refutation)
+	cluster.sealClaim(cluster.draftClaim(externalHistory))
+}
+
+// corruptFiles inverts every 100th byte in the first megabyte of each file under directory.
+func corruptFiles(t *testing.T, directory string) {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for i := 50; i < min(len(content), 1<<20); i += 100 {
+			content[i] = ^content[i]
+		}
+		return os.WriteFile(path, content, 0o600)
+	}))
+}
+
+func TestReplicaRepairsCorruptFiles(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	load := cluster.startLoad()
+	for i, subdirectory := range []string{"state", "bodies", "headers", "raft", "."} {
+		load.waitForProgress()
+		replica := cluster.ListReplicas()[i]
+		replica.Stop()
+		corruptFiles(t, filepath.Join(provision.GetDataDirectory(replica.Directory), subdirectory))
+		require.NoError(t, replica.Start())
+		cluster.waitUntilReady()
+	}
+	load.stopAndVerify()
+}
