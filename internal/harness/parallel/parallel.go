@@ -1,0 +1,32 @@
+// Package parallel runs the iterations of a loop on all cores.
+package parallel
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// ForEach calls visit for each index below count, from one goroutine for each core. It starts no further call
+// after the first error or the end of ctx, and returns that error.
+func ForEach(ctx context.Context, count int, visit func(index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var startedCount atomic.Int64
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() error {
+			for ctx.Err() == nil {
+				index := int(startedCount.Add(1)) - 1
+				if index >= count {
+					return nil
+				}
+				if err := visit(index); err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
