@@ -1,0 +1,62 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/internal/harness"
+	"github.com/wuyan-lending/bcr/internal/harness/workload"
+)
+
+// runFlags are the flags that run and capacity share.
+type runFlags struct {
+	options harness.Options
+	// overrides holds the values of the flags that replace a field of the workload.
+	overrides workload.Workload
+	seed      uint64
+	isJSON    bool
+}
+
+func (f *runFlags) bind(command *cobra.Command) {
+	flags := command.Flags()
+	flags.Uint64Var(&f.seed, "seed", 1, "seed of the claims and the faults")
+	flags.DurationVar(&f.overrides.Duration.Duration, "duration", 0, "duration of the load (default: the workload's)")
+	flags.Float64Var(&f.overrides.Rate, "rate", 0, "claims offered each second (default: the workload's)")
+	flags.IntVar(&f.overrides.ReplicaCount, "replicas", 0, "number of replicas (default: the workload's)")
+	flags.IntVar(&f.overrides.WatcherCount, "watchers", 0, "number of watchers (default: the workload's)")
+	flags.IntVar(&f.overrides.SweepThreshold, "sweep-threshold", 0, "designated watchers that must pass a claim (default: the workload's)")
+	flags.IntVar(&f.overrides.CoresPerReplica, "cores-per-replica", 0, "cores that each replica is pinned to; 0 pins nothing (default: the workload's)")
+	flags.StringVar(&f.options.Binary, "bcr", "", "bcr `executable` (default: the one beside bcr-harness, or built from the checkout)")
+	flags.StringVar(&f.options.Directory, "dir", "", "existing `directory` for temporary data; put it on the disk to measure (default: $TMPDIR)")
+	flags.StringVar(&f.options.SourceDirectory, "source-dir", "", "source data `directory` to create or reuse (default: a temporary one)")
+	flags.StringArrayVar(&f.options.NodeArgs, "node-arg", nil, "extra `argument` of each replica; repeatable")
+	flags.StringVar(&f.options.ProfileDirectory, "profile-dir", "", "`directory` for CPU profiles of the first third of the load")
+	bindJSONFlag(command, &f.isJSON)
+	f.options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+}
+
+func bindJSONFlag(command *cobra.Command, isJSON *bool) {
+	command.Flags().BoolVar(isJSON, "json", false, "print the result as JSON")
+}
+
+// loadWorkload reads a workload file and applies the flags that are set.
+func (f *runFlags) loadWorkload(command *cobra.Command, path string) (*workload.Workload, error) {
+	config, err := workload.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	for name, override := range map[string]func(){
+		"duration":          func() { config.Duration = f.overrides.Duration },
+		"rate":              func() { config.Rate = f.overrides.Rate },
+		"replicas":          func() { config.ReplicaCount = f.overrides.ReplicaCount },
+		"watchers":          func() { config.WatcherCount = f.overrides.WatcherCount },
+		"sweep-threshold":   func() { config.SweepThreshold = f.overrides.SweepThreshold },
+		"cores-per-replica": func() { config.CoresPerReplica = f.overrides.CoresPerReplica },
+	} {
+		if command.Flags().Changed(name) {
+			override()
+		}
+	}
+	return config, nil
+}

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/internal/harness"
+	"github.com/wuyan-lending/bcr/internal/harness/checker"
+)
+
+// printResult prints result as JSON, or through printText with its tab-separated columns aligned.
+func printResult[Result any](command *cobra.Command, isJSON bool, result Result, printText func(io.Writer, Result)) error {
+	if isJSON {
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(result)
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	printText(table, result)
+	return table.Flush()
+}
+
+func checkViolationCount(count int) error {
+	if count > 0 {
+		return fmt.Errorf("found %d violations", count)
+	}
+	return nil
+}
+
+func printReport(output io.Writer, report *harness.Report) {
+	fmt.Fprintf(output, "claims\t%d offered, %d sealed, %d refuted, %d final, %d false and final\n",
+		report.OfferedCount, report.SealedCount, report.RefutedCount, report.FinalCount, report.FalseFinalCount)
+	fmt.Fprintf(output, "distinct\t%d scopes, %d member sets\n", report.DistinctScopeCount, report.DistinctMemberSetCount)
+	fmt.Fprintf(output, "throughput\t%.0f claims/s, %.0f members/s\n", report.ClaimsPerSecond, report.MembersPerSecond)
+	fmt.Fprintf(output, "availability\t%d faults, %d term changes, longest write gap %.0f ms, clock at %.1f%% of available time\n",
+		report.FaultCount, report.TermChangeCount, report.MaxWriteGapMs, 100*report.ClockRate)
+	printLatency(output, "seal", report.SealLatency)
+	printLatency(output, "detection", report.DetectionLatency)
+	printLatency(output, "verdict", report.VerdictLatency)
+	printLatency(output, "refutation", report.RefutationLatency)
+	printLatency(output, "invalid refutation", report.InvalidRefutationLatency)
+	printLatency(output, "no-quorum refusal", report.NoQuorumRefusalLatency)
+	if benchmark := report.VerdictBenchmark; benchmark != nil {
+		fmt.Fprintf(output, "verdict benchmark\t%.0f reads/s, all wallets by batch in %.1f s\n", benchmark.ReadsPerSecond, benchmark.AllWalletsSeconds)
+	}
+	for _, process := range report.Processes {
+		fmt.Fprintf(output, "%s\t%.2f cores, %.0f MiB of heap, %.0f MiB resident\n", process.Name, process.CPUCores, process.MaxHeapMiB, process.MaxResidentMiB)
+	}
+	printChecks(output, report.Checks)
+	if report.HistoryPath != "" {
+		fmt.Fprintf(output, "history\t%s\n", report.HistoryPath)
+	}
+}
+
+func printLatency(output io.Writer, name string, latency harness.Latency) {
+	if latency.Count > 0 {
+		fmt.Fprintf(output, "%s latency\tp50 %.1f ms, p99 %.1f ms, max %.1f ms over %d\n", name, latency.P50, latency.P99, latency.Max, latency.Count)
+	}
+}
+
+func printChecks(output io.Writer, checks checker.Results) {
+	for _, check := range checks {
+		fmt.Fprintf(output, "%s\t%d violations in %d conditions\n", check.Name, check.ViolationCount, check.CheckedCount)
+	}
+	for _, check := range checks {
+		for _, example := range check.Examples {
+			fmt.Fprintf(output, "%s violation: %s\n", check.Name, example)
+		}
+	}
+}
+
+func printCapacity(output io.Writer, result capacityResult) {
+	for _, search := range result.Searches {
+		fmt.Fprintf(output, "sweep threshold %d: capacity %.0f claims/s\n", search.SweepThreshold, search.ClaimsPerSecond)
+		for _, trial := range search.Trials {
+			fmt.Fprintf(output, "  %.0f claims/s\tseal p99 %.0f ms\tdetection max %.0f ms\t%s\n",
+				trial.OfferedClaimsPerSecond, trial.SealLatency.P99, trial.DetectionLatency.Max, cmp.Or(trial.Failure, "passed"))
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/internal/harness"
+)
+
+func newRunCommand() *cobra.Command {
+	var flags runFlags
+	command := &cobra.Command{
+		Use:   "run WORKLOAD.json",
+		Short: "Run a workload and check every outcome",
+		Long: "Run starts a cluster, or with --genesis uses a running one, sends the workload's open-loop load and checks\n" +
+			"every outcome against an oracle. It exits with status 1 on a violation.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			config, err := flags.loadWorkload(command, args[0])
+			if err != nil {
+				return err
+			}
+			if running := flags.options.Running; running.GenesisPath == "" && (len(running.ReplicaURLs) > 0 || running.SourceURL != "") {
+				return errors.New("--registry and --source need --genesis and --key")
+			}
+			runner, err := harness.New(flags.options)
+			if err != nil {
+				return err
+			}
+			defer runner.Close()
+			report, err := runner.Run(command.Context(), config, flags.seed)
+			if report == nil {
+				return err
+			}
+			return errors.Join(err, printResult(command, flags.isJSON, report, printReport), checkViolationCount(report.ViolationCount))
+		},
+	}
+	flags.bind(command)
+	running := &flags.options.Running
+	command.Flags().StringVar(&flags.options.HistoryPath, "history", "", "`file` for every request and response (default: saved only on a violation)")
+	command.Flags().StringVar(&running.GenesisPath, "genesis", "", "genesis `file` of a running cluster")
+	command.Flags().StringVar(&running.KeyPath, "key", "", "key `file` of a funded account of that cluster")
+	command.Flags().StringSliceVar(&running.ReplicaURLs, "registry", nil, "`URLs` of its replicas (default: those in genesis)")
+	command.Flags().StringVar(&running.SourceURL, "source", "", "`URL` of its source, for a workload with refuters")
+	command.MarkFlagsRequiredTogether("genesis", "key")
+	return command
+}

@@ -1,0 +1,29 @@
+package harness
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSearchConvergesFromAboveAndBelow(t *testing.T) {
+	for _, trueCapacity := range []float64{0, 3, 700, 25_000} {
+		capacity, err := searchCapacity(10_000, func(rate float64) (*Report, error) {
+			report := &Report{OfferedClaimsPerSecond: rate, ClaimsPerSecond: rate}
+			if rate > trueCapacity {
+				report.DetectionLatency.Max = latencyLimitMs + 1
+			}
+			return report, nil
+		})
+		require.NoError(t, err)
+		require.LessOrEqual(t, capacity.ClaimsPerSecond, trueCapacity)
+		require.GreaterOrEqual(t, capacity.ClaimsPerSecond*searchPrecision+1, trueCapacity)
+	}
+}
+
+func TestSearchEndsAtAViolation(t *testing.T) {
+	capacity, err := searchCapacity(100, func(float64) (*Report, error) { return &Report{ViolationCount: 2}, nil })
+	require.NoError(t, err)
+	require.Len(t, capacity.Trials, 1)
+	require.Equal(t, 2, capacity.ViolationCount)
+}

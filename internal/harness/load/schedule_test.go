@@ -1,0 +1,30 @@
+package load
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// recordLateness runs a schedule whose requests each take a minute, and returns how late each one was sent.
+func recordLateness(t *testing.T, requestCount int) []time.Duration {
+	lateness := make([]time.Duration, requestCount)
+	synctest.Test(t, func(t *testing.T) {
+		schedule := Schedule{Start: time.Now(), Rate: 1000, RequestCount: requestCount}
+		schedule.Run(t.Context(), func(index int, scheduled time.Duration) {
+			lateness[index] = time.Since(schedule.Start) - scheduled
+			time.Sleep(time.Minute)
+		})
+	})
+	return lateness
+}
+
+func TestSlowResponsesDoNotDelayLaterRequests(t *testing.T) {
+	require.Equal(t, make([]time.Duration, 100), recordLateness(t, 100))
+}
+
+func TestRequestPastTheConcurrencyLimitKeepsItsScheduledTime(t *testing.T) {
+	require.Equal(t, time.Minute-maxWorkerCount*time.Millisecond, recordLateness(t, maxWorkerCount+1)[maxWorkerCount])
+}
