@@ -1,0 +1,261 @@
+package index_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+)
+
+const (
+	// warmScopeCount is high enough that the data of one pass over the scopes does not fit the processor's caches.
+	warmScopeCount = 1 << 19
+	batchLength    = 16
+)
+
+// scopeGenerator draws the scopes of claims on the source in the directory BCR_BENCH_SOURCE.
+type scopeGenerator struct {
+	b         *testing.B
+	random    *rand.Rand
+	chain     *simulated.Chain
+	directory string
+	reader    *index.Reader
+	history   claim.Scope
+
+	neverLiquidated *claim.Filter
+	// The Transfer events of the 1 and 256 busiest tokens from a subject, and those of the 256 from anyone.
+	oneToken, manyTokens, manyContracts *claim.Filter
+}
+
+// scopeClasses names the kinds of claim that the benchmarks check.
+var scopeClasses = []struct {
+	name       string
+	scopeCount int
+	drawScope  func(*scopeGenerator) claim.Scope
+}{
+	{"standard-mix", warmScopeCount, (*scopeGenerator).drawStandardScope},
+	{"empty-zipf-wallets", warmScopeCount, func(g *scopeGenerator) claim.Scope { return g.drawEmptyScope(g.drawZipfWallet()) }},
+	{"empty-uniform-wallets", warmScopeCount, func(g *scopeGenerator) claim.Scope {
+		return g.drawEmptyScope(new(g.chain.Wallet(g.random.IntN(g.chain.Config().WalletCount))))
+	}},
+	{"10000-members", warmScopeCount / 4, func(g *scopeGenerator) claim.Scope { return g.drawTransferScope(claim.MaxMembers) }},
+	{"256-terms-full-history", warmScopeCount / 16, func(g *scopeGenerator) claim.Scope {
+		return g.newScope(g.drawZipfWallet(), g.manyTokens)
+	}},
+	{"256-terms-any-range", warmScopeCount / 64, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(g.drawZipfWallet(), g.manyTokens), claim.MaxMembers)
+	}},
+	{"256-terms-no-subject", warmScopeCount / 256, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(nil, g.manyContracts), claim.MaxMembers)
+	}},
+}
+
+func newScopeGenerator(b *testing.B) *scopeGenerator {
+	sourceDirectory := os.Getenv("BCR_BENCH_SOURCE")
+	if sourceDirectory == "" {
+		b.Skip("set BCR_BENCH_SOURCE to the data directory of bcr source build")
+	}
+	chain, err := simulated.Load(sourceDirectory)
+	require.NoError(b, err)
+	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
+	require.NoError(b, err)
+	generator := &scopeGenerator{
+		b: b, random: rand.New(rand.NewPCG(1, 2)), chain: chain,
+		directory: filepath.Join(sourceDirectory, "index"), neverLiquidated: builtin.Filter,
+	}
+	generator.reader, err = index.OpenReader(generator.directory)
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, generator.reader.Close()) })
+	coverage, err := generator.reader.GetCoverage(b.Context())
+	require.NoError(b, err)
+	generator.history = claim.Scope{SourceID: coverage.SourceID, ThroughHeight: coverage.Segments[len(coverage.Segments)-1].Through}
+	generator.oneToken = generator.newTransferFilter(1, claim.Topic1)
+	generator.manyTokens = generator.newTransferFilter(256, claim.Topic1)
+	generator.manyContracts = generator.newTransferFilter(256, claim.NoSlot)
+	return generator
+}
+
+func (g *scopeGenerator) newTransferFilter(tokenCount int, slot claim.Slot) *claim.Filter {
+	terms := make([]claim.Term, tokenCount)
+	for rank := range terms {
+		terms[rank] = claim.Term{Contract: g.chain.Token(rank), Topic0: simulated.TransferTopic, Slot: slot}
+	}
+	filter, err := claim.NewFilter(terms)
+	require.NoError(g.b, err)
+	return filter
+}
+
+func (g *scopeGenerator) newScope(subject *common.Address, filter *claim.Filter) claim.Scope {
+	scope := g.history
+	scope.Subject, scope.Filter = subject, filter
+	return scope
+}
+
+func (g *scopeGenerator) drawLogUniform(lowest, highest int) int {
+	return int(float64(lowest) * math.Pow(float64(highest)/float64(lowest), g.random.Float64()))
+}
+
+func (g *scopeGenerator) drawZipfWallet() *common.Address {
+	return new(g.chain.Wallet(g.drawLogUniform(1, g.chain.Config().WalletCount) - 1))
+}
+
+// drawStandardScope has the proportions of workloads/standard.json.
+func (g *scopeGenerator) drawStandardScope() claim.Scope {
+	switch selector := g.random.Float64(); {
+	case selector < 0.7:
+		return g.drawEmptyScope(g.drawZipfWallet())
+	case selector < 0.95:
+		return g.drawTransferScope(g.drawLogUniform(1, 100))
+	case selector < 0.995:
+		return g.drawTransferScope(g.drawLogUniform(100, claim.MaxMembers))
+	default:
+		return g.drawTransferScope(claim.MaxMembers)
+	}
+}
+
+// drawEmptyScope returns the full history or a renewal.
+func (g *scopeGenerator) drawEmptyScope(wallet *common.Address) claim.Scope {
+	scope := g.newScope(wallet, g.neverLiquidated)
+	if g.random.IntN(2) == 0 {
+		scope.FromHeight = scope.ThroughHeight - g.random.Uint64N(scope.ThroughHeight/10)
+	}
+	return scope
+}
+
+// drawTransferScope draws wallets until one has about memberCount transfers in some range.
+func (g *scopeGenerator) drawTransferScope(memberCount int) claim.Scope {
+	for {
+		if scope := g.newScope(g.drawZipfWallet(), g.oneToken); g.countEvents(scope) >= memberCount {
+			if scope = g.drawRange(scope, memberCount); g.countEvents(scope) > memberCount*9/10 {
+				return scope
+			}
+		}
+	}
+}
+
+// drawRange gives scope a random start, and the longest range from there that has at most maxEventCount events.
+func (g *scopeGenerator) drawRange(scope claim.Scope, maxEventCount int) claim.Scope {
+	scope.FromHeight = g.random.Uint64N(scope.ThroughHeight)
+	if g.countEvents(scope) <= maxEventCount {
+		return scope
+	}
+	fitting, tooHigh := scope.FromHeight, scope.ThroughHeight
+	for tooHigh-fitting > 1 {
+		if scope.ThroughHeight = (fitting + tooHigh) / 2; g.countEvents(scope) <= maxEventCount {
+			fitting = scope.ThroughHeight
+		} else {
+			tooHigh = scope.ThroughHeight
+		}
+	}
+	scope.ThroughHeight = fitting
+	return scope
+}
+
+func (g *scopeGenerator) countEvents(scope claim.Scope) int {
+	count, err := index.CountScope(g.b.Context(), g.reader, scope)
+	if err != nil {
+		g.b.Fatal(err)
+	}
+	return int(count)
+}
+
+func (g *scopeGenerator) drawScopes(count int, drawScope func(*scopeGenerator) claim.Scope) []claim.Scope {
+	scopes := make([]claim.Scope, count)
+	// A watcher's subjects are in its decoded batch, not scattered over the heap.
+	subjects := make([]common.Address, count)
+	for i := range scopes {
+		if scopes[i] = drawScope(g); scopes[i].Subject != nil {
+			subjects[i], scopes[i].Subject = *scopes[i].Subject, &subjects[i]
+		}
+	}
+	return scopes
+}
+
+// checkScopes counts scopes in batches on one goroutine, as a watcher does.
+func checkScopes(b *testing.B, reader *index.Reader, scopes []claim.Scope) {
+	ctx, results := b.Context(), make([]index.CountResult, batchLength)
+	for batch := range slices.Chunk(scopes, batchLength) {
+		reader.CountEvents(ctx, batch, results)
+		for _, result := range results {
+			if result.Err != nil {
+				b.Fatal(result.Err)
+			}
+		}
+	}
+}
+
+func reportCheckCost(b *testing.B, scopeCount int) {
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*scopeCount), "µs/check")
+}
+
+func BenchmarkWarmCheck(b *testing.B) {
+	for _, class := range scopeClasses {
+		b.Run(class.name, func(b *testing.B) {
+			generator := newScopeGenerator(b)
+			scopes := generator.drawScopes(class.scopeCount, class.drawScope)
+			checkScopes(b, generator.reader, scopes)
+			for b.Loop() {
+				checkScopes(b, generator.reader, scopes)
+			}
+			reportCheckCost(b, len(scopes))
+		})
+	}
+}
+
+// BenchmarkFirstCheck includes the page faults and page checksums of a new process, with the files in the page cache.
+func BenchmarkFirstCheck(b *testing.B) {
+	generator := newScopeGenerator(b)
+	scopes := generator.drawScopes(warmScopeCount, (*scopeGenerator).drawStandardScope)
+	checkScopes(b, generator.reader, scopes)
+	for b.Loop() {
+		checkWithNewReader(b, generator.directory, scopes)
+	}
+	reportCheckCost(b, len(scopes))
+}
+
+func checkWithNewReader(b *testing.B, directory string, scopes []claim.Scope) {
+	reader, err := index.OpenReader(directory)
+	require.NoError(b, err)
+	checkScopes(b, reader, scopes)
+	require.NoError(b, reader.Close())
+}
+
+// BenchmarkTailLatency times each block from the call of Append until a separate Reader has counted it.
+func BenchmarkTailLatency(b *testing.B) {
+	generator, directory := newScopeGenerator(b), b.TempDir()
+	writer, err := index.OpenWriter(index.WriterConfig{Directory: directory, Source: ledger.Source{ID: generator.history.SourceID}})
+	require.NoError(b, err)
+	defer writer.Close()
+	reader, err := index.OpenReader(directory)
+	require.NoError(b, err)
+	defer reader.Close()
+	var block ledger.Block
+	var latencies []time.Duration
+	for b.Loop() {
+		scope := generator.newScope(generator.drawZipfWallet(), generator.neverLiquidated)
+		scope.ThroughHeight = writer.NextHeight()
+		require.NoError(b, generator.chain.ReadBlock(scope.ThroughHeight, &block))
+		start := time.Now()
+		require.NoError(b, writer.Append(&block))
+		_, err := index.CountScope(b.Context(), reader, scope)
+		require.NoError(b, err)
+		latencies = append(latencies, time.Since(start))
+	}
+	slices.Sort(latencies)
+	for unit, percentile := range map[string]int{"p50-ms": 50, "p99-ms": 99, "max-ms": 100} {
+		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, unit)
+	}
+}
