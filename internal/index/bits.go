@@ -25,57 +25,64 @@ func (b bitBuffer) put(position, value uint64) {
 	b[word] |= value << shift
 }
 
+// loadWord returns the 64 bits of loaded from bit shift, which is below 8.
+func loadWord(loaded *[loadSize]byte, shift uint64) uint64 {
+	return binary.LittleEndian.Uint64(loaded[:])>>shift | uint64(loaded[8])<<1<<(63-shift)
+}
+
+// bitView is a verified part of a segment, from a byte boundary. Its loads are inlined, for the innermost loops.
+type bitView []byte
+
+// readWord returns the 64 bits at a bit position of the view, or zeros past its end.
+func (v bitView) readWord(position uint64) uint64 {
+	if position/8+loadSize > uint64(len(v)) {
+		return 0
+	}
+	return loadWord((*[loadSize]byte)(v[position/8:]), position%8)
+}
+
 // segmentReader is the only way to read a segment's data, and returns no byte whose page checksum is unverified.
 // After a failure it sets err and returns zeros, so callers check err in unbounded loops and before they use a result.
 // It belongs to one goroutine.
 type segmentReader struct {
 	*segment
-	// window is the most recently verified run of pages, which starts at byte windowStart.
-	window      []byte
-	windowStart uint64
-	err         error
+	err error
 }
 
-var zeroEntry [max(keyEntrySize, slotSize, partitionEntrySize, loadSize)]byte
+var zeroEntry [max(keySize, slotSize, partitionEntrySize, loadSize)]byte
 
-// readBytes returns size bytes at offset. size is at most len(zeroEntry).
+// readBytes returns size bytes at offset, or zeroEntry after a failure.
 func (r *segmentReader) readBytes(offset, size uint64) []byte {
-	if start := offset - r.windowStart; start < uint64(len(r.window)) && start+size <= uint64(len(r.window)) {
-		return r.window[start : start+size]
+	if offset >= r.DataSize || size > r.DataSize-offset {
+		r.fail("an offset is past the end of the data")
+		return zeroEntry[:]
 	}
-	return r.moveWindow(offset, size)
+	if offset%pageSize+size > pageSize || !r.isVerified(offset/pageSize) {
+		if err := r.verifyPages(offset/pageSize, countPages(offset+size)); err != nil {
+			r.err = err
+			return zeroEntry[:]
+		}
+	}
+	return r.data[offset : offset+size]
+}
+
+// viewBits returns a view of size bits at a bit position, and the position in the view at which they start.
+func (r *segmentReader) viewBits(position, size uint64) (view bitView, start uint64) {
+	return r.readBytes(position/8, (position%8+size)/8+loadSize), position % 8
 }
 
 // readWord returns the 64 bits at a bit position.
 func (r *segmentReader) readWord(position uint64) uint64 {
-	var loaded *[loadSize]byte
-	if start := position/8 - r.windowStart; start < uint64(len(r.window)) && start+loadSize <= uint64(len(r.window)) {
-		loaded = (*[loadSize]byte)(r.window[start:])
-	} else {
-		loaded = (*[loadSize]byte)(r.moveWindow(position/8, loadSize))
+	offset := position / 8
+	if offset+loadSize <= r.DataSize && offset%pageSize <= pageSize-loadSize && r.isVerified(offset/pageSize) {
+		return loadWord((*[loadSize]byte)(r.data[offset:]), position%8)
 	}
-	shift := position % 8
-	return binary.LittleEndian.Uint64(loaded[:])>>shift | uint64(loaded[8])<<1<<(63-shift)
+	return loadWord((*[loadSize]byte)(r.readBytes(offset, loadSize)), position%8)
 }
 
 // readBits returns the field of width bits at a bit position. width is below 64.
 func (r *segmentReader) readBits(position, width uint64) uint64 {
 	return truncateBits(r.readWord(position), width)
-}
-
-func (r *segmentReader) moveWindow(offset, size uint64) []byte {
-	if offset >= r.DataSize || offset+size > r.DataSize {
-		r.fail("an offset is past the end of the data")
-		return zeroEntry[:size]
-	}
-	firstPage, endPage := offset/pageSize, countPages(offset+size)
-	if err := r.verifyPages(firstPage, endPage); err != nil {
-		r.err = err
-		return zeroEntry[:size]
-	}
-	r.windowStart = firstPage * pageSize
-	r.window = r.data[r.windowStart:min(endPage*pageSize, r.DataSize)]
-	return r.data[offset : offset+size]
 }
 
 // fail records that the segment is malformed, unless there already is an error.

@@ -31,15 +31,14 @@ func (e *segmentEncoder) addPartition(encoded encodedPartition) error {
 }
 
 // finish writes everything that follows the partitions.
-func (e *segmentEncoder) finish(keys *keyTable, summary *segmentSummary) error {
-	if len(keys.entries) > maxKeyCount {
-		return fmt.Errorf("a segment with %d keys exceeds the limit of %d", len(keys.entries), maxKeyCount)
+func (e *segmentEncoder) finish(keys []*listKey, summary *segmentSummary) error {
+	if len(keys) > maxKeyCount {
+		return fmt.Errorf("a segment with %d keys exceeds the limit of %d", len(keys), maxKeyCount)
 	}
-	fields := footer{Summary: *summary, KeyCount: uint64(len(keys.entries)), Magic: segmentMagic, Version: formatVersion}
+	fields := footer{Summary: *summary, KeyCount: uint64(len(keys)), Magic: segmentMagic, Version: formatVersion}
 	fields.KeysOffset = e.size
-	for keyID := range keys.entries {
-		entry := keys.encodeEntry(keyID)
-		e.writeData(entry[:])
+	for _, key := range keys {
+		e.writeData(key[:])
 	}
 	fields.PartitionsOffset = e.size
 	e.writeData(e.partitionTable)

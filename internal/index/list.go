@@ -25,11 +25,8 @@ type postingList struct {
 
 // computeLowWidth returns floor(log2(heightCount / count)), or 0 if count is the larger.
 func computeLowWidth(count, heightCount uint64) uint64 {
-	width := max(bits.Len64(heightCount)-bits.Len64(count), 1)
-	if count<<(width&63) > heightCount {
-		width--
-	}
-	return uint64(width)
+	width := uint64(max(bits.Len64(heightCount)-bits.Len64(count), 1))
+	return width - (heightCount-count<<(width%64))>>63
 }
 
 // layOutList returns the layout of count values below heightCount, from bit position start.

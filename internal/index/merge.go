@@ -22,7 +22,7 @@ const (
 type merger struct {
 	inputs  []*segment
 	summary segmentSummary
-	keys    *keyTable
+	keys    []*listKey
 	// outputKeyIDs maps the key ids of each input to those of the output.
 	outputKeyIDs [][]uint32
 }
@@ -47,27 +47,24 @@ func newMerger(inputs []*segment) (*merger, error) {
 		merged.summary.EventCount += input.Summary.EventCount
 		merged.summary.PostingCount += input.Summary.PostingCount
 	}
-	entries, err := mergeKeys(inputs, merged.outputKeyIDs)
-	if err != nil {
-		return nil, err
-	}
-	merged.keys = newKeyTable(entries)
-	return merged, nil
+	var err error
+	merged.keys, err = mergeKeys(inputs, merged.outputKeyIDs)
+	return merged, err
 }
 
 // mergeKeys returns the union of the inputs' keys, and sets keyIDs[i] to the index in it of each key of inputs[i].
-func mergeKeys(inputs []*segment, keyIDs [][]uint32) (merged []keyEntry, err error) {
+func mergeKeys(inputs []*segment, keyIDs [][]uint32) (merged []*listKey, err error) {
 	if len(inputs) == 1 {
 		reader := segmentReader{segment: inputs[0]}
-		merged, keyIDs[0] = make([]keyEntry, reader.KeyCount), make([]uint32, reader.KeyCount)
+		merged, keyIDs[0] = make([]*listKey, reader.KeyCount), make([]uint32, reader.KeyCount)
 		for keyID := range reader.KeyCount {
-			merged[keyID], _ = reader.readKey(keyID)
+			merged[keyID] = reader.readKey(keyID)
 			keyIDs[0][keyID] = uint32(keyID)
 		}
 		return merged, reader.err
 	}
 	middle := len(inputs) / 2
-	var left, right []keyEntry
+	var left, right []*listKey
 	var group errgroup.Group
 	group.Go(func() (err error) { left, err = mergeKeys(inputs[:middle], keyIDs[:middle]); return err })
 	group.Go(func() (err error) { right, err = mergeKeys(inputs[middle:], keyIDs[middle:]); return err })
@@ -81,23 +78,22 @@ func mergeKeys(inputs []*segment, keyIDs [][]uint32) (merged []keyEntry, err err
 }
 
 // mergeKeyPair returns the union of two sorted key tables, and the index in it of each of their entries.
-func mergeKeyPair(left, right []keyEntry) (merged []keyEntry, leftIDs, rightIDs []uint32) {
-	merged = make([]keyEntry, 0, len(left)+len(right))
+func mergeKeyPair(left, right []*listKey) (merged []*listKey, leftIDs, rightIDs []uint32) {
+	merged = make([]*listKey, 0, len(left)+len(right))
 	leftIDs, rightIDs = make([]uint32, 0, len(left)), make([]uint32, 0, len(right))
 	for len(left) > 0 || len(right) > 0 {
 		order := len(right) - len(left)
 		if len(left) > 0 && len(right) > 0 {
-			order = left[0].key.compare(right[0].key)
+			order = left[0].compare(right[0])
 		}
-		var entry keyEntry
+		var key *listKey
 		if order <= 0 {
-			entry, left, leftIDs = left[0], left[1:], append(leftIDs, uint32(len(merged)))
+			key, left, leftIDs = left[0], left[1:], append(leftIDs, uint32(len(merged)))
 		}
 		if order >= 0 {
-			entry = keyEntry{right[0].key, entry.postingCount + right[0].postingCount}
-			right, rightIDs = right[1:], append(rightIDs, uint32(len(merged)))
+			key, right, rightIDs = right[0], right[1:], append(rightIDs, uint32(len(merged)))
 		}
-		merged = append(merged, entry)
+		merged = append(merged, key)
 	}
 	return merged, leftIDs, rightIDs
 }
@@ -183,7 +179,7 @@ type mergeWorker struct {
 }
 
 func (m *merger) newWorker() *mergeWorker {
-	worker := &mergeWorker{merger: m, encoder: newPartitionEncoder(m.keys, &m.summary)}
+	worker := &mergeWorker{merger: m, encoder: newPartitionEncoder(len(m.keys), &m.summary)}
 	for _, input := range m.inputs {
 		worker.readers = append(worker.readers, segmentReader{segment: input})
 	}
@@ -232,7 +228,7 @@ func (w *mergeWorker) collectRecords(inputIndex int, partitionIndex uint64) erro
 	slotIndex := selectHomeSlot(firstHash, reader.partitionBits, table.homeSlotCount)
 	for ; slotIndex < table.slotCount && reader.err == nil; slotIndex++ {
 		current := reader.readSlot(table, slotIndex)
-		if current.signature() == 0 {
+		if current.isEmpty() {
 			continue
 		}
 		owner := newHashedAddress(current.address())
@@ -254,7 +250,7 @@ func (w *mergeWorker) mergeRecord(records []owned[inputRecord]) error {
 			return err
 		}
 	}
-	listKeys := w.encoder.sortByKey(w.listKeys, len(w.keys.entries))
+	listKeys := w.encoder.sortByKey(w.listKeys, w.encoder.keyWidth)
 	for _, key := range listKeys {
 		w.encoder.addCount(key.keyID(), w.lists[key.value()].count)
 	}
@@ -281,9 +277,10 @@ func (w *mergeWorker) collectLists(record inputRecord) error {
 	var cursor recordCursor
 	var postingCount uint64
 	for cursor.open(reader, record.offset); cursor.advance(reader); {
+		start, count := cursor.locateList(reader)
 		w.listKeys = append(w.listKeys, newKeyedValue(outputKeyIDs[cursor.keyID], uint32(len(w.lists))))
-		w.lists = append(w.lists, inputList{record.inputIndex, cursor.listStart, cursor.count})
-		postingCount += cursor.count
+		w.lists = append(w.lists, inputList{record.inputIndex, start, count})
+		postingCount += count
 	}
 	if postingCount == 0 || postingCount > reader.Summary.PostingCount {
 		reader.fail("a record's posting count is out of range")

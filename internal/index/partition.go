@@ -17,8 +17,8 @@ import (
 // which is proportional to its hash. So the table can be scanned in order for a merge, and bisected if a chain
 // holds addresses that were chosen to collide.
 const (
-	// slotSize covers an address, a 32-bit record offset and a 64-bit topic signature. An empty slot is all zeros.
-	slotSize = 32
+	// slotSize covers an address and 32 bits for its record offset plus one. An empty slot is all zeros.
+	slotSize = 24
 	// partitionEntrySize covers a 64-bit offset, a 32-bit home slot count and a 32-bit slot count.
 	partitionEntrySize = 16
 	// maxPartitionSize bounds the records of one partition, in bytes.
@@ -63,10 +63,10 @@ func (a hashedAddress) compare(other hashedAddress) int {
 type slot [slotSize]byte
 
 func (s *slot) address() *common.Address { return (*common.Address)(s[:]) }
-func (s *slot) recordOffset() uint64     { return uint64(binary.LittleEndian.Uint32(s[20:])) }
-
-// signature is the union of the signature bits of the record's keys.
-func (s *slot) signature() uint64 { return binary.LittleEndian.Uint64(s[24:]) }
+func (s *slot) recordOffset() uint64 {
+	return uint64(binary.LittleEndian.Uint32(s[common.AddressLength:])) - 1
+}
+func (s *slot) isEmpty() bool { return s.recordOffset() == math.MaxUint64 }
 
 // partition is one entry of the partition table.
 type partition struct {
@@ -109,7 +109,7 @@ func (r *segmentReader) readSlot(table partition, slotIndex uint64) *slot {
 func (r *segmentReader) searchSlots(table partition, target hashedAddress) uint64 {
 	isBelow := func(slotIndex uint64) bool {
 		probed := r.readSlot(table, slotIndex)
-		return probed.signature() != 0 && *probed.address() != *target.address &&
+		return !probed.isEmpty() && *probed.address() != *target.address &&
 			newHashedAddress(probed.address()).compare(target) < 0
 	}
 	home := selectHomeSlot(target.hash, r.partitionBits, table.homeSlotCount)
@@ -142,10 +142,10 @@ type encodedPartition struct {
 	data []byte
 }
 
-func newPartitionEncoder(keys *keyTable, summary *segmentSummary) *partitionEncoder {
+func newPartitionEncoder(keyCount int, summary *segmentSummary) *partitionEncoder {
 	return &partitionEncoder{
 		partitionBits: computePartitionBits(summary.PostingCount),
-		recordEncoder: recordEncoder{keys: keys, heightCount: summary.countHeights()},
+		recordEncoder: recordEncoder{keyWidth: countBits(uint64(keyCount)), heightCount: summary.countHeights()},
 	}
 }
 
@@ -153,11 +153,9 @@ func newPartitionEncoder(keys *keyTable, summary *segmentSummary) *partitionEnco
 func (e *partitionEncoder) beginRecord(owner hashedAddress) error {
 	var added slot
 	*added.address() = *owner.address
-	binary.LittleEndian.PutUint32(added[20:], uint32(e.byteCount))
-	signature, err := e.layOutRecord()
-	binary.LittleEndian.PutUint64(added[24:], signature)
+	binary.LittleEndian.PutUint32(added[common.AddressLength:], uint32(e.byteCount+1))
 	e.slots, e.hashes = append(e.slots, added), append(e.hashes, owner.hash)
-	return err
+	return e.layOutRecord()
 }
 
 // finishPartition returns the records added since the last call, padded to a multiple of slotSize.

@@ -21,15 +21,10 @@ const (
 // queryPlan is a filter resolved against the key table of one segment. It is immutable.
 type queryPlan struct {
 	filterHash common.Hash
-	// signature is the union of the signatures of keys.
-	signature uint64
-	// keys are the keys whose lists the filter selects, in ascending order of id.
-	keys []plannedKey
-}
-
-type plannedKey struct {
-	id        uint64
-	signature uint64
+	// keys are the keys that a filter with slots selects, in ascending order of id.
+	keys []keyProbe
+	// lists are the lists that a filter without slots selects.
+	lists []postingList
 }
 
 // planCache is a lock-free, set-associative cache with random replacement. A hit writes no shared memory, so the
@@ -64,16 +59,21 @@ func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
 	for _, group := range filter.Groups() {
 		prefix := newListKey(&group.Topic0, &group.Contract)
 		for keyID := r.searchKeys(&prefix); keyID < r.KeyCount; keyID++ {
-			entry, signature := r.readKey(keyID)
-			if [keyPrefixSize]byte(entry.key[:]) != [keyPrefixSize]byte(prefix[:]) {
+			key := r.readKey(keyID)
+			if [keyPrefixSize]byte(key[:]) != [keyPrefixSize]byte(prefix[:]) {
 				break
 			}
-			if entry.key.slots()&group.Slots != 0 {
-				plan.keys = append(plan.keys, plannedKey{keyID, signature})
-				plan.signature |= signature
+			switch {
+			case key.slots()&group.Slots == 0:
+			case filter.HasSlots():
+				plan.keys = append(plan.keys, newKeyProbe(keyID))
+			default:
+				r.visitRecord(key.contract(), []keyProbe{newKeyProbe(keyID)}, func(list postingList) {
+					plan.lists = append(plan.lists, list)
+				})
 			}
 		}
 	}
-	slices.SortFunc(plan.keys, func(left, right plannedKey) int { return cmp.Compare(left.id, right.id) })
+	slices.SortFunc(plan.keys, func(left, right keyProbe) int { return cmp.Compare(left.id, right.id) })
 	return plan
 }

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"math/bits"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -49,37 +51,29 @@ func (s *segment) checkScope(scope *claim.Scope) error {
 // visitLists calls visit for each list that the subject and filter of scope select.
 func (r *segmentReader) visitLists(scope *claim.Scope, visit func(postingList)) {
 	plan := r.getPlan(scope.Filter)
-	if scope.Subject != nil {
-		if len(plan.keys) > 0 {
-			r.visitRecord(scope.Subject, plan.signature, plan.keys, visit)
-		}
-		return
+	for _, list := range plan.lists {
+		visit(list)
 	}
-	for i, key := range plan.keys {
-		entry, _ := r.readKey(key.id)
-		r.visitRecord((*common.Address)(entry.key[common.HashLength:]), key.signature, plan.keys[i:i+1], visit)
+	if len(plan.keys) > 0 {
+		r.visitRecord(scope.Subject, plan.keys, visit)
 	}
 }
 
 // visitRecord calls visit for each of keys that has a list in the record of owner.
-func (r *segmentReader) visitRecord(owner *common.Address, signature uint64, keys []plannedKey, visit func(postingList)) {
+func (r *segmentReader) visitRecord(owner *common.Address, keys []keyProbe, visit func(postingList)) {
 	target := newHashedAddress(owner)
 	table := r.readPartition(target.hash)
 	found := r.readSlot(table, r.searchSlots(table, target))
-	if signature &= found.signature(); signature == 0 || *found.address() != *owner {
+	if found.isEmpty() || *found.address() != *owner {
 		return
 	}
 	var cursor recordCursor
 	cursor.open(r, table.locateRecord(found))
-	for _, key := range keys {
-		if key.signature&signature == 0 {
-			continue
-		}
-		if !cursor.seek(r, key.id) {
-			return
-		}
-		if cursor.keyID == key.id {
-			visit(cursor.getList(r))
+	for ; len(keys) > 0; keys = keys[min(len(keys), 64):] {
+		for candidates := cursor.probeKeys(keys[:min(len(keys), 64)]); candidates != 0; candidates &= candidates - 1 {
+			if cursor.seek(r, keys[bits.TrailingZeros64(candidates)].id) {
+				visit(cursor.readList(r))
+			}
 		}
 	}
 }

@@ -2,19 +2,25 @@ package index
 
 import (
 	"fmt"
+	"math"
+	"math/bits"
 	"slices"
 )
 
 // A record holds the posting lists of one address, in ascending order of key id, in groups of groupLength:
 //
 //	header      width of the list count, width of a group offset, list count
+//	key filter  a Bloom filter of the key ids; absent if there is only one group
 //	skip table  for each group, its first key id and its offset from the end of the table
 //	groups      width of a key gap, width of a count; for each list its key gap and count - 1; the lists
 //
-// A key gap is the number of unused key ids between a list and the previous one of its group. A lookup reads the skip
-// table and one group, whose lists usually share cache lines with its entries.
+// A key gap is the number of unused key ids between a list and the previous one of its group. A lookup of an absent
+// key nearly always ends at one word of the filter. Otherwise it reads the skip table and one group, whose lists
+// usually share cache lines with its entries.
 const (
 	groupLength = 16
+	// filterWordsPerGroup gives each list 12 bits, for about 1% false positives.
+	filterWordsPerGroup = 3
 	// widthFieldSize is the size in bits of a field that holds the width of other fields.
 	widthFieldSize = 6
 	widthPairSize  = 2 * widthFieldSize
@@ -26,109 +32,171 @@ func unpackWidths(word uint64) (first, second uint64) {
 	return truncateBits(word, widthFieldSize), truncateBits(word>>widthFieldSize, widthFieldSize)
 }
 
-// recordCursor visits the lists of one record in ascending order of key id.
-type recordCursor struct {
-	// keyID, count and listStart describe the current list. count is 0 before the first one.
-	keyID     uint64
-	count     uint64
-	listStart uint64
-
-	listCount   uint64
-	groupCount  uint64
-	offsetWidth uint64
-	tableStart  uint64
-
-	nextGroup        uint64
-	remainingInGroup uint64
-	gapWidth         uint64
-	countWidth       uint64
-	nextEntryStart   uint64
-	nextListStart    uint64
+// keyProbe is a key id with its Bloom filter probe: hash selects a word, in which the key sets the bits of mask.
+type keyProbe struct {
+	id, hash, mask uint64
 }
 
-// open positions the cursor before the first list of the record at a byte offset.
+func newKeyProbe(keyID uint64) keyProbe {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	hash := (keyID + 1) * goldenRatio
+	mixed := (hash ^ hash>>32) * goldenRatio
+	return keyProbe{keyID, hash, 1<<(mixed>>58) | 1<<(mixed>>52%64) | 1<<(mixed>>46%64) | 1<<(mixed>>40%64) | 1<<(mixed>>34%64)}
+}
+
+// locateWord returns the bit offset of the key's word in a filter of filterSize bits.
+func (p *keyProbe) locateWord(filterSize uint64) uint64 {
+	offset, _ := bits.Mul64(p.hash, filterSize)
+	return offset &^ 63
+}
+
+// computeFilterSize returns the size in bits of a record's key filter.
+func computeFilterSize(groupCount uint64) uint64 {
+	if groupCount <= 1 {
+		return 0
+	}
+	return groupCount * filterWordsPerGroup * 64
+}
+
+// recordCursor visits the lists of one record in ascending order of key id.
+type recordCursor struct {
+	listCount, groupCount uint64
+	// front has the key filter and the skip table. filterStart and tableStart are positions in it.
+	front                   bitView
+	filterStart, tableStart uint64
+	keyWidth, offsetWidth   uint64
+	groupsStart             uint64
+
+	// The current group. entriesStart is a position in entries.
+	nextGroup            uint64
+	entries              bitView
+	entriesStart         uint64
+	entryCount           uint64
+	gapWidth, countWidth uint64
+
+	// keyID is that of the entry before nextEntry, which is the current one.
+	keyID, nextEntry uint64
+	// listStart is the position of the list of entry sizedCount. It lags, because a seek that misses needs no sizes.
+	listStart, sizedCount uint64
+}
+
+// open positions a zero cursor before the first list of the record at a byte offset.
 func (c *recordCursor) open(reader *segmentReader, offset uint64) {
 	header := reader.readWord(offset * 8)
 	listCountWidth, offsetWidth := unpackWidths(header)
 	listCount := truncateBits(header>>widthPairSize, listCountWidth)
 	if listCount > reader.KeyCount {
 		reader.fail("a record has more lists than the segment has keys")
-		listCount = 0
+		return
 	}
-	*c = recordCursor{
-		listCount:   listCount,
-		groupCount:  (listCount + groupLength - 1) / groupLength,
-		offsetWidth: offsetWidth,
-		tableStart:  offset*8 + widthPairSize + listCountWidth,
-	}
+	c.listCount, c.groupCount = listCount, (listCount+groupLength-1)/groupLength
+	c.keyWidth, c.offsetWidth = reader.keyWidth, offsetWidth
+	frontStart, filterSize := offset*8+widthPairSize+listCountWidth, computeFilterSize(c.groupCount)
+	frontSize := filterSize + c.groupCount*(c.keyWidth+c.offsetWidth)
+	c.front, c.filterStart = reader.viewBits(frontStart, frontSize)
+	c.tableStart, c.groupsStart = c.filterStart+filterSize, frontStart+frontSize
 }
 
-func (c *recordCursor) locateTableEntry(reader *segmentReader, group uint64) uint64 {
-	return c.tableStart + group*(reader.keyWidth+c.offsetWidth)
+// probeKeys returns a bit for each of at most 64 keys, which is clear if the record cannot have that key. No branch
+// depends on the filter's words, so their cache misses overlap.
+func (c *recordCursor) probeKeys(keys []keyProbe) (candidates uint64) {
+	filterSize := c.tableStart - c.filterStart
+	if filterSize == 0 {
+		return math.MaxUint64 >> (64 - len(keys))
+	}
+	for i := range keys {
+		missingBits := keys[i].mask &^ c.front.readWord(c.filterStart+keys[i].locateWord(filterSize))
+		_, isZero := bits.Sub64(missingBits, 1, 0)
+		candidates |= isZero << (i & 63)
+	}
+	return candidates
 }
 
-func (c *recordCursor) readFirstKey(reader *segmentReader, group uint64) uint64 {
-	return reader.readBits(c.locateTableEntry(reader, group), reader.keyWidth)
+// findGroup returns the last group from nextGroup whose first key id is at most keyID, if there is one.
+func (c *recordCursor) findGroup(keyID uint64) (group uint64, ok bool) {
+	front, stride, keyMask := c.front, c.keyWidth+c.offsetWidth, truncateBits(math.MaxUint64, c.keyWidth)
+	group = c.nextGroup
+	if group == c.groupCount || front.readWord(c.tableStart+group*stride)&keyMask > keyID {
+		return 0, false
+	}
+	// The keys of one filter are often close, so after the first one the range to bisect is found by galloping.
+	length := c.groupCount - group
+	for step := uint64(1); c.nextGroup > 0 && step < length; step *= 8 {
+		if front.readWord(c.tableStart+(group+step)*stride)&keyMask > keyID {
+			length = step
+		}
+	}
+	for ; length > 1; length -= length / 2 {
+		_, isAbove := bits.Sub64(keyID, front.readWord(c.tableStart+(group+length/2)*stride)&keyMask, 0)
+		group += length / 2 & (isAbove - 1)
+	}
+	return group, true
 }
 
 func (c *recordCursor) enterGroup(reader *segmentReader, group uint64) {
-	entry := reader.readWord(c.locateTableEntry(reader, group))
-	start := c.locateTableEntry(reader, c.groupCount) + truncateBits(entry>>(reader.keyWidth%64), c.offsetWidth)
-	c.keyID = truncateBits(entry, reader.keyWidth) - 1
+	tableEntry := c.front.readWord(c.tableStart + group*(c.keyWidth+c.offsetWidth))
+	start := c.groupsStart + truncateBits(tableEntry>>(c.keyWidth%64), c.offsetWidth)
 	c.gapWidth, c.countWidth = unpackWidths(reader.readWord(start))
-	c.nextGroup = group + 1
-	c.remainingInGroup = min(groupLength, c.listCount-group*groupLength)
-	c.nextEntryStart = start + widthPairSize
-	c.nextListStart = c.nextEntryStart + c.remainingInGroup*(c.gapWidth+c.countWidth)
+	c.nextGroup, c.entryCount = group+1, min(groupLength, c.listCount-group*groupLength)
+	entriesSize := c.entryCount * (c.gapWidth + c.countWidth)
+	c.entries, c.entriesStart = reader.viewBits(start+widthPairSize, entriesSize)
+	c.keyID, c.nextEntry = truncateBits(tableEntry, c.keyWidth), 1
+	c.listStart, c.sizedCount = start+widthPairSize+entriesSize, 0
+}
+
+// scanGroup moves forward in the current group until the key id is at least keyID or the group ends.
+func (c *recordCursor) scanGroup(keyID uint64) {
+	current, next := c.keyID, c.nextEntry
+	for ; current < keyID && next < c.entryCount; next++ {
+		current += truncateBits(c.entries.readWord(c.entriesStart+next*(c.gapWidth+c.countWidth)), c.gapWidth) + 1
+	}
+	c.keyID, c.nextEntry = current, next
+}
+
+// seek reports whether the record has keyID, and if so makes its list the current one. Key ids must ascend.
+func (c *recordCursor) seek(reader *segmentReader, keyID uint64) bool {
+	if c.nextEntry == 0 || c.keyID < keyID {
+		if group, ok := c.findGroup(keyID); ok {
+			c.enterGroup(reader, group)
+		}
+		c.scanGroup(keyID)
+	}
+	return c.keyID == keyID && c.nextEntry > 0
 }
 
 // advance moves to the next list, and reports whether there is one.
 func (c *recordCursor) advance(reader *segmentReader) bool {
-	if c.remainingInGroup == 0 {
-		if c.nextGroup == c.groupCount {
-			return false
-		}
+	switch {
+	case c.nextEntry < c.entryCount:
+		c.scanGroup(c.keyID + 1)
+	case c.nextGroup < c.groupCount:
 		c.enterGroup(reader, c.nextGroup)
-	}
-	entry := reader.readWord(c.nextEntryStart)
-	c.keyID += truncateBits(entry, c.gapWidth) + 1
-	c.count = truncateBits(entry>>(c.gapWidth%64), c.countWidth) + 1
-	if c.keyID >= reader.KeyCount || c.count > reader.Summary.PostingCount {
-		reader.fail("a list's key id or count is out of range")
+	default:
 		return false
 	}
-	c.remainingInGroup--
-	c.nextEntryStart += c.gapWidth + c.countWidth
-	c.listStart = c.nextListStart
-	c.nextListStart += computeListSize(c.count, reader.heightCount)
-	return true
+	if c.keyID >= reader.KeyCount {
+		reader.fail("a list's key id is out of range")
+	}
+	return reader.err == nil
 }
 
-// seek moves forward to the first list whose key id is at least keyID, and reports whether there is one.
-func (c *recordCursor) seek(reader *segmentReader, keyID uint64) bool {
-	if c.count > 0 && c.keyID >= keyID {
-		return true
+// locateList returns the position and the count of the current list. It may be called once for each list.
+func (c *recordCursor) locateList(reader *segmentReader) (start, count uint64) {
+	end := c.listStart
+	for entry := c.sizedCount; entry < c.nextEntry; entry++ {
+		count = truncateBits(c.entries.readWord(c.entriesStart+entry*(c.gapWidth+c.countWidth)+c.gapWidth), c.countWidth) + 1
+		start, end = end, end+computeListSize(count, reader.heightCount)
 	}
-	if group := c.nextGroup; group < c.groupCount && c.readFirstKey(reader, group) <= keyID {
-		for end := c.groupCount; end-group > 1; {
-			if middle := (group + end) / 2; c.readFirstKey(reader, middle) <= keyID {
-				group = middle
-			} else {
-				end = middle
-			}
-		}
-		c.enterGroup(reader, group)
+	c.listStart, c.sizedCount = end, c.nextEntry
+	if count > reader.Summary.PostingCount {
+		reader.fail("a list has more postings than the segment")
 	}
-	for c.advance(reader) {
-		if c.keyID >= keyID {
-			return true
-		}
-	}
-	return false
+	return start, count
 }
 
-func (c *recordCursor) getList(reader *segmentReader) postingList {
-	return layOutList(c.listStart, c.count, reader.heightCount)
+func (c *recordCursor) readList(reader *segmentReader) postingList {
+	start, count := c.locateList(reader)
+	return layOutList(start, count, reader.heightCount)
 }
 
 // listSummary is what a record's layout needs to know about one list.
@@ -150,7 +218,7 @@ type groupLayout struct {
 // layOutRecord, and passes the postings to appendPosting, both times in order of key id and then of height. Knowing
 // the counts first lets a merge stream a list of any length without holding it decoded.
 type recordEncoder struct {
-	keys        *keyTable
+	keyWidth    uint64
 	heightCount uint64
 	buffer      bitBuffer
 	// byteCount is the size of the records in buffer.
@@ -179,17 +247,18 @@ func (e *recordEncoder) appendPosting(heightOffset uint64) {
 	e.current.appendValue(e.buffer, heightOffset)
 }
 
-// layOutRecord writes all of a record except its postings, and returns its topic signature.
-func (e *recordEncoder) layOutRecord() (signature uint64, err error) {
+// layOutRecord writes all of a record except its postings.
+func (e *recordEncoder) layOutRecord() error {
 	groupsSize := e.layOutGroups()
 	listCount := uint64(len(e.declared))
-	keyWidth, offsetWidth := countBits(uint64(len(e.keys.entries))), countBits(e.groups[len(e.groups)-1].offset)
+	keyWidth, offsetWidth := e.keyWidth, countBits(e.groups[len(e.groups)-1].offset)
 	start := e.byteCount * 8
-	tableStart := start + widthPairSize + countBits(listCount)
+	filterStart, filterSize := start+widthPairSize+countBits(listCount), computeFilterSize(uint64(len(e.groups)))
+	tableStart := filterStart + filterSize
 	groupsStart := tableStart + uint64(len(e.groups))*(keyWidth+offsetWidth)
 	e.byteCount = (groupsStart + groupsSize + 7) / 8
 	if e.byteCount > maxPartitionSize {
-		return 0, fmt.Errorf("a partition of %d bytes exceeds the limit of %d", e.byteCount, uint64(maxPartitionSize))
+		return fmt.Errorf("a partition of %d bytes exceeds the limit of %d", e.byteCount, uint64(maxPartitionSize))
 	}
 	e.buffer.grow(e.byteCount * 8)
 	e.buffer.put(start, packWidths(countBits(listCount), offsetWidth)|listCount<<widthPairSize)
@@ -198,11 +267,12 @@ func (e *recordEncoder) layOutRecord() (signature uint64, err error) {
 		e.buffer.put(tableStart+uint64(i)*(keyWidth+offsetWidth), group.lists[0].keyID|group.offset<<keyWidth)
 		e.writeGroup(group, groupsStart+group.offset)
 	}
-	for _, list := range e.declared {
-		signature |= 1 << e.keys.signatureBits[list.keyID]
+	for i := 0; i < len(e.declared) && filterSize > 0; i++ {
+		probe := newKeyProbe(e.declared[i].keyID)
+		e.buffer.put(filterStart+probe.locateWord(filterSize), probe.mask)
 	}
 	e.unwritten, e.declared = e.declared, e.declared[:0]
-	return signature, nil
+	return nil
 }
 
 // layOutGroups fills e.groups and returns their total size in bits.

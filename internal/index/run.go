@@ -115,7 +115,7 @@ func (b *runBuilder) finish() (*segment, error) {
 	keys, sortedKeyIDs := b.sortKeys()
 	b.output.Reset()
 	output := segmentEncoder{output: &b.output}
-	encoder := newPartitionEncoder(keys, &b.summary)
+	encoder := newPartitionEncoder(len(keys), &b.summary)
 	for buckets := range slices.Chunk(b.buckets[:], len(b.buckets)>>encoder.partitionBits) {
 		for _, postings := range buckets {
 			if err := b.encodeBucket(encoder, postings, sortedKeyIDs); err != nil {
@@ -133,24 +133,18 @@ func (b *runBuilder) finish() (*segment, error) {
 }
 
 // sortKeys returns the key table, and the id in it of each key of the dictionary.
-func (b *runBuilder) sortKeys() (*keyTable, []uint32) {
+func (b *runBuilder) sortKeys() (table []*listKey, sortedKeyIDs []uint32) {
 	keys := b.keys.values
 	order := make([]uint32, len(keys))
 	for i := range order {
 		order[i] = uint32(i)
 	}
 	slices.SortFunc(order, func(left, right uint32) int { return keys[left].compare(&keys[right]) })
-	entries, sortedKeyIDs := make([]keyEntry, len(keys)), make([]uint32, len(keys))
+	table, sortedKeyIDs = make([]*listKey, len(keys)), make([]uint32, len(keys))
 	for sortedID, dictionaryID := range order {
-		entries[sortedID].key = &keys[dictionaryID]
-		sortedKeyIDs[dictionaryID] = uint32(sortedID)
+		table[sortedID], sortedKeyIDs[dictionaryID] = &keys[dictionaryID], uint32(sortedID)
 	}
-	for _, postings := range &b.buckets {
-		for i := range postings {
-			entries[sortedKeyIDs[postings[i].keyID]].postingCount++
-		}
-	}
-	return newKeyTable(entries), sortedKeyIDs
+	return table, sortedKeyIDs
 }
 
 func (b *runBuilder) encodeBucket(encoder *partitionEncoder, postings []posting, sortedKeyIDs []uint32) error {
@@ -160,7 +154,7 @@ func (b *runBuilder) encodeBucket(encoder *partitionEncoder, postings []posting,
 		b.owners = append(b.owners, owned[uint32]{newHashedAddress(&b.addresses.values[ownerID]), uint32(ownerID)})
 	}
 	for _, record := range b.sorter.sortStably(b.owners, bucketBits) {
-		sorted := encoder.sortByKey(b.grouped[starts[record.value]:starts[record.value+1]], len(sortedKeyIDs))
+		sorted := encoder.sortByKey(b.grouped[starts[record.value]:starts[record.value+1]], encoder.keyWidth)
 		for _, keyedHeight := range sorted {
 			encoder.addCount(keyedHeight.keyID(), 1)
 		}

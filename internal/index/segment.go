@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -23,7 +24,7 @@ import (
 //
 // Its bytes depend only on the source id, the shard and the blocks, not on how it was built or merged.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	pageSize      = 4096
 )
 
@@ -137,7 +138,7 @@ func decodeSegment(name string, data []byte) (*segment, error) {
 // isConsistent bounds every field that sizes an allocation or a loop by the size of the file.
 func (f *footer) isConsistent(footerStart uint64) bool {
 	return f.DataSize <= footerStart && f.DataSize+countPages(f.DataSize)*crc32.Size == footerStart &&
-		f.KeyCount <= min(f.DataSize/keyEntrySize, maxKeyCount) && f.Summary.PostingCount <= f.DataSize*8 &&
+		f.KeyCount <= min(f.DataSize/keySize, maxKeyCount) && f.Summary.PostingCount <= f.DataSize*8 &&
 		f.Summary.From <= f.Summary.Through && f.Summary.Through <= ledger.MaxHeight &&
 		f.Summary.Shard.Index < f.Summary.Shard.Count
 }
@@ -167,18 +168,23 @@ func (s *segment) getInfo() SegmentInfo {
 	return SegmentInfo{s.Summary.HeightRange, s.name, uint64(len(s.data)), s.Summary.EventCount}
 }
 
-// verifyPages checks those pages of [firstPage, endPage) that were not checked before.
-func (s *segment) verifyPages(firstPage, endPage uint64) error {
-	for page := firstPage; page < endPage; page++ {
-		verified, pageBit := &s.verifiedPages[page/64], uint64(1)<<(page%64)
-		if verified.Load()&pageBit != 0 {
+func (s *segment) isVerified(page uint64) bool {
+	return s.verifiedPages[page/64].Load()>>(page%64)&1 != 0
+}
+
+// verifyPages checks those pages of [page, endPage) that were not checked before.
+func (s *segment) verifyPages(page, endPage uint64) error {
+	for page < endPage {
+		verified := &s.verifiedPages[page/64]
+		if verifiedCount := bits.TrailingZeros64(^(verified.Load() >> (page % 64))); verifiedCount > 0 {
+			page += uint64(verifiedCount)
 			continue
 		}
 		content := s.data[page*pageSize : min((page+1)*pageSize, s.DataSize)]
 		if !matchesChecksum(content, s.data[s.DataSize+page*crc32.Size:]) {
 			return s.markCorrupt(fmt.Sprintf("page %d does not match its checksum", page))
 		}
-		verified.Or(pageBit)
+		verified.Or(1 << (page % 64))
 	}
 	return nil
 }

@@ -66,16 +66,16 @@ type keySorter struct {
 	scratch []keyedValue
 }
 
-// sortByKey returns values in ascending order. Their value parts must already ascend, and their key ids must be below
-// keyCount. It overwrites values, and the result is valid until the next call.
-func (s *keySorter) sortByKey(values []keyedValue, keyCount int) []keyedValue {
+// sortByKey returns values in ascending order. Their value parts must already ascend, and their key ids must fit
+// keyWidth bits. It overwrites values, and the result is valid until the next call.
+func (s *keySorter) sortByKey(values []keyedValue, keyWidth uint64) []keyedValue {
 	if len(values) < minRadixSortLength {
 		slices.Sort(values)
 		return values
 	}
 	s.scratch = slices.Grow(s.scratch[:0], len(values))
 	sorted := s.scratch[:len(values)]
-	for shift := uint64(32); shift < 32+countBits(uint64(keyCount)); shift += 8 {
+	for shift := uint64(32); shift < 32+keyWidth; shift += 8 {
 		var ends [256]uint32
 		for _, value := range values {
 			ends[uint8(value>>(shift%64))]++
