@@ -20,7 +20,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newCapacityCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newCapacityCommand(), newNodeCommand())
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "bcr-harness:", err)
 		os.Exit(1)

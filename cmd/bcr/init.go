@@ -77,7 +77,7 @@ func (f *initFlags) bind(command *cobra.Command) {
 	flags.IntVar(&f.config.WatcherCount, "watchers", provision.DefaultWatcherCount, "number of designated watchers whose keys are generated")
 	flags.StringSliceVar(&f.watcherAddresses, "watcher-address", nil, "`addresses` of designated watchers that have their own keys")
 	flags.IntVar(&f.config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final")
-	cobra.CheckErr(command.MarkFlagRequired("source"))
+	requireFlags(command, "source")
 	command.MarkFlagsMutuallyExclusive("replicas", "hosts")
 	command.MarkFlagsMutuallyExclusive("watchers", "watcher-address")
 }
@@ -159,6 +159,7 @@ func newInitReplicaCommand(layout *provision.Layout) *cobra.Command {
 	command.Flags().Uint64Var(&replica.ID, "id", 0, "replica `id` that the cluster has never used (required)")
 	command.Flags().StringVar(&replica.PeerAddress, "peer-address", "", "`host:port` for connections between replicas (required)")
 	command.Flags().StringVar(&replica.ClientURL, "client-url", "", "`URL` of the API (required)")
+	requireFlags(command, "id", "peer-address", "client-url")
 	return command
 }
 
@@ -174,6 +175,6 @@ func newInitCertificateCommand(layout *provision.Layout) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&pathPrefix, "output", "", "write `PATH`.crt and PATH.key (required)")
-	cobra.CheckErr(command.MarkFlagRequired("output"))
+	requireFlags(command, "output")
 	return command
 }

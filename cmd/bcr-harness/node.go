@@ -1,0 +1,32 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/internal/harness/faults/faultnode"
+	"github.com/wuyan-lending/bcr/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var config node.Config
+	command := &cobra.Command{
+		Use:   "node --data-dir DIRECTORY",
+		Short: "Run a replica on a file system and network that can fail (started by fault workloads)",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			environment, err := faultnode.NewEnvironment(config.DataDirectory)
+			if err != nil {
+				return err
+			}
+			config.FS, config.Dial = environment.FS(), environment.Dial
+			group, ctx := errgroup.WithContext(command.Context())
+			group.Go(func() error { return environment.Run(ctx) })
+			group.Go(func() error { return node.Run(ctx, config) })
+			return group.Wait()
+		},
+	}
+	config.BindFlags(command.Flags())
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+	return command
+}
