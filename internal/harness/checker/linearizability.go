@@ -75,12 +75,19 @@ func (a *Analysis) listClaimOperations() map[int][]porcupine.Operation {
 			add(read.ClaimIndex, read.Start, read.End, newReadStep(claimState{read.Status, read.Payee}))
 		}
 	}
+	// A settled claim stays settled, so if the lost refutation that ended first has a linearization point, every
+	// other one has one at its own end. Leaving those out spares Porcupine the subsets of 300 equal operations.
+	firstLosses := map[int]history.Interval{}
 	for _, write := range a.RefutationWrites {
 		if write.IsSuccess() {
 			add(write.Target, write.Start, write.End, newSettleStep(claimState{statusRefuted, write.Payee}))
-		} else if write.Reason == apierror.ClaimSettled {
-			add(write.Target, write.Start, write.End, applyLostRefutation)
 		}
+		if first, hasLoss := firstLosses[write.Target]; write.Reason == apierror.ClaimSettled && (!hasLoss || write.End < first.End) {
+			firstLosses[write.Target] = write.Interval
+		}
+	}
+	for claimIndex, loss := range firstLosses {
+		add(claimIndex, loss.Start, loss.End, applyLostRefutation)
 	}
 	for _, write := range a.SealWrites {
 		if write.IsSuccess() && operations[write.Target] != nil {

@@ -67,6 +67,8 @@ type Driver struct {
 
 	// lastSealedIndex is the index of the claim that was acknowledged last.
 	lastSealedIndex atomic.Int64
+	// deadlineOffset is the time.Duration by which a refutation at the deadline follows the end of the window.
+	deadlineOffset atomic.Int64
 	// loggedReasons holds each apierror.Reason whose first message has been logged.
 	loggedReasons  sync.Map
 	stopClockReads func()

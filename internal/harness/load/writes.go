@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,9 +16,9 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// deadlineSpread is how far before or after the end of the window a refutation at the deadline is sent. It exceeds
-// the interval between ticks, so such refutations land on both sides of the closing tick.
-const deadlineSpread = 100 * time.Millisecond
+// deadlineOffsetStep is how much later refutations at the deadline are sent after one wins, and how much earlier
+// after one loses. They thus converge on the closing tick, and land on both sides of it.
+const deadlineOffsetStep = 500 * time.Microsecond
 
 // DerivePayee returns an address, without a key, for the numbered refuter or watcher of a role.
 func DerivePayee(role string, number int) common.Address {
@@ -77,18 +76,22 @@ func (d *Driver) refuteClaim(ctx context.Context, index int) {
 		}
 		return
 	}
-	if d.workload.RefuteAtDeadline && wait.Sleep(ctx, remainingWindow-deadlineSpread+rand.N(2*deadlineSpread)) != nil {
+	if d.workload.RefuteAtDeadline && wait.Sleep(ctx, remainingWindow+time.Duration(d.deadlineOffset.Load())) != nil {
 		return
 	}
 	scheduled := d.getElapsed()
+	d.deadlineOffset.Add(-int64(deadlineOffsetStep))
 	RunConcurrently(d.workload.RefuterCount, func(refuterNumber int) {
 		payee := DerivePayee("refuter", refuterNumber)
 		request := &bcrv1.RefuteRequest{ClaimId: d.plan.Claims[index].ID.Hex(), Payee: ledger.FormatAddress(payee), Proof: proof}
-		d.sendWithRetries(ctx, index+refuterNumber, scheduled, func(target *replica) history.Call {
+		result := d.sendWithRetries(ctx, index+refuterNumber, scheduled, func(target *replica) history.Call {
 			_, attempt := call(ctx, d, target, scheduled, (*replica).Refute, request)
 			record(d, &d.history.RefutationWrites, history.Write{Call: attempt, Target: index, Payee: payee})
 			return attempt
 		})
+		if result.IsSuccess() {
+			d.deadlineOffset.Add(2 * int64(deadlineOffsetStep))
+		}
 	})
 }
 
