@@ -40,7 +40,7 @@ func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, claim.Proven
 func BenchmarkVerifyMembers(b *testing.B) {
 	for _, memberCount := range []int{1, 10, 100, claim.MaxMembers} {
 		statement, proven, roots := buildSparseClaim(b, memberCount)
-		lookup := func(height uint64) (common.Hash, error) { return roots[height], nil }
+		lookup := claim.RootLookup(func(height uint64) (common.Hash, error) { return roots[height], nil })
 		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
 			for b.Loop() {
 				if _, err := statement.VerifyMembers(proven, lookup); err != nil {

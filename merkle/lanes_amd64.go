@@ -20,7 +20,9 @@ var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 //go:noescape
 func hashLanes(digests *[laneCount]common.Hash, messages *byte, blockCount int, padInnerNode bool)
 
-//nolint:unused // lanes_amd64.s reads these tables.
+// Only lanes_amd64.s reads these tables, which linters cannot see.
+var _ = []any{initialState, paddingConstants, byteSwapIndexes, lowHalfIndexes, highHalfIndexes}
+
 var (
 	initialState     = [8]uint32(deriveConstants(8, math.Sqrt))
 	roundConstants   = [64]uint32(deriveConstants(64, math.Cbrt))

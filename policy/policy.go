@@ -114,3 +114,27 @@ func ResolveFilter(builtin string, filter *bcrv1.Filter) (*claim.Filter, error) 
 	policy, err := GetBuiltin(builtin)
 	return policy.Filter, err
 }
+
+// ToReport returns all of p as a message.
+func (p Policy) ToReport() *bcrv1.PolicyReport {
+	return &bcrv1.PolicyReport{
+		Name:        p.Name,
+		Description: p.Description,
+		Filter:      p.Filter.ToProto(),
+		FilterHash:  p.Filter.Hash().Hex(),
+		TermCount:   uint32(len(p.Filter.Terms())),
+		FirstHeight: p.FirstHeight,
+		MinBond:     p.MinBond,
+		MinWindowMs: uint64(p.MinWindow.Milliseconds()),
+		MaxAgeMs:    uint64(p.MaxAge.Milliseconds()),
+	}
+}
+
+// ReportBuiltins returns the built-in policies as a message.
+func ReportBuiltins() *bcrv1.PolicyList {
+	list := new(bcrv1.PolicyList)
+	for _, builtin := range getBuiltins() {
+		list.Policies = append(list.Policies, builtin.ToReport())
+	}
+	return list
+}

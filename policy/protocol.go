@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
@@ -59,6 +61,19 @@ func FindEvent(topic0 common.Hash) (EventLayout, bool) {
 		}
 	}
 	return EventLayout{}, false
+}
+
+// NameEvent returns a name such as "Aave v2 LiquidationCall" for an event of a listed protocol, and otherwise
+// topic0 in hex.
+func NameEvent(contract common.Address, topic0 common.Hash) string {
+	if layout, found := FindEvent(topic0); found {
+		for _, protocol := range protocols {
+			if slices.Contains(protocol.Contracts, contract) {
+				return protocol.Title + " " + layout.Name()
+			}
+		}
+	}
+	return topic0.Hex()
 }
 
 func defineEvent(kind EventKind, borrowerParameter, declaration string) EventLayout {

@@ -61,7 +61,9 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterSt
 			if reports[url] == nil {
 				report := &bcrv1.ReplicaReport{ClientUrl: url}
 				reports[url] = report
-				group.Go(func() { fillReport(ctx, report, bcrv1connect.NewRegistryServiceClient(httpClient, url, client.WithDefaults())) })
+				group.Go(func() {
+					fillReport(ctx, report, bcrv1connect.NewRegistryServiceClient(httpClient, url, client.WithDefaults()))
+				})
 			}
 			ordered = append(ordered, reports[url])
 		}

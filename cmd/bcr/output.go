@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -19,11 +22,30 @@ func requireFlags(command *cobra.Command, names ...string) {
 	}
 }
 
+func isJSONRequested(command *cobra.Command) bool {
+	isJSON, _ := command.Flags().GetBool("json")
+	return isJSON
+}
+
 // printResult prints message under --json, and otherwise text.
 func printResult(command *cobra.Command, message proto.Message, text string) error {
-	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
-		text = protojson.MarshalOptions{Multiline: true, UseProtoNames: true, EmitDefaultValues: true}.Format(message)
+	if isJSONRequested(command) {
+		return writeJSON(command.OutOrStdout(), message)
 	}
 	_, err := fmt.Fprintln(command.OutOrStdout(), text)
+	return err
+}
+
+// writeJSON indents with encoding/json, because protojson varies its white space between builds.
+func writeJSON(output io.Writer, message proto.Message) error {
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	if err != nil {
+		return err
+	}
+	var indented bytes.Buffer
+	if err := json.Indent(&indented, append(encoded, '\n'), "", "  "); err != nil {
+		return err
+	}
+	_, err = indented.WriteTo(output)
 	return err
 }

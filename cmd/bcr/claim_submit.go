@@ -1,0 +1,135 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/display"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+type submitFlags struct {
+	*clientFlags
+	policyFlags
+	wallet        string
+	throughHeight uint64
+	bond          uint64
+	window        durationFlag
+	isEmpty       bool
+	shouldWait    bool
+}
+
+func newClaimSubmitCommand(shared *clientFlags) *cobra.Command {
+	flags := &submitFlags{clientFlags: shared}
+	command := &cobra.Command{
+		Use:   "submit",
+		Short: "Bond claims over the heights of a wallet's history that are not covered yet",
+		Long: `Bond claims over the heights of a wallet's history that are not covered yet.
+
+The source finds and proves the wallet's events under the policy. A history of more than 10,000 events
+becomes several claims, each with its own bond. Run the command again to renew the coverage.`,
+		Example: "  bcr claim submit --wallet 0x... --policy never-liquidated --bond 1000 --wait",
+		Args:    cobra.NoArgs,
+		RunE:    flags.withClient(flags.submitClaims),
+	}
+	flags.bindSource(command)
+	flags.bindKey(command)
+	flags.bindPolicy(command)
+	command.Flags().StringVar(&flags.wallet, "wallet", "", "`address` that the claims are about (default: the key's)")
+	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "last `height` to cover (default: the attested head)")
+	command.Flags().Uint64Var(&flags.bond, "bond", 0, "`amount` to bond on each claim (default: the policy's or the registry's minimum)")
+	command.Flags().Var(&flags.window, "window", "`duration` of the challenge window (default: the policy's or the registry's minimum)")
+	command.Flags().BoolVar(&flags.isEmpty, "empty", false, "claim that there is no event without asking a source; if there is one, the bond is lost")
+	command.Flags().BoolVar(&flags.shouldWait, "wait", false, "wait until the claims are settled; exit 2 unless all are FINAL")
+	return command
+}
+
+func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Client, _ []string) error {
+	account, err := f.loadAccount(registry)
+	if err != nil {
+		return err
+	}
+	var source bcrv1connect.SourceServiceClient = emptySource{}
+	if !f.isEmpty {
+		if source, err = f.newSource(); err != nil {
+			return err
+		}
+	}
+	history, err := f.buildHistory(command, registry)
+	if err != nil {
+		return err
+	}
+	seals, err := account.ClaimHistory(command.Context(), source, history)
+	// These bonds are in escrow whatever fails next.
+	for _, seal := range seals {
+		fmt.Fprintln(command.ErrOrStderr(), "Sealed claim", seal.GetClaimId())
+	}
+	if err != nil {
+		return err
+	}
+	return f.reportClaims(command, registry, seals)
+}
+
+func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Client) (client.History, error) {
+	lenderPolicy, policyErr := f.loadPolicy(command)
+	wallet, walletErr := f.resolveAddress(registry, "--wallet", f.wallet)
+	if err := cmp.Or(policyErr, walletErr); err != nil {
+		return client.History{}, err
+	}
+	state, err := registry.GetRegistry(command.Context(), &bcrv1.GetRegistryRequest{})
+	if err != nil {
+		return client.History{}, err
+	}
+	limits, err := claim.LimitsFromProto(state.GetLimits())
+	history := client.History{
+		Wallet:      wallet,
+		Filter:      lenderPolicy.Filter,
+		FirstHeight: lenderPolicy.FirstHeight,
+		Bond:        max(lenderPolicy.MinBond, limits.MinBond),
+		WindowMs:    max(uint64(lenderPolicy.MinWindow.Milliseconds()), limits.MinWindowMs),
+	}
+	overrideIfSet(command, "through-height", &history.ThroughHeight, &f.throughHeight)
+	overrideIfSet(command, "bond", &history.Bond, f.bond)
+	overrideIfSet(command, "window", &history.WindowMs, uint64(f.window.Milliseconds()))
+	return history, cmp.Or(err, limits.Check(history.Bond, history.WindowMs))
+}
+
+func (f *submitFlags) reportClaims(command *cobra.Command, registry *client.Client, seals []*bcrv1.SubmitClaimResponse) error {
+	report := new(bcrv1.SubmissionReport)
+	for _, seal := range seals {
+		sealed, err := f.fetchClaim(command.Context(), registry, seal.GetClaimId())
+		if err != nil {
+			return err
+		}
+		report.Claims = append(report.Claims, sealed)
+	}
+	text := cmp.Or(display.FormatClaims(report.Claims...), "Nothing to claim: final or open claims already cover these heights.")
+	if err := printResult(command, report, text); err != nil || !f.shouldWait {
+		return err
+	}
+	return requireFinal(report.Claims...)
+}
+
+func (f *submitFlags) fetchClaim(ctx context.Context, registry *client.Client, claimID string) (*bcrv1.SealedClaim, error) {
+	if f.shouldWait {
+		return registry.WaitForSettlement(ctx, claimID)
+	}
+	response, err := registry.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: claimID})
+	return response.GetClaim(), err
+}
+
+// emptySource prepares every claim without members. ClaimHistory calls no other method.
+type emptySource struct {
+	bcrv1connect.SourceServiceClient
+}
+
+func (emptySource) PrepareClaim(_ context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	request.Claim.MembersRoot = claim.EmptyMembersRoot.Hex()
+	return &bcrv1.PrepareClaimResponse{Claim: request.Claim}, nil
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+)
+
+// clientFlags are the flags that the borrower's and the lender's commands share.
+type clientFlags struct {
+	connectionFlags
+	keyPath string
+}
+
+func bindClientFlags(command *cobra.Command) *clientFlags {
+	flags := new(clientFlags)
+	flags.bind(command)
+	bindJSONFlag(command)
+	return flags
+}
+
+func (f *clientFlags) bindKey(command *cobra.Command) {
+	command.PersistentFlags().StringVar(&f.keyPath, "key", "", "the account's private key `file` (BCR_KEY)")
+	f.keyPath = os.Getenv("BCR_KEY") // Not the flag's default, which --help prints.
+}
+
+// withClient adapts run, which needs a registry client, to cobra's RunE.
+func (f *clientFlags) withClient(run func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		registry, err := f.newClient()
+		if err != nil {
+			return err
+		}
+		defer registry.Close()
+		return run(command, registry, args)
+	}
+}
+
+func (f *clientFlags) loadAccount(registry *client.Client) (*client.Account, error) {
+	if f.keyPath == "" {
+		return nil, errors.New("set --key or BCR_KEY to the account's key file")
+	}
+	key, err := client.LoadKey(f.keyPath)
+	if err != nil {
+		return nil, err
+	}
+	return client.NewAccount(registry, key), nil
+}
+
+// resolveAddress parses the named address argument. If it is empty, the result is the address of the key.
+func (f *clientFlags) resolveAddress(registry *client.Client, name, text string) (common.Address, error) {
+	if text != "" {
+		return ledger.ParseAddress(name, text)
+	}
+	if f.keyPath == "" {
+		return common.Address{}, errors.New("set " + name + ", or --key (BCR_KEY) to use the key's address")
+	}
+	account, err := f.loadAccount(registry)
+	if err != nil {
+		return common.Address{}, err
+	}
+	return account.Address(), nil
+}
+
+// policyFlags name a policy and override its first height.
+type policyFlags struct {
+	nameOrPath  string
+	firstHeight uint64
+}
+
+func (f *policyFlags) bindPolicy(command *cobra.Command) {
+	command.Flags().StringVar(&f.nameOrPath, "policy", policy.NeverLiquidated, "a built-in policy's name, or a policy `file`")
+	command.Flags().Uint64Var(&f.firstHeight, "first-height", 0, "`height` at which coverage starts (default: the policy's)")
+}
+
+func (f *policyFlags) loadPolicy(command *cobra.Command) (policy.Policy, error) {
+	loaded, err := policy.Load(f.nameOrPath)
+	overrideIfSet(command, "first-height", &loaded.FirstHeight, f.firstHeight)
+	return loaded, err
+}
+
+// overrideIfSet stores value in target if the command line has the named flag.
+func overrideIfSet[Value any](command *cobra.Command, name string, target *Value, value Value) {
+	if command.Flags().Changed(name) {
+		*target = value
+	}
+}
+
+// durationFlag is a flag value in the syntax of policy files, which also has days.
+type durationFlag struct{ time.Duration }
+
+func (d *durationFlag) Set(text string) (err error) {
+	d.Duration, err = policy.ParseDuration(text)
+	return err
+}
+
+func (d *durationFlag) String() string {
+	if d.Duration == 0 {
+		return "" // Keeps "(default 0s)" out of --help.
+	}
+	return d.Duration.String()
+}
+
+func (d *durationFlag) Type() string { return "duration" }

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/display"
+	"github.com/wuyan-lending/bcr/internal/evidence"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// maxDescriptorSize is far above the size of a source descriptor with ledger.MaxAttestors keys.
+const maxDescriptorSize = 1 << 20
+
+func init() { register(newEvidenceCommand) }
+
+func newEvidenceCommand() *cobra.Command {
+	command := &cobra.Command{Use: "evidence", Short: "Export a refutation, and verify one offline"}
+	flags := bindClientFlags(command)
+	command.AddCommand(newEvidenceExportCommand(flags), newEvidenceVerifyCommand(flags))
+	return command
+}
+
+func newEvidenceExportCommand(flags *clientFlags) *cobra.Command {
+	command := &cobra.Command{Use: "export CLAIM", Short: "Write the proof that a refuted claim is false, as JSON", Args: cobra.ExactArgs(1)}
+	outputPath := command.Flags().StringP("output", "o", "", "`file` to write (default: standard output)")
+	command.RunE = flags.withClaim(func(command *cobra.Command, registry *client.Client, claimID string) error {
+		bundle, err := evidence.Export(command.Context(), registry, claimID)
+		if err != nil {
+			return err
+		}
+		return writeOutput(command, *outputPath, func(output io.Writer) error { return writeJSON(output, bundle) })
+	})
+	return command
+}
+
+func newEvidenceVerifyCommand(flags *clientFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check an exported refutation against the attestors' keys, without a network",
+		Args:  cobra.ExactArgs(1),
+	}
+	descriptorPath := command.Flags().String("attestors", "", "source.json `file` with the trusted keys, in place of those in genesis")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		source, attestors, err := flags.loadTrustedAttestors(command, *descriptorPath)
+		if err != nil {
+			return err
+		}
+		bundle, err := readTextInput(command, args[0], evidence.ReadBundle)
+		if err != nil {
+			return err
+		}
+		report, err := evidence.Verify(bundle, source, attestors)
+		if err != nil {
+			return fmt.Errorf("the evidence is invalid: %w", err)
+		}
+		return printResult(command, report, display.FormatEvidence(report))
+	}
+	return command
+}
+
+func (f *clientFlags) loadTrustedAttestors(command *cobra.Command, descriptorPath string) (ledger.Source, ledger.AttestorSet, error) {
+	if descriptorPath == "" {
+		loaded, err := f.loadGenesis()
+		if err != nil {
+			return ledger.Source{}, ledger.AttestorSet{}, fmt.Errorf("without --attestors, the trusted keys come from genesis: %w", err)
+		}
+		return loaded.Source, loaded.Attestors, nil
+	}
+	descriptor, err := readTextInput(command, descriptorPath, func(input io.Reader) (*bcrv1.SourceDescriptor, error) {
+		content, err := io.ReadAll(io.LimitReader(input, maxDescriptorSize))
+		descriptor := new(bcrv1.SourceDescriptor)
+		return descriptor, errors.Join(err, protojson.Unmarshal(content, descriptor))
+	})
+	if err != nil {
+		return ledger.Source{}, ledger.AttestorSet{}, err
+	}
+	return ledger.SourceFromProto(descriptor)
+}

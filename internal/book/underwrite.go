@@ -1,0 +1,128 @@
+package book
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	batchSize          = 2000
+	maxBatchesInFlight = 8
+
+	// Invalid is the kind of a row without a valid wallet.
+	Invalid = bcrv1.VerdictKind_VERDICT_KIND_UNSPECIFIED
+)
+
+// Summary counts the rows of each kind.
+type Summary map[bcrv1.VerdictKind]int
+
+// String lists the counts.
+func (s Summary) String() string {
+	var counts []string
+	for _, kind := range slices.Sorted(maps.Keys(s)) {
+		counts = append(counts, fmt.Sprintf("%d %s", s[kind], nameKind(kind)))
+	}
+	return strings.Join(counts, ", ")
+}
+
+// GetWorstKind returns the first of Invalid, EVENTS_FOUND, UNKNOWN and PENDING that a row has, or else CLEAN.
+func (s Summary) GetWorstKind() bcrv1.VerdictKind {
+	for _, kind := range []bcrv1.VerdictKind{
+		Invalid, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, bcrv1.VerdictKind_VERDICT_KIND_PENDING,
+	} {
+		if s[kind] > 0 {
+			return kind
+		}
+	}
+	return bcrv1.VerdictKind_VERDICT_KIND_CLEAN
+}
+
+// Underwriter gets the verdicts of a book under one policy.
+type Underwriter struct {
+	Registry bcrv1connect.RegistryServiceClient
+	Policy   *bcrv1.Policy
+	// JSONLines selects JSON Lines as the output format instead of CSV.
+	JSONLines bool
+	// ReportProgress is called with the row count of each batch that is written, never concurrently.
+	ReportProgress func(rowCount int)
+}
+
+// WriteVerdicts writes one result for each entry, in order. Batches are requested concurrently, and each is
+// judged at its own commit index.
+func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output io.Writer) (Summary, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxBatchesInFlight)
+	summary := make(Summary)
+	// A batch owns output and summary from when its predecessor is written until it is written itself.
+	lastWritten := make(chan struct{})
+	close(lastWritten)
+	for start := 0; start < len(entries); start += batchSize {
+		previousWritten, written := lastWritten, make(chan struct{})
+		lastWritten = written
+		group.Go(func() error {
+			results, err := u.fetchResults(ctx, entries[start:min(start+batchSize, len(entries))])
+			if err != nil {
+				return err
+			}
+			var encoded bytes.Buffer
+			if err := u.encodeResults(&encoded, results, start == 0); err != nil {
+				return err
+			}
+			select {
+			case <-previousWritten:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if _, err := encoded.WriteTo(output); err != nil {
+				return err
+			}
+			for i := range results {
+				summary[results[i].kind]++
+			}
+			u.ReportProgress(len(results))
+			close(written)
+			return nil
+		})
+	}
+	return summary, group.Wait()
+}
+
+func (u Underwriter) fetchResults(ctx context.Context, entries []Entry) ([]result, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	request := &bcrv1.BatchGetVerdictsRequest{Policy: u.Policy}
+	for _, entry := range entries {
+		if entry.Err == nil {
+			request.Wallets = append(request.Wallets, ledger.FormatAddress(entry.Wallet))
+		}
+	}
+	response, err := u.Registry.BatchGetVerdicts(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("get the verdicts from line %d: %w", entries[0].Line, err)
+	}
+	verdicts := response.GetVerdicts()
+	if len(verdicts) != len(request.Wallets) {
+		return nil, fmt.Errorf("the registry returned %d verdicts for %d wallets", len(verdicts), len(request.Wallets))
+	}
+	results := make([]result, len(entries))
+	for i, entry := range entries {
+		if entry.Err != nil {
+			results[i] = result{Line: entry.Line, Verdict: nameKind(Invalid), Detail: entry.Err.Error()}
+			continue
+		}
+		results[i], verdicts = newResult(entry.Line, response.GetCommitIndex(), verdicts[0]), verdicts[1:]
+	}
+	return results, nil
+}

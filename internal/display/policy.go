@@ -1,0 +1,56 @@
+package display
+
+import (
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// nameFilter returns the name of the built-in policy with that filter, or else the filter's term count. It
+// returns "" for an absent filter.
+func nameFilter(message *bcrv1.Filter) string {
+	if message == nil {
+		return ""
+	}
+	filter, err := claim.FilterFromProto(message)
+	if err != nil {
+		return err.Error()
+	}
+	for _, builtin := range policy.ListBuiltins() {
+		if builtin.Filter.Hash() == filter.Hash() {
+			return builtin.Name
+		}
+	}
+	return formatCount(len(filter.Terms()), "term")
+}
+
+// FormatPolicyList describes each policy in one row.
+func FormatPolicyList(list *bcrv1.PolicyList) string {
+	rows := table{"NAME\tTERMS\tDESCRIPTION"}
+	for _, report := range list.GetPolicies() {
+		rows.addRow("%s\t%d\t%s", report.GetName(), report.GetTermCount(), report.GetDescription())
+	}
+	return rows.String()
+}
+
+// FormatPolicy describes a policy and each of its terms.
+func FormatPolicy(lenderPolicy policy.Policy) string {
+	report := lenderPolicy.ToReport()
+	var rows table
+	rows.addRow("Policy\t%s", report.GetName())
+	if report.GetDescription() != "" {
+		rows.addRow("Description\t%s", report.GetDescription())
+	}
+	rows.addRow("Filter\t%s, hash %s", formatCount(int(report.GetTermCount()), "term"), report.GetFilterHash())
+	rows.addRow("First height\t%d", report.GetFirstHeight())
+	rows.addRow("Minimum bond\t%d", report.GetMinBond())
+	rows.addRow("Minimum window\t%s", formatMilliseconds(report.GetMinWindowMs()))
+	rows.addRow("Maximum age\t%s", formatMilliseconds(report.GetMaxAgeMs()))
+	rows.addRow("\nCONTRACT\tSLOTS\tEVENT")
+	for _, clause := range lenderPolicy.Filter.Clauses() {
+		for _, contract := range clause.Contracts {
+			rows.addRow("%s\t%s\t%s", contract, clause.Slots, policy.NameEvent(contract, clause.Topic0))
+		}
+	}
+	return rows.String()
+}
