@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -28,11 +29,11 @@ import (
 const testTimeout = 30 * time.Second
 
 func TestMain(m *testing.M) {
-	replica.CompactEarly()
 	goleak.VerifyTestMain(m)
 }
 
-// commandList is a state machine that is lost when its replica stops. The result of a command is its text.
+// commandList is a state machine that is lost when its replica stops. It stores and returns the text of each
+// command, up to the first zero byte.
 type commandList struct {
 	mutex   sync.Mutex
 	content struct {
@@ -53,7 +54,9 @@ func (l *commandList) Apply(entries []statemachine.Entry, applied statemachine.A
 	defer l.mutex.Unlock()
 	results := make([]any, len(entries))
 	for i, entry := range entries {
-		results[i], l.content.Commands = string(entry.Command), append(l.content.Commands, string(entry.Command))
+		if text, _, _ := bytes.Cut(entry.Command, []byte{0}); len(text) > 0 {
+			results[i], l.content.Commands = string(text), append(l.content.Commands, string(text))
+		}
 	}
 	l.content.Applied = applied
 	return results, nil
@@ -95,20 +98,20 @@ type runningReplica struct {
 
 // testCluster runs replicas in real time over loopback connections.
 type testCluster struct {
-	t            *testing.T
+	t            testing.TB
 	members      []replica.Member
 	voterCount   int
 	transports   []*transport.Transport
-	disks        map[uint64]vfs.FS
+	directories  map[uint64]string
 	replicas     map[uint64]runningReplica
 	commandCount int
 }
 
 // startCluster starts replicas 1 to voterCount, and prepares connections for up to hostCount.
-func startCluster(t *testing.T, voterCount int, hostCount uint64) *testCluster {
+func startCluster(t testing.TB, voterCount int, hostCount uint64) *testCluster {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	c := &testCluster{t: t, voterCount: voterCount, disks: map[uint64]vfs.FS{}, replicas: map[uint64]runningReplica{}}
+	c := &testCluster{t: t, voterCount: voterCount, directories: map[uint64]string{}, replicas: map[uint64]runningReplica{}}
 	for i := range hostCount {
 		config := transporttest.NewConfig(t, authority, i+1)
 		c.members = append(c.members, replica.Member{ID: i + 1, PeerAddress: config.Address})
@@ -124,15 +127,15 @@ func startCluster(t *testing.T, voterCount int, hostCount uint64) *testCluster {
 }
 
 func (c *testCluster) startReplica(id uint64) {
-	if c.disks[id] == nil {
-		c.disks[id] = vfs.NewMem()
+	if c.directories[id] == "" {
+		c.directories[id] = c.t.TempDir()
 	}
 	state := &commandList{}
 	started, err := replica.New(replica.Config{
 		ID:                     id,
 		InitialMembers:         c.members[:c.voterCount],
-		FS:                     c.disks[id],
-		Directory:              "/log",
+		FS:                     vfs.Default,
+		Directory:              c.directories[id],
 		StateMachine:           state,
 		Transport:              c.transports[id-1],
 		Bodies:                 completeBodies{},

@@ -148,6 +148,8 @@ func (r *Replica) Run(ctx context.Context) error {
 func (r *Replica) runEventLoop(ctx context.Context) {
 	ticker := time.NewTicker(core.TimerInterval)
 	defer ticker.Stop()
+	flushTimer := time.NewTimer(0)
+	defer flushTimer.Stop()
 	for {
 		isTimerDue := false
 		select {
@@ -157,6 +159,7 @@ func (r *Replica) runEventLoop(ctx context.Context) {
 			event()
 		case <-ticker.C:
 			isTimerDue = true
+		case <-flushTimer.C:
 		}
 		// Queued messages come before the timer, so that a backlog is not mistaken for silence.
 		for range len(r.events) {
@@ -165,7 +168,9 @@ func (r *Replica) runEventLoop(ctx context.Context) {
 		if isTimerDue {
 			r.core.HandleTimer()
 		}
-		r.core.Flush()
+		if delay := r.core.Flush(); delay != 0 {
+			flushTimer.Reset(delay)
+		}
 		r.publish(r.core.GetStatus())
 	}
 }

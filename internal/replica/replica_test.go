@@ -112,12 +112,13 @@ func TestInvalidAdministrationIsRefused(t *testing.T) {
 }
 
 func TestEmptyDiskIsRefilledFromStreamedSnapshot(t *testing.T) {
+	replica.CompactEarly(t)
 	cluster := startCluster(t, 3, 3)
 	for range 200 {
 		cluster.requireReplicated(1, 2)
 	}
 	cluster.replicas[3].stop()
-	delete(cluster.disks, 3)
+	delete(cluster.directories, 3)
 	cluster.startReplica(3)
 	cluster.requireReplicated(1, 3)
 	require.True(t, cluster.replicas[3].state.isRestored.Load())

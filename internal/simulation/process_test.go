@@ -19,6 +19,7 @@ type process struct {
 	store       *registry.Store
 	status      core.Status
 	clockOffset time.Duration
+	flushAt     time.Duration
 	// events wait for the next iteration of the event loop.
 	events []func()
 }
@@ -43,7 +44,10 @@ func (p *process) runEventLoop() {
 		for _, event := range events {
 			event()
 		}
-		p.core.Flush()
+		if delay := p.core.Flush(); delay != 0 && c.now+delay != p.flushAt {
+			p.flushAt = c.now + delay
+			c.schedule(delay, func() { p.post(func() {}) })
+		}
 		p.status = p.core.GetStatus()
 		c.checkStatus(p.status)
 	}

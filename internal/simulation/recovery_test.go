@@ -46,9 +46,9 @@ func TestLeaderCannotCommitWithStaleAcknowledgement(t *testing.T) {
 	c.requireWrite(victim)
 }
 
-// startLonelyCampaign leaves hosts[0] a candidate that is one term ahead of every other replica. It returns that
+// startUnheardCampaign leaves hosts[0] a candidate that is one term ahead of every other replica. It returns that
 // term, and the pre-vote grants of an earlier attempt, which were never delivered.
-func startLonelyCampaign(c *cluster) (term uint64, staleGrants []envelope) {
+func startUnheardCampaign(c *cluster) (term uint64, staleGrants []envelope) {
 	candidate := c.hosts[0]
 	term = candidate.getStatus().Term + 1
 	c.intercept = func(sent envelope) bool {
@@ -73,7 +73,7 @@ func TestForgottenVoteCannotElectSecondLeader(t *testing.T) {
 	c := startCluster(t, 5)
 	candidate, victim, lateVoter := c.hosts[0], c.hosts[1], c.hosts[2]
 	backup := victim.disk.copySynced()
-	term, _ := startLonelyCampaign(c)
+	term, _ := startUnheardCampaign(c)
 
 	var lateRequest envelope
 	c.intercept = func(sent envelope) bool {
@@ -85,6 +85,8 @@ func TestForgottenVoteCannotElectSecondLeader(t *testing.T) {
 				lateRequest = sent
 			}
 			return sent.to != victim.id
+		case raftpb.MsgApp, raftpb.MsgHeartbeat:
+			return true // The replies would reveal the candidate's term to the old leader.
 		}
 		return false
 	}
@@ -106,7 +108,7 @@ func TestForgottenVoteCannotElectSecondLeader(t *testing.T) {
 
 func TestPreVoteGrantsOfEarlierTermAreIgnored(t *testing.T) {
 	c := startCluster(t, 5)
-	term, staleGrants := startLonelyCampaign(c)
+	term, staleGrants := startUnheardCampaign(c)
 	c.partition(c.hosts[0])
 	c.runFor(2 * time.Second)
 	for _, grant := range staleGrants {

@@ -24,6 +24,7 @@ type Core struct {
 	random      *rand.Rand
 	lastID      uint64
 	lastTimerAt time.Duration
+	flushDelay  time.Duration // the result of the current Flush
 	// loopback holds the messages that the replica sent to itself, as the leader.
 	loopback []*pb.Message
 
@@ -125,8 +126,9 @@ func (c *Core) HandleTimer() {
 }
 
 // Flush performs the work that the events since the last call made possible. Calling it once for many events is
-// what batches proposals, reads and writes.
-func (c *Core) Flush() {
+// what batches proposals, reads and writes. If delay is not 0, call Flush again after it, even without an event.
+func (c *Core) Flush() (delay time.Duration) {
+	c.flushDelay = 0
 	c.advanceStartup()
 	for c.node != nil {
 		c.forwardProposals()
@@ -144,6 +146,7 @@ func (c *Core) Flush() {
 	}
 	c.writeLog()
 	c.applyCommitted()
+	return c.flushDelay
 }
 
 func (c *Core) send(to uint64, lane transport.Lane, message *pb.Message) {

@@ -19,14 +19,15 @@ const AnyVoter = raft.None
 // leadership is the state of one term as the leader. Queued proposals are dropped with it: their origins propose
 // them again once they apply an entry of a later term.
 type leadership struct {
-	queues          [queueCount]payloadQueue
-	reads           rounds[remoteRead]
-	meter           clock.Meter
-	heartbeatAt     time.Duration
-	lastTickAt      time.Duration
-	isTickDue       bool
-	acknowledgedAt  map[uint64]time.Duration // of each follower's last MsgAppResp
-	isChangePending bool                     // a membership change is in the log but not applied
+	queues               [queueCount]payloadQueue
+	reads                rounds[remoteRead]
+	appends, readIndexes pacer
+	meter                clock.Meter
+	heartbeatAt          time.Duration
+	lastTickAt           time.Duration
+	isTickDue            bool
+	acknowledgedAt       map[uint64]time.Duration // of each follower's last MsgAppResp
+	isChangePending      bool                     // a membership change is in the log but not applied
 }
 
 type payloadQueue struct {
@@ -129,13 +130,15 @@ func (c *Core) appendProposals() {
 		entries = append(entries, c.createTickEntry())
 	}
 	queue, unappliedBytes := &leader.queues[pb.Queue_QUEUE_NORMAL], c.log.GetSizeAfter(c.state.applied.Index)
-	for queue.bytes > 0 && unappliedBytes < c.config.Limits.UnappliedBytes {
+	canAppend := func() bool { return queue.bytes > 0 && unappliedBytes < c.config.Limits.UnappliedBytes }
+	if len(entries) == 0 && (!canAppend() || !c.startBatch(&leader.appends, appendInterval)) {
+		return
+	}
+	for canAppend() {
 		payload := queue.pop()
 		entries, unappliedBytes = append(entries, &raftpb.Entry{Data: payload}), unappliedBytes+raftlog.GetEntrySize(payload)
 	}
-	if len(entries) > 0 {
-		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
-	}
+	c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
 }
 
 // canChangeMembership implies Raft's own condition, under which it would replace the change by an empty entry.

@@ -52,9 +52,10 @@ type forward struct {
 type proposals struct {
 	byID map[uint64]*proposal
 	// ordered is in order of creation. It and unsent may still hold resolved proposals.
-	ordered []*proposal
-	unsent  [queueCount][]*proposal
-	bytes   [queueCount]uint64
+	ordered  []*proposal
+	unsent   [queueCount][]*proposal
+	bytes    [queueCount]uint64
+	forwards pacer
 	// unconfirmed holds the forwards without a receipt, oldest first.
 	unconfirmed []*forward
 	// receiptAt is the last time that the leader was known to hear this replica.
@@ -102,8 +103,8 @@ func (c *Core) forwardProposals() {
 	}
 	c.forwardQueue(pb.Queue_QUEUE_REFUTATION, transport.LaneRefutation)
 	c.forwardQueue(pb.Queue_QUEUE_MEMBERSHIP, transport.LaneRaft)
-	unconfirmed := c.proposals.unconfirmed
-	if len(unconfirmed) == 0 || c.environment.Now()-unconfirmed[len(unconfirmed)-1].sentAt >= maxBatchDelay {
+	isLocal := c.leadership != nil
+	if len(c.proposals.unsent[pb.Queue_QUEUE_NORMAL]) > 0 && (isLocal || c.startBatch(&c.proposals.forwards, forwardInterval)) {
 		c.forwardQueue(pb.Queue_QUEUE_NORMAL, transport.LaneForward)
 	}
 }

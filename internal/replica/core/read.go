@@ -69,7 +69,8 @@ func (c *Core) confirmReads() {
 	if !c.leadership.reads.isRoundDue(now) {
 		return
 	}
-	if committed, _ := c.log.GetEntryID(c.log.CommitIndex); committed.Term == c.election.term {
+	committed, _ := c.log.GetEntryID(c.log.CommitIndex)
+	if committed.Term == c.election.term && c.startBatch(&c.leadership.readIndexes, readIndexInterval) {
 		id := c.createID()
 		c.leadership.reads.startRound(now, id)
 		c.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, id))
