@@ -95,6 +95,11 @@ func (l *Log) GetSizeAfter(index uint64) uint64 {
 	return l.offsets[len(l.entries)] - l.offsets[max(index, l.base.Index)-l.base.Index]
 }
 
+// GetSizeBetween returns the size of the retained entries in (afterIndex, throughIndex].
+func (l *Log) GetSizeBetween(afterIndex, throughIndex uint64) uint64 {
+	return l.GetSizeAfter(afterIndex) - l.GetSizeAfter(throughIndex)
+}
+
 // Append merges consecutive entries whose predecessor the log contains. It skips those that the log already has,
 // and replaces everything from the first one that differs.
 func (l *Log) Append(entries []*raftpb.Entry) {

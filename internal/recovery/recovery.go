@@ -58,9 +58,11 @@ type Procedure struct {
 	id   uint64
 	log  *raftlog.Log
 	host Host
-	// addresses holds every other replica that a log has named. If two logs disagree, newestLog decides.
+	// addresses holds every replica that a log has named. If two logs disagree, newestLog decides.
 	addresses map[uint64]string
 	newestLog *pb.ProbeReply
+	// peers also holds the replicas that are known only from their own connections.
+	peers []uint64
 	attempt
 }
 
@@ -80,7 +82,7 @@ type attempt struct {
 // Start begins the recovery of log, which the procedure modifies until IsDone.
 func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
 	procedure := &Procedure{id: id, log: log, host: host, addresses: map[uint64]string{}}
-	procedure.addPeers(host.DescribeLog())
+	procedure.learnMembers(host.DescribeLog())
 	procedure.restart()
 	return procedure
 }
@@ -92,7 +94,15 @@ func (p *Procedure) IsDone() bool { return p.phase == phaseDone }
 func (p *Procedure) Describe() string { return p.description }
 
 // ListPeers returns the ids of the other replicas that the procedure has learned of.
-func (p *Procedure) ListPeers() []uint64 { return slices.Sorted(maps.Keys(p.addresses)) }
+func (p *Procedure) ListPeers() []uint64 { return p.peers }
+
+// AddPeer makes the procedure probe a replica that has contacted this one. Without that, a disk whose members have
+// all been replaced could not find the cluster.
+func (p *Procedure) AddPeer(id uint64) {
+	if id != p.id && !slices.Contains(p.peers, id) {
+		p.peers = append(p.peers, id)
+	}
+}
 
 // HandleTimer repeats unanswered requests. Call it every few milliseconds.
 func (p *Procedure) HandleTimer() {
@@ -114,7 +124,7 @@ func (p *Procedure) HandleProbeReply(from uint64, reply *pb.ProbeReply) {
 	if reply.GetProbe().GetNonce() != p.nonce || reply.GetProbe().GetFenceTerm() != p.fenceTerm {
 		return
 	}
-	p.addPeers(reply)
+	p.learnMembers(reply)
 	if p.fenceTerm == 0 {
 		p.probed[from] = reply
 	} else {
@@ -127,14 +137,14 @@ func (p *Procedure) restart() {
 	p.attempt = attempt{description: "probing the other voters", nonce: p.host.CreateID(), probed: replies{}, fenced: replies{}}
 }
 
-func (p *Procedure) addPeers(reply *pb.ProbeReply) {
+func (p *Procedure) learnMembers(reply *pb.ProbeReply) {
 	if compareLogs(reply, p.newestLog) >= 0 {
 		p.newestLog = reply
 	}
 	for _, member := range slices.Concat(reply.GetMembers(), p.newestLog.GetMembers()) {
 		p.addresses[member.GetId()] = member.GetPeerAddress()
+		p.AddPeer(member.GetId())
 	}
-	delete(p.addresses, p.id)
 	p.host.SetPeers(p.addresses)
 }
 

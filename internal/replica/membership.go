@@ -25,11 +25,16 @@ func (r *Replica) AddMember(ctx context.Context, member Member) (commitIndex uin
 	if member.ID == 0 || member.ID > maxReplicaID {
 		return 0, apierror.New(apierror.InvalidArgument, "replica id %d is outside the range 1 to %d", member.ID, maxReplicaID)
 	}
+	initialCount := len(r.config.InitialMembers)
 	return r.reconcileMembership(ctx, func(current Membership) (*core.MembershipChange, error) {
 		existing, found := current.FindMember(member.ID)
 		switch {
 		case !found && len(current.Members) >= core.MaxMemberCount:
 			return nil, apierror.New(apierror.LimitExceeded, "the cluster has the maximum of %d members", core.MaxMemberCount)
+		case !found && len(current.Members)+1 >= 2*initialCount:
+			// If every replica of genesis lost its disk, they would start a new cluster, so they must not be a minority.
+			return nil, apierror.New(apierror.LimitExceeded,
+				"a cluster that was initialized with %d replicas can have at most %d members", initialCount, 2*initialCount-1)
 		case found && existing.PeerAddress != member.PeerAddress:
 			return nil, apierror.New(apierror.FailedPrecondition,
 				"replica %d is a member with peer address %s; remove it first", member.ID, existing.PeerAddress)

@@ -118,6 +118,7 @@ func (c *Core) HandleTimer() {
 	case c.node != nil:
 		c.handleElectionTimer(now, elapsed)
 	}
+	c.logStartupProgress(now)
 	c.pingLeader(now)
 	c.sampleHealth(elapsed)
 	c.expireRequests(now)

@@ -161,6 +161,6 @@ func (c *Core) observeRole() {
 	c.proposals.receiptAt = c.environment.Now()
 	c.config.Logger.Info("found the leader", "leader", status.Lead, "term", status.GetTerm())
 	if status.RaftState == raft.StateLeader {
-		c.leadership = &leadership{acknowledgedAt: map[uint64]time.Duration{}}
+		c.leadership = &leadership{lastAppends: map[uint64]sentAppend{}, acknowledgedAt: map[uint64]time.Duration{}}
 	}
 }

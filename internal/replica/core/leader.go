@@ -26,6 +26,7 @@ type leadership struct {
 	heartbeatAt          time.Duration
 	lastTickAt           time.Duration
 	isTickDue            bool
+	lastAppends          map[uint64]sentAppend    // by follower
 	acknowledgedAt       map[uint64]time.Duration // of each follower's last MsgAppResp
 	isChangePending      bool                     // a membership change is in the log but not applied
 }

@@ -54,6 +54,9 @@ func (c *Core) stopRaft() {
 }
 
 func (c *Core) handleRaftMessage(from uint64, encoded []byte) {
+	if c.startup.recovery != nil {
+		c.startup.recovery.AddPeer(from)
+	}
 	if c.node == nil || c.isUnresponsive() {
 		return
 	}
@@ -69,6 +72,10 @@ func (c *Core) handleRaftMessage(from uint64, encoded []byte) {
 			c.handleSnapshotNotice(from, message.GetSnapshot().GetMetadata())
 		}
 		return
+	case raftpb.MsgApp:
+		if c.log.GetSizeBetween(c.state.applied.Index, c.log.CommitIndex) > c.config.Limits.RetainedBytes {
+			return // Raft has no backpressure from Apply, so the log of a slow follower would grow without a bound.
+		}
 	case raftpb.MsgHeartbeat:
 		if isCurrent && message.GetCommit() > c.log.GetLast().Index {
 			c.handleLostEntries()
@@ -143,6 +150,9 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 	lane := transport.LaneRaft
 	switch message.GetType() {
 	case raftpb.MsgApp:
+		if c.leadership != nil && !c.leadership.recordAppend(c.environment.Now(), message) {
+			return
+		}
 		lane = transport.LaneLog
 	case raftpb.MsgSnap:
 		// The message only tells the follower to fetch a snapshot. The leader resumes probing meanwhile.

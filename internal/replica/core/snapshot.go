@@ -31,7 +31,7 @@ func (c *Core) compactLog() {
 		return
 	}
 	index, generation := c.state.applied.Index, c.state.generation
-	if c.log.GetSizeAfter(c.compaction.durableIndex)-c.log.GetSizeAfter(index) < c.config.Limits.SyncIntervalBytes {
+	if c.log.GetSizeBetween(c.compaction.durableIndex, index) < c.config.Limits.SyncIntervalBytes {
 		return
 	}
 	c.compaction.isSyncing = true

@@ -7,6 +7,8 @@ import (
 	"github.com/wuyan-lending/bcr/internal/recovery"
 )
 
+const progressLogInterval = 5 * time.Second
+
 // startup tracks the way from an opened disk to serving clients: recovery, then Raft, then one linearizable read,
 // then the repair of bodies. Every seal that counted on a body write of an earlier run has a term below the fence,
 // so it is applied by the time of that read, or rejected as stale.
@@ -16,6 +18,7 @@ type startup struct {
 	isCatchingUp, isCopyingBodies bool
 	isRecovered                   bool
 	retryAt                       time.Duration
+	logAt                         time.Duration // of the next progress message
 	// fencedAt holds the time of each other replica's last fence.
 	fencedAt map[uint64]time.Duration
 }
@@ -36,7 +39,7 @@ func (c *Core) Vouch() error {
 }
 
 func (c *Core) startRecovery() {
-	c.startup.isRecovered = false
+	c.startup.isRecovered, c.startup.logAt = false, c.environment.Now()+progressLogInterval
 	c.startup.recovery = recovery.Start(c.config.ID, c.log, recoveryHost{Environment: c.environment, core: c})
 }
 
@@ -115,6 +118,13 @@ func (c *Core) catchUp() {
 		c.startup.isCopyingBodies = true
 		c.environment.StartJob(WorkerBodies, c.environment.CopyBodies, finish)
 	})
+}
+
+func (c *Core) logStartupProgress(now time.Duration) {
+	if !c.startup.isRecovered && now >= c.startup.logAt {
+		c.startup.logAt = now + progressLogInterval
+		c.config.Logger.Info("still recovering", "reason", c.describeStartup())
+	}
 }
 
 func (c *Core) describeStartup() string {

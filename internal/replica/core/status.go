@@ -30,6 +30,9 @@ type Status struct {
 	CommitIndex, AppliedIndex uint64
 	Role                      bcrv1.ReplicaRole
 	Membership                Membership
+	// AppliedTerm is the term of the entry at AppliedIndex. Unlike Term it has had a leader, so any replica that
+	// restarts afterwards fences with a higher one.
+	AppliedTerm uint64
 	// LogBytes is the size of the retained log.
 	LogBytes uint64
 	// Recovered reports that recovery, a first linearizable read and the repair of bodies are done. Before that the
@@ -47,6 +50,7 @@ func (c *Core) GetStatus() Status {
 		Term:         c.log.Term,
 		CommitIndex:  c.log.CommitIndex,
 		AppliedIndex: c.state.applied.Index,
+		AppliedTerm:  c.state.applied.Term,
 		Role:         c.getRole(),
 		Membership:   c.state.membership,
 		LogBytes:     c.log.GetSizeAfter(0),
