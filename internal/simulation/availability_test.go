@@ -69,6 +69,34 @@ func TestProposalSurvivesLeaderChange(t *testing.T) {
 	c.requireWrite(followers[0])
 }
 
+func TestForwardOfEarlierTermIsNotAppended(t *testing.T) {
+	c := startCluster(t, 5)
+	leader, followers := c.getRoles()
+	var delayed []envelope
+	c.intercept = func(sent envelope) bool {
+		isDelayed := delayed == nil && len(sent.message.GetForward().GetPayloads()) > 0
+		if isDelayed {
+			delayed = append(delayed, sent)
+		}
+		return isDelayed
+	}
+	write := c.proposeTransfer(followers[0])
+	followers[1].kill()
+	followers[1].start() // The fence gives the same leader a new term, in which the write is forwarded again.
+	require.NoError(t, c.waitForAnswer(write))
+	c.deliver(delayed[0])
+	c.requireWrite(leader)
+}
+
+func TestWriteNeedsFsyncOnMajority(t *testing.T) {
+	c := startCluster(t, 3)
+	leader, followers := c.getRoles()
+	for _, follower := range followers {
+		follower.diskFailingUntil, follower.failingOperation = time.Hour, errorfs.OpFileSyncData
+	}
+	require.Error(t, c.waitForAnswer(c.proposeTransfer(leader)))
+}
+
 func TestCrashLoopBarelyInterruptsWrites(t *testing.T) {
 	c := startCluster(t, 5)
 	leader, followers := c.getRoles()

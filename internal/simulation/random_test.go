@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"runtime"
@@ -114,10 +115,10 @@ func (f *faultInjector) injectFault() {
 	if leader := f.findLeader(); leader != nil && f.drawChance(0.3) {
 		victim = leader
 	}
-	group := append(slices.DeleteFunc(f.listHostsExcept(victim), func(*host) bool { return f.drawChance(0.5) }), victim)
+	group := f.drawGroup(victim)
 	victims := drawElement(&f.scheduler, []*host{victim}, []*host{victim}, []*host{victim}, group)
 	duration := f.drawDuration(drawElement(&f.scheduler, 50*time.Millisecond, time.Second, maxFaultDuration))
-	switch kind := f.random.IntN(20); {
+	switch kind := f.random.IntN(24); {
 	case kind < 7:
 		f.impairHosts(victims, duration)
 	case kind < 8:
@@ -130,9 +131,33 @@ func (f *faultInjector) injectFault() {
 		}
 	case kind < 16:
 		f.replaceDisk(victim)
+	case kind < 20:
+		f.loseRecentWrites(victim, group)
 	default:
 		f.changeMember(victim)
 	}
+}
+
+// drawGroup returns last, preceded by about half of the other hosts.
+func (f *faultInjector) drawGroup(last *host) []*host {
+	return append(slices.DeleteFunc(f.listHostsExcept(last), func(*host) bool { return f.drawChance(0.5) }), last)
+}
+
+// loseRecentWrites makes victim forget what only its side of a partition knows, and then partitions differently.
+// Independent faults almost never line up in this way.
+func (f *faultInjector) loseRecentWrites(victim *host, side []*host) {
+	f.backups[victim] = victim.disk.copySynced()
+	f.healNetwork()
+	f.partition(side...)
+	f.runFor(f.drawDuration(300 * time.Millisecond))
+	f.replaceDisk(victim)
+	f.replaceDisk(side[0])
+	for _, isolated := range [][]*host{{cmp.Or(f.findLeader(), side[0])}, f.drawGroup(victim)} {
+		f.healNetwork()
+		f.partition(isolated...)
+		f.runFor(f.drawDuration(drawElement(&f.scheduler, 100*time.Millisecond, 1500*time.Millisecond)))
+	}
+	f.healNetwork()
 }
 
 func (f *faultInjector) impairHosts(victims []*host, duration time.Duration) {

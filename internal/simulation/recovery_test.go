@@ -26,6 +26,17 @@ func (c *cluster) vouch(target *host) error {
 	return c.waitForAnswer(c.startRequest(target, func(replica *core.Core, answer func(any, error)) { answer(nil, replica.Vouch()) }))
 }
 
+func (c *cluster) addVoter(proposer *host) *host {
+	added := c.addHost()
+	added.start()
+	for _, isLearner := range []bool{true, false} {
+		change := core.MembershipChange{Member: core.Member{ID: added.id, Learner: isLearner}}
+		require.NoError(c.t, c.waitForAnswer(c.changeMembership(proposer, change)))
+		c.waitUntilReady(added)
+	}
+	return added
+}
+
 func TestLeaderCannotCommitWithStaleAcknowledgement(t *testing.T) {
 	c := startCluster(t, 5)
 	leader, followers := c.getRoles()
@@ -214,12 +225,7 @@ func TestDiskWithOldMembershipRecovers(t *testing.T) {
 	c := startCluster(t, 3)
 	victim, backup := c.hosts[0], c.hosts[0].disk.copySynced()
 	for range 3 {
-		added := c.addHost()
-		added.start()
-		for _, isLearner := range []bool{true, false} {
-			require.NoError(t, c.waitForAnswer(c.changeMembership(victim, core.MembershipChange{Member: core.Member{ID: added.id, Learner: isLearner}})))
-			c.waitUntilReady(added)
-		}
+		c.addVoter(victim)
 	}
 	c.runFor(time.Second)
 
@@ -234,6 +240,15 @@ func TestDiskWithOldMembershipRecovers(t *testing.T) {
 	c.healNetwork()
 	victim.restartWithDisk(backup)
 	c.waitUntilReady(victim)
+}
+
+func TestNewMemberFindsClusterWithoutInitialMembers(t *testing.T) {
+	c := startCluster(t, 1)
+	second := c.addVoter(c.hosts[0])
+	require.NoError(t, c.waitForAnswer(c.changeMembership(c.hosts[0], core.MembershipChange{Member: core.Member{ID: 1}, Remove: true})))
+	c.hosts[0].kill()
+	c.waitUntil("the second replica leads", second.isLeader)
+	c.addVoter(second)
 }
 
 func TestLaggingFollowerInstallsSnapshotWithoutElection(t *testing.T) {
