@@ -19,8 +19,8 @@ const (
 )
 
 // publishProgress keeps the gauges and the cursor file current, and saves the cursor once more when ctx ends.
-func (w *watcher) publishProgress(ctx context.Context) error {
-	saved, saveTime := w.backlog.getProgress().resolved, time.Now()
+func (w *watcher) publishProgress(ctx context.Context, saved cursor) error {
+	saveTime := time.Now()
 	for {
 		stopErr := wait.Sleep(ctx, metricsInterval)
 		current := w.backlog.getProgress()

@@ -102,7 +102,7 @@ func runEpoch(ctx context.Context, config Config, start cursor) error {
 	}
 	group.Go(func() error { return w.followFeed(ctx) })
 	group.Go(func() error { return w.sweepBacklog(ctx) })
-	group.Go(func() error { return w.publishProgress(ctx) })
+	group.Go(func() error { return w.publishProgress(ctx, start) })
 	if config.Key != nil {
 		group.Go(func() error { return w.reportWatermarks(ctx) })
 	}
