@@ -3,6 +3,7 @@ package policy
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -81,6 +83,9 @@ func parseDocument(content []byte) (*yaml.Node, error) {
 	if len(content) > MaxFileSize {
 		return nil, fmt.Errorf("the file is larger than the limit of %d bytes", MaxFileSize)
 	}
+	if json.Valid(content) {
+		content = jsonStringPattern.ReplaceAllFunc(content, convertJSONString)
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	var document yaml.Node
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
@@ -92,6 +97,15 @@ func parseDocument(content []byte) (*yaml.Node, error) {
 		return nil, errors.New("the file has content after its first document")
 	}
 	return document.Content[0], nil
+}
+
+var jsonStringPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// convertJSONString requotes a valid JSON string for the YAML parser, which rejects escaped surrogate pairs.
+func convertJSONString(quoted []byte) []byte {
+	var text string
+	_ = json.Unmarshal(quoted, &text)
+	return strconv.AppendQuoteToASCII(nil, text)
 }
 
 func buildFilter(included []string, clauseNodes []yaml.Node) (*claim.Filter, error) {
