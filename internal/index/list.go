@@ -44,6 +44,21 @@ func computeListSize(count, heightCount uint64) uint64 {
 	return lastBucket/sampleInterval*countBits(count) + lastBucket + count*(lowWidth+1)
 }
 
+func (l *postingList) selectBucket(value uint64) uint64 { return value >> (l.lowWidth % 64) }
+
+// locateSample returns the position of the last sample at or before bucket, or samplesStart if there is none.
+func (l *postingList) locateSample(bucket uint64) uint64 {
+	return l.samplesStart + (max(bucket/sampleInterval, 1)-1)*countBits(l.count)
+}
+
+// readSample returns the number of values below the last multiple of sampleInterval at or before bucket.
+func (r *segmentReader) readSample(list *postingList, bucket uint64) uint64 {
+	if bucket < sampleInterval {
+		return 0
+	}
+	return r.readBits(list.locateSample(bucket), countBits(list.count))
+}
+
 // countBelow returns the number of values of list that are less than limit.
 func (r *segmentReader) countBelow(list *postingList, limit uint64) uint64 {
 	if limit == 0 {
@@ -52,7 +67,7 @@ func (r *segmentReader) countBelow(list *postingList, limit uint64) uint64 {
 	if limit >= r.heightCount {
 		return list.count
 	}
-	bucket, low := limit>>(list.lowWidth%64), truncateBits(limit, list.lowWidth)
+	bucket, low := list.selectBucket(limit), truncateBits(limit, list.lowWidth)
 	position := r.findBucket(list, bucket)
 	first := position - list.bucketsStart - bucket
 	if low == 0 || first >= list.count {
@@ -71,11 +86,7 @@ func (r *segmentReader) countBelow(list *postingList, limit uint64) uint64 {
 
 // findBucket returns the position at which a bucket of list starts.
 func (r *segmentReader) findBucket(list *postingList, bucket uint64) uint64 {
-	position := list.bucketsStart
-	if sample := bucket / sampleInterval; sample > 0 {
-		width := countBits(list.count)
-		position += sample*sampleInterval + r.readBits(list.samplesStart+(sample-1)*width, width)
-	}
+	position := list.bucketsStart + bucket - bucket%sampleInterval + r.readSample(list, bucket)
 	for remaining := bucket % sampleInterval; remaining > 0; position += 64 {
 		separators := ^r.readWord(position)
 		separatorCount := uint64(bits.OnesCount64(separators))
@@ -108,7 +119,7 @@ type listCursor struct {
 // seek moves the cursor to the first value that is at least from, which must be below the height count.
 func (c *listCursor) seek(reader *segmentReader, from uint64) {
 	c.index = reader.countBelow(&c.postingList, from)
-	c.wordStart = from>>(c.lowWidth%64) + c.index
+	c.wordStart = c.selectBucket(from) + c.index
 	c.word = reader.readWord(c.bucketsStart + c.wordStart)
 }
 
@@ -140,7 +151,7 @@ type listEncoder struct {
 
 // appendValue must be called exactly count times, with non-decreasing values.
 func (e *listEncoder) appendValue(buffer bitBuffer, value uint64) {
-	bucket := value >> (e.lowWidth % 64)
+	bucket := e.selectBucket(value)
 	for e.sampleCount < bucket/sampleInterval {
 		e.appendSample(buffer)
 	}

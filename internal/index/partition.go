@@ -105,6 +105,13 @@ func (r *segmentReader) readSlot(table partition, slotIndex uint64) *slot {
 	return (*slot)(r.readBytes(table.offset+slotIndex*slotSize, slotSize))
 }
 
+// findRecord returns the byte offset of the record of owner, if it has one.
+func (r *segmentReader) findRecord(owner hashedAddress) (offset uint64, ok bool) {
+	table := r.readPartition(owner.hash)
+	found := r.readSlot(table, r.searchSlots(table, owner))
+	return table.locateRecord(found), !found.isEmpty() && *found.address() == *owner.address
+}
+
 // searchSlots returns the index of the first slot from the home slot of target that is empty or not below target.
 func (r *segmentReader) searchSlots(table partition, target hashedAddress) uint64 {
 	isBelow := func(slotIndex uint64) bool {

@@ -31,9 +31,9 @@ type queryPlan struct {
 // watchers of one process do not contend.
 type planCache [planCacheSets][planCacheWays]atomic.Pointer[queryPlan]
 
-func (r *segmentReader) getPlan(filter *claim.Filter) *queryPlan {
+func (s *searcher) getPlan(filter *claim.Filter) *queryPlan {
 	filterHash := filter.Hash()
-	set := &r.plans[binary.LittleEndian.Uint64(filterHash[:])%planCacheSets]
+	set := &s.plans[binary.LittleEndian.Uint64(filterHash[:])%planCacheSets]
 	way := 0
 	for ; way < planCacheWays; way++ {
 		plan := set[way].Load()
@@ -47,19 +47,19 @@ func (r *segmentReader) getPlan(filter *claim.Filter) *queryPlan {
 	if way == planCacheWays {
 		way = rand.IntN(planCacheWays)
 	}
-	plan := r.compilePlan(filter)
-	if r.err == nil {
+	plan := s.compilePlan(filter)
+	if s.err == nil {
 		set[way].Store(plan)
 	}
 	return plan
 }
 
-func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
+func (s *searcher) compilePlan(filter *claim.Filter) *queryPlan {
 	plan := &queryPlan{filterHash: filter.Hash()}
 	for _, group := range filter.Groups() {
 		prefix := newListKey(&group.Topic0, &group.Contract)
-		for keyID := r.searchKeys(&prefix); keyID < r.KeyCount; keyID++ {
-			key := r.readKey(keyID)
+		for keyID := s.searchKeys(&prefix); keyID < s.KeyCount; keyID++ {
+			key := s.readKey(keyID)
 			if [keyPrefixSize]byte(key[:]) != [keyPrefixSize]byte(prefix[:]) {
 				break
 			}
@@ -68,9 +68,7 @@ func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
 			case filter.HasSlots():
 				plan.keys = append(plan.keys, newKeyProbe(keyID))
 			default:
-				r.visitRecord(key.contract(), []keyProbe{newKeyProbe(keyID)}, func(list postingList) {
-					plan.lists = append(plan.lists, list)
-				})
+				plan.lists = s.appendLists(plan.lists, key.contract(), []keyProbe{newKeyProbe(keyID)})
 			}
 		}
 	}

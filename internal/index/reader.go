@@ -125,15 +125,28 @@ func (r *Reader) CountEvents(_ context.Context, scopes []claim.Scope, results []
 	var refreshErr error
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
+	search := searcherPool.Get().(*searcher)
+	defer searcherPool.Put(search)
 	for i := range scopes {
+		if i%stageLength == 0 && len(scopes) > 1 {
+			r.prefetchRecords(search, scopes[i:min(i+stageLength, len(scopes))])
+		}
 		result := &results[i]
-		result.Count, result.Err = r.countScope(&scopes[i])
+		result.Count, result.Err = r.countScope(search, &scopes[i])
 		if result.Err != nil && !isRefreshed {
 			isRefreshed, refreshErr = true, r.refreshDuringQuery()
-			result.Count, result.Err = r.countScope(&scopes[i])
+			result.Count, result.Err = r.countScope(search, &scopes[i])
 		}
 		if result.Err != nil && refreshErr != nil {
 			result.Err = refreshErr
+		}
+	}
+}
+
+func (r *Reader) prefetchRecords(search *searcher, scopes []claim.Scope) {
+	for _, target := range r.segments {
+		if target.DataSize >= minPrefetchedSize {
+			search.prefetchRecords(target, scopes)
 		}
 	}
 }
@@ -145,10 +158,10 @@ func (r *Reader) refreshDuringQuery() error {
 	return r.refresh()
 }
 
-func (r *Reader) countScope(scope *claim.Scope) (total uint64, err error) {
+func (r *Reader) countScope(search *searcher, scope *claim.Scope) (total uint64, err error) {
 	segments, err := r.selectSegments(scope)
 	for _, selected := range segments {
-		count, err := selected.countEvents(scope)
+		count, err := search.countEvents(selected, scope)
 		if err != nil {
 			return 0, err
 		}
@@ -216,19 +229,21 @@ func (r *Reader) ListHeights(_ context.Context, scope claim.Scope, limit Limit) 
 func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint64, err error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	if scope, err = r.narrowScope(scope, limit); err != nil {
+	search := searcherPool.Get().(*searcher)
+	defer searcherPool.Put(search)
+	if scope, err = r.narrowScope(search, scope, limit); err != nil {
 		return nil, err
 	}
 	segments, err := r.selectSegments(&scope)
 	for i := 0; i < len(segments) && err == nil; i++ {
-		heights, err = segments[i].appendHeights(heights, &scope, int(limit.EventCount)+ledger.MaxBlockEvents)
+		heights, err = search.appendHeights(heights, segments[i], &scope, int(limit.EventCount)+ledger.MaxBlockEvents)
 	}
 	return heights, err
 }
 
 // narrowScope bisects the length of the range of scope down to the part that limit selects.
-func (r *Reader) narrowScope(scope claim.Scope, limit Limit) (claim.Scope, error) {
-	count, err := r.countScope(&scope)
+func (r *Reader) narrowScope(search *searcher, scope claim.Scope, limit Limit) (claim.Scope, error) {
+	count, err := r.countScope(search, &scope)
 	if count <= uint64(limit.EventCount) {
 		return scope, err
 	}
@@ -239,7 +254,7 @@ func (r *Reader) narrowScope(scope claim.Scope, limit Limit) (claim.Scope, error
 		} else {
 			candidate.ThroughHeight = scope.FromHeight + length - 1
 		}
-		if count, err = r.countScope(&candidate); err != nil {
+		if count, err = r.countScope(search, &candidate); err != nil {
 			return scope, err
 		}
 		if count >= uint64(limit.EventCount) {

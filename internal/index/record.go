@@ -85,8 +85,8 @@ func (c *recordCursor) open(reader *segmentReader, offset uint64) {
 	header := reader.readWord(offset * 8)
 	listCountWidth, offsetWidth := unpackWidths(header)
 	listCount := truncateBits(header>>widthPairSize, listCountWidth)
-	if listCount > reader.KeyCount {
-		reader.fail("a record has more lists than the segment has keys")
+	if listCount == 0 || listCount > reader.KeyCount {
+		reader.fail("a record's list count is out of range")
 		return
 	}
 	c.listCount, c.groupCount = listCount, (listCount+groupLength-1)/groupLength
@@ -99,10 +99,10 @@ func (c *recordCursor) open(reader *segmentReader, offset uint64) {
 
 // probeKeys returns a bit for each of at most 64 keys, which is clear if the record cannot have that key. No branch
 // depends on the filter's words, so their cache misses overlap.
-func (c *recordCursor) probeKeys(keys []keyProbe) (candidates uint64) {
+func (c *recordCursor) probeKeys(reader *segmentReader, keys []keyProbe) (candidates uint64) {
 	filterSize := c.tableStart - c.filterStart
 	if filterSize == 0 {
-		return math.MaxUint64 >> (64 - len(keys))
+		return c.intersectOnlyGroup(reader, keys)
 	}
 	for i := range keys {
 		missingBits := keys[i].mask &^ c.front.readWord(c.filterStart+keys[i].locateWord(filterSize))
@@ -112,16 +112,27 @@ func (c *recordCursor) probeKeys(keys []keyProbe) (candidates uint64) {
 	return candidates
 }
 
-// findGroup returns the last group from nextGroup whose first key id is at most keyID, if there is one.
-func (c *recordCursor) findGroup(keyID uint64) (group uint64, ok bool) {
-	front, stride, keyMask := c.front, c.keyWidth+c.offsetWidth, truncateBits(math.MaxUint64, c.keyWidth)
-	group = c.nextGroup
-	if group == c.groupCount || front.readWord(c.tableStart+group*stride)&keyMask > keyID {
-		return 0, false
+// intersectOnlyGroup is probeKeys for a record without a filter. It leaves the cursor before the first list.
+func (c *recordCursor) intersectOnlyGroup(reader *segmentReader, keys []keyProbe) (found uint64) {
+	c.enterGroup(reader, 0)
+	for i := range keys {
+		if c.keyID < keys[i].id && c.nextEntry < c.entryCount {
+			c.scanGroup(keys[i].id)
+		}
+		if c.keyID == keys[i].id {
+			found |= 1 << i
+		}
 	}
+	c.nextGroup = 0
+	return found
+}
+
+// findGroup returns the only group that can have keyID, given that it is not before group.
+func (c *recordCursor) findGroup(group, keyID uint64) uint64 {
+	front, stride, keyMask := c.front, c.keyWidth+c.offsetWidth, truncateBits(math.MaxUint64, c.keyWidth)
 	// The keys of one filter are often close, so after the first one the range to bisect is found by galloping.
 	length := c.groupCount - group
-	for step := uint64(1); c.nextGroup > 0 && step < length; step *= 8 {
+	for step := uint64(4); group > 0 && step < length; step *= 8 {
 		if front.readWord(c.tableStart+(group+step)*stride)&keyMask > keyID {
 			length = step
 		}
@@ -130,17 +141,24 @@ func (c *recordCursor) findGroup(keyID uint64) (group uint64, ok bool) {
 		_, isAbove := bits.Sub64(keyID, front.readWord(c.tableStart+(group+length/2)*stride)&keyMask, 0)
 		group += length / 2 & (isAbove - 1)
 	}
-	return group, true
+	return group
+}
+
+func (c *recordCursor) readTableEntry(group uint64) uint64 {
+	return c.front.readWord(c.tableStart + group*(c.keyWidth+c.offsetWidth))
+}
+
+func (c *recordCursor) locateGroup(group uint64) uint64 {
+	return c.groupsStart + truncateBits(c.readTableEntry(group)>>(c.keyWidth%64), c.offsetWidth)
 }
 
 func (c *recordCursor) enterGroup(reader *segmentReader, group uint64) {
-	tableEntry := c.front.readWord(c.tableStart + group*(c.keyWidth+c.offsetWidth))
-	start := c.groupsStart + truncateBits(tableEntry>>(c.keyWidth%64), c.offsetWidth)
+	start := c.locateGroup(group)
 	c.gapWidth, c.countWidth = unpackWidths(reader.readWord(start))
 	c.nextGroup, c.entryCount = group+1, min(groupLength, c.listCount-group*groupLength)
 	entriesSize := c.entryCount * (c.gapWidth + c.countWidth)
 	c.entries, c.entriesStart = reader.viewBits(start+widthPairSize, entriesSize)
-	c.keyID, c.nextEntry = truncateBits(tableEntry, c.keyWidth), 1
+	c.keyID, c.nextEntry = truncateBits(c.readTableEntry(group), c.keyWidth), 1
 	c.listStart, c.sizedCount = start+widthPairSize+entriesSize, 0
 }
 
@@ -153,15 +171,13 @@ func (c *recordCursor) scanGroup(keyID uint64) {
 	c.keyID, c.nextEntry = current, next
 }
 
-// seek reports whether the record has keyID, and if so makes its list the current one. Key ids must ascend.
-func (c *recordCursor) seek(reader *segmentReader, keyID uint64) bool {
-	if c.nextEntry == 0 || c.keyID < keyID {
-		if group, ok := c.findGroup(keyID); ok {
-			c.enterGroup(reader, group)
-		}
-		c.scanGroup(keyID)
+// seek reports whether group has keyID, and if so makes its list the current one. Key ids must ascend.
+func (c *recordCursor) seek(reader *segmentReader, group, keyID uint64) bool {
+	if group >= c.nextGroup {
+		c.enterGroup(reader, group)
 	}
-	return c.keyID == keyID && c.nextEntry > 0
+	c.scanGroup(keyID)
+	return c.keyID == keyID
 }
 
 // advance moves to the next list, and reports whether there is one.
