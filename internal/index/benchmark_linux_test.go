@@ -18,13 +18,12 @@ func BenchmarkColdCheck(b *testing.B) {
 			generator := newScopeGenerator(b)
 			scopes := generator.drawScopes(coldScopeCount, class.drawScope)
 			require.NoError(b, generator.reader.Close()) // A mapped page is not evicted.
-			for b.Loop() {
+			measureChecks(b, len(scopes), func() {
 				b.StopTimer()
 				evictFiles(b, generator.directory)
 				b.StartTimer()
 				checkWithNewReader(b, generator.directory, scopes)
-			}
-			reportCheckCost(b, len(scopes))
+			})
 		})
 	}
 }

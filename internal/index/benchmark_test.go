@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -196,9 +197,22 @@ func checkScopes(b *testing.B, reader *index.Reader, scopes []claim.Scope) {
 	}
 }
 
-func reportCheckCost(b *testing.B, scopeCount int) {
+// measureChecks runs the benchmark's loop, in which runChecks makes checkCount checks.
+func measureChecks(b *testing.B, checkCount int, runChecks func()) {
+	startCPUTime := getCPUTime(b)
+	for b.Loop() {
+		runChecks()
+	}
+	totalCount := float64(b.N * checkCount)
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*scopeCount), "µs/check")
+	b.ReportMetric(float64((getCPUTime(b)-startCPUTime).Microseconds())/totalCount, "cpu-µs/check")
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/totalCount, "wall-µs/check")
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func BenchmarkWarmCheck(b *testing.B) {
@@ -207,10 +221,7 @@ func BenchmarkWarmCheck(b *testing.B) {
 			generator := newScopeGenerator(b)
 			scopes := generator.drawScopes(class.scopeCount, class.drawScope)
 			checkScopes(b, generator.reader, scopes)
-			for b.Loop() {
-				checkScopes(b, generator.reader, scopes)
-			}
-			reportCheckCost(b, len(scopes))
+			measureChecks(b, len(scopes), func() { checkScopes(b, generator.reader, scopes) })
 		})
 	}
 }
@@ -220,10 +231,7 @@ func BenchmarkFirstCheck(b *testing.B) {
 	generator := newScopeGenerator(b)
 	scopes := generator.drawScopes(warmScopeCount, (*scopeGenerator).drawStandardScope)
 	checkScopes(b, generator.reader, scopes)
-	for b.Loop() {
-		checkWithNewReader(b, generator.directory, scopes)
-	}
-	reportCheckCost(b, len(scopes))
+	measureChecks(b, len(scopes), func() { checkWithNewReader(b, generator.directory, scopes) })
 }
 
 func checkWithNewReader(b *testing.B, directory string, scopes []claim.Scope) {

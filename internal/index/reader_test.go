@@ -1,0 +1,106 @@
+package index
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+func requireRefusal(t *testing.T, index Index, scope claim.Scope, reason apierror.Reason, message string) {
+	t.Helper()
+	_, countErr := CountScope(t.Context(), index, scope)
+	_, listErr := index.ListHeights(t.Context(), scope, Limit{EventCount: 1})
+	for _, err := range []error{countErr, listErr} {
+		require.ErrorContains(t, err, message)
+		require.Equal(t, reason, apierror.ReasonOf(err))
+	}
+}
+
+func TestUncoveredRangeIsAnErrorThatNamesTheHeights(t *testing.T) {
+	chain, directory := newRandomChain(1, defaultShape), t.TempDir()
+	chain.writeSegments(t, directory, HeightRange{1000, 1049}, HeightRange{1100, 1149})
+	reader, scope := openTestReader(t, directory), chain.drawScope(t)
+	for requested, missing := range map[HeightRange]HeightRange{
+		{990, 1010}:  {990, 999},
+		{1000, 1149}: {1050, 1099},
+		{1060, 1070}: {1060, 1070},
+		{1100, 1150}: {1150, 1150},
+		{2000, 3000}: {2000, 3000},
+	} {
+		scope.FromHeight, scope.ThroughHeight = requested.From, requested.Through
+		requireRefusal(t, reader, scope, apierror.RangeNotCovered, "the index lacks "+missing.String())
+	}
+}
+
+func TestTruncatedSegmentIsAGapWithItsCause(t *testing.T) {
+	chain, directory := newRandomChain(2, defaultShape), t.TempDir()
+	require.NoError(t, os.Truncate(chain.writeSegments(t, directory, HeightRange{1000, 1199})[0], 1000))
+	requireRefusal(t, openTestReader(t, directory), chain.drawScope(t), apierror.RangeNotCovered, "does not end with a footer")
+}
+
+func TestRenamedSegmentIsNotUsed(t *testing.T) {
+	chain, directory := newRandomChain(2, defaultShape), t.TempDir()
+	paths := chain.writeSegments(t, directory, HeightRange{1000, 1099}, HeightRange{1000, 1199})
+	require.NoError(t, os.Rename(paths[0], paths[1]))
+	requireRefusal(t, openTestReader(t, directory), chain.drawScope(t), apierror.RangeNotCovered, "it has heights 1000 to 1099")
+}
+
+func TestScopeOfAnotherSourceIsRefused(t *testing.T) {
+	chain := newRandomChain(3, defaultShape)
+	scope := chain.drawScope(t)
+	scope.SourceID = common.Hash{1}
+	requireRefusal(t, chain.buildIndex(t, t.TempDir(), Shard{}), scope, apierror.WrongSource, "is of source 0x50")
+}
+
+func TestClosedReaderRefusesQueries(t *testing.T) {
+	chain := newRandomChain(3, defaultShape)
+	writer := chain.buildIndex(t, t.TempDir(), Shard{})
+	require.NoError(t, writer.Close())
+	requireRefusal(t, writer, chain.drawScope(t), apierror.Unavailable, "closed")
+}
+
+func TestFailedScopeDoesNotAffectItsBatch(t *testing.T) {
+	chain := newRandomChain(4, defaultShape)
+	scopes := []claim.Scope{chain.drawNonEmptyScope(t, HeightRange{1000, 5000}), {}, chain.drawNonEmptyScope(t, HeightRange{1000, 1199})}
+	results := make([]CountResult, len(scopes))
+	chain.buildIndex(t, t.TempDir(), Shard{}).CountEvents(t.Context(), scopes, results)
+	require.Equal(t, apierror.RangeNotCovered, apierror.ReasonOf(results[0].Err))
+	require.Equal(t, apierror.InvalidScope, apierror.ReasonOf(results[1].Err))
+	require.Equal(t, CountResult{Count: chain.scanCount(scopes[2])}, results[2])
+}
+
+func TestListHeightsRefusesALimitOutOfRange(t *testing.T) {
+	for _, eventCount := range []uint32{0, MaxListedEvents + 1} {
+		_, err := openTestReader(t, t.TempDir()).ListHeights(t.Context(), claim.Scope{}, Limit{EventCount: eventCount})
+		require.Equal(t, apierror.LimitExceeded, apierror.ReasonOf(err))
+	}
+}
+
+func TestFindLatestSurplusFindsAnyOmission(t *testing.T) {
+	chain := newRandomChain(5, chainShape{100, 30, 3, 1})
+	writer, scope := chain.buildIndex(t, t.TempDir(), Shard{}), chain.drawNonEmptyScope(t, HeightRange{1000, 1099})
+	var members []ledger.Position
+	for _, block := range chain.blocks {
+		for _, event := range block.Events {
+			if scope.Contains(&event) {
+				members = append(members, event.Position)
+			}
+		}
+	}
+	_, found, err := FindLatestSurplus(t.Context(), writer, scope, members)
+	require.NoError(t, err)
+	require.False(t, found)
+	for i, omitted := range members {
+		height, found, err := FindLatestSurplus(t.Context(), writer, scope, slices.Delete(slices.Clone(members), i, i+1))
+		require.NoError(t, err)
+		require.True(t, found)
+		require.Equal(t, omitted.Height, height)
+	}
+}

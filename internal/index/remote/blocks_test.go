@@ -1,0 +1,109 @@
+package remote
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/ledgertest"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// fakeSource serves a chain, three blocks to a response, with optional faults.
+type fakeSource struct {
+	bcrv1connect.SourceServiceClient
+	chain *ledgertest.Chain
+
+	hasOneAttestation bool
+	// emptiedHeight is served without its events.
+	emptiedHeight uint64
+	// skipsFirstHeader makes each chunk of several headers start one height late.
+	skipsFirstHeader bool
+	// refusalCount is the number of GetBlocks calls that are still to be refused as overloaded.
+	refusalCount atomic.Int64
+}
+
+func (s *fakeSource) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
+	signed := s.chain.SignCheckpoint(s.chain.Head())
+	if s.hasOneAttestation {
+		signed.Attestations = signed.Attestations[:1]
+	}
+	return &bcrv1.GetSourceResponse{Checkpoint: signed.ToProto()}, nil
+}
+
+func (s *fakeSource) GetHeaders(_ context.Context, request *bcrv1.GetHeadersRequest) (*bcrv1.GetHeadersResponse, error) {
+	var headers []ledger.Header
+	for height := request.GetFromHeight(); height <= request.GetThroughHeight(); height++ {
+		headers = append(headers, s.chain.Header(height))
+	}
+	if s.skipsFirstHeader && len(headers) > 1 {
+		headers = headers[1:]
+	}
+	chunk, err := s.chain.Source.BuildHeaderChunk(s.chain, headers, request.GetCheckpointHeight())
+	return &bcrv1.GetHeadersResponse{Chunk: chunk}, err
+}
+
+func (s *fakeSource) GetBlocks(_ context.Context, request *bcrv1.GetBlocksRequest) (*bcrv1.GetBlocksResponse, error) {
+	if s.refusalCount.Add(-1) >= 0 {
+		return nil, apierror.New(apierror.Overloaded, "overloaded")
+	}
+	response := &bcrv1.GetBlocksResponse{}
+	for height := request.GetFromHeight(); height <= request.GetThroughHeight() && len(response.Blocks) < 3; height++ {
+		var block ledger.Block
+		if err := s.chain.ReadBlock(height, &block); err != nil {
+			return nil, err
+		}
+		if height == s.emptiedHeight {
+			block.Events = nil
+		}
+		response.Blocks = append(response.Blocks, block.AppendPacked(nil))
+	}
+	return response, nil
+}
+
+func newUpstream(source *fakeSource) *Upstream {
+	getAttestors := func(context.Context, uint64) (ledger.AttestorSet, error) { return source.chain.Attestors, nil }
+	return &Upstream{Service: source, Source: source.chain.Source, GetAttestors: getAttestors}
+}
+
+func TestUnattestedBlocksNeverEnterTheIndex(t *testing.T) {
+	chain := newChain()
+	for message, source := range map[string]*fakeSource{
+		"verify the source's checkpoint":               {chain: chain, hasOneAttestation: true},
+		"block 150 does not match its attested header": {chain: chain, emptiedHeight: 150},
+		"the source sent heights":                      {chain: chain, skipsFirstHeader: true},
+	} {
+		writer := openWriter(t, chain, t.TempDir(), index.Shard{})
+		require.ErrorContains(t, newUpstream(source).catchUp(t.Context(), writer, nil), message)
+		require.EqualValues(t, 100, writer.NextHeight())
+	}
+}
+
+func TestBuildRetriesAnOverloadedSource(t *testing.T) {
+	source := &fakeSource{chain: newChain()}
+	source.refusalCount.Store(2)
+	writer := openWriter(t, source.chain, t.TempDir(), index.Shard{})
+	require.NoError(t, newUpstream(source).catchUp(t.Context(), writer, nil))
+	require.EqualValues(t, 170, writer.NextHeight())
+}
+
+func TestFollowIndexesEachNewBlock(t *testing.T) {
+	chain := newChain()
+	writer := openWriter(t, chain, t.TempDir(), index.Shard{})
+	var follower sync.WaitGroup
+	t.Cleanup(follower.Wait)
+	follower.Go(func() { newUpstream(&fakeSource{chain: chain}).Follow(t.Context(), writer, slog.Default(), nil) })
+	for range 3 {
+		height := chain.AddBlock().Height
+		require.Eventually(t, func() bool { return writer.NextHeight() > height }, time.Minute, time.Millisecond)
+	}
+}

@@ -1,0 +1,136 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/ledgertest"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// A change of these bytes needs a new formatVersion: stored segments would be misread, and would fail verification.
+func TestSegmentFormatIsStable(t *testing.T) {
+	run := newRandomChain(1, defaultShape).buildRun(t, HeightRange{1000, 1199})
+	require.Equal(t, uint32(0x5726eed9), crc32.ChecksumIEEE(run.data))
+}
+
+// newSingleTermChain returns a chain whose block at each offset has one event for each of its subjects, and the scope
+// of those events over the whole chain, without a subject.
+func newSingleTermChain(t require.TestingT, subjectsByOffset [][]common.Address) (*randomChain, claim.Scope) {
+	term := claim.Term{Contract: common.Address{1}, Slot: claim.Topic1}
+	chain := &randomChain{}
+	for offset, subjects := range subjectsByOffset {
+		block := ledger.Block{Height: testSource.FirstHeight + uint64(offset)}
+		for _, subject := range subjects {
+			event := ledgertest.NewEvent(term, subject)
+			event.Height = block.Height
+			block.Events = append(block.Events, event)
+		}
+		chain.blocks = append(chain.blocks, block)
+	}
+	filter, err := claim.NewFilter([]claim.Term{term})
+	require.NoError(t, err)
+	return chain, claim.Scope{SourceID: testSource.ID, FromHeight: testSource.FirstHeight, ThroughHeight: chain.getHead(), Filter: filter}
+}
+
+func TestCountsAreExactInAClusteredList(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		subject := common.Address{2}
+		subjectsByOffset := make([][]common.Address, rapid.IntRange(1, 20_000).Draw(t, "blockCount"))
+		offsets := rapid.SliceOfN(rapid.IntRange(0, len(subjectsByOffset)-1), 1, 30).Draw(t, "offsets")
+		for _, offset := range offsets {
+			subjectsByOffset[offset] = slices.Repeat([]common.Address{subject}, rapid.IntRange(0, 300).Draw(t, "eventCount"))
+		}
+		chain, scope := newSingleTermChain(t, subjectsByOffset)
+		run := chain.buildRun(t, HeightRange{scope.FromHeight, scope.ThroughHeight})
+		for _, offset := range offsets {
+			scope.Subject, scope.FromHeight = &subject, testSource.FirstHeight+uint64(offset)
+			count, err := new(searcher).countEvents(run, &scope)
+			require.NoError(t, err)
+			require.Equal(t, chain.scanCount(scope), count)
+		}
+	})
+}
+
+func TestAddressesWithOneHomeSlotAreDistinguished(t *testing.T) {
+	var colliding []common.Address
+	for candidate := (common.Address{2}); len(colliding) < 400; {
+		binary.BigEndian.PutUint64(candidate[1:], binary.BigEndian.Uint64(candidate[1:])+1)
+		if selectPartition(hashAddress(&candidate), 10) == 1023 {
+			colliding = append(colliding, candidate)
+		}
+	}
+	chain, scope := newSingleTermChain(t, [][]common.Address{colliding[200:]})
+	run := chain.buildRun(t, HeightRange{scope.FromHeight, scope.ThroughHeight})
+	for i := range colliding {
+		scope.Subject = &colliding[i]
+		count, err := new(searcher).countEvents(run, &scope)
+		require.NoError(t, err)
+		require.EqualValues(t, i/200, count)
+	}
+}
+
+func TestFlippedBitNeverChangesACount(t *testing.T) {
+	chain, heights := newRandomChain(2, defaultShape), HeightRange{1000, 1199}
+	data, scope := chain.buildRun(t, heights).data, chain.drawNonEmptyScope(t, HeightRange{1010, 1190})
+	expected := chain.scanCount(scope)
+	for offset := len(data) - 1; offset >= 0; offset -= 7 {
+		data[offset] ^= 1 << (offset % 8)
+		if corrupt, err := decodeSegment("corrupt", data); err == nil {
+			count, err := new(searcher).countEvents(corrupt, &scope)
+			require.True(t, count == expected || apierror.ReasonOf(err) == apierror.StorageFailure, "offset %d", offset)
+			require.Error(t, corrupt.verifyChecksums(), "offset %d", offset)
+		}
+		data[offset] ^= 1 << (offset % 8)
+	}
+}
+
+func TestSegmentOfAnotherVersionIsRefused(t *testing.T) {
+	data := newRandomChain(3, defaultShape).buildRun(t, HeightRange{1000, 1000}).data
+	binary.LittleEndian.PutUint32(data[len(data)-2*crc32.Size:], 99)
+	_, err := decodeSegment("future", data)
+	require.ErrorContains(t, err, "format version 99")
+}
+
+// FuzzSegment patches a segment and recomputes its checksums, as a hostile peer could. Queries and merges may then
+// give any result, but must return.
+func FuzzSegment(f *testing.F) {
+	chain := newRandomChain(4, chainShape{blockCount: 300, maxBlockEvents: 12, addressCount: 3, topicCount: 2})
+	original, next := chain.buildRun(f, HeightRange{1000, 1289}), chain.buildRun(f, HeightRange{1290, 1299})
+	var scopes []claim.Scope
+	for range 8 {
+		scopes = append(scopes, chain.drawNonEmptyScope(f, HeightRange{1130, 1270}))
+	}
+	for offset := 0; offset < len(original.data); offset += 61 {
+		f.Add(uint16(offset), bytes.Repeat([]byte{0xff}, 1+offset%9))
+	}
+	f.Fuzz(func(_ *testing.T, offset uint16, patch []byte) {
+		data := bytes.Clone(original.data)
+		copy(data[int(offset)%len(data):], patch)
+		checksums := data[original.DataSize:original.DataSize]
+		for page := range slices.Chunk(data[:original.DataSize], pageSize) {
+			checksums = appendChecksum(checksums, page)
+		}
+		footerEnd := len(data) - crc32.Size
+		patched, err := decodeSegment("patched", appendChecksum(data[:footerEnd], data[footerEnd-footerSize:footerEnd]))
+		if err != nil {
+			return
+		}
+		var search searcher
+		search.prefetchRecords(patched, scopes)
+		for i := range scopes {
+			_, _ = search.countEvents(patched, &scopes[i])
+			_, _ = search.appendHeights(nil, patched, &scopes[i], 1000)
+		}
+		_, _ = mergeInMemory(patched, next)
+	})
+}
