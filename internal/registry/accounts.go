@@ -12,42 +12,49 @@ import (
 
 // No sum in this file overflows: genesis bounds the supply, and every change conserves it.
 
-func (r *reader) loadBalance(account common.Address) (*registrypb.Balance, error) {
-	balance := new(registrypb.Balance)
-	_, err := r.getMessage(balanceTable.makeBytesKey(account[:]), balance)
-	return balance, err
+// funds is an amount in each part of a balance.
+type funds struct{ available, escrowed uint64 }
+
+func (r *reader) loadBalance(account common.Address) (funds, error) {
+	var stored registrypb.Balance
+	_, err := r.getMessage(balanceTable.makeBytesKey(account[:]), &stored)
+	return funds{available: stored.GetAvailable(), escrowed: stored.GetEscrowed()}, err
+}
+
+func (t *transaction) getBalance(account common.Address) (funds, error) {
+	if balance, isChanged := t.changedBalances[account]; isChanged {
+		return balance, nil
+	}
+	if balance, isCached := t.cache.balances[account]; isCached {
+		return balance, nil
+	}
+	return t.loadBalance(account)
 }
 
 // updateBalance takes debit from the balance of account and adds credit, and keeps the supply counters in step.
 // It refuses to take more than is available.
 func (t *transaction) updateBalance(account common.Address, debit, credit funds) error {
-	balance := t.balances[account]
-	if balance == nil {
-		var err error
-		if balance, err = t.loadBalance(account); err != nil {
-			return err
-		}
+	balance, err := t.getBalance(account)
+	if err != nil {
+		return err
 	}
-	if balance.Available < debit.available {
+	if balance.available < debit.available {
 		return apierror.New(apierror.InsufficientFunds, "account %s has %d available, but %d is required",
-			ledger.FormatAddress(account), balance.Available, debit.available)
+			ledger.FormatAddress(account), balance.available, debit.available)
 	}
-	if balance.Escrowed < debit.escrowed {
-		return t.database.failCorrupt("account %s has %d in escrow, less than its bond of %d", account, balance.Escrowed, debit.escrowed)
+	if balance.escrowed < debit.escrowed {
+		return t.database.failCorrupt("account %s has %d in escrow, less than its bond of %d", account, balance.escrowed, debit.escrowed)
 	}
-	balance.Available += credit.available - debit.available
-	balance.Escrowed += credit.escrowed - debit.escrowed
+	balance.available += credit.available - debit.available
+	balance.escrowed += credit.escrowed - debit.escrowed
 	t.counters.Available += credit.available - debit.available
 	t.counters.Escrowed += credit.escrowed - debit.escrowed
-	if t.balances == nil {
-		t.balances = make(map[common.Address]*registrypb.Balance)
+	if t.changedBalances == nil {
+		t.changedBalances = make(map[common.Address]funds)
 	}
-	t.balances[account] = balance
+	t.changedBalances[account] = balance
 	return nil
 }
-
-// funds is an amount in each part of a balance.
-type funds struct{ available, escrowed uint64 }
 
 func (t *transaction) applyTransfer(message *bcrv1.Transfer) (Result, error) {
 	transfer, err := claim.TransferFromProto(message)
@@ -55,7 +62,7 @@ func (t *transaction) applyTransfer(message *bcrv1.Transfer) (Result, error) {
 		return Result{}, err
 	}
 	id := transfer.ID()
-	return t.applyOnce(id, func() (uint64, error) { return 0, t.moveFunds(id, &transfer) })
+	return t.applyOnce(id, 0, func() (uint64, error) { return 0, t.moveFunds(id, &transfer) })
 }
 
 func (t *transaction) moveFunds(id common.Hash, transfer *claim.Transfer) error {
@@ -81,7 +88,7 @@ func (v *View) GetBalance(account common.Address) (*bcrv1.GetBalanceResponse, er
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.GetBalanceResponse{CommitIndex: v.CommitIndex(), Available: balance.GetAvailable(), Escrowed: balance.GetEscrowed()}, nil
+	return &bcrv1.GetBalanceResponse{CommitIndex: v.CommitIndex(), Available: balance.available, Escrowed: balance.escrowed}, nil
 }
 
 // GetSupply returns the sums of all balances.

@@ -81,7 +81,7 @@ func (s *Store) applyBatch(current *state, entries []statemachine.Entry, results
 // Simulate judges command against v without writing, and reports whether applying it would change the state.
 // It lets a replica refuse invalid and duplicate commands before they reach the log. It is not meant for seals.
 func (v *View) Simulate(command []byte) (result Result, changes bool, err error) {
-	txn := &transaction{reader: v.reader}
+	txn := &transaction{reader: v.reader, cache: newWriterCache(v.CommitIndex())}
 	result, err = txn.finishResult(txn.applyCommand(&statemachine.Entry{Index: v.CommitIndex() + 1, Command: command}))
 	return result, txn.hasWrites, err
 }

@@ -23,6 +23,9 @@ type Seal struct {
 	ThroughTimestamp uint64
 	// FilterKnown is the result of View.HasFilter.
 	FilterKnown bool
+	// AbsentAtIndex is the commit index of a view in which ID has no stored result. A recent one saves every
+	// replica a lookup on disk; 0 is always valid.
+	AbsentAtIndex uint64
 	// InlineBody is stored as it is. It is empty if the claim has no members or its body is external.
 	InlineBody []byte
 	// A seal with an external body is stale unless its entry has an index of at most KeepUntilIndex, and the Term
@@ -59,6 +62,7 @@ func EncodeSeal(seal *Seal) []byte {
 		FilterHash:         statement.Filter.Hash().Bytes(),
 		Positions:          seal.Members.Positions,
 		InlineBody:         seal.InlineBody,
+		AbsentAtIndex:      seal.AbsentAtIndex,
 		KeepUntilIndex:     seal.KeepUntilIndex,
 		Term:               seal.Term,
 		ConfigurationIndex: seal.ConfigurationIndex,

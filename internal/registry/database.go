@@ -48,6 +48,8 @@ type database struct {
 	health       context.Context
 	cancelHealth context.CancelCauseFunc
 
+	// writerCache belongs to the store's writer. The first transaction creates it.
+	writerCache *writerCache
 	// Filter ids are permanent, so all views share these caches.
 	filtersByID     *lru.Cache[uint64, *claim.Filter]
 	filterIDsByHash *lru.Cache[common.Hash, uint64]
@@ -72,6 +74,7 @@ func openDatabase(config Config, directory string) (*database, error) {
 	return d, nil
 }
 
+// buildOptions returns the settings that journal/state-machine.md compares.
 func (d *database) buildOptions(config Config) *pebble.Options {
 	comparer := *pebble.DefaultComparer
 	comparer.Name, comparer.Split = "bcr.registry.v1", splitKey
@@ -79,11 +82,12 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          failStopFS{FS: config.FS, database: d},
 		Comparer:                    &comparer,
-		FormatMajorVersion:          pebble.FormatTableFormatV6, // The first format with a checksummed table footer.
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   cacheBytes,
 		MemTableSize:                uint64(min(cacheBytes/8, maxMemTableBytes)),
 		MemTableStopWritesThreshold: 6,
+		L0CompactionThreshold:       8,
 		// A write stall would delay refutations, so reads pay for a compaction backlog instead.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              256 << 20,
@@ -106,9 +110,10 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
 	// Key suffixes are not versions, so values stay beside their keys.
-	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, findFileBoundary(startKey), nil
 	}
+	options.Experimental.EnableColumnarBlocks = func() bool { return false } // Row blocks compact faster.
 	options.EnsureDefaults()
 	return options
 }

@@ -12,9 +12,12 @@ import (
 
 // applyOnce returns the stored result of the signed request id. If there is none, it calls apply and stores
 // what that returns, except a refusal that a later attempt must be free to overcome or that cannot change.
-func (t *transaction) applyOnce(id common.Hash, apply func() (sequence uint64, err error)) (Result, error) {
-	if result, found, err := t.GetStoredResult(id); found || err != nil {
-		return result, err
+// id had no stored result at absentAtIndex.
+func (t *transaction) applyOnce(id common.Hash, absentAtIndex uint64, apply func() (sequence uint64, err error)) (Result, error) {
+	if !t.cache.isOutcomeAbsent(id, absentAtIndex) {
+		if result, found, err := t.GetStoredResult(id); found || err != nil {
+			return result, err
+		}
 	}
 	sequence, err := apply()
 	if apierror.IsRetryable(err) || apierror.ReasonOf(err) == apierror.WrongRegistry {
@@ -26,6 +29,7 @@ func (t *transaction) applyOnce(id common.Hash, apply func() (sequence uint64, e
 		outcome.Reason, outcome.Message = refusal.Reason, strings.ToValidUTF8(refusal.Message, "?")
 	}
 	t.putMessage(outcomeTable.makeBytesKey(id[:]), outcome)
+	t.cache.addOutcome(id, t.counters.CommitIndex)
 	return resultFromOutcome(outcome), nil
 }
 

@@ -3,7 +3,6 @@ package registry
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -46,7 +45,7 @@ func (v *View) HashState(ctx context.Context) (common.Hash, error) {
 	err := v.scanRange(appliedTable.makeUpperBound(), nil, func(key, value []byte) (bool, error) {
 		pair = protowire.AppendBytes(protowire.AppendBytes(pair[:0], key), value)
 		digest.Write(pair)
-		return true, errors.Join(ctx.Err(), v.database.checkHealth())
+		return true, ctx.Err()
 	})
 	return common.Hash(digest.Sum(nil)), err
 }

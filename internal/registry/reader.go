@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -68,8 +69,9 @@ func (r *reader) scanRange(lower, upper []byte, visit func(key, value []byte) (b
 	defer iterator.Close()
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
-		if err != nil {
-			return r.database.fail(err)
+		// A long scan must end when the database fails, because Store.Reopen waits for its view.
+		if err := cmp.Or(r.database.fail(err), r.database.checkHealth()); err != nil {
+			return err
 		}
 		if proceed, err := visit(iterator.Key(), value); !proceed || err != nil {
 			return err

@@ -22,7 +22,7 @@ func (t *transaction) applySeal(seal *registrypb.Seal, entry *statemachine.Entry
 			return Result{}, apierror.New(apierror.InvalidArgument, "last match %d of the seal is malformed", i)
 		}
 	}
-	return t.applyOnce(common.Hash(record.GetId()), func() (uint64, error) {
+	return t.applyOnce(common.Hash(record.GetId()), seal.GetAbsentAtIndex(), func() (uint64, error) {
 		if err := t.checkSeal(seal, entry); err != nil {
 			return 0, err
 		}

@@ -72,6 +72,14 @@ func TestRepeatedSealLocksOneBond(t *testing.T) {
 	require.Equal(t, bond, state.GetBalance(borrower).GetEscrowed())
 }
 
+func TestRepeatedSealIsFoundAfterItLeftTheCache(t *testing.T) {
+	state := newRegistry(t)
+	command := registry.EncodeSeal(state.BuildSeal(state.NewClaim(0, 9)))
+	first := state.MustApply(command)
+	state.Restart(func() {})
+	require.Equal(t, first, state.Apply(command))
+}
+
 func TestRetryAfterExpiryReturnsTheStoredResult(t *testing.T) {
 	state := newRegistry(t)
 	statement := state.NewClaim(0, 9)

@@ -60,7 +60,7 @@ func (v *View) WriteSnapshot(writer io.Writer) error {
 		binary.BigEndian.PutUint32(frame[4:], checksum)
 		_, err := writer.Write(frame)
 		frame = frame[:frameHeaderSize]
-		return errors.Join(err, v.database.checkHealth()) // Reopen waits for this view.
+		return err
 	}
 	err := v.scanRange(nil, nil, func(key, value []byte) (bool, error) {
 		if len(frame) >= targetFrameBytes {

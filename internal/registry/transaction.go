@@ -1,8 +1,11 @@
 package registry
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -18,8 +21,9 @@ type transaction struct {
 	reader
 	// batch is nil in a simulation, which discards writes.
 	batch *pebble.Batch
-	// balances holds the balances that were loaded for a change; commit writes them.
-	balances        map[common.Address]*registrypb.Balance
+	cache *writerCache
+	// changedBalances holds the balances that commit writes.
+	changedBalances map[common.Address]funds
 	hasWrites       bool
 	settingsChanged bool
 	encodeBuffer    []byte
@@ -28,7 +32,10 @@ type transaction struct {
 // beginTransaction starts a transaction on the latest state of db. The caller must close it.
 func beginTransaction(db *database, base state) *transaction {
 	batch := db.pebble.NewIndexedBatch()
-	return &transaction{reader: reader{state: base, database: db, tables: batch}, batch: batch}
+	if db.writerCache == nil {
+		db.writerCache = newWriterCache(base.counters.CommitIndex)
+	}
+	return &transaction{reader: reader{state: base, database: db, tables: batch}, batch: batch, cache: db.writerCache}
 }
 
 func (t *transaction) close() { _ = t.batch.Close() }
@@ -77,8 +84,9 @@ func (t *transaction) editSettings() *settings {
 
 // commit writes everything atomically, without waiting for the disk.
 func (t *transaction) commit() error {
-	for account, balance := range t.balances {
-		t.putMessage(balanceTable.makeBytesKey(account[:]), balance)
+	for account, balance := range t.changedBalances {
+		t.putMessage(balanceTable.makeBytesKey(account[:]), &registrypb.Balance{Available: balance.available, Escrowed: balance.escrowed})
+		t.cache.putBalance(account, balance)
 	}
 	if t.settingsChanged {
 		t.putMessage(settingsTable.makeKey(), t.settings.toProto())
@@ -92,7 +100,49 @@ func (t *transaction) commit() error {
 	if err := t.database.checkHealth(); err != nil {
 		return err
 	}
-	return t.database.fail(t.batch.Commit(pebble.NoSync))
+	return t.database.fail(commitSorted(t.database.pebble, t.batch))
+}
+
+// commitSorted commits the operations of batch in key order. The memtable is a skip list whose searches miss the
+// CPU cache, and it starts each search from the previous key.
+func commitSorted(db *pebble.DB, batch *pebble.Batch) error {
+	type operation struct {
+		kind       pebble.InternalKeyKind
+		ordinal    int
+		key, value []byte
+	}
+	operations := make([]operation, batch.Count())
+	source := batch.Reader()
+	for i := range operations {
+		kind, key, value, _, err := source.Next()
+		if err != nil {
+			return err
+		}
+		if kind == pebble.InternalKeyKindRangeDelete {
+			return batch.Commit(pebble.NoSync) // Its effect depends on the order of other keys.
+		}
+		operations[i] = operation{kind, i, key, value}
+	}
+	slices.SortFunc(operations, func(left, right operation) int {
+		return cmp.Or(bytes.Compare(left.key, right.key), left.ordinal-right.ordinal)
+	})
+	sorted := db.NewBatchWithSize(batch.Len())
+	defer sorted.Close()
+	var err error
+	for _, next := range operations {
+		switch next.kind {
+		case pebble.InternalKeyKindSet:
+			err = sorted.Set(next.key, next.value, nil)
+		case pebble.InternalKeyKindSingleDelete:
+			err = sorted.SingleDelete(next.key, nil)
+		default:
+			err = sorted.Delete(next.key, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return sorted.Commit(pebble.NoSync)
 }
 
 // appendMessage appends the encoding of message, all of whose strings must be valid UTF-8.

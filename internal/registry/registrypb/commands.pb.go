@@ -282,8 +282,10 @@ type Seal struct {
 	KeepUntilIndex     uint64 `protobuf:"varint,9,opt,name=keep_until_index,json=keepUntilIndex,proto3" json:"keep_until_index,omitempty"`
 	Term               uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	ConfigurationIndex uint64 `protobuf:"varint,11,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A commit index at which the claim id had no stored result.
+	AbsentAtIndex uint64 `protobuf:"varint,12,opt,name=absent_at_index,json=absentAtIndex,proto3" json:"absent_at_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
@@ -389,6 +391,13 @@ func (x *Seal) GetTerm() uint64 {
 func (x *Seal) GetConfigurationIndex() uint64 {
 	if x != nil {
 		return x.ConfigurationIndex
+	}
+	return 0
+}
+
+func (x *Seal) GetAbsentAtIndex() uint64 {
+	if x != nil {
+		return x.AbsentAtIndex
 	}
 	return 0
 }
@@ -674,7 +683,7 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	" \x01(\v2\x0e.bcr.v1.LimitsH\x00R\x06limits\x12@\n" +
 	"\bunfreeze\x18\v \x01(\v2\".bcr.internal.registry.v1.UnfreezeH\x00R\bunfreeze\x12A\n" +
 	"\tpin_state\x18\f \x01(\v2\".bcr.internal.registry.v1.PinStateH\x00R\bpinStateB\x06\n" +
-	"\x04kind\"\x85\x03\n" +
+	"\x04kind\"\xad\x03\n" +
 	"\x04Seal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\fR\n" +
@@ -690,7 +699,8 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x10keep_until_index\x18\t \x01(\x04R\x0ekeepUntilIndex\x12\x12\n" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12/\n" +
-	"\x13configuration_index\x18\v \x01(\x04R\x12configurationIndex\"e\n" +
+	"\x13configuration_index\x18\v \x01(\x04R\x12configurationIndex\x12&\n" +
+	"\x0fabsent_at_index\x18\f \x01(\x04R\rabsentAtIndex\"e\n" +
 	"\bOmission\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12(\n" +
 	"\x05proof\x18\x02 \x01(\v2\x12.bcr.v1.EventProofR\x05proof\x12\x14\n" +

@@ -214,7 +214,7 @@ func (r *Registry) NewClaim(fromHeight, throughHeight uint64) *claim.Claim {
 	}
 }
 
-// BuildSeal gives statement every event in its scope except those at omitted, under the latest checkpoint. The
+// BuildSeal gives a new statement every event in its scope except those at omitted, under the latest checkpoint. The
 // body is inline and uncompressed.
 func (r *Registry) BuildSeal(statement *claim.Claim, omitted ...ledger.Position) *registry.Seal {
 	members, err := statement.VerifyMembers(r.Chain.ProveMembers(statement, omitted...), r.Chain.LookupRoot)
@@ -226,6 +226,7 @@ func (r *Registry) BuildSeal(statement *claim.Claim, omitted ...ledger.Position)
 		Members:          members,
 		Checkpoint:       checkpoint,
 		ThroughTimestamp: r.Chain.Header(statement.ThroughHeight).Timestamp,
+		AbsentAtIndex:    r.Store.GetApplied().Index,
 		InlineBody:       members.Members,
 	}
 }

@@ -1,0 +1,21 @@
+package registry
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+)
+
+func TestCacheNeverReportsAStoredOutcomeAbsent(t *testing.T) {
+	makeID := func(commitIndex uint64) common.Hash { return common.Hash(appendNumbers(nil, commitIndex, 0, 0, 0)) }
+	const lastIndex = 3*outcomeGenerationSize + 10
+	cache := newWriterCache(0)
+	for index := uint64(1); index <= lastIndex; index++ {
+		require.True(t, cache.isOutcomeAbsent(makeID(index), index-min(index, outcomeGenerationSize)))
+		cache.addOutcome(makeID(index), index)
+	}
+	for index := uint64(1); index <= lastIndex; index++ {
+		require.False(t, cache.isOutcomeAbsent(makeID(index), index-1))
+	}
+}
