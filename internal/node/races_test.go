@@ -43,18 +43,20 @@ func TestRefutationsAroundTheClosingTickSettleOnce(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	draft := cluster.draftClaim(inlineHistory, omittedPosition)
-	draft.WindowMs = minWindowMs
+	draft.WindowMs = 400
 	var refutedCount atomic.Uint64
 	runConcurrently(250, func(i int) {
 		refuter := cluster.newClientFrom(i)
 		request, claimID := draft.sign()
 		_, err := refuter.SubmitClaim(t.Context(), request)
 		assert.NoError(t, err)
-		var open *bcrv1.GetClaimResponse
-		for ; err == nil && open.GetClaim().GetDeadlineClockMs() == 0; time.Sleep(pollInterval) {
-			open, err = refuter.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: claimID})
+		remainingMs := draft.WindowMs
+		for ; remainingMs == draft.WindowMs; time.Sleep(5 * pollInterval) {
+			open, err := refuter.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: claimID})
+			assert.NoError(t, err)
+			remainingMs = open.GetClaim().GetRemainingWindowMs()
 		}
-		time.Sleep(time.Duration(int(open.GetClaim().GetRemainingWindowMs())+i-100) * time.Millisecond)
+		time.Sleep(time.Duration(int(remainingMs)+i-150) * time.Millisecond)
 		_, refuteErr := refuter.Refute(t.Context(), &bcrv1.RefuteRequest{ClaimId: claimID, Payee: testPayee, Proof: proveEvent(omittedPosition)})
 
 		response, err := cluster.client.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: claimID})
