@@ -120,7 +120,7 @@ func (s *Server) verifyMembers(ctx context.Context, seal *registry.Seal, proven 
 func (s *Server) sealWithExternalBody(ctx context.Context, seal *registry.Seal, body []byte) (result registry.Result, err error) {
 	for range maxSealAttempts {
 		status := s.config.Replica.GetStatus()
-		seal.Term, seal.ConfigurationIndex = status.Term, status.Membership.Index
+		seal.Term, seal.ConfigurationIndex = status.AppliedTerm, status.Membership.Index
 		seal.KeepUntilIndex, err = s.config.Bodies.Replicate(ctx, seal.ID, body, status.Membership.GetVoters())
 		if err != nil {
 			break
@@ -130,6 +130,9 @@ func (s *Server) sealWithExternalBody(ctx context.Context, seal *registry.Seal, 
 			break
 		}
 		s.metrics.staleSeals.Inc()
+		if s.waitApplied(ctx, apierror.From(err).CommitIndex) != nil {
+			break
+		}
 	}
 	return result, err
 }
