@@ -22,7 +22,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/replica"
 	"github.com/wuyan-lending/bcr/internal/server"
 	"github.com/wuyan-lending/bcr/internal/transport"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // The subdirectories of a replica's data directory.
@@ -134,16 +133,9 @@ func (n *node) openBodies() error {
 }
 
 func (n *node) openHeaders() error {
-	httpClient, err := client.NewHTTPClient(n.identity.Genesis.CACertificate)
+	sources, err := client.NewSources(n.config.SourceURLs, n.identity.Genesis.CACertificate)
 	if err != nil {
 		return err
-	}
-	var sources []bcrv1connect.SourceServiceClient
-	for _, url := range n.config.SourceURLs {
-		if _, err := genesis.ParseURL(url); err != nil {
-			return fmt.Errorf("--source: %w", err)
-		}
-		sources = append(sources, bcrv1connect.NewSourceServiceClient(httpClient, url, client.WithDefaults()))
 	}
 	n.headers, err = headerstore.Open(headerstore.Config{
 		Directory: n.getPath(headersDirectory), Source: n.identity.Genesis.Source, Sources: sources,

@@ -96,24 +96,24 @@ type unbondedWrite struct {
 }
 
 // submitUnbonded proposes write only if a simulation shows that it changes the state. It proposes one command
-// per key at a time: the others wait for that one, and are then simulated again.
+// per key at a time: the others wait for that one, after which their simulation usually ends at its first check.
 func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (registry.Result, error) {
 	for {
+		if other, isDuplicate := s.proposals.Load(write.key); isDuplicate {
+			select {
+			case <-other.(chan struct{}):
+			case <-ctx.Done(): // simulate returns the refusal.
+			}
+		}
 		result, changesState, err := s.simulate(ctx, write)
 		if err != nil || !changesState {
 			return result, err
 		}
 		done := make(chan struct{})
-		other, isDuplicate := s.proposals.LoadOrStore(write.key, done)
-		if !isDuplicate {
+		if _, isDuplicate := s.proposals.LoadOrStore(write.key, done); !isDuplicate {
 			defer close(done)
 			defer s.proposals.Delete(write.key)
 			return s.propose(ctx, write.priority, write.command)
-		}
-		select {
-		case <-other.(chan struct{}):
-		case <-ctx.Done():
-			return registry.Result{}, apierror.New(apierror.Unavailable, "the request ended behind a duplicate: %v", ctx.Err())
 		}
 	}
 }

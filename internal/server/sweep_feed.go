@@ -17,6 +17,9 @@ const (
 	maxSweepFilterBytes = 128 * kibibyte
 )
 
+// maxLiveBacklog is the most seals that the feed publishes at once. More appear when a snapshot is installed.
+const maxLiveBacklog = 32 * maxSweepRecords
+
 // sweepBatch is the seals with sequences from firstSequence to nextSequence-1, and the state that they were
 // read in. It is immutable once published, except for its link to the next batch.
 type sweepBatch struct {
@@ -25,6 +28,8 @@ type sweepBatch struct {
 	records                             []byte
 	filters                             []*bcrv1.SweepFilter
 	refutedSequences                    []uint64
+	// isPartial reports that the state had later seals.
+	isPartial bool
 
 	// err, if set, replaces the fields above and ends every stream.
 	err         error
@@ -39,8 +44,10 @@ type sweepBatch struct {
 // waits for a subscriber.
 type sweepFeed struct {
 	state *registry.Store
-	// latest is written only by the goroutine in run.
-	latest atomic.Pointer[sweepBatch]
+	// The goroutine in run is the only writer of latest, and owns announcedIndex: the commit index through
+	// which refutations have been published.
+	latest         atomic.Pointer[sweepBatch]
+	announcedIndex uint64
 }
 
 func newSweepFeed(state *registry.Store) *sweepFeed {
@@ -60,12 +67,14 @@ func (f *sweepFeed) run(ctx context.Context) {
 		previous.next = batch
 		f.latest.Store(batch)
 		close(previous.superseded)
-		waitForNextBatch(ctx, stateSuperseded)
+		if !batch.isPartial {
+			waitForNextBatch(ctx, stateSuperseded)
+		}
 	}
 }
 
-// readNextBatch reads the seals since previous. If they are more than one message holds, as at the start or
-// after a snapshot, the batch is empty and subscribers read the gap from the state.
+// readNextBatch reads the seals since previous. At the start, or if they are more than maxLiveBacklog, the
+// batch is empty and subscribers read the gap from the state.
 func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stateSuperseded <-chan struct{}, err error) {
 	view, err := f.state.View()
 	if err != nil {
@@ -73,13 +82,14 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 	}
 	defer view.Release()
 	firstSequence, endSequence := previous.nextSequence, view.ClaimCount()+1
-	if previous.err != nil || firstSequence > endSequence || endSequence-firstSequence > maxSweepRecords {
+	if previous.err != nil || firstSequence > endSequence || endSequence-firstSequence > maxLiveBacklog {
 		firstSequence = endSequence
 	}
 	if batch, err = readSweepBatch(view, firstSequence, endSequence); err != nil {
 		return nil, nil, err
 	}
-	batch.refutedSequences, err = view.ListRefutedSequences(previous.commitIndex)
+	batch.refutedSequences, err = view.ListRefutedSequences(f.announcedIndex)
+	f.announcedIndex = view.CommitIndex()
 	return batch, view.Superseded(), err
 }
 
@@ -109,7 +119,7 @@ func readSweepBatch(view *registry.View, firstSequence, endSequence uint64) (*sw
 	}
 	batch.records = claim.AppendSweepRecords(nil, records)
 	batch.nextSequence = firstSequence + uint64(len(records))
-	if batch.nextSequence <= view.ClaimCount() {
+	if batch.isPartial = batch.nextSequence <= view.ClaimCount(); batch.isPartial {
 		// Each log entry seals at most one claim, so the claims left out have higher commit indexes.
 		batch.commitIndex = records[len(records)-1].CommitIndex
 	}
