@@ -2,25 +2,32 @@ package node_test
 
 import (
 	"io"
+	"net"
 	"net/http"
+	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/devnet"
+	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
 )
 
-func (c *testCluster) getPage(replicaID uint64, path string) (statusCode int, content string) {
-	response, err := http.Get(c.GetReplica(replicaID).ClientURL + path)
-	require.NoError(c.t, err)
+func getPage(t require.TestingT, url string) (statusCode int, content string) {
+	response, err := http.Get(url)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	require.NoError(c.t, err)
+	require.NoError(t, err)
 	return response.StatusCode, string(body)
 }
 
 func (c *testCluster) getMetric(replicaID uint64, series string) float64 {
-	_, page := c.getPage(replicaID, "/metrics")
+	_, page := getPage(c.t, c.GetReplica(replicaID).ClientURL+"/metrics")
 	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.+)$`).FindStringSubmatch(page)
 	require.NotNil(c.t, match, "no series %s", series)
 	value, err := strconv.ParseFloat(match[1], 64)
@@ -33,7 +40,7 @@ func TestReplicaWithoutAQuorumIsLiveButNotReady(t *testing.T) {
 	cluster := startCluster(t)
 	waitForStatus := func(path string, expected int) {
 		cluster.waitUntil(func() bool {
-			statusCode, _ := cluster.getPage(1, path)
+			statusCode, _ := getPage(t, cluster.GetReplica(1).ClientURL+path)
 			return statusCode == expected
 		})
 	}
@@ -43,4 +50,26 @@ func TestReplicaWithoutAQuorumIsLiveButNotReady(t *testing.T) {
 	}
 	waitForStatus("/readyz", http.StatusServiceUnavailable)
 	waitForStatus("/livez", http.StatusOK)
+}
+
+func TestAlertsAndDocumentationNameRealMetrics(t *testing.T) {
+	t.Parallel()
+	probe, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, probe.Close())
+	watcherAddress := probe.Addr().String()
+	cluster := devnettest.Start(t, devnet.Config{
+		WatcherCount: 1, WatcherArgs: []string{"--listen", watcherAddress}, SourceArgs: []string{"--blocks", "100"},
+	})
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			_, replicaPage := getPage(t, cluster.GetReplica(1).ClientURL+"/metrics")
+			_, watcherPage := getPage(t, "http://"+watcherAddress+"/metrics")
+			for _, name := range regexp.MustCompile(`bcr_\w+`).FindAllString(string(content), -1) {
+				assert.True(t, strings.Contains(replicaPage+watcherPage, "# TYPE "+name+" "), "%s names %s", path, name)
+			}
+		}, waitTimeout, pollInterval)
+	}
 }

@@ -1,0 +1,80 @@
+# Prometheus alert rules for replicas (job "bcr-node") and watchers. docs/monitoring.md says how to respond.
+groups:
+  - name: bcr-registry
+    rules:
+      - alert: BcrClockStopped
+        expr: max by (job) (deriv(bcr_clock_seconds[2m])) < 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The challenge clock runs at less than half of real time, so claims do not become final.
+      - alert: BcrRegistryFrozen
+        expr: max by (job) (bcr_frozen) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The attestors signed conflicting checkpoints, and the registry is frozen.
+      - alert: BcrCheckpointStale
+        expr: max by (job) (changes(bcr_checkpoint_height[20m])) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: No checkpoint has been committed for 30 minutes.
+      - alert: BcrSweepQuorumLagging
+        expr: max by (job) (bcr_sweep_lag_claims > increase(bcr_claims_sealed_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The designated watchers have not passed claims that were sealed more than 5 minutes ago.
+
+  - name: bcr-replica
+    rules:
+      - alert: BcrReplicaDown
+        expr: up{job="bcr-node"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica does not answer.
+      - alert: BcrReplicaWithoutLeader
+        expr: bcr_raft_leader_id == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica knows no leader.
+      - alert: BcrBodiesUnderReplicated
+        expr: bcr_bodies_missing > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica has lacked sealed bodies for 15 minutes.
+      - alert: BcrDiskLow
+        expr: bcr_disk_available_bytes < 0.1 * bcr_disk_size_bytes or bcr_disk_available_bytes < 2 * 2 ^ 30
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A replica has less than 10% or 2 GiB of its disk free.
+      - alert: BcrReplicaRefusing
+        expr: sum by (job, instance) (rate(bcr_requests_total{result=~"OVERLOADED|STORAGE_FAILURE|INTERNAL"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica keeps refusing requests because of load or a fault.
+
+  - name: bcr-watcher
+    rules:
+      - alert: BcrWatcherLagging
+        expr: bcr_watcher_oldest_unswept_remaining_seconds < 1800
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A watcher has an unresolved claim with less than 30 minutes of its window left.
+      - alert: BcrWatcherDisconnected
+        expr: timestamp(bcr_watcher_feed_timestamp_seconds) - bcr_watcher_feed_timestamp_seconds > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A watcher receives nothing from any replica.
+      - alert: BcrWatcherIndexFaulty
+        expr: increase(bcr_watcher_index_faults_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A watcher's index gave a wrong count.

@@ -1,0 +1,42 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy cluster raises no alert
+    input_series:
+      - {series: 'up{job="bcr-node"}', values: "1x40"}
+      - {series: bcr_clock_seconds, values: "0+59x40"}
+      - {series: bcr_frozen, values: "0x40"}
+      - {series: bcr_checkpoint_height, values: "0x12 32x12 64x12 96x12"}
+      - {series: bcr_sweep_lag_claims, values: "5x40"}
+      - {series: bcr_claims_sealed_total, values: "0+35x40"}
+      - {series: bcr_raft_leader_id, values: "1x38 0 2"}
+      - {series: bcr_bodies_missing, values: "0x38 3 1"}
+      - {series: bcr_disk_available_bytes, values: "200000000000x40"}
+      - {series: bcr_disk_size_bytes, values: "1000000000000x40"}
+      - {series: 'bcr_requests_total{result="INVALID_PROOF"}', values: "0+100x40"}
+      - {series: bcr_watcher_oldest_unswept_remaining_seconds, values: "3599x40"}
+      - {series: bcr_watcher_feed_timestamp_seconds, values: "0+60x40"}
+      - {series: bcr_watcher_index_faults_total, values: "0x40"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m, exp_samples: []}
+
+  - name: each fault raises its alert
+    input_series:
+      - {series: 'up{job="bcr-node"}', values: "0x40"}
+      - {series: bcr_clock_seconds, values: "500x40"}
+      - {series: bcr_frozen, values: "1x40"}
+      - {series: bcr_checkpoint_height, values: "32x40"}
+      - {series: bcr_sweep_lag_claims, values: "0+35x40"}
+      - {series: bcr_claims_sealed_total, values: "0+35x40"}
+      - {series: bcr_raft_leader_id, values: "0x40"}
+      - {series: bcr_bodies_missing, values: "1x40"}
+      - {series: bcr_disk_available_bytes, values: "50000000000x40"}
+      - {series: bcr_disk_size_bytes, values: "1000000000000x40"}
+      - {series: 'bcr_requests_total{result="OVERLOADED"}', values: "0+100x40"}
+      - {series: bcr_watcher_oldest_unswept_remaining_seconds, values: "3600-60x40"}
+      - {series: bcr_watcher_feed_timestamp_seconds, values: "60x40"}
+      - {series: bcr_watcher_index_faults_total, values: "0+1x40"}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 40m
+        exp_samples: [{labels: '{}', value: 12}]
