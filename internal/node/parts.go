@@ -15,6 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/bodystore"
 	"github.com/wuyan-lending/bcr/internal/bodysync"
+	"github.com/wuyan-lending/bcr/internal/explorer"
 	"github.com/wuyan-lending/bcr/internal/headerstore"
 	"github.com/wuyan-lending/bcr/internal/httpserver"
 	"github.com/wuyan-lending/bcr/internal/provision"
@@ -173,5 +174,6 @@ func (n *node) openServer() (err error) {
 func (n *node) newHandler() http.Handler {
 	mux := httpserver.NewMux(n.metrics, n.server.CheckReady)
 	n.server.Register(mux)
+	explorer.Register(mux)
 	return mux
 }

@@ -1,0 +1,56 @@
+// Package explorer serves the read-only web explorer. The pages are static and embedded; in the browser they
+// call the same JSON API as any other client.
+package explorer
+
+import (
+	"embed"
+	"encoding/json"
+	"net/http"
+
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// contentSecurityPolicy allows connections to other origins because the overview asks every replica for its status.
+const contentSecurityPolicy = "default-src 'self'; connect-src *; img-src data:; base-uri 'none'; frame-ancestors 'none'"
+
+//go:embed assets
+var assets embed.FS
+
+// Register serves the explorer at / and its files under /explorer/.
+func Register(mux *http.ServeMux) {
+	mux.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+		http.ServeFileFS(response, request, assets, "assets/index.html")
+	})
+	mux.HandleFunc("GET /explorer/{name}", func(response http.ResponseWriter, request *http.Request) {
+		http.ServeFileFS(response, request, assets, "assets/"+request.PathValue("name"))
+	})
+	mux.HandleFunc("GET /explorer/catalog.json", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(response).Encode(buildCatalog()) // A write fails only if the client is gone.
+	})
+}
+
+// catalog gives the pages the names of the built-in filters and of the listed protocols' events.
+type catalog struct {
+	Filters map[string]*bcrv1.Filter `json:"filters"`
+	// EventNames is keyed by contract and topic 0, joined by a space.
+	EventNames map[string]string `json:"eventNames"`
+}
+
+func buildCatalog() catalog {
+	result := catalog{Filters: make(map[string]*bcrv1.Filter), EventNames: make(map[string]string)}
+	for _, builtin := range policy.ListBuiltins() {
+		result.Filters[builtin.Name] = builtin.Filter.ToProto()
+	}
+	for _, protocol := range policy.ListProtocols() {
+		for _, contract := range protocol.Contracts {
+			for _, event := range protocol.Events {
+				result.EventNames[ledger.FormatAddress(contract)+" "+event.Topic0.Hex()] = policy.NameEvent(contract, event.Topic0)
+			}
+		}
+	}
+	return result
+}
