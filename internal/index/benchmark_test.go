@@ -35,7 +35,7 @@ type scopeGenerator struct {
 	reader    *index.Reader
 	history   claim.Scope
 
-	neverLiquidated *claim.Filter
+	neverLiquidated, lending *claim.Filter
 	// The Transfer events of the 1 and 256 busiest tokens from a subject, and those of the 256 from anyone.
 	oneToken, manyTokens, manyContracts *claim.Filter
 }
@@ -52,13 +52,16 @@ var scopeClasses = []struct {
 		return g.drawEmptyScope(new(g.chain.Wallet(g.random.IntN(g.chain.Config().WalletCount))))
 	}},
 	{"10000-members", warmScopeCount / 4, func(g *scopeGenerator) claim.Scope { return g.drawTransferScope(claim.MaxMembers) }},
-	{"256-terms-full-history", warmScopeCount / 16, func(g *scopeGenerator) claim.Scope {
+	{"256-terms-lending", warmScopeCount / 16, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(g.drawZipfWallet(), g.lending), claim.MaxMembers)
+	}},
+	{"256-tokens-full-history", warmScopeCount / 16, func(g *scopeGenerator) claim.Scope {
 		return g.newScope(g.drawZipfWallet(), g.manyTokens)
 	}},
-	{"256-terms-any-range", warmScopeCount / 64, func(g *scopeGenerator) claim.Scope {
+	{"256-tokens-any-range", warmScopeCount / 64, func(g *scopeGenerator) claim.Scope {
 		return g.drawRange(g.newScope(g.drawZipfWallet(), g.manyTokens), claim.MaxMembers)
 	}},
-	{"256-terms-no-subject", warmScopeCount / 256, func(g *scopeGenerator) claim.Scope {
+	{"256-tokens-no-subject", warmScopeCount / 256, func(g *scopeGenerator) claim.Scope {
 		return g.drawRange(g.newScope(nil, g.manyContracts), claim.MaxMembers)
 	}},
 }
@@ -85,6 +88,7 @@ func newScopeGenerator(b *testing.B) *scopeGenerator {
 	generator.oneToken = generator.newTransferFilter(1, claim.Topic1)
 	generator.manyTokens = generator.newTransferFilter(256, claim.Topic1)
 	generator.manyContracts = generator.newTransferFilter(256, claim.NoSlot)
+	generator.lending = generator.newLendingFilter(256)
 	return generator
 }
 
@@ -92,6 +96,25 @@ func (g *scopeGenerator) newTransferFilter(tokenCount int, slot claim.Slot) *cla
 	terms := make([]claim.Term, tokenCount)
 	for rank := range terms {
 		terms[rank] = claim.Term{Contract: g.chain.Token(rank), Topic0: simulated.TransferTopic, Slot: slot}
+	}
+	filter, err := claim.NewFilter(terms)
+	require.NoError(g.b, err)
+	return filter
+}
+
+// newLendingFilter has every borrow, repayment and liquidation of the built-in protocols. Transfers of rarely used
+// tokens pad it to termCount.
+func (g *scopeGenerator) newLendingFilter(termCount int) *claim.Filter {
+	var terms []claim.Term
+	for _, protocol := range policy.ListProtocols() {
+		for _, contract := range protocol.Contracts {
+			for _, event := range protocol.Events {
+				terms = append(terms, claim.Term{Contract: contract, Topic0: event.Topic0, Slot: event.BorrowerSlot})
+			}
+		}
+	}
+	for rank := 10_000; len(terms) < termCount; rank++ {
+		terms = append(terms, claim.Term{Contract: g.chain.Token(rank), Topic0: simulated.TransferTopic, Slot: claim.Topic1})
 	}
 	filter, err := claim.NewFilter(terms)
 	require.NoError(g.b, err)

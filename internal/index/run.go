@@ -129,7 +129,7 @@ func (b *runBuilder) finish() (*segment, error) {
 	if err := output.finish(keys, &b.summary); err != nil {
 		return nil, err
 	}
-	return decodeSegment("of "+b.summary.HeightRange.String(), bytes.Clone(b.output.Bytes()))
+	return decodeSegment("of "+b.summary.String(), bytes.Clone(b.output.Bytes()))
 }
 
 // sortKeys returns the key table, and the id in it of each key of the dictionary.

@@ -99,7 +99,7 @@ func mapSegment(file *os.File, name string) (*segment, error) {
 	}
 	opened, err := decodeSegment(name, mapping)
 	if heights, _ := parseSegmentName(name); err == nil && heights != opened.Summary.HeightRange {
-		err = opened.markCorrupt("it has " + opened.Summary.HeightRange.String())
+		err = opened.markCorrupt("it has " + opened.Summary.String())
 	}
 	if err != nil {
 		return nil, errors.Join(err, mapping.Unmap())
