@@ -23,6 +23,8 @@ type Analysis struct {
 	history.Availability
 	// Outcomes has one element for each planned claim.
 	Outcomes []Outcome
+	// sealAttempts has one element for each planned claim.
+	sealAttempts []attemptSummary
 	// appliedTransfers has one element for each planned transfer: its decision, or nil.
 	appliedTransfers []*history.Decision
 	// foreignSubjects have claims that this run did not plan, so the oracle cannot know their verdicts.
@@ -68,6 +70,7 @@ func Analyze(recorded *history.History) *Analysis {
 		Timeline:         history.NewTimeline(recorded),
 		Availability:     history.NewAvailability(recorded.QuorumOutages),
 		Outcomes:         make([]Outcome, len(recorded.Claims)),
+		sealAttempts:     summarizeAttempts(recorded.SealWrites, len(recorded.Claims)),
 		appliedTransfers: make([]*history.Decision, len(recorded.Transfers)),
 		foreignSubjects:  map[common.Address]bool{},
 	}

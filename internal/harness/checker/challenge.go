@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -13,8 +14,10 @@ import (
 // window closes wins, and a claim is never reported final and later refuted.
 
 const (
-	// maxPendingCredit bounds the available time that has passed, but that no committed tick has credited yet.
-	// checkClock allows for it, because a reading does not show it. checkWindows allows for nothing.
+	// A reading lacks the credit that no committed tick has carried yet, so a slow cluster's clock falls behind and
+	// then catches up. checkClock therefore measures from the best reading within baselineSpan, and allows that one
+	// to lack maxPendingCredit. checkWindows and checkDeadlines allow for nothing.
+	baselineSpan     = 2 * time.Second
 	maxPendingCredit = 500 * time.Millisecond
 	// driftDivisor allows for monotonic clocks on separate machines whose rates differ by up to 0.1%.
 	driftDivisor = 1000
@@ -52,52 +55,77 @@ func (a *Analysis) checkSettledStatuses(result *Result) {
 // checkWindows requires each final claim to have been refutable for its whole window, on the challenge clock and
 // also in real time with a quorum.
 func (a *Analysis) checkWindows(result *Result) {
-	attempts := summarizeAttempts(a.SealWrites, len(a.Claims))
-	window := time.Duration(a.Setup.WindowMs) * time.Millisecond
 	for i := range a.Outcomes {
-		outcome, id := &a.Outcomes[i], &a.Claims[i].ID
-		if outcome.Seal == nil || !outcome.IsFinal() {
-			continue
+		if outcome := &a.Outcomes[i]; outcome.Seal != nil && outcome.IsFinal() {
+			result.require(outcome.Settlement.ClockMs >= outcome.Seal.ClockMs+a.Setup.WindowMs,
+				"a claim became final before its window had elapsed: %+v, %+v", outcome.Seal, outcome.Settlement)
+			a.requireFullWindow(result, i, "became final", outcome.Settlement.CommitIndex)
 		}
-		result.require(outcome.Settlement.ClockMs >= outcome.Seal.ClockMs+a.Setup.WindowMs,
-			"claim %v became final before its window of %v had elapsed: %+v, %+v", id, &window, outcome.Seal, outcome.Settlement)
-		open := history.Interval{
-			Start: max(0, attempts[i].firstEffectiveStart, a.FindCommitInterval(outcome.Seal.CommitIndex).Start),
-			End:   a.FindCommitInterval(outcome.Settlement.CommitIndex).End,
-		}
-		available := a.MeasureAvailableTime(open)
-		result.require(available >= window-window/driftDivisor,
-			"claim %v (commit indexes %d to %d) was open at most during %+v, of which a quorum was available for %v, less than its window of %v",
-			id, outcome.Seal.CommitIndex, outcome.Settlement.CommitIndex, open, available, &window)
 	}
 }
 
-// checkClock requires that the clock never runs backwards, and that between any two readings it advances by no
-// more than the time with a quorum.
-func (a *Analysis) checkClock(result *Result) {
-	reads := slices.DeleteFunc(slices.Clone(a.ClockReads), func(read history.ClockRead) bool { return !read.IsSuccess() })
-	slices.SortFunc(reads, func(left, right history.ClockRead) int {
+// checkDeadlines requires the clock to reach each reported deadline no sooner than a window with a quorum after the
+// seal. Unlike finality, that does not wait for the sweep quorum, which could hide a fast clock.
+func (a *Analysis) checkDeadlines(result *Result) {
+	readings := a.listClockReadings()
+	for i := range a.ClaimReads {
+		read := &a.ClaimReads[i]
+		first := sort.Search(len(readings), func(i int) bool { return readings[i].ClockMs >= read.DeadlineClockMs })
+		if read.DeadlineClockMs > 0 && first < len(readings) && a.Outcomes[read.ClaimIndex].Seal != nil {
+			a.requireFullWindow(result, read.ClaimIndex, "reached its deadline", readings[first].CommitIndex)
+		}
+	}
+}
+
+func (a *Analysis) requireFullWindow(result *Result, claimIndex int, event string, eventCommitIndex uint64) {
+	seal, window := a.Outcomes[claimIndex].Seal, time.Duration(a.Setup.WindowMs)*time.Millisecond
+	open := history.Interval{
+		Start: max(0, a.sealAttempts[claimIndex].firstEffectiveStart, a.FindCommitInterval(seal.CommitIndex).Start),
+		End:   a.FindCommitInterval(eventCommitIndex).End,
+	}
+	available := a.MeasureAvailableTime(open)
+	result.require(available >= window-window/driftDivisor,
+		"claim %v was sealed at commit index %d and %s at %d, both within %+v, which had a quorum for only %v of its window of %v",
+		&seal.ID, seal.CommitIndex, event, eventCommitIndex, open, available, window)
+}
+
+// listClockReadings returns the successful clock reads in log order.
+func (a *Analysis) listClockReadings() []history.ClockRead {
+	readings := slices.DeleteFunc(slices.Clone(a.ClockReads), func(read history.ClockRead) bool { return !read.IsSuccess() })
+	slices.SortFunc(readings, func(left, right history.ClockRead) int {
 		return cmp.Or(cmp.Compare(left.CommitIndex, right.CommitIndex), cmp.Compare(left.Start, right.Start))
 	})
-	// A reading's lead is the clock minus the available time so far. The earlier reading with the smallest lead
-	// is the one that a later reading exceeds by most.
-	measureLead := func(read *history.ClockRead, at time.Duration) time.Duration {
-		return time.Duration(read.ClockMs)*time.Millisecond - a.MeasureAvailableTime(history.Interval{End: at})
+	return readings
+}
+
+// checkClock requires that the clock never runs backwards, and never gains on the time with a quorum.
+func (a *Analysis) checkClock(result *Result) {
+	readings := a.listClockReadings()
+	// A reading's lead is the clock minus the available time so far.
+	measureLead := func(reading *history.ClockRead, at time.Duration) time.Duration {
+		return time.Duration(reading.ClockMs)*time.Millisecond - a.MeasureAvailableTime(history.Interval{End: at})
 	}
-	var earlier *history.ClockRead
-	var smallestLead time.Duration
-	for i := range reads {
-		read := &reads[i]
-		isWithinBound := false
-		if earlier != nil {
-			result.require(read.ClockMs >= reads[i-1].ClockMs, "the clock ran backwards from %+v to %+v", &reads[i-1], read)
-			excess := measureLead(read, read.End) - smallestLead
-			isWithinBound = result.require(excess <= maxPendingCredit+(read.End-earlier.Start)/driftDivisor,
-				"the clock advanced by %v more than the time with a quorum from %+v to %+v", excess, earlier, read)
+	compareLeads := func(left, right history.ClockRead) int {
+		return cmp.Compare(measureLead(&left, left.Start), measureLead(&right, right.Start))
+	}
+	// baseline is the lowest of the best readings of all earlier spans.
+	var baseline *history.ClockRead
+	spanStart := 0
+	for i := 1; i < len(readings); i++ {
+		reading := &readings[i]
+		result.require(reading.ClockMs >= readings[i-1].ClockMs, "the clock ran backwards from %+v to %+v", &readings[i-1], reading)
+		for ; reading.Start-readings[spanStart].Start > baselineSpan; spanStart++ {
+			if best := slices.MaxFunc(readings[spanStart:i], compareLeads); baseline == nil || compareLeads(best, *baseline) < 0 {
+				baseline = &best
+			}
 		}
-		// Starting again after a violation reports each jump once.
-		if lead := measureLead(read, read.Start); !isWithinBound || lead < smallestLead {
-			earlier, smallestLead = read, lead
+		if baseline == nil {
+			continue
+		}
+		gain := measureLead(reading, reading.End) - measureLead(baseline, baseline.Start)
+		if !result.require(gain <= maxPendingCredit+(reading.End-baseline.Start)/driftDivisor,
+			"the clock advanced by %v more than the time with a quorum from %+v to %+v", gain, baseline, reading) {
+			baseline, spanStart = nil, i // This reports each jump once.
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (a *Analysis) Check() Results {
 		parts []func(*Result)
 	}{
 		{"P1", []func(*Result){a.checkSeals, a.checkClaimContents}},
-		{"P2", []func(*Result){a.checkRefutations, a.checkSettledStatuses, a.checkWindows, a.checkClock}},
+		{"P2", []func(*Result){a.checkRefutations, a.checkSettledStatuses, a.checkWindows, a.checkDeadlines, a.checkClock}},
 		{"P3", []func(*Result){a.checkSettlements, a.checkBalances}},
 		{"P4", []func(*Result){a.checkProofs}},
 		{"P5", []func(*Result){a.checkReadFreshness, a.checkStatuses, a.checkWriteOutcomes, a.checkLinearizability}},

@@ -114,6 +114,7 @@ func TestEachViolationFailsItsCheck(t *testing.T) {
 		{"P2", "short window on the clock", func(run *recorded) { run.Decisions[finalizationIndex].ClockMs-- }},
 		{"P2", "window runs during an outage", func(run *recorded) { run.QuorumOutages = []history.Interval{newCall(500, 700, 0, 0).Interval} }},
 		{"P2", "clock runs during an outage", func(run *recorded) { run.QuorumOutages = []history.Interval{newCall(3000, 4000, 0, 0).Interval} }},
+		{"P2", "deadline reached early", func(run *recorded) { run.ClaimReads[0].DeadlineClockMs, run.ClockReads[0].ClockMs = 20, 20 }},
 		{"P2", "clock runs backwards", func(run *recorded) { run.ClockReads[0].ClockMs = 5000 }},
 		{"P2", "two winners", func(run *recorded) { run.RefutationWrites[1].Reason = 0 }},
 		{"P2", "valid refutation refused", func(run *recorded) { run.RefutationWrites[1].Reason = apierror.InvalidProof }},
@@ -152,6 +153,19 @@ func TestEachViolationFailsItsCheck(t *testing.T) {
 			require.Contains(t, listFailedChecks(run), test.check)
 		})
 	}
+}
+
+func TestClockMayCatchUpAfterLagging(t *testing.T) {
+	run := newLegalHistory()
+	run.ClockReads = nil
+	for nowMs := 3000; nowMs < 9000; nowMs += 100 {
+		reading := history.ClockRead{Call: newCall(nowMs, nowMs, uint64(nowMs), 0), ClockMs: uint64(nowMs)}
+		if nowMs > 6000 && nowMs < 7000 {
+			reading.ClockMs = 6000
+		}
+		run.ClockReads = append(run.ClockReads, reading)
+	}
+	require.Empty(t, listFailedChecks(run))
 }
 
 func TestPorcupineFindsAStaleReadWithoutCommitIndexes(t *testing.T) {

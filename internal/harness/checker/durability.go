@@ -22,10 +22,9 @@ func (a *Analysis) checkSeals(result *Result) {
 
 // checkClaimContents requires each read that starts after an acknowledgement to find the claim as it was sent.
 func (a *Analysis) checkClaimContents(result *Result) {
-	attempts := summarizeAttempts(a.SealWrites, len(a.Claims))
 	checkReadable := func(read *history.Call, claimIndex int) bool {
 		if !read.IsRetryable() {
-			isEarly := read.Reason == apierror.NotFound && read.Start <= attempts[claimIndex].acknowledgedTime
+			isEarly := read.Reason == apierror.NotFound && read.Start <= a.sealAttempts[claimIndex].acknowledgedTime
 			result.require(read.IsSuccess() || isEarly, "claim %v is not readable: %+v", &a.Claims[claimIndex].ID, read)
 		}
 		return read.IsSuccess()

@@ -96,9 +96,8 @@ func (a *Analysis) listClaimOperations() map[int][]porcupine.Operation {
 	}
 	// A seal with an unknown outcome can take effect at any later time. So can a settlement by the clock, by a
 	// watcher or by a refutation with an unknown outcome; the feed says which settlement it was.
-	attempts := summarizeAttempts(a.SealWrites, len(a.Claims))
 	for claimIndex := range operations {
-		start := attempts[claimIndex].firstEffectiveStart
+		start := a.sealAttempts[claimIndex].firstEffectiveStart
 		if start == history.Never {
 			continue
 		}

@@ -172,9 +172,10 @@ type ClaimRead struct {
 	Call
 	ClaimIndex int `json:"claim_index"`
 	// StatementID is the EIP-712 digest of the returned scope, bond, window and members root.
-	StatementID common.Hash       `json:"statement_id,omitzero"`
-	Status      bcrv1.ClaimStatus `json:"status,omitzero"`
-	Payee       common.Address    `json:"payee,omitzero"`
+	StatementID     common.Hash       `json:"statement_id,omitzero"`
+	Status          bcrv1.ClaimStatus `json:"status,omitzero"`
+	Payee           common.Address    `json:"payee,omitzero"`
+	DeadlineClockMs uint64            `json:"deadline_clock_ms,omitzero"`
 }
 
 // MemberRead is a linearizable ListMembers of a whole claim.

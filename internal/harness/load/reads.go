@@ -90,11 +90,12 @@ func (d *Driver) readRecentState(ctx context.Context, sequenceNumber int, schedu
 func (d *Driver) readClaim(ctx context.Context, target *replica, scheduled time.Duration, index int) history.Call {
 	answer, attempt := call(ctx, d, target, scheduled, (*replica).GetClaim, &bcrv1.GetClaimRequest{ClaimId: d.plan.Claims[index].ID.Hex()})
 	record(d, &d.history.ClaimReads, history.ClaimRead{
-		Call:        attempt,
-		ClaimIndex:  index,
-		StatementID: computeStatementID(answer.GetClaim()),
-		Status:      answer.GetClaim().GetStatus(),
-		Payee:       common.HexToAddress(answer.GetClaim().GetSettlement().GetPayee()),
+		Call:            attempt,
+		ClaimIndex:      index,
+		StatementID:     computeStatementID(answer.GetClaim()),
+		DeadlineClockMs: answer.GetClaim().GetDeadlineClockMs(),
+		Status:          answer.GetClaim().GetStatus(),
+		Payee:           common.HexToAddress(answer.GetClaim().GetSettlement().GetPayee()),
 	})
 	return attempt
 }
