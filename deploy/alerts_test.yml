@@ -2,6 +2,7 @@
 rule_files: [alerts.yml]
 tests:
   - name: a healthy cluster raises no alert
+    interval: 1m
     input_series:
       - {series: 'up{job="bcr-node"}', values: "1x40"}
       - {series: bcr_clock_seconds, values: "0+59x40"}
@@ -21,6 +22,7 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m, exp_samples: []}
 
   - name: each fault raises its alert
+    interval: 1m
     input_series:
       - {series: 'up{job="bcr-node"}', values: "0x40"}
       - {series: bcr_clock_seconds, values: "500x40"}
