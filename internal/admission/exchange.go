@@ -23,6 +23,8 @@ type Exchange struct {
 	gate   *Gate
 	ticket *ticket
 	buffer *[]byte
+	// scheduler is set while the request holds one of its workers.
+	scheduler *Scheduler
 }
 
 // Admit charges the request by its Content-Length, and only then reads its body. A body of unknown length is
@@ -93,8 +95,36 @@ func (e *Exchange) doubleBuffer() error {
 	return nil
 }
 
-// Write implements http.ResponseWriter.
+// AcquireWorker waits for a worker of scheduler, for work that cannot be passed to Scheduler.Run because it
+// happens inside an RPC framework. The request holds the worker until ReleaseWorker, its first output or Close.
+func (e *Exchange) AcquireWorker(scheduler *Scheduler) {
+	scheduler.acquireWorker(e.ticket.address)
+	e.scheduler = scheduler
+}
+
+// ReleaseWorker releases the worker that the request holds, if any.
+func (e *Exchange) ReleaseWorker() {
+	if e.scheduler != nil {
+		e.scheduler.releaseWorker()
+		e.scheduler = nil
+	}
+}
+
+// Reserve charges byteCount more until Close, for building a large response. An error is a refusal.
+func (e *Exchange) Reserve(byteCount int) error {
+	if !e.gate.adjust(e.ticket, byteCount) {
+		return errFull
+	}
+	return nil
+}
+
+// Write implements http.ResponseWriter. Large data is charged until the client has received it.
 func (e *Exchange) Write(data []byte) (int, error) {
+	e.ReleaseWorker()
+	if len(data) > progressBytes {
+		e.gate.adjust(e.ticket, len(data))
+		defer e.gate.adjust(e.ticket, -len(data))
+	}
 	defer e.gate.unblock(e.ticket)
 	written := 0
 	for chunk := range slices.Chunk(data, progressBytes) {
@@ -110,6 +140,7 @@ func (e *Exchange) Write(data []byte) (int, error) {
 
 // Flush implements http.Flusher. A failure surfaces in the next Write.
 func (e *Exchange) Flush() {
+	e.ReleaseWorker()
 	e.gate.block(e.ticket, e.abortWrite)
 	defer e.gate.unblock(e.ticket)
 	_ = http.NewResponseController(e.ResponseWriter).Flush()
@@ -117,6 +148,7 @@ func (e *Exchange) Flush() {
 
 // Close returns the request's charge and recycles Body.
 func (e *Exchange) Close() {
+	e.ReleaseWorker()
 	e.gate.release(e.ticket)
 	putBuffer(e.buffer)
 }

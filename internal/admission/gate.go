@@ -27,7 +27,7 @@ type Limits struct {
 	// CapacityBytes bounds the total charge of the admitted requests. The last one admitted may exceed it, so
 	// that a large request is as likely to be admitted as a small one.
 	CapacityBytes int
-	// OverheadBytes is charged for each request in addition to its body: goroutine, decoded form and response.
+	// OverheadBytes is charged for each request in addition to its body: goroutine, decoded form, small response.
 	OverheadBytes int
 	// MaxRequestBytes bounds one request body.
 	MaxRequestBytes int
@@ -117,6 +117,18 @@ func (g *Gate) grow(admitted *ticket, bufferBytes int) error {
 	}
 	g.charge(admitted, 0, bufferBytes)
 	return nil
+}
+
+// adjust changes the charge by byteCount, which may be negative. It reports whether the budget had room for an
+// increase, after evicting stalled requests.
+func (g *Gate) adjust(admitted *ticket, byteCount int) (hadCapacity bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	hadCapacity = byteCount <= 0 || g.evictUntil(contendedStallTimeout, func() bool { return g.usedBytes < g.limits.CapacityBytes })
+	if !admitted.released {
+		g.charge(admitted, byteCount, 0)
+	}
+	return hadCapacity
 }
 
 var (

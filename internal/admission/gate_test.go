@@ -93,3 +93,15 @@ func TestEvictStalledSparesRequestsThatWaitForTheServer(t *testing.T) {
 		require.Equal(t, 1, gate.GetUsedBytes())
 	})
 }
+
+func TestResponseMemoryCountsAgainstTheBudget(t *testing.T) {
+	gate := NewGate(Limits{CapacityBytes: 100, OverheadBytes: 1})
+	admitted, err := gate.admit("first:1", 0)
+	require.NoError(t, err)
+	require.True(t, gate.adjust(admitted, 99))
+	require.False(t, gate.adjust(admitted, 1))
+	_, err = gate.admit("second:1", 0)
+	require.ErrorIs(t, err, errFull)
+	gate.release(admitted)
+	require.Zero(t, gate.GetUsedBytes())
+}

@@ -37,9 +37,7 @@ func NewScheduler(workerCount int) *Scheduler {
 // Run waits for the turn of the client at address (host:port), and calls task on the caller's goroutine.
 // task must not wait for the network.
 func (s *Scheduler) Run(address string, task func() error) error {
-	if queued := s.acquireWorker(address); queued != nil {
-		<-queued.started
-	}
+	s.acquireWorker(address)
 	defer s.releaseWorker()
 	return task()
 }
@@ -52,8 +50,14 @@ func (s *Scheduler) GetLastLateTime() time.Time {
 	return s.lastLate
 }
 
-// acquireWorker returns nil if a worker was idle.
-func (s *Scheduler) acquireWorker(address string) *waiter {
+func (s *Scheduler) acquireWorker(address string) {
+	if queued := s.enqueueWaiter(address); queued != nil {
+		<-queued.started
+	}
+}
+
+// enqueueWaiter returns nil if it took an idle worker instead.
+func (s *Scheduler) enqueueWaiter(address string) *waiter {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.idleCount > 0 {

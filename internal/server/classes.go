@@ -23,6 +23,11 @@ const (
 	maxMessageBytes = mebibyte
 	// maxProofRequestBytes fits an event proof, or two checkpoints of ledger.MaxAttestors, in JSON.
 	maxProofRequestBytes = 64 * kibibyte
+	// maxUnscheduledDecodeBytes is the size above which decoding a message is bulk work. The request of a
+	// stream must not exceed it, because only a unary interceptor releases the worker.
+	maxUnscheduledDecodeBytes = 16 * kibibyte
+	// maxResponseBytes bounds a page of claims and a batch of verdicts, whose elements vary widely in size.
+	maxResponseBytes = 16 * mebibyte
 
 	// impairmentDuration is how long a shed or late refutation keeps the replica from accepting refutations.
 	// It exceeds the backoff after which a client retries.
@@ -80,7 +85,7 @@ func NewClasses(uploadMemoryBytes int) *Classes {
 	c.reads = c.addClass("reads", admission.NewScheduler(processorCount),
 		admission.Limits{CapacityBytes: 128 * mebibyte, OverheadBytes: 16 * kibibyte, MaxRequestBytes: maxMessageBytes})
 	c.bulkReads = c.addClass("bulk_reads", bulkWorkers,
-		admission.Limits{CapacityBytes: 256 * mebibyte, OverheadBytes: 4 * mebibyte, MaxRequestBytes: maxMessageBytes})
+		admission.Limits{CapacityBytes: 256 * mebibyte, OverheadBytes: 2 * mebibyte, MaxRequestBytes: maxMessageBytes})
 	c.streams = c.addClass("streams", bulkWorkers,
 		admission.Limits{CapacityBytes: 256 * mebibyte, OverheadBytes: 128 * kibibyte, MaxRequestBytes: kibibyte})
 	return c

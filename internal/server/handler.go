@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/admission"
 	"github.com/wuyan-lending/bcr/internal/httpserver"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -19,7 +21,7 @@ import (
 func (s *Server) Register(mux *http.ServeMux) {
 	options := connect.WithHandlerOptions(
 		httpserver.WithDefaults(maxClaimRequestBytes),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.metrics.observeUnary)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(releaseDecodingWorker), connect.UnaryInterceptorFunc(s.metrics.observeUnary)),
 		// Admission charges the bytes on the wire, so a request must not expand after it.
 		connect.WithCompression("gzip", nil, nil),
 	)
@@ -70,14 +72,37 @@ func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *
 	}
 	defer exchange.Close()
 
-	ctx, body := request.Context(), exchange.Body
+	ctx, body := context.WithValue(request.Context(), exchangeKey{}, exchange), exchange.Body
 	if target.procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure {
 		if ctx, body, err = detachProvenMembers(ctx, request.Header.Get("Content-Type"), body); err != nil {
 			return err
 		}
 	}
+	if len(body) > maxUnscheduledDecodeBytes {
+		exchange.AcquireWorker(s.config.Classes.bulkReads.workers)
+	}
 	admitted := request.WithContext(ctx)
 	admitted.Body = io.NopCloser(bytes.NewReader(body))
 	target.next.ServeHTTP(exchange, admitted)
 	return nil
+}
+
+type exchangeKey struct{}
+
+func getExchange(ctx context.Context) *admission.Exchange {
+	return ctx.Value(exchangeKey{}).(*admission.Exchange)
+}
+
+// releaseDecodingWorker relies on Connect calling unary interceptors after it has decoded the request.
+func releaseDecodingWorker(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		getExchange(ctx).ReleaseWorker()
+		return next(ctx, request)
+	}
+}
+
+// reserveResponse charges the request for responseBytes of its response, which exists both as Go values and
+// encoded.
+func reserveResponse(ctx context.Context, responseBytes int) error {
+	return getExchange(ctx).Reserve(2 * responseBytes)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/hex"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
@@ -73,6 +74,9 @@ func (s *Server) loadBody(ctx context.Context, consistency *bcrv1.Consistency, c
 		return view.GetBody(sequence)
 	})
 	if err != nil || loaded.MemberCount == 0 {
+		return loaded, err
+	}
+	if err := reserveResponse(ctx, int(loaded.MemberCount)*hex.EncodedLen(ledger.MaxPackedEventSize)); err != nil {
 		return loaded, err
 	}
 	if loaded.External {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -81,8 +82,26 @@ func (s *Server) ListClaims(ctx context.Context, request *bcrv1.ListClaimsReques
 		return nil, err
 	}
 	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.ListClaimsResponse, error) {
-		return compute(ctx, s.config.Classes.bulkReads, func() (*bcrv1.ListClaimsResponse, error) { return view.ListClaims(query) })
+		return compute(ctx, s.config.Classes.bulkReads, func() (*bcrv1.ListClaimsResponse, error) {
+			page, err := view.ListClaims(query)
+			if err != nil {
+				return nil, err
+			}
+			return page, reserveResponse(ctx, truncatePage(page))
+		})
 	})
+}
+
+// truncatePage ends page once it reaches maxResponseBytes, and returns its size.
+func truncatePage(page *bcrv1.ListClaimsResponse) (pageBytes int) {
+	for i, sealed := range page.GetClaims() {
+		if pageBytes >= maxResponseBytes {
+			page.Claims, page.NextSequence = page.GetClaims()[:i], sealed.GetSequence()
+			break
+		}
+		pageBytes += proto.Size(sealed)
+	}
+	return pageBytes
 }
 
 func parseOptionalAddress(field, text string) (*common.Address, error) {

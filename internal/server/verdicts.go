@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -17,7 +18,7 @@ import (
 const (
 	maxBatchWallets = 10_000
 	// walletsPerTask divides a batch, so that other clients get the worker in between.
-	walletsPerTask = 256
+	walletsPerTask = 64
 )
 
 // GetVerdict implements RegistryService.
@@ -73,6 +74,7 @@ func (s *Server) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVe
 	policy.OmitFullGapTerms = true
 	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.BatchGetVerdictsResponse, error) {
 		response := &bcrv1.BatchGetVerdictsResponse{CommitIndex: view.CommitIndex(), Verdicts: make([]*bcrv1.Verdict, 0, len(wallets))}
+		responseBytes := 0
 		for chunk := range slices.Chunk(wallets, walletsPerTask) {
 			verdicts, err := compute(ctx, s.config.Classes.bulkReads, func() ([]*bcrv1.Verdict, error) {
 				return s.verdicts.Evaluate(view, policy, chunk...)
@@ -81,6 +83,14 @@ func (s *Server) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVe
 				return nil, err
 			}
 			response.Verdicts = append(response.Verdicts, verdicts...)
+			chunkBytes := proto.Size(&bcrv1.BatchGetVerdictsResponse{Verdicts: verdicts})
+			if responseBytes += chunkBytes; responseBytes > maxResponseBytes {
+				return nil, apierror.New(apierror.LimitExceeded,
+					"the first %d verdicts exceed the limit of %d bytes a response: send fewer wallets", len(response.Verdicts), maxResponseBytes)
+			}
+			if err := reserveResponse(ctx, chunkBytes); err != nil {
+				return nil, err
+			}
 		}
 		return response, nil
 	})
