@@ -27,6 +27,7 @@ var traceEvents = flag.Bool("trace-events", false, "print the faults and the log
 var smallLimits = core.Limits{
 	PendingBytes:          8 << 10,
 	UnappliedBytes:        4 << 10,
+	ApplyBacklogBytes:     2 << 10,
 	BatchBytes:            1 << 10,
 	SyncIntervalBytes:     12 << 10,
 	RetainedBytes:         8 << 10,

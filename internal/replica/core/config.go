@@ -54,9 +54,11 @@ type Environment interface {
 type Limits struct {
 	// PendingBytes bounds the unanswered proposals of one replica in each queue.
 	PendingBytes uint64
-	// UnappliedBytes bounds what a leader appends ahead of its applied index, and thus the work that can precede a
-	// refutation.
+	// UnappliedBytes bounds what a leader appends ahead of its applied index. It must cover a round trip at full load.
 	UnappliedBytes uint64
+	// ApplyBacklogBytes bounds the committed part of that while Apply is the bottleneck, and thus the work that
+	// precedes a refutation. One batch of normal commands has at most half of it.
+	ApplyBacklogBytes uint64
 	// BatchBytes bounds one append message and one call of Apply.
 	BatchBytes uint64
 	// SyncIntervalBytes is the amount of log after which the state is made durable. A restart replays this much.

@@ -130,16 +130,21 @@ func (c *Core) appendProposals() {
 	if leader.isTickDue {
 		entries = append(entries, c.createTickEntry())
 	}
-	queue, unappliedBytes := &leader.queues[pb.Queue_QUEUE_NORMAL], c.log.GetSizeAfter(c.state.applied.Index)
-	canAppend := func() bool { return queue.bytes > 0 && unappliedBytes < c.config.Limits.UnappliedBytes }
-	if len(entries) == 0 && (!canAppend() || !c.startBatch(&leader.appends, appendInterval)) {
-		return
+	queue := &leader.queues[pb.Queue_QUEUE_NORMAL]
+	if queue.bytes > 0 && c.canAppendNormalCommands() && (len(entries) > 0 || c.startBatch(&leader.appends, appendInterval)) {
+		for initialBytes := queue.bytes; queue.bytes > 0 && initialBytes-queue.bytes < c.config.Limits.ApplyBacklogBytes/2; {
+			entries = append(entries, &raftpb.Entry{Data: queue.pop()})
+		}
 	}
-	for canAppend() {
-		payload := queue.pop()
-		entries, unappliedBytes = append(entries, &raftpb.Entry{Data: payload}), unappliedBytes+raftlog.GetEntrySize(payload)
+	if len(entries) > 0 {
+		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
 	}
-	c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
+}
+
+// canAppendNormalCommands keeps a backlog in the queue, where a refutation can pass it, rather than in the log.
+func (c *Core) canAppendNormalCommands() bool {
+	return c.log.GetSizeAfter(c.state.applied.Index) < c.config.Limits.UnappliedBytes &&
+		(!c.state.isBusy || c.log.GetSizeBetween(c.state.applied.Index, c.log.CommitIndex) < c.config.Limits.ApplyBacklogBytes)
 }
 
 // canChangeMembership implies Raft's own condition, under which it would replace the change by an empty entry.
