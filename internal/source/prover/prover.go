@@ -15,8 +15,12 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// blocksPerTask bounds the time for which claim preparation holds a worker to about a millisecond.
-const blocksPerTask = 32
+const (
+	// blocksPerTask bounds the time for which claim preparation holds a worker to about a millisecond.
+	blocksPerTask = 32
+	// maxSmallClaimTasks is the most tasks of a claim that does not queue behind large ones.
+	maxSmallClaimTasks = 8
+)
 
 // Prover builds proofs. It is safe for concurrent use.
 type Prover struct {
@@ -27,6 +31,8 @@ type Prover struct {
 	// behind a claim.
 	Workers *semaphore.Weighted
 
+	// largeClaimMutex is held by the one large claim that is starting its tasks.
+	largeClaimMutex sync.Mutex
 	// blockPool holds *ledger.Block values whose buffers Blocks can reuse.
 	blockPool sync.Pool
 }
@@ -65,21 +71,12 @@ func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim) (cla
 	return members.ProvenMembers(), nil
 }
 
-// proveInParallel waits for one worker at a time. Workers is a FIFO queue, so concurrent claims advance in
-// round-robin order and a small one never waits for a large one to finish.
 func (p *Prover) proveInParallel(ctx context.Context, scope *claim.Scope, heights []index.HeightCount) (*claim.Builder, error) {
 	parts := make([]claim.Builder, (len(heights)+blocksPerTask-1)/blocksPerTask)
-	group, ctx := errgroup.WithContext(ctx)
-	for i := range parts {
-		if err := p.Workers.Acquire(ctx, 1); err != nil {
-			group.Go(func() error { return err })
-			break
-		}
-		group.Go(func() error {
-			defer p.Workers.Release(1)
-			return p.addMembers(&parts[i], scope, heights[i*blocksPerTask:min((i+1)*blocksPerTask, len(heights))])
-		})
-	}
+	group := p.startTasks(ctx, len(parts), func(taskIndex int) error {
+		remaining := heights[taskIndex*blocksPerTask:]
+		return p.addMembers(&parts[taskIndex], scope, remaining[:min(blocksPerTask, len(remaining))])
+	})
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
@@ -88,6 +85,28 @@ func (p *Prover) proveInParallel(ctx context.Context, scope *claim.Scope, height
 		members.Append(&parts[i])
 	}
 	return &members, nil
+}
+
+// startTasks waits for one worker at a time. Workers is a FIFO queue, so a small claim shares the workers
+// with a large one in round-robin order. Large claims run one after another: under overload, round-robin
+// would keep all of them in memory and finish none before its client's timeout.
+func (p *Prover) startTasks(ctx context.Context, taskCount int, runTask func(taskIndex int) error) *errgroup.Group {
+	if taskCount > maxSmallClaimTasks {
+		p.largeClaimMutex.Lock()
+		defer p.largeClaimMutex.Unlock()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for taskIndex := range taskCount {
+		if err := p.Workers.Acquire(ctx, 1); err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		group.Go(func() error {
+			defer p.Workers.Release(1)
+			return runTask(taskIndex)
+		})
+	}
+	return group
 }
 
 func (p *Prover) addMembers(members *claim.Builder, scope *claim.Scope, heights []index.HeightCount) error {
