@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 )
@@ -16,7 +18,23 @@ func WithDefaults(maxRequestBytes int) connect.HandlerOption {
 		connect.WithInterceptors(errorInterceptor{}),
 		connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithCompressMinBytes(math.MaxInt),
+		connect.WithCodec(strictJSONCodec("json")),
+		connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
 	)
+}
+
+// strictJSONCodec refuses unknown fields. Connect's own codec discards them, so a misspelled min_bond would
+// silently weaken a lender's policy. The value is the codec's name.
+type strictJSONCodec string
+
+func (c strictJSONCodec) Name() string { return string(c) }
+
+func (strictJSONCodec) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+}
+
+func (strictJSONCodec) Unmarshal(content []byte, message any) error {
+	return protojson.Unmarshal(content, message.(proto.Message))
 }
 
 type errorInterceptor struct{}
