@@ -37,9 +37,6 @@ type Config struct {
 	InlineBodyBytes   int
 	ElectionTimeout   time.Duration
 
-	// See server.Config.
-	VerifyOnAll, CopyUploads bool
-
 	FS     vfs.FS
 	Dial   transport.DialFunc
 	Logger *slog.Logger
@@ -53,8 +50,6 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.PeerListenAddress, "peer-listen", "", "`host:port` to listen on for peers, in place of the replica's peer address")
 	flags.IntVar(&c.UploadMemoryBytes, "upload-memory-bytes", defaultUploadMemoryBytes, "memory for claims in progress; further claims are refused")
 	flags.IntVar(&c.InlineBodyBytes, "inline-body-bytes", defaultInlineBodyBytes, "largest compressed body that travels in the Raft log")
-	flags.BoolVar(&c.VerifyOnAll, "verify-on-all", false, "experiment: every voter verifies each member proof")
-	flags.BoolVar(&c.CopyUploads, "copy-uploads", false, "experiment: Connect decodes proven_members")
 	flags.DurationVar(&c.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout, "silence from the leader that starts an election")
 }
 

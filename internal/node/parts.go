@@ -166,7 +166,6 @@ func (n *node) openServer() (err error) {
 	}
 	n.server = server.New(server.Config{
 		Genesis: n.identity.Genesis, Replica: n.replica, State: n.state, Bodies: n.bodies, Headers: n.headers,
-		VerifyOnAll: n.config.VerifyOnAll, CopyUploads: n.config.CopyUploads, Transport: n.transport,
 		Classes: classes, InlineBodyBytes: n.config.InlineBodyBytes, CheckDiskSpace: n.disk.checkSpace, Metrics: n.metrics,
 	})
 	return nil

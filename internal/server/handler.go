@@ -73,7 +73,7 @@ func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *
 	defer exchange.Close()
 
 	ctx, body := context.WithValue(request.Context(), exchangeKey{}, exchange), exchange.Body
-	if target.procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure && !s.config.CopyUploads {
+	if target.procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure {
 		if ctx, body, err = detachProvenMembers(ctx, request.Header.Get("Content-Type"), body); err != nil {
 			return err
 		}

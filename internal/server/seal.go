@@ -1,10 +1,7 @@
 package server
 
 import (
-	"cmp"
 	"context"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
@@ -56,12 +53,8 @@ func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven clai
 	if stored != nil {
 		return splitResult(*stored)
 	}
-	var peers errgroup.Group
-	if s.config.VerifyOnAll && len(proven) > 0 {
-		peers.Go(func() error { return s.verifyOnPeers(ctx, seal.Claim, proven) })
-	}
 	body, err := s.verifyMembers(ctx, seal, proven)
-	if err := cmp.Or(err, peers.Wait()); err != nil {
+	if err != nil {
 		return registry.Result{}, err
 	}
 	if len(body) > s.config.InlineBodyBytes {

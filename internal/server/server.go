@@ -18,7 +18,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/headerstore"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/replica"
-	"github.com/wuyan-lending/bcr/internal/transport"
 	"github.com/wuyan-lending/bcr/internal/verdict"
 	"github.com/wuyan-lending/bcr/internal/wait"
 )
@@ -35,10 +34,6 @@ type Config struct {
 	Bodies  *bodysync.Syncer
 	Headers *headerstore.Store
 	Classes *Classes
-	// VerifyOnAll makes every voter verify each member proof, and CopyUploads lets Connect decode proven_members.
-	// Both are off and exist only to be measured: see journal/seal-pipeline.md.
-	VerifyOnAll, CopyUploads bool
-	Transport                *transport.Transport
 	// InlineBodyBytes is the size of the largest compressed body that travels in its seal record.
 	InlineBodyBytes int
 	// CheckDiskSpace returns the refusal for new claims while the disk is nearly full. It must not block.
@@ -72,7 +67,6 @@ func New(config Config) *Server {
 
 // Run publishes the sweep feed and disconnects stalled clients until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	s.config.Transport.HandleCall(methodVerify, s.handleVerify)
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { s.sweepFeed.run(ctx) })
