@@ -83,6 +83,9 @@ func (s *Store) applyBatch(current *state, entries []statemachine.Entry, results
 func (v *View) Simulate(command []byte) (result Result, changes bool, err error) {
 	txn := &transaction{reader: v.reader, cache: newWriterCache(v.CommitIndex())}
 	result, err = txn.finishResult(txn.applyCommand(&statemachine.Entry{Index: v.CommitIndex() + 1, Command: command}))
+	if result.Err != nil && txn.hasWrites {
+		result.Err.Stored = false // Only applying the command stores it.
+	}
 	return result, txn.hasWrites, err
 }
 

@@ -22,7 +22,7 @@ const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
 	DefaultCacheBytes = 384 << 20
 	maxMemTableBytes  = 32 << 20
-	filterCacheSize   = 1024
+	lookupCacheSize   = 1024
 	// failedRetryDelay paces Pebble, which retries a failed compaction without a backoff until it is closed.
 	failedRetryDelay = 10 * time.Millisecond
 )
@@ -50,8 +50,9 @@ type database struct {
 
 	// writerCache belongs to the store's writer. The first transaction creates it.
 	writerCache *writerCache
-	// Filter ids are permanent, so all views share these caches.
+	// Filter ids and sequences are permanent, so all views share these caches.
 	filtersByID     *lru.Cache[uint64, *claim.Filter]
+	sequencesByID   *lru.Cache[common.Hash, uint64]
 	filterIDsByHash *lru.Cache[common.Hash, uint64]
 }
 
@@ -59,8 +60,9 @@ type database struct {
 func openDatabase(config Config, directory string) (*database, error) {
 	d := &database{directory: directory, logger: config.Logger, closed: make(chan struct{})}
 	d.health, d.cancelHealth = context.WithCancelCause(context.Background())
-	d.filtersByID, _ = lru.New[uint64, *claim.Filter](filterCacheSize) // Fails only for a size below 1.
-	d.filterIDsByHash, _ = lru.New[common.Hash, uint64](filterCacheSize)
+	d.filtersByID, _ = lru.New[uint64, *claim.Filter](lookupCacheSize) // Fails only for a size below 1.
+	d.filterIDsByHash, _ = lru.New[common.Hash, uint64](lookupCacheSize)
+	d.sequencesByID, _ = lru.New[common.Hash, uint64](lookupCacheSize)
 	d.options = d.buildOptions(config)
 	var err error
 	if d.pebble, err = pebble.Open(directory, d.options); err != nil {

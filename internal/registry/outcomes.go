@@ -69,9 +69,16 @@ func (r *reader) GetStoredResult(id common.Hash) (result Result, found bool, err
 
 // FindClaim returns the sequence of the sealed claim id.
 func (r *reader) FindClaim(id common.Hash) (uint64, error) {
+	if sequence, ok := r.database.sequencesByID.Get(id); ok && sequence <= r.counters.ClaimCount {
+		return sequence, nil
+	}
 	result, _, err := r.GetStoredResult(id)
-	if err == nil && result.Sequence == 0 {
+	if err != nil {
+		return 0, err
+	}
+	if result.Sequence == 0 {
 		return 0, r.refuse(apierror.NotFound, "claim %s is not sealed", id)
 	}
-	return result.Sequence, err
+	r.database.sequencesByID.Add(id, result.Sequence)
+	return result.Sequence, nil
 }

@@ -83,9 +83,10 @@ func (r *reader) scanRange(lower, upper []byte, visit func(key, value []byte) (b
 // tableCursor looks up keys of one table with one iterator, which makes ascending lookups of nearby keys several
 // times cheaper than separate gets. The iterator is opened by the first seek and does not see later writes.
 type tableCursor struct {
-	reader   *reader
-	table    table
-	iterator *pebble.Iterator
+	reader      *reader
+	table       table
+	iterator    *pebble.Iterator
+	lookupCount int
 }
 
 // seek returns the first key at or after target and its value, or nil. Both are valid until the next seek.
@@ -106,6 +107,10 @@ func (c *tableCursor) seek(target []byte) (key, value []byte, err error) {
 // getMessage decodes the value that is keyed by number into message, and reports whether it exists.
 func (c *tableCursor) getMessage(number uint64, message proto.Message) (bool, error) {
 	target := c.table.makeKey(number)
+	// Most cursors serve one lookup, and a get stops at the newest level that has the key.
+	if c.lookupCount++; c.lookupCount == 1 {
+		return c.reader.getMessage(target, message)
+	}
 	key, value, err := c.seek(target)
 	if err != nil || !bytes.Equal(key, target) {
 		return false, err

@@ -56,6 +56,18 @@ func TestSimulationWritesNothing(t *testing.T) {
 	require.Zero(t, state.View().GetSupply().GetBurned())
 }
 
+func TestSimulatedOverdraftIsNotReportedAsStored(t *testing.T) {
+	state := newRegistry(t)
+	command := encodeTransfer(state, watcher, supply+1)
+	for _, isStored := range []bool{false, true} {
+		result, changes, err := state.View().Simulate(command)
+		require.NoError(t, err)
+		require.Equal(t, isStored, result.Err.Stored)
+		require.Equal(t, !isStored, changes)
+		state.Apply(command)
+	}
+}
+
 func TestFirstOfThreeHundredRefutersIsPaid(t *testing.T) {
 	state := newRegistry(t)
 	seal := state.Seal(state.NewClaim(0, 20), firstEvent)
