@@ -23,13 +23,25 @@ type clusterFlags struct {
 	tokenPath string
 }
 
+func (f *clusterFlags) bind(command *cobra.Command) {
+	f.connectionFlags.bind(command)
+	bindJSONFlag(command)
+	command.PersistentFlags().StringVar(&f.tokenPath, "token-file", os.Getenv("BCR_TOKEN_FILE"),
+		"`file` with the operator's token (BCR_TOKEN_FILE)")
+}
+
+func (f *clusterFlags) readToken() (string, error) {
+	if f.tokenPath == "" {
+		return "", errors.New("set --token-file or BCR_TOKEN_FILE to the operator.token file that bcr init wrote")
+	}
+	token, err := os.ReadFile(f.tokenPath)
+	return strings.TrimSpace(string(token)), err
+}
+
 func newClusterCommand() *cobra.Command {
 	flags := &clusterFlags{}
 	command := &cobra.Command{Use: "cluster", Short: "Inspect and administer the replicas"}
 	flags.bind(command)
-	bindJSONFlag(command)
-	command.PersistentFlags().StringVar(&flags.tokenPath, "token-file", os.Getenv("BCR_TOKEN_FILE"),
-		"`file` with the operator's token (BCR_TOKEN_FILE)")
 	command.AddCommand(newClusterStatusCommand(flags), newAddReplicaCommand(flags), newRemoveReplicaCommand(flags),
 		newTransferLeaderCommand(flags), newVouchCommand(flags), newSetWatchersCommand(flags), newSetLimitsCommand(flags),
 		newUnfreezeCommand(flags))
@@ -47,10 +59,7 @@ func callAdmin[Request any, Response adminResponse](
 	command *cobra.Command, flags *clusterFlags, summary string,
 	method func(bcrv1connect.AdminServiceClient, context.Context, Request) (Response, error), request Request,
 ) error {
-	if flags.tokenPath == "" {
-		return errors.New("set --token-file or BCR_TOKEN_FILE to the operator.token file that bcr init wrote")
-	}
-	token, err := os.ReadFile(flags.tokenPath)
+	token, err := flags.readToken()
 	if err != nil {
 		return err
 	}
@@ -59,7 +68,7 @@ func callAdmin[Request any, Response adminResponse](
 		return err
 	}
 	defer registry.Close()
-	response, err := method(registry.NewAdmin(strings.TrimSpace(string(token))), command.Context(), request)
+	response, err := method(registry.NewAdmin(token), command.Context(), request)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,59 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/wuyan-lending/bcr/client"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// compareStateHashes pins the state of every replica at one commit index, and compares their hashes of it.
+func (a *auditor) compareStateHashes(ctx context.Context) error {
+	pin, err := a.registry.NewAdmin(a.config.OperatorToken).PinState(ctx, &bcrv1.PinStateRequest{})
+	if err != nil {
+		return fmt.Errorf("pin state: %w", err)
+	}
+	a.report.CommitIndex = pin.GetCommitIndex()
+	status, err := a.registry.GetReplicaStatus(ctx, &bcrv1.GetReplicaStatusRequest{})
+	if err != nil {
+		return fmt.Errorf("list replicas: %w", err)
+	}
+	var requests sync.WaitGroup
+	for _, replica := range slices.Concat(status.GetVoters(), status.GetLearners()) {
+		result := &bcrv1.ReplicaStateHash{ReplicaId: replica.GetId()}
+		a.report.StateHashes = append(a.report.StateHashes, result)
+		requests.Go(func() {
+			var err error
+			if result.StateHash, err = a.fetchStateHash(ctx, replica.GetClientUrl(), pin.GetCommitIndex()); err != nil {
+				a.addViolation(pin.GetCommitIndex(), fmt.Errorf("replica %d gave no state hash: %w", replica.GetId(), err))
+			}
+		})
+	}
+	requests.Wait()
+	var reference *bcrv1.ReplicaStateHash
+	for _, result := range a.report.GetStateHashes() {
+		if result.GetStateHash() == "" {
+			continue
+		}
+		if reference = cmp.Or(reference, result); result.GetStateHash() != reference.GetStateHash() {
+			a.addViolation(pin.GetCommitIndex(), fmt.Errorf("replicas %d and %d have different states", reference.GetReplicaId(), result.GetReplicaId()))
+		}
+	}
+	return nil
+}
+
+func (a *auditor) fetchStateHash(ctx context.Context, replicaURL string, commitIndex uint64) (string, error) {
+	config := a.config.Client
+	config.ReplicaURLs = []string{replicaURL}
+	replica, err := client.New(config)
+	if err != nil {
+		return "", err
+	}
+	defer replica.Close()
+	response, err := replica.NewAdmin(a.config.OperatorToken).GetStateHash(ctx, &bcrv1.GetStateHashRequest{CommitIndex: commitIndex})
+	return response.GetStateHash(), err
+}
