@@ -67,8 +67,7 @@ func (f *chainFlags) openSource(config source.Config) (*source.Source, error) {
 	isEVM := f.rpcURL != "" || evm.HasChain(config.DataDirectory)
 	var err error
 	f.flags.Visit(func(flag *pflag.Flag) {
-		// bcr dev always names a preset, so an EVM source ignores that flag.
-		if isEVM && flag.Name != "preset" && f.simulatedFlags.Lookup(flag.Name) != nil {
+		if isEVM && f.simulatedFlags.Lookup(flag.Name) != nil {
 			err = fmt.Errorf("--%s applies only to a simulated chain", flag.Name)
 		}
 	})
@@ -108,14 +107,13 @@ func openEVMChain(dataDirectory string, identity ledger.Source, rpcURL string) (
 func (f *chainFlags) openSimulatedChain(dataDirectory string, attestedCount uint64) (source.Chain, error) {
 	config, configErr := f.resolveConfig(dataDirectory)
 	extraEvents, extraErr := readExtraEvents(f.extraEventsPath)
-	if err := cmp.Or(configErr, extraErr); err != nil {
+	if err := cmp.Or(configErr, extraErr, config.Validate()); err != nil {
 		return nil, err
 	}
-	chain, err := simulated.Open(dataDirectory, config, extraEvents, attestedCount)
-	if err == nil && attestedCount <= config.BlockCount {
-		err = source.CheckFreeDisk(dataDirectory, config.BlockCount, uint64(float64(config.BlockCount)*config.EventsPerBlock))
+	if err := source.CheckFreeDisk(dataDirectory, config.BlockCount, uint64(float64(config.BlockCount)*config.EventsPerBlock)); err != nil {
+		return nil, err
 	}
-	return chain, err
+	return simulated.Open(dataDirectory, config, extraEvents, attestedCount)
 }
 
 // resolveConfig applies the flags that are set to the stored configuration, or to the preset if there is none.

@@ -3,6 +3,8 @@ package source
 import (
 	"cmp"
 	"context"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -11,8 +13,12 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// CheckFreeDisk fails if dataDirectory has no room for the headers and the index of a chain of this size.
+// CheckFreeDisk fails if dataDirectory has no room for the headers and the index of a chain of this size. A
+// directory whose first build has reached its signature needs none.
 func CheckFreeDisk(dataDirectory string, blockCount, eventCount uint64) error {
+	if _, err := os.Stat(filepath.Join(dataDirectory, signedStateFile)); err == nil {
+		return nil
+	}
 	return index.CheckFreeDisk(dataDirectory, blockCount*headerlog.BytesPerHeader+index.EstimateBuildBytes(eventCount))
 }
 

@@ -39,7 +39,7 @@ type Chain struct {
 
 // New returns the chain that config defines, with extraEvents appended to their blocks in order.
 func New(config Config, extraEvents []ExtraEvent) (*Chain, error) {
-	if err := config.validate(); err != nil {
+	if err := config.Validate(); err != nil {
 		return nil, err
 	}
 	if len(extraEvents) > maxExtraEvents {

@@ -56,7 +56,8 @@ func GetPreset(name string) (Config, error) {
 	}, nil
 }
 
-func (c Config) validate() error {
+// Validate checks that every field is within its limits.
+func (c Config) Validate() error {
 	return cmp.Or(
 		checkRange("block count", c.BlockCount, 1, maxBlockCount),
 		checkRange("events per block", c.EventsPerBlock, 0, maxEventsPerBlock),

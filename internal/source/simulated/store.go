@@ -62,7 +62,7 @@ func Open(dataDirectory string, config Config, extraEvents []ExtraEvent, atteste
 
 // anchorConfig sets GenesisTimeMs so that the last initial block appears at now.
 func anchorConfig(config Config, now time.Time) (Config, error) {
-	if err := config.validate(); err != nil {
+	if err := config.Validate(); err != nil {
 		return Config{}, err
 	}
 	nowMs, historyMs := uint64(now.UnixMilli()), (config.BlockCount-1)*config.BlockIntervalMs
