@@ -12,6 +12,9 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+// maxHeaderCount bounds what a checkpoint can make every replica allocate for its header table.
+const maxHeaderCount = 1 << 30
+
 // verifyCheckpoint decodes message and checks that the current attestor set signed it.
 func (s *settings) verifyCheckpoint(message *bcrv1.SignedCheckpoint) (ledger.SignedCheckpoint, error) {
 	signed, err := ledger.SignedCheckpointFromProto(message)
@@ -21,6 +24,9 @@ func (s *settings) verifyCheckpoint(message *bcrv1.SignedCheckpoint) (ledger.Sig
 	if signed.Height < s.source.FirstHeight {
 		return signed, apierror.New(apierror.InvalidArgument,
 			"checkpoint height %d is below the source's first height %d", signed.Height, s.source.FirstHeight)
+	}
+	if signed.Height-s.source.FirstHeight >= maxHeaderCount {
+		return signed, apierror.New(apierror.LimitExceeded, "checkpoint at height %d attests more than %d headers", signed.Height, maxHeaderCount)
 	}
 	return signed, s.attestors.VerifyCheckpoint(s.source.ID, signed)
 }
@@ -109,7 +115,9 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 	revocation := &registrypb.Revocation{AttestorEpoch: attestors.Epoch, LastGoodHeight: unfreeze.GetLastGoodHeight()}
 	if !t.settings.frozen {
 		isRetry := proto.Equal(t.settings.attestors.ToProto(), attestors.ToProto()) &&
-			slices.ContainsFunc(t.settings.revocations, func(earlier *registrypb.Revocation) bool { return proto.Equal(earlier, revocation) })
+			slices.ContainsFunc(t.settings.revocations, func(earlier *registrypb.Revocation) bool {
+				return earlier.GetAttestorEpoch() == attestors.Epoch && earlier.GetLastGoodHeight() == revocation.GetLastGoodHeight()
+			})
 		if isRetry {
 			return nil
 		}
@@ -124,6 +132,9 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 	edited.revocations = append(slices.Clip(edited.revocations), revocation)
 	if edited.checkpoint, err = t.findLatestValidCheckpoint(); err != nil {
 		return err
+	}
+	if revocation.UnattestedCount = revocation.GetLastGoodHeight(); edited.checkpoint != nil {
+		revocation.UnattestedCount -= edited.checkpoint.Height
 	}
 	t.counters.VoidedCount, t.counters.VoidLimit = t.counters.SettledCount, t.counters.ClaimCount
 	t.counters.IsResuming = true

@@ -32,6 +32,13 @@ func TestCheckpointNeedsDistinctAttestorsAndAConsistencyProof(t *testing.T) {
 	require.EqualValues(t, 20, state.View().GetRegistry().GetCheckpoint().GetHeight())
 }
 
+func TestCheckpointPastTheHeaderLimitIsRefused(t *testing.T) {
+	state := newRegistry(t)
+	signed := state.Chain.SignCheckpoint(20)
+	signed.Height = 1 << 30
+	requireRefusal(t, apierror.LimitExceeded, state.Apply(registry.EncodeCheckpoint(signed, nil)))
+}
+
 func TestRepeatedCheckpointChangesNothing(t *testing.T) {
 	state := newRegistry(t)
 	require.False(t, state.MustApply(state.EncodeCheckpoint(11)).Frozen)
@@ -95,7 +102,7 @@ func TestUnfreezeNeedsAFreezeAndANewEpoch(t *testing.T) {
 	requireRefusal(t, apierror.InvalidArgument, state.Apply(registry.EncodeUnfreeze(state.Chain.Attestors, 15)))
 	state.Unfreeze(15)
 	state.MustApply(registry.EncodeUnfreeze(state.Chain.Attestors, 15))
-	require.Equal(t, []uint64{15}, state.View().LastGoodHeights())
+	require.Equal(t, []uint64{11}, state.View().LastGoodHeights())
 	require.EqualValues(t, 11, state.View().GetRegistry().GetCheckpoint().GetHeight())
 }
 

@@ -77,11 +77,12 @@ func (v *View) LatestCheckpoint() (ledger.Checkpoint, bool) {
 	return *v.settings.checkpoint, true
 }
 
-// LastGoodHeights returns the last good height of each unfreeze, oldest first.
+// LastGoodHeights returns, for each unfreeze from the oldest, the height up to which verified headers stay
+// valid. That is the height of the last remaining checkpoint, or 0: later ones are proven consistent only with it.
 func (v *View) LastGoodHeights() []uint64 {
 	var heights []uint64
 	for _, revocation := range v.settings.revocations {
-		heights = append(heights, revocation.GetLastGoodHeight())
+		heights = append(heights, revocation.GetLastGoodHeight()-revocation.GetUnattestedCount())
 	}
 	return heights
 }

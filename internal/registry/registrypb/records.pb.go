@@ -139,8 +139,10 @@ type Revocation struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AttestorEpoch  uint64                 `protobuf:"varint,1,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
 	LastGoodHeight uint64                 `protobuf:"varint,2,opt,name=last_good_height,json=lastGoodHeight,proto3" json:"last_good_height,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of heights up to last_good_height that no remaining checkpoint attested.
+	UnattestedCount uint64 `protobuf:"varint,3,opt,name=unattested_count,json=unattestedCount,proto3" json:"unattested_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Revocation) Reset() {
@@ -183,6 +185,13 @@ func (x *Revocation) GetAttestorEpoch() uint64 {
 func (x *Revocation) GetLastGoodHeight() uint64 {
 	if x != nil {
 		return x.LastGoodHeight
+	}
+	return 0
+}
+
+func (x *Revocation) GetUnattestedCount() uint64 {
+	if x != nil {
+		return x.UnattestedCount
 	}
 	return 0
 }
@@ -756,11 +765,12 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x05sweep\x18\b \x01(\v2\x13.bcr.v1.SweepQuorumR\x05sweep\x12\x1e\n" +
 	"\n" +
 	"watermarks\x18\t \x03(\x04R\n" +
-	"watermarks\"]\n" +
+	"watermarks\"\x88\x01\n" +
 	"\n" +
 	"Revocation\x12%\n" +
 	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12(\n" +
-	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\"\xfa\x04\n" +
+	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\x12)\n" +
+	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\"\xfa\x04\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\fR\aaccount\x12%\n" +
