@@ -42,6 +42,7 @@ func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven clai
 		if found || err != nil {
 			return &stored, err
 		}
+		seal.AbsentAtIndex = view.CommitIndex()
 		if seal.FilterKnown, err = view.HasFilter(seal.Claim.Filter); err != nil {
 			return nil, err
 		}
