@@ -118,7 +118,8 @@ func (c *Classes) getClass(procedure string) *class {
 		bcrv1connect.RegistryServiceBatchGetVerdictsProcedure:
 		return c.bulkReads
 	case bcrv1connect.RegistryServiceStreamDecisionsProcedure,
-		bcrv1connect.RegistryServiceStreamSweepProcedure:
+		bcrv1connect.RegistryServiceStreamSweepProcedure,
+		bcrv1connect.AdminServiceStreamBackupProcedure:
 		return c.streams
 	default:
 		return c.control

@@ -823,6 +823,172 @@ func (x *GetStateHashResponse) GetStateHash() string {
 	return ""
 }
 
+type StreamBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamBackupRequest) Reset() {
+	*x = StreamBackupRequest{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamBackupRequest) ProtoMessage() {}
+
+func (x *StreamBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamBackupRequest.ProtoReflect.Descriptor instead.
+func (*StreamBackupRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+type StreamBackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chunk []byte                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// Set in the last message, which has no chunk.
+	Report        *BackupReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamBackupResponse) Reset() {
+	*x = StreamBackupResponse{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamBackupResponse) ProtoMessage() {}
+
+func (x *StreamBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamBackupResponse.ProtoReflect.Descriptor instead.
+func (*StreamBackupResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *StreamBackupResponse) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *StreamBackupResponse) GetReport() *BackupReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+// BackupReport summarizes the state that was saved or restored.
+type BackupReport struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RegistryId     string                 `protobuf:"bytes,1,opt,name=registry_id,json=registryId,proto3" json:"registry_id,omitempty"`
+	RegistryEpoch  uint64                 `protobuf:"varint,2,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
+	CommitIndex    uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	ClaimCount     uint64                 `protobuf:"varint,4,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	OpenClaimCount uint64                 `protobuf:"varint,5,opt,name=open_claim_count,json=openClaimCount,proto3" json:"open_claim_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BackupReport) Reset() {
+	*x = BackupReport{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupReport) ProtoMessage() {}
+
+func (x *BackupReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
+func (*BackupReport) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BackupReport) GetRegistryId() string {
+	if x != nil {
+		return x.RegistryId
+	}
+	return ""
+}
+
+func (x *BackupReport) GetRegistryEpoch() uint64 {
+	if x != nil {
+		return x.RegistryEpoch
+	}
+	return 0
+}
+
+func (x *BackupReport) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *BackupReport) GetClaimCount() uint64 {
+	if x != nil {
+		return x.ClaimCount
+	}
+	return 0
+}
+
+func (x *BackupReport) GetOpenClaimCount() uint64 {
+	if x != nil {
+		return x.OpenClaimCount
+	}
+	return 0
+}
+
 var File_bcr_v1_admin_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_admin_proto_rawDesc = "" +
@@ -868,7 +1034,19 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\x14GetStateHashResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
-	"state_hash\x18\x02 \x01(\tR\tstateHash2\x84\x05\n" +
+	"state_hash\x18\x02 \x01(\tR\tstateHash\"\x15\n" +
+	"\x13StreamBackupRequest\"Z\n" +
+	"\x14StreamBackupResponse\x12\x14\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12,\n" +
+	"\x06report\x18\x02 \x01(\v2\x14.bcr.v1.BackupReportR\x06report\"\xc4\x01\n" +
+	"\fBackupReport\x12\x1f\n" +
+	"\vregistry_id\x18\x01 \x01(\tR\n" +
+	"registryId\x12%\n" +
+	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12!\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12\x1f\n" +
+	"\vclaim_count\x18\x04 \x01(\x04R\n" +
+	"claimCount\x12(\n" +
+	"\x10open_claim_count\x18\x05 \x01(\x04R\x0eopenClaimCount2\xd1\x05\n" +
 	"\fAdminService\x12C\n" +
 	"\n" +
 	"AddReplica\x12\x19.bcr.v1.AddReplicaRequest\x1a\x1a.bcr.v1.AddReplicaResponse\x12L\n" +
@@ -879,7 +1057,8 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\bUnfreeze\x12\x17.bcr.v1.UnfreezeRequest\x1a\x18.bcr.v1.UnfreezeResponse\x124\n" +
 	"\x05Vouch\x12\x14.bcr.v1.VouchRequest\x1a\x15.bcr.v1.VouchResponse\x12=\n" +
 	"\bPinState\x12\x17.bcr.v1.PinStateRequest\x1a\x18.bcr.v1.PinStateResponse\x12I\n" +
-	"\fGetStateHash\x12\x1b.bcr.v1.GetStateHashRequest\x1a\x1c.bcr.v1.GetStateHashResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
+	"\fGetStateHash\x12\x1b.bcr.v1.GetStateHashRequest\x1a\x1c.bcr.v1.GetStateHashResponse\x12K\n" +
+	"\fStreamBackup\x12\x1b.bcr.v1.StreamBackupRequest\x1a\x1c.bcr.v1.StreamBackupResponse0\x01B1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
 var (
 	file_bcr_v1_admin_proto_rawDescOnce sync.Once
@@ -893,7 +1072,7 @@ func file_bcr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_admin_proto_rawDescData
 }
 
-var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_bcr_v1_admin_proto_goTypes = []any{
 	(*AddReplicaRequest)(nil),      // 0: bcr.v1.AddReplicaRequest
 	(*AddReplicaResponse)(nil),     // 1: bcr.v1.AddReplicaResponse
@@ -913,39 +1092,45 @@ var file_bcr_v1_admin_proto_goTypes = []any{
 	(*PinStateResponse)(nil),       // 15: bcr.v1.PinStateResponse
 	(*GetStateHashRequest)(nil),    // 16: bcr.v1.GetStateHashRequest
 	(*GetStateHashResponse)(nil),   // 17: bcr.v1.GetStateHashResponse
-	(*Replica)(nil),                // 18: bcr.v1.Replica
-	(*SweepQuorum)(nil),            // 19: bcr.v1.SweepQuorum
-	(*Limits)(nil),                 // 20: bcr.v1.Limits
-	(*AttestorSet)(nil),            // 21: bcr.v1.AttestorSet
+	(*StreamBackupRequest)(nil),    // 18: bcr.v1.StreamBackupRequest
+	(*StreamBackupResponse)(nil),   // 19: bcr.v1.StreamBackupResponse
+	(*BackupReport)(nil),           // 20: bcr.v1.BackupReport
+	(*Replica)(nil),                // 21: bcr.v1.Replica
+	(*SweepQuorum)(nil),            // 22: bcr.v1.SweepQuorum
+	(*Limits)(nil),                 // 23: bcr.v1.Limits
+	(*AttestorSet)(nil),            // 24: bcr.v1.AttestorSet
 }
 var file_bcr_v1_admin_proto_depIdxs = []int32{
-	18, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
-	19, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
-	20, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
-	21, // 3: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
-	0,  // 4: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
-	2,  // 5: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
-	4,  // 6: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
-	6,  // 7: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
-	8,  // 8: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
-	10, // 9: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
-	12, // 10: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
-	14, // 11: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
-	16, // 12: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
-	1,  // 13: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
-	3,  // 14: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
-	5,  // 15: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
-	7,  // 16: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
-	9,  // 17: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
-	11, // 18: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
-	13, // 19: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
-	15, // 20: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
-	17, // 21: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
-	13, // [13:22] is the sub-list for method output_type
-	4,  // [4:13] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	21, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
+	22, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
+	23, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
+	24, // 3: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
+	20, // 4: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
+	0,  // 5: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
+	2,  // 6: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
+	4,  // 7: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
+	6,  // 8: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
+	8,  // 9: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
+	10, // 10: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
+	12, // 11: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
+	14, // 12: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
+	16, // 13: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
+	18, // 14: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
+	1,  // 15: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
+	3,  // 16: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
+	5,  // 17: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
+	7,  // 18: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
+	9,  // 19: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
+	11, // 20: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
+	13, // 21: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
+	15, // 22: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
+	17, // 23: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
+	19, // 24: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
+	15, // [15:25] is the sub-list for method output_type
+	5,  // [5:15] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_admin_proto_init() }
@@ -960,7 +1145,7 @@ func file_bcr_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_admin_proto_rawDesc), len(file_bcr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -55,6 +55,9 @@ const (
 	// AdminServiceGetStateHashProcedure is the fully-qualified name of the AdminService's GetStateHash
 	// RPC.
 	AdminServiceGetStateHashProcedure = "/bcr.v1.AdminService/GetStateHash"
+	// AdminServiceStreamBackupProcedure is the fully-qualified name of the AdminService's StreamBackup
+	// RPC.
+	AdminServiceStreamBackupProcedure = "/bcr.v1.AdminService/StreamBackup"
 )
 
 // AdminServiceClient is a client for the bcr.v1.AdminService service.
@@ -74,6 +77,8 @@ type AdminServiceClient interface {
 	PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error)
 	// Hashes the answering replica's pinned state. It reads the whole state.
 	GetStateHash(context.Context, *v1.GetStateHashRequest) (*v1.GetStateHashResponse, error)
+	// Streams a backup that holds every write acknowledged before the call.
+	StreamBackup(context.Context, *v1.StreamBackupRequest) (*connect.ServerStreamForClient[v1.StreamBackupResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the bcr.v1.AdminService service. By default, it
@@ -141,6 +146,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("GetStateHash")),
 			connect.WithClientOptions(opts...),
 		),
+		streamBackup: connect.NewClient[v1.StreamBackupRequest, v1.StreamBackupResponse](
+			httpClient,
+			baseURL+AdminServiceStreamBackupProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("StreamBackup")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -155,6 +166,7 @@ type adminServiceClient struct {
 	vouch          *connect.Client[v1.VouchRequest, v1.VouchResponse]
 	pinState       *connect.Client[v1.PinStateRequest, v1.PinStateResponse]
 	getStateHash   *connect.Client[v1.GetStateHashRequest, v1.GetStateHashResponse]
+	streamBackup   *connect.Client[v1.StreamBackupRequest, v1.StreamBackupResponse]
 }
 
 // AddReplica calls bcr.v1.AdminService.AddReplica.
@@ -238,6 +250,11 @@ func (c *adminServiceClient) GetStateHash(ctx context.Context, req *v1.GetStateH
 	return nil, err
 }
 
+// StreamBackup calls bcr.v1.AdminService.StreamBackup.
+func (c *adminServiceClient) StreamBackup(ctx context.Context, req *v1.StreamBackupRequest) (*connect.ServerStreamForClient[v1.StreamBackupResponse], error) {
+	return c.streamBackup.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // AdminServiceHandler is an implementation of the bcr.v1.AdminService service.
 type AdminServiceHandler interface {
 	// Adds a learner, and promotes it to a voter once it has the log and the bodies.
@@ -255,6 +272,8 @@ type AdminServiceHandler interface {
 	PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error)
 	// Hashes the answering replica's pinned state. It reads the whole state.
 	GetStateHash(context.Context, *v1.GetStateHashRequest) (*v1.GetStateHashResponse, error)
+	// Streams a backup that holds every write acknowledged before the call.
+	StreamBackup(context.Context, *v1.StreamBackupRequest, *connect.ServerStream[v1.StreamBackupResponse]) error
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -318,6 +337,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("GetStateHash")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceStreamBackupHandler := connect.NewServerStreamHandlerSimple(
+		AdminServiceStreamBackupProcedure,
+		svc.StreamBackup,
+		connect.WithSchema(adminServiceMethods.ByName("StreamBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/bcr.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceAddReplicaProcedure:
@@ -338,6 +363,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServicePinStateHandler.ServeHTTP(w, r)
 		case AdminServiceGetStateHashProcedure:
 			adminServiceGetStateHashHandler.ServeHTTP(w, r)
+		case AdminServiceStreamBackupProcedure:
+			adminServiceStreamBackupHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -381,4 +408,8 @@ func (UnimplementedAdminServiceHandler) PinState(context.Context, *v1.PinStateRe
 
 func (UnimplementedAdminServiceHandler) GetStateHash(context.Context, *v1.GetStateHashRequest) (*v1.GetStateHashResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.GetStateHash is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) StreamBackup(context.Context, *v1.StreamBackupRequest, *connect.ServerStream[v1.StreamBackupResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.StreamBackup is not implemented"))
 }

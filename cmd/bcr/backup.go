@@ -1,0 +1,81 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/internal/backup"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func init() {
+	register(newBackupCommand)
+	register(newRestoreCommand)
+}
+
+func newBackupCommand() *cobra.Command {
+	var flags clusterFlags
+	command := &cobra.Command{
+		Use:     "backup FILE",
+		Short:   "Copy a running registry's state and bodies to FILE, or to standard output for -",
+		Example: "  bcr backup --genesis cluster/genesis.json --token-file cluster/operator.token registry.backup",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			token, err := flags.readToken()
+			if err != nil {
+				return err
+			}
+			registry, err := flags.newClient()
+			if err != nil {
+				return err
+			}
+			defer registry.Close()
+			var report *bcrv1.BackupReport
+			err = writeOutput(command, arguments[0], func(output io.Writer) (err error) {
+				report, err = backup.Download(command.Context(), registry, token, output)
+				return err
+			})
+			if err != nil || arguments[0] == standardStreamPath {
+				return err
+			}
+			return printResult(command, report, "Saved "+formatBackupReport(report))
+		},
+	}
+	flags.bind(command)
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	var config backup.RestoreConfig
+	command := &cobra.Command{
+		Use:   "restore --dir DIRECTORY FILE",
+		Short: "Restore a backup into a new cluster directory, in a new registry epoch",
+		Example: `  bcr init --dir restored --source source.json --hosts bcr1,bcr2,bcr3,bcr4,bcr5
+  bcr restore --dir restored registry.backup`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config.Path, config.Epoch = arguments[0], cmp.Or(config.Epoch, uint64(time.Now().Unix()))
+			report, err := backup.Restore(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			return printResult(command, report, "Restored "+formatBackupReport(report))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar((*string)(&config.Layout), "dir", "", "cluster `directory` from bcr init whose replicas have never run (required)")
+	flags.Uint64Var(&config.Epoch, "epoch", 0, "new registry `epoch`, above every earlier one (default: the Unix time)")
+	flags.BoolVar(&config.FirstReplicaOnly, "first-replica-only", false, "fill only the first replica's data directory, which you copy to the others")
+	requireFlags(command, "dir")
+	bindJSONFlag(command)
+	return command
+}
+
+func formatBackupReport(report *bcrv1.BackupReport) string {
+	return fmt.Sprintf("registry %s in epoch %d at commit index %d: %d claims, of which %d are open",
+		report.GetRegistryId(), report.GetRegistryEpoch(), report.GetCommitIndex(), report.GetClaimCount(), report.GetOpenClaimCount())
+}
