@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
@@ -191,4 +192,17 @@ func FuzzDecodeSegment(f *testing.F) {
 		log, _ := replayed.buildLog()
 		require.True(t, log.Contains(log.GetLast()))
 	})
+}
+
+// BenchmarkOpen reads the largest log that a replica retains, as an idle and as a busy cluster write it.
+func BenchmarkOpen(b *testing.B) {
+	for _, dataBytes := range []int{16, 1024} {
+		b.Run(fmt.Sprint("entry_bytes=", dataBytes), func(b *testing.B) {
+			disk := vfs.NewMem()
+			writeRecords(b, disk, (128<<20)/(dataBytes+entryOverheadBytes), dataBytes)
+			for b.Loop() {
+				openLog(b, disk)
+			}
+		})
+	}
 }

@@ -120,7 +120,8 @@ func New(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.published.Store(&publication{status: r.core.GetStatus(), superseded: make(chan struct{})})
+	r.published.Store(&publication{superseded: make(chan struct{})})
+	r.publish(r.core.GetStatus())
 	r.metrics = newMetrics(config.Registerer, r.GetStatus)
 	r.environment.registerHandlers()
 	return r, nil

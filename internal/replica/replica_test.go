@@ -48,7 +48,10 @@ func TestReplicaWithoutQuorumRefuses(t *testing.T) {
 	cluster := startCluster(t, 3, 3)
 	cluster.replicas[1].stop()
 	cluster.replicas[2].stop()
-	require.Eventually(t, func() bool { return cluster.replicas[3].GetStatus().Refusal != nil }, testTimeout, time.Millisecond)
+	ctx, cancel := cluster.replicas[3].CancelOnRefusal(t.Context())
+	defer cancel()
+	require.Eventually(t, func() bool { return ctx.Err() != nil }, testTimeout, time.Millisecond)
+	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(context.Cause(ctx)))
 
 	_, err := cluster.replicas[3].Propose(t.Context(), replica.PriorityRefutation, []byte("refused"))
 	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(err))

@@ -11,6 +11,9 @@ import (
 type publication struct {
 	status     Status
 	superseded chan struct{}
+	// readiness is shared by consecutive publications without a refusal, and is cancelled by the next refusal.
+	readiness    context.Context
+	endReadiness context.CancelCauseFunc
 }
 
 // GetStatus returns the status after the last batch of events. It costs one atomic load.
@@ -23,6 +26,18 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 			r.config.ID, r.GetStatus().AppliedIndex, index)
 	}
 	return nil
+}
+
+// CancelOnRefusal returns a copy of ctx that ends once the replica refuses requests, with that refusal as its cause.
+// Work that precedes a proposal uses it to fail as promptly as Propose would.
+func (r *Replica) CancelOnRefusal(ctx context.Context) (context.Context, context.CancelFunc) {
+	readiness := r.published.Load().readiness
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(readiness, func() { cancel(context.Cause(readiness)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
 }
 
 func (r *Replica) waitForStatus(ctx context.Context, isExpected func(Status) bool) error {
@@ -44,10 +59,19 @@ func (r *Replica) waitForStatus(ctx context.Context, isExpected func(Status) boo
 // publish runs on the event loop.
 func (r *Replica) publish(status Status) {
 	previous := r.published.Load()
-	if summarizeStatus(status) != summarizeStatus(previous.status) {
-		r.published.Store(&publication{status: status, superseded: make(chan struct{})})
-		close(previous.superseded)
+	if summarizeStatus(status) == summarizeStatus(previous.status) {
+		return
 	}
+	next := *previous
+	next.status, next.superseded = status, make(chan struct{})
+	if next.readiness == nil || next.readiness.Err() != nil {
+		next.readiness, next.endReadiness = context.WithCancelCause(context.Background())
+	}
+	if status.Refusal != nil {
+		next.endReadiness(status.Refusal)
+	}
+	r.published.Store(&next)
+	close(previous.superseded)
 }
 
 // statusSummary is a comparable form of a Status. The membership changes only with the applied index.
