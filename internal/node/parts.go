@@ -42,6 +42,7 @@ type node struct {
 
 	metrics   *prometheus.Registry
 	listener  net.Listener
+	probe     listenerProbe
 	transport *transport.Transport
 	state     *registry.Store
 	bodies    *bodysync.Syncer
@@ -93,6 +94,7 @@ func (n *node) openListener() error {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
 	n.closers = append(n.closers, n.listener)
+	n.probe.address = n.listener.Addr().String()
 	return nil
 }
 
@@ -158,8 +160,8 @@ func (n *node) openServer() (err error) {
 	n.replica, err = replica.New(replica.Config{
 		ID: n.identity.ID, InitialMembers: members, FS: n.config.FS, Directory: n.getPath(logDirectory),
 		StateMachine: n.state, Transport: n.transport, Bodies: n.bodies,
-		IsAcceptingRefutations: classes.IsAcceptingRefutations, ElectionTimeout: n.config.ElectionTimeout,
-		Logger: n.config.Logger, Registerer: n.metrics,
+		IsAcceptingRefutations: func() bool { return n.probe.isServing.Load() && classes.IsAcceptingRefutations() },
+		ElectionTimeout:        n.config.ElectionTimeout, Logger: n.config.Logger, Registerer: n.metrics,
 	})
 	if err != nil {
 		return fmt.Errorf("open the log: %w", err)

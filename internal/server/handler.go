@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -21,7 +22,7 @@ import (
 func (s *Server) Register(mux *http.ServeMux) {
 	options := connect.WithHandlerOptions(
 		httpserver.WithDefaults(maxClaimRequestBytes),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(releaseDecodingWorker), connect.UnaryInterceptorFunc(s.metrics.observeUnary)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.scheduleCodec), connect.UnaryInterceptorFunc(s.metrics.observeUnary)),
 		// Admission charges the bytes on the wire, so a request must not expand after it.
 		connect.WithCompression("gzip", nil, nil),
 	)
@@ -40,6 +41,8 @@ func (s *Server) registerService(mux *http.ServeMux, service protoreflect.Servic
 		mux.HandleFunc(procedure, func(writer http.ResponseWriter, request *http.Request) {
 			if refusal := s.serveRoute(target, writer, request); refusal != nil {
 				s.metrics.countRequest(procedure, refusal)
+				// On HTTP/1.1, net/http reads a small unread body before it responds, without a timeout.
+				_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(admission.StallTimeout))
 				_ = errorWriter.Write(writer, request, apierror.ToConnect(refusal)) // It fails if the client has gone.
 			}
 		})
@@ -78,6 +81,9 @@ func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *
 			return err
 		}
 	}
+	if request.Method == http.MethodGet {
+		writer.Header().Set("Cache-Control", "no-store") // A cached read would not be linearizable.
+	}
 	if len(body) > maxUnscheduledDecodeBytes {
 		exchange.AcquireWorker(s.config.Classes.bulkReads.workers)
 	}
@@ -93,11 +99,18 @@ func getExchange(ctx context.Context) *admission.Exchange {
 	return ctx.Value(exchangeKey{}).(*admission.Exchange)
 }
 
-// releaseDecodingWorker relies on Connect calling unary interceptors after it has decoded the request.
-func releaseDecodingWorker(next connect.UnaryFunc) connect.UnaryFunc {
+// scheduleCodec keeps the decoding of large requests and the encoding of large responses on the bulk workers.
+// Connect calls a unary interceptor after it has decoded the request, and before it encodes the response.
+func (s *Server) scheduleCodec(next connect.UnaryFunc) connect.UnaryFunc {
+	bulkReads := s.config.Classes.bulkReads
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		getExchange(ctx).ReleaseWorker()
-		return next(ctx, request)
+		exchange := getExchange(ctx)
+		exchange.ReleaseWorker()
+		response, err := next(ctx, request)
+		if err == nil && s.config.Classes.getClass(request.Spec().Procedure) == bulkReads {
+			exchange.AcquireWorker(bulkReads.workers)
+		}
+		return response, err
 	}
 }
 

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/wait"
+)
+
+const (
+	probeInterval = 200 * time.Millisecond
+	probeTimeout  = 300 * time.Millisecond
+)
+
+// listenerProbe connects to the replica's own client listener, as a refuter would. A listener at its connection
+// limit, or a process without file descriptors, sheds refutations before any handler can count them.
+type listenerProbe struct {
+	address   string
+	isServing atomic.Bool
+}
+
+func (p *listenerProbe) run(ctx context.Context) {
+	for p.poll(); wait.Sleep(ctx, probeInterval) == nil; {
+		p.poll()
+	}
+}
+
+func (p *listenerProbe) poll() { p.isServing.Store(p.connect() == nil) }
+
+// connect sends no request. The server closes such a connection once it has accepted it, with or without TLS.
+func (p *listenerProbe) connect() error {
+	connection, err := net.DialTimeout("tcp", p.address, probeTimeout)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if err := connection.SetDeadline(time.Now().Add(probeTimeout)); err != nil {
+		return err
+	}
+	if err := connection.(*net.TCPConn).CloseWrite(); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, connection)
+	return err
+}

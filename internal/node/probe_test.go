@@ -1,0 +1,26 @@
+package node
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/netutil"
+)
+
+func TestProbeFailsWhileTheListenerIsAtItsConnectionLimit(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Listener = netutil.LimitListener(server.Listener, 1)
+	server.StartTLS()
+	defer server.Close()
+	probe := &listenerProbe{address: server.Listener.Addr().String()}
+
+	idle, err := net.Dial("tcp", probe.address)
+	require.NoError(t, err)
+	require.Error(t, probe.connect())
+	require.NoError(t, idle.Close())
+	require.Eventually(t, func() bool { return probe.connect() == nil }, time.Minute, time.Millisecond)
+}
