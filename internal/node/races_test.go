@@ -1,16 +1,19 @@
 package node_test
 
 import (
+	"crypto/ecdsa"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -80,15 +83,13 @@ func TestOneRequestSentToEveryReplicaTakesEffectOnce(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	request, _ := cluster.draftClaim(externalHistory).sign()
-	transfer := claim.Transfer{Authorization: cluster.newAuthorization(cluster.key), Recipient: common.HexToAddress(testPayee), Amount: 7}
-	signature, err := transfer.Sign(cluster.key)
-	require.NoError(t, err)
+	transfer := cluster.signTransfer(cluster.key, 7)
 	var commitIndexes [10][2]uint64
 	runConcurrently(len(commitIndexes), func(i int) {
 		sender := cluster.newClientFrom(i)
 		sealed, err := sender.SubmitClaim(t.Context(), request)
 		assert.NoError(t, err)
-		moved, err := sender.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{Transfer: transfer.ToProto(), Signature: signature.Hex()})
+		moved, err := sender.SubmitTransfer(t.Context(), transfer)
 		assert.NoError(t, err)
 		commitIndexes[i] = [2]uint64{sealed.GetCommitIndex(), moved.GetCommitIndex()}
 	})
@@ -98,7 +99,7 @@ func TestOneRequestSentToEveryReplicaTakesEffectOnce(t *testing.T) {
 	require.EqualValues(t, testBond, cluster.getSupply().GetEscrowed())
 	balance, err := cluster.client.GetBalance(t.Context(), &bcrv1.GetBalanceRequest{Account: testPayee})
 	require.NoError(t, err)
-	require.Equal(t, transfer.Amount, balance.GetAvailable())
+	require.Equal(t, transfer.GetTransfer().GetAmount(), balance.GetAvailable())
 }
 
 func TestTwoClaimsOnFundsForOne(t *testing.T) {
@@ -117,6 +118,27 @@ func TestTwoClaimsOnFundsForOne(t *testing.T) {
 		require.ElementsMatch(t, []apierror.Reason{0, apierror.InsufficientFunds}, reasons)
 	}
 	require.EqualValues(t, 10*testBond, cluster.getSupply().GetEscrowed())
+}
+
+func TestOverdrawnTransferStaysRefusedOnceTheAccountIsFunded(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	key := cluster.fundAccount(1)
+	request := cluster.signTransfer(key, 2)
+	for range 2 {
+		_, err := cluster.client.SubmitTransfer(t.Context(), request)
+		requireReason(t, apierror.InsufficientFunds, err)
+		require.True(t, apierror.From(err).Stored)
+		_, err = client.NewAccount(cluster.client, cluster.key).Transfer(t.Context(), crypto.PubkeyToAddress(key.PublicKey), 10)
+		require.NoError(t, err)
+	}
+}
+
+func (c *testCluster) signTransfer(key *ecdsa.PrivateKey, amount uint64) *bcrv1.SubmitTransferRequest {
+	transfer := claim.Transfer{Authorization: c.newAuthorization(key), Recipient: common.HexToAddress(testPayee), Amount: amount}
+	signature, err := transfer.Sign(key)
+	require.NoError(c.t, err)
+	return &bcrv1.SubmitTransferRequest{Transfer: transfer.ToProto(), Signature: signature.Hex()}
 }
 
 func TestRetriesAcrossLeaderChangesSealOnce(t *testing.T) {

@@ -124,7 +124,7 @@ func (s *Server) simulate(ctx context.Context, write unbondedWrite) (result regi
 			simulated, changesState, err = view.Simulate(write.command)
 			return err
 		})
-		if err != nil {
+		if err != nil || changesState { // An overdraft changes the state too, because apply stores it.
 			return simulated, err
 		}
 		return splitResult(simulated)

@@ -83,7 +83,7 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 	defer view.Release()
 	firstSequence, endSequence := previous.nextSequence, view.ClaimCount()+1
 	if previous.err != nil || firstSequence > endSequence || endSequence-firstSequence > maxLiveBacklog {
-		firstSequence = endSequence
+		firstSequence, f.announcedIndex = endSequence, view.CommitIndex()
 	}
 	if batch, err = readSweepBatch(view, firstSequence, endSequence); err != nil {
 		return nil, nil, err
