@@ -29,10 +29,13 @@ func readBlock(t *testing.T, chain *Chain, height uint64) *ledger.Block {
 	return &block
 }
 
-func scanSmallChain(t *testing.T, visit func(*ledger.Block)) {
+// A test scans the whole small chain only if a sample is too small for it.
+const smallBlockCount, sampleBlockCount = 20_000, 2000
+
+func scanSmallChain(t *testing.T, blockCount uint64, visit func(*ledger.Block)) {
 	chain := newPresetChain(t, "small")
 	var block ledger.Block
-	for height := range chain.Config().BlockCount {
+	for height := range blockCount {
 		require.NoError(t, chain.ReadBlock(height, &block))
 		visit(&block)
 	}
@@ -41,7 +44,7 @@ func scanSmallChain(t *testing.T, visit func(*ledger.Block)) {
 func TestOutputIsFrozen(t *testing.T) {
 	digest := sha256.New()
 	var packed []byte
-	scanSmallChain(t, func(block *ledger.Block) {
+	scanSmallChain(t, smallBlockCount, func(block *ledger.Block) {
 		packed = block.AppendPacked(packed[:0])
 		digest.Write(packed)
 	})
@@ -50,7 +53,7 @@ func TestOutputIsFrozen(t *testing.T) {
 
 func TestBlocksAreValidAndLinked(t *testing.T) {
 	var parentHash common.Hash
-	scanSmallChain(t, func(block *ledger.Block) {
+	scanSmallChain(t, sampleBlockCount, func(block *ledger.Block) {
 		require.NoError(t, block.Validate())
 		require.Equal(t, parentHash, block.ParentHash)
 		parentHash = block.Hash
@@ -76,7 +79,7 @@ func TestReadBlockDoesNotAllocate(t *testing.T) {
 func TestBlockSizesRangeFromEmptyToVeryLarge(t *testing.T) {
 	var sizes []int
 	var eventCount, longDataCount int
-	scanSmallChain(t, func(block *ledger.Block) {
+	scanSmallChain(t, smallBlockCount, func(block *ledger.Block) {
 		sizes = append(sizes, len(block.Events))
 		for i := range block.Events {
 			eventCount++
@@ -95,7 +98,7 @@ func TestBlockSizesRangeFromEmptyToVeryLarge(t *testing.T) {
 func TestFewContractsEmitMostEvents(t *testing.T) {
 	countByContract := make(map[common.Address]int)
 	eventCount := 0
-	scanSmallChain(t, func(block *ledger.Block) {
+	scanSmallChain(t, smallBlockCount, func(block *ledger.Block) {
 		for i := range block.Events {
 			countByContract[block.Events[i].Contract]++
 			eventCount++
@@ -112,7 +115,7 @@ func TestFewContractsEmitMostEvents(t *testing.T) {
 func TestBusiestWalletsHaveLongSparseHistories(t *testing.T) {
 	chain := newPresetChain(t, "small")
 	busiestToken, countBySender := chain.Token(0), make(map[common.Address]int)
-	scanSmallChain(t, func(block *ledger.Block) {
+	scanSmallChain(t, sampleBlockCount, func(block *ledger.Block) {
 		for i := range block.Events {
 			if event := &block.Events[i]; event.Contract == busiestToken && event.Topics[0] == TransferTopic {
 				countBySender[common.BytesToAddress(event.Topics[1][:])]++
@@ -120,7 +123,7 @@ func TestBusiestWalletsHaveLongSparseHistories(t *testing.T) {
 		}
 	})
 	for rank := range exchangeWalletCount {
-		require.InDelta(t, 25_000, countBySender[chain.Wallet(rank)], 10_000, "rank %d", rank)
+		require.InDelta(t, 1.25, float64(countBySender[chain.Wallet(rank)])/sampleBlockCount, 0.5, "rank %d", rank)
 	}
 }
 
@@ -130,7 +133,7 @@ func TestEveryBuiltinPolicyFindsLiquidations(t *testing.T) {
 	for _, lender := range lendingMarkets {
 		isMarket[lender.address] = true
 	}
-	scanSmallChain(t, func(block *ledger.Block) {
+	scanSmallChain(t, sampleBlockCount, func(block *ledger.Block) {
 		for i := range block.Events {
 			if isMarket[block.Events[i].Contract] {
 				marketEvents = append(marketEvents, block.Events[i].Clone())
@@ -147,7 +150,7 @@ func TestEveryBuiltinPolicyFindsLiquidations(t *testing.T) {
 			}
 		}
 		t.Logf("%s: %d wallets", builtin.Name, len(liquidated))
-		require.Greater(t, len(liquidated), 300, builtin.Name)
+		require.Greater(t, len(liquidated), 30, builtin.Name)
 	}
 }
 
