@@ -122,7 +122,9 @@ func (s *Server) sealWithExternalBody(ctx context.Context, seal *registry.Seal, 
 	for range maxSealAttempts {
 		status := s.config.Replica.GetStatus()
 		seal.Term, seal.ConfigurationIndex = status.AppliedTerm, status.Membership.Index
-		seal.KeepUntilIndex, err = s.config.Bodies.Replicate(ctx, seal.ID, body, status.Membership.GetVoters())
+		writeCtx, cancel := s.config.Replica.CancelOnRefusal(ctx)
+		seal.KeepUntilIndex, err = s.config.Bodies.Replicate(writeCtx, seal.ID, body, status.Membership.GetVoters())
+		cancel()
 		if err != nil {
 			break
 		}
