@@ -20,7 +20,10 @@ const (
 	statusRefuted = bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
 	statusVoid    = bcrv1.ClaimStatus_CLAIM_STATUS_VOID
 
-	maxConcurrentRefutations = 32
+	// A watcher with an early rank for a claim is one of its primary refuters, and any other is a backup. Backups
+	// have few slots: when refutations are slow, all watchers reach their delay, and would slow them further.
+	maxPrimaryRefutations = 32
+	maxBackupRefutations  = 1
 	// evidenceDelayFactor stretches the stagger for evidence, which has no deadline.
 	evidenceDelayFactor = 10
 )
@@ -28,16 +31,21 @@ const (
 // dispute is the work on one claim for which an index counts more events than the claim has members.
 type dispute struct {
 	*watcher
-	task    *task
-	sealed  sealedClaim
-	surplus uint64
+	task     *task
+	sealed   sealedClaim
+	surplus  uint64
+	isBackup bool
 }
 
 // resolve retries until the claim is settled and its omissions are stored. A surplus that cannot be proven is
 // never taken for a complete claim, since the source may be withholding the proof.
 func (d *dispute) resolve(ctx context.Context) error {
 	delay := d.stagger.getDelay(d.sealed.Sequence)
-	if err := d.retry(ctx, delay, d.refuteSlots, d.refute); err != nil {
+	slots := d.primarySlots
+	if d.isBackup = delay > maxPrimaryDelay; d.isBackup {
+		slots = d.backupSlots
+	}
+	if err := d.retry(ctx, delay, slots, d.refute); err != nil {
 		return err
 	}
 	if d.needsEvidence() {
@@ -92,7 +100,7 @@ func (d *dispute) refute(ctx context.Context) error {
 		return err
 	}
 	d.backlog.setStatus(d.sealed.Sequence, statusRefuted)
-	d.stagger.recordWin()
+	d.stagger.recordWin(d.isBackup)
 	d.metrics.wonRefutations.Inc()
 	d.Logger.Info("refuted a claim", "claim_id", finder.claimID, "omitted", ledger.PositionFromProto(proofs[0].GetEvent().GetPosition()))
 	return nil

@@ -84,10 +84,7 @@ func (f *fakeSource) ProveEvents(_ context.Context, request *bcrv1.ProveEventsRe
 	return response, nil
 }
 
-const (
-	feedInterval  = 10 * time.Millisecond
-	commitLatency = 10 * time.Millisecond
-)
+const feedInterval = 10 * time.Millisecond
 
 type fakeClaim struct {
 	record    claim.SweepRecord
@@ -97,9 +94,10 @@ type fakeClaim struct {
 
 // fakeRegistry seals the claim with sequence n at commit index n.
 type fakeRegistry struct {
-	checkpoint ledger.Checkpoint
-	filter     *claim.Filter
-	designated string
+	checkpoint    ledger.Checkpoint
+	filter        *claim.Filter
+	designated    string
+	commitLatency time.Duration
 
 	mutex           sync.Mutex
 	epoch           uint64
@@ -163,7 +161,7 @@ func (f *fakeRegistry) Refute(_ context.Context, request *bcrv1.RefuteRequest) (
 	if err != nil {
 		return nil, err
 	}
-	time.Sleep(commitLatency)
+	time.Sleep(f.commitLatency)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.claims[sequence-1].status != statusOpen {

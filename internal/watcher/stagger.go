@@ -12,6 +12,8 @@ import (
 
 const (
 	staggerStep = 15 * time.Millisecond
+	// maxPrimaryDelay is the delay of a watcher that expects eight others to rank earlier.
+	maxPrimaryDelay = 4 * staggerStep
 	// immediateWatcherCount is the expected number of watchers that refute a claim without a delay.
 	immediateWatcherCount = 2
 	// initialWatcherCount and maxWatcherCount are the first and the largest estimate of the number of watchers.
@@ -57,8 +59,12 @@ func (s *stagger) getDelay(sequence uint64) time.Duration {
 	return time.Duration(level * level * float64(staggerStep))
 }
 
-func (s *stagger) recordWin() {
+// recordWin counts a win. A backup wins only if the earlier ranks are absent, so its win halves the estimate.
+func (s *stagger) recordWin(isBackup bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if isBackup {
+		s.winCount = min(2*s.winCount, s.disputeCount)
+	}
 	s.winCount++
 }

@@ -64,7 +64,8 @@ type watcher struct {
 	stagger      *stagger
 	metrics      watcherMetrics
 	group        *errgroup.Group
-	refuteSlots  *semaphore.Weighted
+	primarySlots *semaphore.Weighted
+	backupSlots  *semaphore.Weighted
 	evidenceSlot *semaphore.Weighted
 	warnings     rate.Sometimes
 }
@@ -96,7 +97,8 @@ func runEpoch(ctx context.Context, config Config, start cursor) error {
 		stagger:      newStagger(config.Payee),
 		metrics:      config.Metrics.bindWatcher(config.Payee),
 		group:        group,
-		refuteSlots:  semaphore.NewWeighted(maxConcurrentRefutations),
+		primarySlots: semaphore.NewWeighted(maxPrimaryRefutations),
+		backupSlots:  semaphore.NewWeighted(maxBackupRefutations),
 		evidenceSlot: semaphore.NewWeighted(1),
 		warnings:     rate.Sometimes{Interval: warningInterval},
 	}
