@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wuyan-lending/bcr/internal/harness"
+	"github.com/wuyan-lending/bcr/internal/harness/affinity"
+	"github.com/wuyan-lending/bcr/internal/harness/load"
+	"github.com/wuyan-lending/bcr/internal/harness/parallel"
+	"github.com/wuyan-lending/bcr/internal/wait"
+)
+
+const (
+	mixedWriterCount = 256
+	bulkWriterCount  = 16
+	// Each small put stands for a refutation, and each read value for a verdict.
+	smallPutRate   = 100
+	smallValueSize = 256
+	keyCount       = 2_000_000
+	// putsPerTransaction is below etcd's limit of 128 operations, and divides keyCount.
+	putsPerTransaction = 125
+	errorBackoff       = 10 * time.Millisecond
+)
+
+type report struct {
+	// Submissions stores the requests of the standard mix, and Bodies only their compressed members.
+	Submissions throughput `json:"submissions"`
+	Bodies      throughput `json:"compressed_bodies"`
+	// The bulk figures are the same for claims of 10,000 members.
+	BulkSubmissions bulkResult `json:"bulk_submissions"`
+	BulkBodies      bulkResult `json:"bulk_compressed_bodies"`
+	Gets            throughput `json:"linearizable_gets"`
+}
+
+// throughput is the result of a closed loop, with no latency limit and no failure: an upper bound on capacity.
+type throughput struct {
+	RequestsPerSecond float64 `json:"requests_per_second"`
+	ErrorCount        int64   `json:"error_count"`
+}
+
+type bulkResult struct {
+	throughput
+	SmallPutLatency harness.Latency `json:"small_put_latency_ms"`
+}
+
+type benchmark struct {
+	workloadDirectory, dataDirectory string
+	duration                         time.Duration
+	coresPerNode                     int
+	report                           report
+}
+
+func (b *benchmark) run(ctx context.Context) error {
+	cores, err := affinity.Assign(nodeCount, b.coresPerNode)
+	if err != nil {
+		return err
+	}
+	mixed, err := prepareValues(ctx, filepath.Join(b.workloadDirectory, "peak.json"), mixedClaimCount)
+	if err != nil {
+		return err
+	}
+	bulk, err := prepareValues(ctx, filepath.Join(b.workloadDirectory, "bulk.json"), bulkClaimCount)
+	if err != nil {
+		return err
+	}
+	if _, err := cores.PinCurrentProcess(); err != nil {
+		return err
+	}
+	for _, measure := range []func(*cluster){
+		func(nodes *cluster) { b.report.Submissions = b.measurePuts(ctx, nodes, mixedWriterCount, mixed.submissions) },
+		func(nodes *cluster) { b.report.Bodies = b.measurePuts(ctx, nodes, mixedWriterCount, mixed.bodies) },
+		func(nodes *cluster) { b.report.BulkSubmissions = b.measureBulk(ctx, nodes, bulk.submissions) },
+		func(nodes *cluster) { b.report.BulkBodies = b.measureBulk(ctx, nodes, bulk.bodies) },
+		func(nodes *cluster) { b.report.Gets, err = b.measureGets(ctx, nodes) },
+	} {
+		if err := b.runOnNewCluster(ctx, cores, measure); err != nil {
+			return err
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (b *benchmark) runOnNewCluster(ctx context.Context, cores affinity.Assignment, measure func(*cluster)) error {
+	directory, err := os.MkdirTemp(b.dataDirectory, "etcd-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	var nodes cluster
+	defer nodes.stop()
+	if err := nodes.start(ctx, directory, cores); err != nil {
+		return err
+	}
+	measure(&nodes)
+	return nil
+}
+
+func (b *benchmark) runClosedLoop(ctx context.Context, workerCount int, send func(index int) error) throughput {
+	var startedCount, errorCount atomic.Int64
+	start := time.Now()
+	load.RunConcurrently(workerCount, func(int) {
+		for time.Since(start) < b.duration && ctx.Err() == nil {
+			if send(int(startedCount.Add(1))) != nil {
+				errorCount.Add(1)
+				_ = wait.Sleep(ctx, errorBackoff) // The loop's condition checks ctx.
+			}
+		}
+	})
+	return throughput{float64(startedCount.Load()-errorCount.Load()) / time.Since(start).Seconds(), errorCount.Load()}
+}
+
+// measurePuts uses ascending keys, which are the best case for etcd's index.
+func (b *benchmark) measurePuts(ctx context.Context, nodes *cluster, writerCount int, values []string) throughput {
+	return b.runClosedLoop(ctx, writerCount, func(index int) error {
+		_, err := nodes.getClient(index).Put(ctx, fmt.Sprintf("claim/%016x", index), values[index%len(values)])
+		return err
+	})
+}
+
+// measureBulk sends open-loop small puts during bulk puts. A put that fails counts with the time until it failed.
+func (b *benchmark) measureBulk(ctx context.Context, nodes *cluster, values []string) bulkResult {
+	bulkThroughput := make(chan throughput)
+	go func() { bulkThroughput <- b.measurePuts(ctx, nodes, bulkWriterCount, values) }()
+	schedule := load.Schedule{Start: time.Now(), Rate: smallPutRate, RequestCount: int(smallPutRate * b.duration.Seconds())}
+	latencies := make([]time.Duration, schedule.RequestCount)
+	schedule.Run(ctx, func(index int, scheduled time.Duration) {
+		_, _ = nodes.getClient(index).Do(ctx, newSmallPut(index))
+		latencies[index] = time.Since(schedule.Start) - scheduled
+	})
+	return bulkResult{<-bulkThroughput, harness.SummarizeLatency(latencies)}
+}
+
+func newSmallPut(keyIndex int) clientv3.Op {
+	return clientv3.OpPut(strconv.Itoa(keyIndex), string(slices.Repeat([]byte{1}, smallValueSize)))
+}
+
+func (b *benchmark) measureGets(ctx context.Context, nodes *cluster) (throughput, error) {
+	err := parallel.ForEach(ctx, keyCount/putsPerTransaction, func(index int) error {
+		puts := make([]clientv3.Op, putsPerTransaction)
+		for i := range puts {
+			puts[i] = newSmallPut(index*putsPerTransaction + i)
+		}
+		_, err := nodes.getClient(index).Txn(ctx).Then(puts...).Commit()
+		return err
+	})
+	if err != nil {
+		return throughput{}, fmt.Errorf("store %d keys: %w", keyCount, err)
+	}
+	return b.runClosedLoop(ctx, load.BenchmarkReaderCount, func(index int) error {
+		_, err := nodes.getClient(index).Get(ctx, strconv.Itoa(rand.IntN(keyCount)))
+		return err
+	}), nil
+}
