@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -13,9 +14,12 @@ import (
 const (
 	// lookaheadBytes is about how much is encoded ahead of the partition being written. The partition of a very busy
 	// address takes far longer than the others, and the workers continue meanwhile.
-	lookaheadBytes = 3 << 30
+	lookaheadBytes = 1 << 30
 	// releaseInterval is the number of output bytes after which a merge unmaps the input pages that it has read.
 	releaseInterval = 256 << 20
+	// maxRetainedLists bounds the buffers that a worker keeps. Every worker meets a very busy address sooner or later,
+	// and would otherwise hold hundreds of megabytes from then on.
+	maxRetainedLists = 1 << 19
 )
 
 // merger combines segments of adjacent height ranges into one.
@@ -25,6 +29,7 @@ type merger struct {
 	keys    []*listKey
 	// outputKeyIDs maps the key ids of each input to those of the output.
 	outputKeyIDs [][]uint32
+	encodedBytes atomic.Int64
 }
 
 // partitionJob asks a worker for one partition. result has capacity 1.
@@ -127,7 +132,7 @@ func (m *merger) writeSegment(ctx context.Context, output io.Writer, workerCount
 		workers.Go(func() { cancel(m.newWorker().runJobs(ctx, jobs)) })
 	}
 	encoder := segmentEncoder{output: output}
-	var startedCount, releasedSize uint64
+	var startedCount uint64
 	for writtenCount := range partitionCount {
 		for ; startedCount < min(partitionCount, writtenCount+lookaheadCount); startedCount++ {
 			job := partitionJob{startedCount, make(chan encodedPartition, 1)}
@@ -140,12 +145,6 @@ func (m *merger) writeSegment(ctx context.Context, output io.Writer, workerCount
 		case encoded := <-(<-pending).result:
 			if err := encoder.addPartition(encoded); err != nil {
 				return err
-			}
-		}
-		if encoder.size-releasedSize >= releaseInterval {
-			releasedSize = encoder.size
-			for _, input := range m.inputs {
-				input.advise(unix.MADV_DONTNEED)
 			}
 		}
 		onProgress.report(Progress{PhaseMerge, writtenCount + 1, partitionCount})
@@ -194,9 +193,23 @@ func (w *mergeWorker) runJobs(ctx context.Context, jobs <-chan partitionJob) err
 		if err := w.mergePartition(job.partitionIndex); err != nil {
 			return err
 		}
-		job.result <- w.encoder.finishPartition()
+		encoded := w.encoder.finishPartition()
+		job.result <- encoded
+		w.releaseInputPages(int64(len(encoded.data)))
+		if cap(w.lists) > maxRetainedLists {
+			w = w.newWorker()
+		}
 	}
 	return nil
+}
+
+// releaseInputPages counts an encoded partition, and keeps the mapped inputs from accumulating in the resident set.
+func (m *merger) releaseInputPages(partitionBytes int64) {
+	if m.encodedBytes.Add(partitionBytes)%releaseInterval < partitionBytes {
+		for _, input := range m.inputs {
+			input.advise(unix.MADV_DONTNEED)
+		}
+	}
 }
 
 func (w *mergeWorker) mergePartition(partitionIndex uint64) error {
