@@ -74,7 +74,7 @@ type Config struct {
 	// Transport gets its handlers and peer addresses from the replica.
 	Transport *transport.Transport
 	Bodies    Bodies
-	// IsAcceptingRefutations is polled every 10 ms by the event loop and must not block.
+	// IsAcceptingRefutations is polled at least every 50 ms by the event loop and must not block.
 	IsAcceptingRefutations func() bool
 	// ElectionTimeout defaults to DefaultElectionTimeout.
 	ElectionTimeout time.Duration
@@ -148,8 +148,8 @@ func (r *Replica) Run(ctx context.Context) error {
 }
 
 func (r *Replica) runEventLoop(ctx context.Context) {
-	ticker := time.NewTicker(core.TimerInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	flushTimer := time.NewTimer(0)
 	defer flushTimer.Stop()
 	for {
@@ -159,7 +159,7 @@ func (r *Replica) runEventLoop(ctx context.Context) {
 			return
 		case event := <-r.events:
 			event()
-		case <-ticker.C:
+		case <-timer.C:
 			isTimerDue = true
 		case <-flushTimer.C:
 		}
@@ -168,7 +168,7 @@ func (r *Replica) runEventLoop(ctx context.Context) {
 			(<-r.events)()
 		}
 		if isTimerDue {
-			r.core.HandleTimer()
+			timer.Reset(r.core.HandleTimer())
 		}
 		if delay := r.core.Flush(); delay != 0 {
 			flushTimer.Reset(delay)

@@ -59,7 +59,7 @@ func (h *host) start() {
 	})
 	require.NoError(c.t, err)
 	started.status = started.core.GetStatus()
-	c.repeat(func() time.Duration { return core.TimerInterval + c.drawDuration(100*time.Microsecond) }, started.fireTimer)
+	started.fireTimer()
 }
 
 // kill ends the process. The page cache survives, and the peers see their connections close.

@@ -53,11 +53,8 @@ func (p *process) runEventLoop() {
 	}
 }
 
-func (p *process) fireTimer() bool {
-	if !p.host.isPaused() {
-		p.post(p.core.HandleTimer)
-	}
-	return p.isRunning()
+func (p *process) fireTimer() {
+	p.post(func() { p.host.cluster.schedule(p.core.HandleTimer(), p.fireTimer) })
 }
 
 func (p *process) Now() time.Duration { return p.host.cluster.now + p.clockOffset }

@@ -12,8 +12,12 @@ import (
 	"github.com/wuyan-lending/bcr/internal/transport"
 )
 
-// TimerInterval is the period at which HandleTimer must be called.
-const TimerInterval = 10 * time.Millisecond
+const (
+	// TimerInterval is the resolution of the core's timeouts.
+	TimerInterval = 10 * time.Millisecond
+	// steadyTimerInterval replaces it while no timeout is near, because wakeups dominate the CPU of an idle replica.
+	steadyTimerInterval = 50 * time.Millisecond
+)
 
 // Worker names a kind of blocking work. The core has at most one job of each kind outstanding.
 type Worker int

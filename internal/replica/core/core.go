@@ -105,8 +105,8 @@ func (c *Core) HandleMessage(from uint64, message *pb.Message) {
 	}
 }
 
-// HandleTimer processes timeouts. Call it every TimerInterval.
-func (c *Core) HandleTimer() {
+// HandleTimer processes timeouts. Call it at the start, and again after each returned delay.
+func (c *Core) HandleTimer() (delay time.Duration) {
 	now := c.environment.Now()
 	elapsed := now - c.lastTimerAt
 	c.lastTimerAt = now
@@ -124,6 +124,12 @@ func (c *Core) HandleTimer() {
 	c.expireRequests(now)
 	c.requestLogRetention(now)
 	c.compactLog()
+
+	hasRecentLeader := c.election.leaderID != raft.None && c.election.leaderExpiresAt-now > c.config.ElectionTimeout/2
+	if (c.leadership != nil || hasRecentLeader) && !c.state.hasBacklog {
+		return min(steadyTimerInterval, c.getHeartbeatInterval())
+	}
+	return TimerInterval
 }
 
 // Flush performs the work that the events since the last call made possible. Calling it once for many events is

@@ -16,7 +16,7 @@ const (
 	checkQuorumHeartbeats = 10
 	// maxTimerDelay is the longest gap between timer events that counts as silence of the leader. The rest of a
 	// longer gap is a pause of this process, during which heartbeats may be waiting unread.
-	maxTimerDelay = 5 * TimerInterval
+	maxTimerDelay = 2 * steadyTimerInterval
 	// maxCampaignBackoff bounds the factor by which failed elections lengthen the next one, for slow disks.
 	maxCampaignBackoff = 6
 )
@@ -80,6 +80,10 @@ func (c *Core) campaign() {
 func (c *Core) postponeCampaign() {
 	delay := c.config.ElectionTimeout / 2 * time.Duration(min(max(c.election.failedTermCount, 1), maxCampaignBackoff))
 	c.election.campaignAt = c.environment.Now() + delay + c.drawDuration(delay)
+}
+
+func (c *Core) getHeartbeatInterval() time.Duration {
+	return c.config.ElectionTimeout / heartbeatsPerElectionTimeout
 }
 
 func (c *Core) drawDuration(limit time.Duration) time.Duration {

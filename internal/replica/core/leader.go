@@ -94,7 +94,7 @@ func (c *Core) handleLeaderTimer(now time.Duration) {
 		c.startTransfer(AnyVoter)
 	}
 	if now >= leader.heartbeatAt {
-		leader.heartbeatAt = now + c.config.ElectionTimeout/heartbeatsPerElectionTimeout - TimerInterval/2
+		leader.heartbeatAt = now + c.getHeartbeatInterval() - TimerInterval/2
 		c.node.Tick()
 		c.observeRole()
 	}

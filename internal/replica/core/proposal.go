@@ -14,7 +14,7 @@ import (
 
 const (
 	queueCount   = uint(pb.Queue_QUEUE_NORMAL) + 1
-	pingInterval = 100 * time.Millisecond
+	pingInterval = 250 * time.Millisecond
 )
 
 // Priority selects the queue and the peer connection of a command.

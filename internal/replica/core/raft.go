@@ -42,6 +42,11 @@ func (c *Core) startRaft() {
 	c.connectToMembers()
 	c.state.progressAt = c.environment.Now()
 	c.election = election{term: c.log.Term}
+	if c.log.GetBase().Index > 0 && c.log.GetSizeAfter(0) < c.config.Limits.RetainedBytes/2 {
+		// The log starts at a recent snapshot. As the leader, this replica would have to send a snapshot even to a
+		// follower that is only slightly behind, so the others campaign first.
+		c.election.failedTermCount = maxCampaignBackoff / 2
+	}
 	c.postponeCampaign()
 }
 

@@ -75,8 +75,7 @@ func (c *Core) getRole() bcrv1.ReplicaRole {
 	}
 }
 
-// getRefusal returns why the replica takes no request, or nil. Ticks and receipts arrive ten times a second, so a
-// single timeout detects every failure between the replica and a working quorum, in either direction.
+// getRefusal returns why the replica takes no request, or nil.
 func (c *Core) getRefusal() error {
 	id := c.config.ID
 	switch {
@@ -86,7 +85,7 @@ func (c *Core) getRefusal() error {
 		return apierror.New(apierror.StorageFailure, "replica %d cannot store its state: %v", id, c.state.err)
 	case c.node == nil || !c.startup.isRecovered:
 		return apierror.New(apierror.Recovering, "replica %d is recovering: %s", id, c.describeStartup())
-	case c.environment.Now()-min(c.state.progressAt, c.proposals.receiptAt) < c.getProgressTimeout():
+	case c.isMakingProgress():
 		return nil
 	case c.isDiskStalled():
 		return apierror.New(apierror.StorageFailure, "the disk of replica %d is stalled", id)
@@ -95,6 +94,13 @@ func (c *Core) getRefusal() error {
 	default:
 		return apierror.New(apierror.NoQuorum, "replica %d has had no leader with a quorum for %v", id, c.getProgressTimeout())
 	}
+}
+
+// isMakingProgress detects every failure between the replica and a working quorum, in either direction, with a
+// single timeout: ticks and receipts arrive several times a second even in an idle cluster.
+func (c *Core) isMakingProgress() bool {
+	cutoff := c.environment.Now() - c.getProgressTimeout()
+	return c.state.progressAt > cutoff && (c.election.leaderID == raft.None || c.proposals.receiptAt > cutoff)
 }
 
 func (c *Core) getProgressTimeout() time.Duration {
