@@ -1,9 +1,9 @@
 package bodystore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 
@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/failstop"
 )
 
 // The keys of the index. Each value is the big-endian encoding of the named type.
@@ -48,57 +50,40 @@ type index struct {
 	fs        vfs.FS
 	directory string
 	logger    *slog.Logger
-	// corrupted receives a signal when a read or a compaction meets a corrupt file.
-	corrupted chan struct{}
 
 	// mutex is held exclusively only to open and close the database.
 	mutex    sync.RWMutex
 	database *pebble.DB
-	retrier  *retryingFS
+	guard    *failstop.Guard
 }
 
+// open succeeds on a disk that refuses writes. The index then keeps its updates in memory, and checkHealth fails.
 func (x *index) open() (err error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.retrier = &retryingFS{FS: x.fs}
 	options := &pebble.Options{
-		FS:                    x.retrier,
-		Logger:                pebbleLogger{x.logger},
+		FS:                    x.fs,
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
-		DisableWAL:            true,
 		L0CompactionThreshold: 8,
 		L0StopWritesThreshold: 1000,
 		LBaseMaxBytes:         8 << 20,
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {
-			select {
-			case x.corrupted <- struct{}{}:
-			default:
-			}
-		}},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	x.database, err = pebble.Open(x.directory, options)
-	x.retrier.isEnabled.Store(true)
-	return err
+	x.guard = failstop.NewGuard(options, x.logger.With("directory", x.directory))
+	if x.database, err = pebble.Open(x.directory, options); err != nil {
+		return cmp.Or(x.guard.Err(), err)
+	}
+	return nil
 }
 
-// reset replaces the index with an empty one.
-func (x *index) reset() error {
-	x.close()
-	if err := x.fs.RemoveAll(x.directory); err != nil {
-		return err
-	}
-	select {
-	case <-x.corrupted:
-	default:
-	}
-	return x.open()
+// checkHealth returns an error if the index must be opened again.
+func (x *index) checkHealth() error {
+	return x.useDatabase(func(*pebble.DB) error { return x.guard.Err() })
 }
 
 // close ignores errors, because the next open replays or rebuilds whatever the index lacks.
 func (x *index) close() {
-	x.retrier.isEnabled.Store(false)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.database != nil {
@@ -173,19 +158,17 @@ func (x *index) write(updates ...indexUpdate) error {
 	})
 }
 
-// startFlush returns a channel that is closed once all earlier updates are durable.
-func (x *index) startFlush() (flushed <-chan struct{}, err error) {
-	err = x.useDatabase(func(database *pebble.DB) error {
-		flushed, err = database.AsyncFlush()
+// flush makes all earlier updates durable.
+func (x *index) flush() error {
+	return x.useDatabase(func(database *pebble.DB) error { return x.guard.WaitForFlush(database.AsyncFlush()) })
+}
+
+// startFlush shortens the replay after a crash. A failure shows in checkHealth.
+func (x *index) startFlush() {
+	_ = x.useDatabase(func(database *pebble.DB) (err error) {
+		if x.guard.Err() == nil {
+			_, err = database.AsyncFlush()
+		}
 		return err
 	})
-	return flushed, err
 }
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.logger.Error(fmt.Sprintf(format, args...))
-}
-func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -54,8 +54,8 @@ func (s *Store) DeleteOrphans(ctx context.Context, appliedIndex uint64, isSealed
 // collectOldestSegment removes one expired segment's orphans from the index. The result names segment 0 if
 // none has expired.
 func (s *Store) collectOldestSegment(appliedIndex uint64, isSealed SealedFunc) (usage segmentUsage, err error) {
-	s.rebuildMutex.RLock()
-	defer s.rebuildMutex.RUnlock()
+	s.recoveryMutex.RLock()
+	defer s.recoveryMutex.RUnlock()
 	segment, keepUntilIndex, err := s.index.findUncollectedSegment()
 	if err != nil || segment == 0 || keepUntilIndex >= appliedIndex || uint32(segment) >= s.firstMutableSegment.Load() {
 		return usage, err
@@ -110,16 +110,8 @@ func (s *Store) reclaimSegment(ctx context.Context, usage segmentUsage) error {
 	if err := copies.Wait(); err != nil {
 		return err
 	}
-	flushed, err := s.index.startFlush()
-	if err != nil {
+	if err := s.index.flush(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, indexFlushInterval)
-	defer cancel()
-	select {
-	case <-flushed:
-		return s.config.FS.Remove(s.getSegmentPath(usage.segment))
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return s.config.FS.Remove(s.getSegmentPath(usage.segment))
 }

@@ -67,12 +67,12 @@ type Store struct {
 	damagedSegment atomic.Uint32
 	// locationMutex makes the deletion of an orphan atomic with the checks that precede it.
 	locationMutex sync.Mutex
-	// rebuildMutex is held exclusively while the index is rebuilt, and guards generation.
-	rebuildMutex sync.RWMutex
-	generation   uint64
+	// recoveryMutex is held exclusively while the index is opened and replayed, and guards generation.
+	recoveryMutex sync.RWMutex
+	generation    uint64
 }
 
-// Open opens or creates a store.
+// Open opens or creates a store. On a full or failing disk, the store refuses writes until the disk recovers.
 func Open(config Config) (*Store, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
@@ -81,14 +81,12 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("lock the body store in %s: %w", config.Directory, err)
 	}
 	store := &Store{
-		config:     config,
-		lock:       lock,
-		generation: 1,
+		config: config,
+		lock:   lock,
 		index: &index{
 			fs:        config.FS,
 			directory: config.FS.PathJoin(config.Directory, "index"),
 			logger:    config.Logger,
-			corrupted: make(chan struct{}, 1),
 		},
 		writes:       make(chan *pendingWrite, maxPendingWrites),
 		pendingBytes: semaphore.NewWeighted(maxPendingBytes),
@@ -96,14 +94,7 @@ func Open(config Config) (*Store, error) {
 		writerDone:   make(chan struct{}),
 	}
 	appender := &writer{store: store}
-	err = store.index.open()
-	if err == nil {
-		err = appender.replaySegments()
-	}
-	if err != nil && !vfs.IsNoSpaceError(err) {
-		err = appender.rebuildIndex(err)
-	}
-	if err != nil {
+	if err := appender.recoverIndex(false); err != nil && !isDiskFailure(err) {
 		store.index.close()
 		lock.Close()
 		return nil, fmt.Errorf("open the body store in %s: %w", config.Directory, err)
@@ -112,11 +103,8 @@ func Open(config Config) (*Store, error) {
 	return store, nil
 }
 
-// lockDirectory creates directory and its parent, durably, and excludes other processes from it.
 func lockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
-	parent := fs.PathDir(directory)
-	err := errors.Join(fs.MkdirAll(directory, 0o700), syncDirectory(fs, parent), syncDirectory(fs, fs.PathDir(parent)))
-	if err != nil {
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
 	return fs.Lock(fs.PathJoin(directory, "LOCK"))
@@ -217,24 +205,24 @@ func (s *Store) Has(claimID common.Hash) (bool, error) {
 // reverts whenever the index loses entries.
 type Cursor struct {
 	Sequence uint64
-	// Generation is never 0, and changes when the index is rebuilt. A rebuild can lose bodies, so the results
+	// Generation is never 0, and changes when the index is reopened. A replay can lose bodies, so the results
 	// of Has in an earlier generation are void.
 	Generation uint64
 }
 
 // GetCursor returns the saved cursor.
 func (s *Store) GetCursor() (Cursor, error) {
-	s.rebuildMutex.RLock()
-	defer s.rebuildMutex.RUnlock()
+	s.recoveryMutex.RLock()
+	defer s.recoveryMutex.RUnlock()
 	cursor := Cursor{Generation: s.generation}
 	err := s.index.read([]byte(cursorKey), &cursor.Sequence)
 	return cursor, err
 }
 
-// SetCursor saves a cursor. It fails if the index was rebuilt since GetCursor returned its generation.
+// SetCursor saves a cursor. It fails if the index was reopened since GetCursor returned its generation.
 func (s *Store) SetCursor(cursor Cursor) error {
-	s.rebuildMutex.RLock()
-	defer s.rebuildMutex.RUnlock()
+	s.recoveryMutex.RLock()
+	defer s.recoveryMutex.RUnlock()
 	if cursor.Generation != s.generation {
 		return fmt.Errorf("the body cursor has generation %d, expected %d", cursor.Generation, s.generation)
 	}

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -90,12 +91,6 @@ func (s *testStore) deleteOrphansFrom(firstOrphan int, appliedIndex uint64) {
 	}))
 }
 
-func (s *testStore) flushIndex() {
-	flushed, err := s.index.startFlush()
-	require.NoError(s.t, err)
-	<-flushed
-}
-
 func (s *testStore) corruptFile(path string, offset int64) {
 	file, err := s.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(s.t, err)
@@ -143,7 +138,7 @@ func TestCorruptIndexIsRebuiltAndResetsCursor(t *testing.T) {
 			store := openStore(t, fs)
 			store.putRange(0, 25, 1)
 			require.NoError(t, store.SetCursor(Cursor{Sequence: 25, Generation: 1}))
-			store.flushIndex()
+			require.NoError(t, store.index.flush())
 			names, err := fs.List(store.index.directory)
 			require.NoError(t, err)
 			for _, name := range names {
@@ -166,11 +161,37 @@ func TestCursorSurvivesRestart(t *testing.T) {
 	expected := Cursor{Sequence: 7, Generation: 1}
 	require.NoError(t, store.SetCursor(expected))
 	require.Error(t, store.SetCursor(Cursor{Sequence: 8, Generation: 2}))
-	store.flushIndex()
+	require.NoError(t, store.index.flush())
 	store.reopenFiles(store.config.FS)
 	cursor, err := store.GetCursor()
 	require.NoError(t, err)
 	require.Equal(t, expected, cursor)
+}
+
+func injectErrors(fs vfs.FS, kind errorfs.OpKind, isFailing *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == kind {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+func TestStoreOpensOnFullDiskAndRecovers(t *testing.T) {
+	var isFull atomic.Bool
+	store := openStore(t, injectErrors(vfs.NewMem(), errorfs.OpFileWrite, &isFull))
+	store.putRange(0, 3, 1)
+	isFull.Store(true)
+	require.ErrorIs(t, store.index.flush(), syscall.ENOSPC)
+	store.reopenFiles(store.config.FS)
+	isFull.Store(false)
+	require.Eventually(t, func() bool {
+		healthErr := store.index.checkHealth()
+		_, err := store.GetCursor() // Waits for the replay.
+		return healthErr == nil && err == nil
+	}, 20*time.Second, time.Millisecond)
+	store.putRange(3, 6, 1)
+	store.requireRange(0, 6)
 }
 
 func TestDiskErrorIsNeverAcknowledged(t *testing.T) {
@@ -178,18 +199,11 @@ func TestDiskErrorIsNeverAcknowledged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var isFailing atomic.Bool
 			fs := vfs.NewCrashableMem()
-			store := openStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if isFailing.Load() && operation.Kind == kind {
-					return errorfs.ErrInjected
-				}
-				return nil
-			})))
+			store := openStore(t, injectErrors(fs, kind, &isFailing))
 			store.putRange(0, 3, 1)
 			isFailing.Store(true)
-			_, err := store.index.startFlush()
-			require.NoError(t, err)
 			for range 3 {
-				require.ErrorIs(t, store.Put(t.Context(), makeClaimID(3), makeBody(3), 1), errorfs.ErrInjected)
+				require.ErrorIs(t, store.Put(t.Context(), makeClaimID(3), makeBody(3), 1), syscall.ENOSPC)
 			}
 			store.requireError(3, ErrNotFound)
 			isFailing.Store(false)

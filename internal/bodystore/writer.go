@@ -4,17 +4,21 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/failstop"
 )
 
 const (
 	// maxGroupBytes bounds the time that one fsync occupies the disk, which the Raft log shares.
 	maxGroupBytes = 4 << 20
 	// indexFlushInterval bounds how far the cursor reverts in a crash.
-	indexFlushInterval = 10 * time.Second
+	indexFlushInterval  = 10 * time.Second
+	indexHealthInterval = 500 * time.Millisecond
 )
 
 type pendingWrite struct {
@@ -41,23 +45,20 @@ type writer struct {
 func (w *writer) run() {
 	defer close(w.store.writerDone)
 	defer w.closeSegment()
-	flushTicks := time.Tick(indexFlushInterval)
+	flushTicks, healthTicks := time.Tick(indexFlushInterval), time.Tick(indexHealthInterval)
 	for {
-		var err error
 		select {
 		case <-w.store.closing:
 			return
 		case first := <-w.store.writes:
 			w.commitGroup(w.collectGroup(first))
 		case <-flushTicks:
-			if _, err = w.store.index.startFlush(); errors.Is(err, errIndexClosed) {
-				err = w.rebuildIndex(err) // An earlier rebuild failed.
+			w.store.index.startFlush()
+		case <-healthTicks:
+			if failure := w.store.index.checkHealth(); failure != nil {
+				err := w.recoverIndex(failstop.IsCorruption(failure))
+				w.store.config.Logger.Warn("reopened the body index", "cause", failure, "error", err)
 			}
-		case <-w.store.index.corrupted:
-			err = w.rebuildIndex(errors.New("an index file is corrupt"))
-		}
-		if err != nil {
-			w.store.config.Logger.Error("cannot maintain the body index", "error", err)
 		}
 	}
 }
@@ -85,7 +86,7 @@ func (w *writer) commitGroup(group []*pendingWrite) {
 		}
 	} else if w.progress.End.Offset >= w.store.config.SegmentBytes {
 		w.closeSegment()
-		_, _ = w.store.index.startFlush() // It only shortens the replay after a crash.
+		w.store.index.startFlush()
 	}
 	for _, write := range group {
 		w.store.pendingBytes.Release(int64(len(write.body)))
@@ -134,7 +135,10 @@ func (w *writer) createSegment() error {
 		return err
 	}
 	w.file = file
-	return syncDirectory(w.store.config.FS, w.store.config.Directory)
+	// Open may have created the directory and its parent, so their names are synced too.
+	fs, directory := w.store.config.FS, w.store.config.Directory
+	parent := fs.PathDir(directory)
+	return errors.Join(syncDirectory(fs, directory), syncDirectory(fs, parent), syncDirectory(fs, fs.PathDir(parent)))
 }
 
 func (w *writer) closeSegment() {
@@ -145,21 +149,41 @@ func (w *writer) closeSegment() {
 	w.store.firstMutableSegment.Store(uint32(w.lastSegment + 1))
 }
 
-// rebuildIndex leaves the index closed if it fails, so that no write is added to an incomplete one.
-func (w *writer) rebuildIndex(cause error) error {
-	w.store.config.Logger.Warn("rebuilding the body index", "cause", cause)
+// recoverIndex opens the index and replays the segments, all of them if the index is corrupt. If that fails, it
+// leaves the index closed, so that no write is added to an incomplete one.
+func (w *writer) recoverIndex(isCorrupt bool) error {
 	w.closeSegment()
-	w.store.rebuildMutex.Lock()
-	defer w.store.rebuildMutex.Unlock()
+	w.store.recoveryMutex.Lock()
+	defer w.store.recoveryMutex.Unlock()
 	w.store.generation++
-	err := w.store.index.reset()
-	if err == nil {
-		err = w.replaySegments()
+	w.store.index.close()
+	if !isCorrupt {
+		if err := w.openIndex(); err == nil || isDiskFailure(err) {
+			return err
+		}
 	}
+	w.store.config.Logger.Warn("rebuilding the body index")
+	if err := w.store.config.FS.RemoveAll(w.store.index.directory); err != nil {
+		return err
+	}
+	return w.openIndex()
+}
+
+func (w *writer) openIndex() error {
+	if err := w.store.index.open(); err != nil {
+		return err
+	}
+	err := w.replaySegments()
 	if err != nil {
 		w.store.index.close()
 	}
 	return err
+}
+
+// isDiskFailure reports whether err comes from the disk, as opposed to the content of the files.
+func isDiskFailure(err error) bool {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && errno != syscall.ENOENT
 }
 
 // replaySegments adds the records that the index does not cover.
