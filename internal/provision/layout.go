@@ -26,6 +26,14 @@ const (
 	privateFileMode = 0o600
 )
 
+// The subdirectories of a replica's data directory.
+const (
+	LogDirectory     = "raft"
+	StateDirectory   = "state"
+	BodiesDirectory  = "bodies"
+	HeadersDirectory = "headers"
+)
+
 // Layout is the path of a cluster directory. Its methods return the paths in it.
 type Layout string
 

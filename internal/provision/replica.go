@@ -112,3 +112,13 @@ func AddReplica(layout Layout, replica genesis.Replica) error {
 	}
 	return nil
 }
+
+// ReplaceGenesis saves document in layout and in the directory of each of its replicas.
+func ReplaceGenesis(layout Layout, document *genesis.Genesis) error {
+	for _, replica := range document.Replicas {
+		if err := document.Save(filepath.Join(layout.ReplicaDirectory(replica.ID), genesisFile)); err != nil {
+			return err
+		}
+	}
+	return document.Save(layout.GenesisPath())
+}
