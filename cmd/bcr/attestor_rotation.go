@@ -10,7 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
-	"github.com/wuyan-lending/bcr/internal/source/statefile"
+	"github.com/wuyan-lending/bcr/internal/statefile"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )

@@ -11,7 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
-	"github.com/wuyan-lending/bcr/internal/source/statefile"
+	"github.com/wuyan-lending/bcr/internal/statefile"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 

@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/wuyan-lending/bcr/internal/source/statefile"
+	"github.com/wuyan-lending/bcr/internal/statefile"
 )
 
 // CreateKey generates a key and stores it at path in PKCS #8 PEM, readable only by its owner. It refuses to

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/wuyan-lending/bcr/internal/source/statefile"
+	"github.com/wuyan-lending/bcr/internal/statefile"
 )
 
 const definitionFile = "simulated.json"
