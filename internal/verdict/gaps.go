@@ -9,6 +9,10 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+// maxGapRanges bounds the ranges in one verdict. Anyone can fragment a wallet's coverage, and every class of
+// terms can have a range per claim.
+const maxGapRanges = 4096
+
 // heightRange is an inclusive range of heights.
 type heightRange struct{ from, through uint64 }
 
@@ -42,8 +46,9 @@ func (e *evaluation) findGapLimit() uint64 {
 func (e *evaluation) listGaps() []gap {
 	limit := e.findGapLimit()
 	var gaps []gap
-	for _, class := range e.listTermClasses() {
-		ranges := e.listUncoveredRanges(class.representative, limit)
+	classes := e.listTermClasses()
+	for _, class := range classes {
+		ranges := e.listUncoveredRanges(class.representative, limit, maxGapRanges/len(classes))
 		if len(ranges) == 0 {
 			continue
 		}
@@ -58,10 +63,11 @@ func (e *evaluation) listGaps() []gap {
 	return gaps
 }
 
-func (e *evaluation) listUncoveredRanges(term int, limit uint64) []heightRange {
+// listUncoveredRanges returns at most maxCount ranges. If there are more, the last one extends to limit.
+func (e *evaluation) listUncoveredRanges(term int, limit uint64, maxCount int) []heightRange {
 	var ranges []heightRange
 	height := e.policy.FirstHeight
-	for i := 0; i < len(e.spans) && e.spans[i].FromHeight <= limit; i++ {
+	for i := 0; i < len(e.spans) && e.spans[i].FromHeight <= limit && len(ranges) < maxCount-1; i++ {
 		if next := &e.spans[i]; next.terms.hasTerm(term) {
 			if next.FromHeight > height {
 				ranges = append(ranges, heightRange{height, next.FromHeight - 1})

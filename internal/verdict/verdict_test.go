@@ -64,6 +64,19 @@ func TestGapOfATimestampTargetEndsAtTheCheckpoint(t *testing.T) {
 	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 10, ThroughHeight: 11}}, getVerdict(t, state, required).GetGaps()[0].GetRanges())
 }
 
+func TestRangesOfAFragmentedWalletAreBounded(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(8400)
+	height := uint64(1)
+	state.Replay(state.BuildSealEntries(state.NewClaim(0, 0), 4200, func(statement *claim.Claim) {
+		statement.FromHeight, statement.ThroughHeight = height, height
+		height += 2
+	}))
+	ranges := getVerdict(t, state, verdict.Policy{TargetHeight: 8399}).GetGaps()[0].GetRanges()
+	require.Len(t, ranges, 4096)
+	require.Equal(t, &bcrv1.HeightRange{FromHeight: 8190, ThroughHeight: 8399}, ranges[4095])
+}
+
 func TestNothingIsCleanWhileFrozen(t *testing.T) {
 	state := newCleanRegistry(t)
 	state.Freeze()

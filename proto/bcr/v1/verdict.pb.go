@@ -286,9 +286,10 @@ func (x *Coverage) GetBurnIfRefuted() uint64 {
 
 // Gap is a set of terms that lack coverage, final or open, over the same ranges.
 type Gap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Terms         *Filter                `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	Ranges        []*HeightRange         `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Terms *Filter                `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	// A verdict has at most 4,096 ranges. If a gap has more than its share, its last range spans the rest.
+	Ranges        []*HeightRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
