@@ -3,7 +3,6 @@ package endtoend
 import (
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -98,52 +97,6 @@ func TestCheckpointsContinueAcrossCrashesAndRotation(t *testing.T) {
 	cluster.runCommand("attestor", "submit-rotation", rotationPath)
 	cluster.waitForCheckpoint(2, runStart+2)
 
-	cluster.waitForSettlement(cluster.submitClaim(unliquidatedWallet), bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
-	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_CLEAN, unliquidatedWallet, runStart+2, firstHeightFlag)
-}
-
-func TestConflictFreezesRegistryUntilOperatorUnfreezesIt(t *testing.T) {
-	t.Parallel()
-	cluster, blocks := &cluster{t: t}, sourcetest.LoadBlocks(t, runPattern)
-	identities, attestorFlag := cluster.createAttestors(2)
-	compromised, replacement := identities[0], identities[1]
-	sourceDirectory, secondSourceDirectory := cluster.initializeSource(1, compromised), t.TempDir()
-	require.NoError(t, os.CopyFS(secondSourceDirectory, os.DirFS(sourceDirectory)))
-	endpoint := sourcetest.NewEndpoint(t, blocks[:1])
-	cluster.startAttestor(compromised, t.TempDir(), sourceDirectory, endpoint)
-	cluster.startProcesses(sourceDirectory, attestorFlag, "--rpc-url", endpoint.URL)
-
-	// The registry commits a block of a false chain, and seals claims over it.
-	endpoint.SetBlocks(sourcetest.ForkBlocks(blocks[:2], 1))
-	cluster.waitForCheckpoint(1, runStart+1)
-	cluster.waitForSettlement(cluster.submitClaim(unliquidatedWallet), bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
-	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_CLEAN, unliquidatedWallet, runStart+1, firstHeightFlag)
-	openClaim := cluster.submitClaim("0x2222222222222222222222222222222222222222", "--window", "1h")
-
-	// The same key, with an empty data directory, signs the true chain for a second source.
-	trueEndpoint := sourcetest.NewEndpoint(t, blocks)
-	compromised.address = findFreeAddress(t)
-	cluster.startAttestor(compromised, t.TempDir(), sourceDirectory, trueEndpoint)
-	cluster.startDaemon("source", "serve", "--data-dir", secondSourceDirectory, "--listen", "127.0.0.1:0",
-		"--rpc-url", trueEndpoint.URL, "--attestor", "http://"+compromised.address)
-	cluster.waitForRegistry((*bcrv1.GetRegistryResponse).GetFrozen)
-	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, unliquidatedWallet, runStart+1, firstHeightFlag)
-
-	// The operator's procedure in docs/evm.md.
-	cluster.Watchers[0].Stop()
-	cluster.Source.Stop()
-	for _, name := range []string{"blocks", "headers", "index"} {
-		require.NoError(t, os.RemoveAll(filepath.Join(sourceDirectory, name)))
-	}
-	endpoint.SetBlocks(blocks)
-	cluster.startAttestor(replacement, t.TempDir(), sourceDirectory, trueEndpoint)
-	require.NoError(t, cluster.Source.Start())
-	cluster.runCommand("cluster", "unfreeze", "--last-good-height", fmt.Sprint(runStart), "--epoch", "2", "--threshold", "1", replacement.publicKey)
-	cluster.waitForCheckpoint(2, runStart+2)
-	require.NoError(t, cluster.Watchers[0].Start())
-
-	cluster.waitForSettlement(openClaim, bcrv1.ClaimStatus_CLAIM_STATUS_VOID)
-	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, unliquidatedWallet, runStart+1, firstHeightFlag)
 	cluster.waitForSettlement(cluster.submitClaim(unliquidatedWallet), bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
 	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_CLEAN, unliquidatedWallet, runStart+2, firstHeightFlag)
 }

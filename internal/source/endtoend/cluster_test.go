@@ -23,6 +23,8 @@ const (
 	testTimeout  = time.Minute
 	pollInterval = 20 * time.Millisecond
 
+	// liquidatedWallet is liquidated on Aave v2 in mainnet block 13004256.
+	liquidatedWallet   = "0xa6bf7fcebc4b4148c0c54324b190aaa7a779362e"
 	unliquidatedWallet = "0x1111111111111111111111111111111111111111"
 )
 

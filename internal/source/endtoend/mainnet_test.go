@@ -50,7 +50,7 @@ func TestEveryRunOfRealBlocksImports(t *testing.T) {
 
 func TestMainnetLiquidationDecidesVerdicts(t *testing.T) {
 	t.Parallel()
-	const height, liquidatedWallet = 13_004_256, "0xa6bf7fcebc4b4148c0c54324b190aaa7a779362e"
+	const height = 13_004_256
 	cluster := startImportedCluster(t, "mainnet-13004256")
 
 	falseClaim := cluster.submitClaim(liquidatedWallet, "--empty")

@@ -1,0 +1,107 @@
+package endtoend
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/source/sourcetest"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// forkHeight is where the false and the true chain part. Only the true block liquidates liquidatedWallet.
+const forkHeight = runStart + 1
+
+// forkedCluster is a cluster whose only attestor has signed a false chain through forkHeight.
+type forkedCluster struct {
+	cluster
+	sourceDirectory, secondSourceDirectory string
+	compromised, replacement               attestorIdentity
+	sourceEndpoint, trueEndpoint           *sourcetest.Endpoint
+	trueBlocks                             []sourcetest.EVMBlock
+}
+
+func startForkedCluster(t *testing.T) *forkedCluster {
+	blocks, liquidation := sourcetest.LoadBlocks(t, runPattern), sourcetest.LoadBlocks(t, "mainnet-13004256")[0]
+	liquidation.Header.Number.SetUint64(forkHeight)
+	forked := &forkedCluster{
+		cluster:               cluster{t: t},
+		secondSourceDirectory: t.TempDir(),
+		sourceEndpoint:        sourcetest.NewEndpoint(t, blocks[:1]),
+		trueBlocks:            sourcetest.ForkBlocks([]sourcetest.EVMBlock{blocks[0], liquidation, blocks[2]}, 1),
+	}
+	forked.trueEndpoint = sourcetest.NewEndpoint(t, forked.trueBlocks)
+	identities, attestorFlag := forked.createAttestors(2)
+	forked.compromised, forked.replacement = identities[0], identities[1]
+	forked.sourceDirectory = forked.initializeSource(1, forked.compromised)
+	require.NoError(t, os.CopyFS(forked.secondSourceDirectory, os.DirFS(forked.sourceDirectory)))
+	forked.startAttestor(forked.compromised, t.TempDir(), forked.sourceDirectory, forked.sourceEndpoint)
+	forked.startProcesses(forked.sourceDirectory, attestorFlag, "--rpc-url", forked.sourceEndpoint.URL)
+	forked.sourceEndpoint.SetBlocks(blocks[:2])
+	forked.waitForCheckpoint(1, forkHeight)
+	return forked
+}
+
+// freezeRegistry lets the same key, with an empty data directory, sign the true chain for a second source.
+func (c *forkedCluster) freezeRegistry() {
+	c.compromised.address = findFreeAddress(c.t)
+	c.startAttestor(c.compromised, c.t.TempDir(), c.sourceDirectory, c.trueEndpoint)
+	c.startDaemon("source", "serve", "--data-dir", c.secondSourceDirectory, "--listen", "127.0.0.1:0",
+		"--rpc-url", c.trueEndpoint.URL, "--attestor", "http://"+c.compromised.address)
+	c.waitForRegistry((*bcrv1.GetRegistryResponse).GetFrozen)
+}
+
+// unfreezeRegistry follows the operator's procedure in docs/evm.md, except for the watchers.
+func (c *forkedCluster) unfreezeRegistry() {
+	c.Source.Stop()
+	for _, name := range []string{"blocks", "headers", "index"} {
+		require.NoError(c.t, os.RemoveAll(filepath.Join(c.sourceDirectory, name)))
+	}
+	c.sourceEndpoint.SetBlocks(c.trueBlocks)
+	c.startAttestor(c.replacement, c.t.TempDir(), c.sourceDirectory, c.trueEndpoint)
+	require.NoError(c.t, c.Source.Start())
+	c.runCommand("cluster", "unfreeze", "--last-good-height", fmt.Sprint(forkHeight-1), "--epoch", "2", "--threshold", "1", c.replacement.publicKey)
+	c.waitForCheckpoint(2, forkHeight+1)
+}
+
+func TestConflictFreezesRegistryUntilOperatorUnfreezesIt(t *testing.T) {
+	t.Parallel()
+	cluster := startForkedCluster(t)
+	cluster.waitForSettlement(cluster.submitClaim(liquidatedWallet), bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
+	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_CLEAN, liquidatedWallet, forkHeight, firstHeightFlag)
+	openClaim := cluster.submitClaim(unliquidatedWallet, "--window", "1h")
+
+	cluster.freezeRegistry()
+	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, liquidatedWallet, forkHeight, firstHeightFlag)
+
+	cluster.Watchers[0].Stop()
+	cluster.unfreezeRegistry()
+	require.NoError(t, cluster.Watchers[0].Start())
+	cluster.waitForSettlement(openClaim, bcrv1.ClaimStatus_CLAIM_STATUS_VOID)
+	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, liquidatedWallet, forkHeight, firstHeightFlag)
+	cluster.waitForSettlement(cluster.submitClaim(liquidatedWallet), bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
+	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, liquidatedWallet, forkHeight, firstHeightFlag)
+	cluster.waitForSettlement(cluster.submitClaim(unliquidatedWallet), bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
+	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_CLEAN, unliquidatedWallet, forkHeight+1, firstHeightFlag)
+}
+
+func TestWatcherWithIndexOfFalseChainPassesNoFalseClaim(t *testing.T) {
+	t.Parallel()
+	// observationTime exceeds the claim's window and the watcher's interval between watermarks.
+	const observationTime = 3 * time.Second
+	cluster := startForkedCluster(t)
+	// Counting this claim makes the watcher map the false block, which it keeps after the files are deleted.
+	cluster.waitForSettlement(cluster.submitClaim(unliquidatedWallet), bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
+	cluster.freezeRegistry()
+	cluster.unfreezeRegistry()
+
+	falseClaim := cluster.submitClaim(liquidatedWallet, "--empty", "--window", "1s", "--through-height", fmt.Sprint(forkHeight))
+	time.Sleep(observationTime)
+	cluster.Watchers[0].Stop()
+	require.NoError(t, cluster.Watchers[0].Start())
+	cluster.waitForSettlement(falseClaim, bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED)
+}
