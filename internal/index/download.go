@@ -97,11 +97,27 @@ func (d *download) copySegments(ctx context.Context) error {
 	return removeFiles(d.directory, obsolete)
 }
 
+// adoptAttestorEpoch empties a directory of an earlier epoch than the peer's, since it may be of another chain.
+func (d *download) adoptAttestorEpoch(localNames []string) (isEmptied bool, err error) {
+	epoch, err := loadAttestorEpoch(d.directory)
+	if err := cmp.Or(err, CheckAttestorEpoch(epoch, d.coverage.AttestorEpoch)); err != nil || epoch == d.coverage.AttestorEpoch {
+		return false, err
+	}
+	if err := removeFiles(d.directory, localNames); err != nil {
+		return false, err
+	}
+	return true, saveAttestorEpoch(d.directory, d.coverage.AttestorEpoch)
+}
+
 // compareDirectory returns the peer's segments that lack an intact copy, and the local ones that the peer lacks.
 func (d *download) compareDirectory() (missing []SegmentInfo, obsolete []string, err error) {
 	current, superseded, err := listSegmentFiles(d.directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	localNames := slices.Concat(current, superseded)
 	missing = slices.Clone(d.coverage.Segments)
-	for _, name := range append(current, superseded...) {
+	for _, name := range localNames {
 		checkErr := d.checkSegment(openSegment(d.directory, name))
 		if reason := apierror.ReasonOf(checkErr); reason == apierror.WrongSource || reason == apierror.FailedPrecondition {
 			return nil, nil, fmt.Errorf("%s holds another index: %w", d.directory, checkErr)
@@ -112,7 +128,10 @@ func (d *download) compareDirectory() (missing []SegmentInfo, obsolete []string,
 			missing = slices.Delete(missing, i, i+1)
 		}
 	}
-	return missing, obsolete, err
+	if isEmptied, err := d.adoptAttestorEpoch(localNames); isEmptied || err != nil {
+		return d.coverage.Segments, nil, err
+	}
+	return missing, obsolete, nil
 }
 
 func (d *download) copySegment(ctx context.Context, info SegmentInfo) error {

@@ -36,7 +36,9 @@ type Index interface {
 // CountResult is the number of events in a scope, or the reason why it is unknown.
 type CountResult struct {
 	Count uint64
-	Err   error
+	// AttestorEpoch is that of the index at the time of the count.
+	AttestorEpoch uint64
+	Err           error
 }
 
 // HeightCount is the number of a scope's events in one block.
@@ -67,6 +69,8 @@ func (r HeightRange) countHeights() uint64 { return r.Through - r.From + 1 }
 type Coverage struct {
 	SourceID common.Hash
 	Shard    Shard
+	// AttestorEpoch is the earliest epoch on whose attestors the index relies, or 0 if that is unknown.
+	AttestorEpoch uint64
 	// Segments are disjoint and in ascending order. There may be gaps between them.
 	Segments []SegmentInfo
 }

@@ -7,28 +7,36 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// maxListingAttempts bounds how often a refresh lists the directory while the writer keeps replacing listed files.
-const maxListingAttempts = 16
+const (
+	// maxListingAttempts bounds how often a refresh lists the directory while the writer keeps replacing listed files.
+	maxListingAttempts = 16
+	// maxListingAge bounds how long successful queries continue on deleted segments or an outdated attestor epoch.
+	maxListingAge = time.Second
+)
 
 var errClosed = apierror.New(apierror.Unavailable, "the index is closed")
 
 // Reader is an Index on the mapped segments of a directory, which a Writer in any process may be extending.
 //
 // It neither polls nor has a goroutine. A query that fails makes it list the directory again and retry, so it covers
-// a block as soon as Writer.Append has returned. A deleted segment stays mapped until then.
+// a block as soon as Writer.Append has returned.
 type Reader struct {
-	directory string
+	directory   string
+	listingTime atomic.Pointer[time.Time]
 	// refreshMutex serializes changes of the fields below.
 	refreshMutex sync.Mutex
 	// mutex is held for reading throughout a query, so that no segment is unmapped under it.
-	mutex    sync.RWMutex
-	segments []*segment
+	mutex         sync.RWMutex
+	segments      []*segment
+	attestorEpoch uint64
 	// openErr is why some files are missing from segments.
 	openErr  error
 	isClosed bool
@@ -48,7 +56,7 @@ func (r *Reader) Close() error {
 	r.refreshMutex.Lock()
 	defer r.refreshMutex.Unlock()
 	r.isClosed = true
-	return r.replaceSegments(nil, nil)
+	return r.replaceSegments(nil, 0, nil)
 }
 
 // refresh maps the directory's current segments and unmaps the others.
@@ -58,10 +66,14 @@ func (r *Reader) refresh() error {
 	if r.isClosed {
 		return errClosed
 	}
+	r.listingTime.Store(new(time.Now()))
+	// The epoch is read first, so that it never vouches for segments that were replaced before it was raised.
+	epoch, epochErr := loadAttestorEpoch(r.directory)
 	for range maxListingAttempts {
 		names, _, err := listSegmentFiles(r.directory)
 		if err == nil {
-			err = r.replaceSegments(r.openSegments(names))
+			segments, openErr := r.openSegments(names, epoch)
+			err = r.replaceSegments(segments, epoch, errors.Join(epochErr, openErr))
 		}
 		if err != nil {
 			return apierror.New(apierror.StorageFailure, "%v", err)
@@ -73,11 +85,12 @@ func (r *Reader) refresh() error {
 	return nil
 }
 
-// openSegments reuses the open segments, except corrupt ones, whose files may have been repaired since.
-func (r *Reader) openSegments(names []string) (segments []*segment, openErr error) {
+// openSegments reuses the open segments, unless they are corrupt or of another attestor epoch: their files may
+// have been rebuilt under the same names.
+func (r *Reader) openSegments(names []string, epoch uint64) (segments []*segment, openErr error) {
 	for _, name := range names {
 		isReusable := func(opened *segment) bool { return opened.name == name && !opened.isCorrupt.Load() }
-		if i := slices.IndexFunc(r.segments, isReusable); i >= 0 {
+		if i := slices.IndexFunc(r.segments, isReusable); i >= 0 && epoch == r.attestorEpoch {
 			segments = append(segments, r.segments[i])
 		} else if opened, err := openSegment(r.directory, name); err == nil {
 			segments = append(segments, opened)
@@ -88,13 +101,13 @@ func (r *Reader) openSegments(names []string) (segments []*segment, openErr erro
 	return segments, openErr
 }
 
-func (r *Reader) replaceSegments(segments []*segment, openErr error) error {
+func (r *Reader) replaceSegments(segments []*segment, epoch uint64, openErr error) error {
 	previous := r.segments
-	if slices.Equal(segments, previous) && openErr == nil && r.openErr == nil {
+	if slices.Equal(segments, previous) && epoch == r.attestorEpoch && openErr == nil && r.openErr == nil {
 		return nil
 	}
 	r.mutex.Lock()
-	r.segments, r.openErr = segments, openErr
+	r.segments, r.attestorEpoch, r.openErr = segments, epoch, openErr
 	r.mutex.Unlock()
 	return closeSegments(slices.DeleteFunc(previous, func(opened *segment) bool {
 		return slices.Contains(segments, opened)
@@ -112,6 +125,7 @@ func (r *Reader) GetCoverage(context.Context) (Coverage, error) {
 func (r *Reader) getMappedCoverage() (coverage Coverage) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
+	coverage.AttestorEpoch = r.attestorEpoch
 	for _, opened := range r.segments {
 		coverage.SourceID, coverage.Shard = opened.Summary.SourceID, opened.Summary.Shard
 		coverage.Segments = append(coverage.Segments, opened.getInfo())
@@ -121,8 +135,11 @@ func (r *Reader) getMappedCoverage() (coverage Coverage) {
 
 // CountEvents implements Index. It does not allocate for a filter that it has seen recently.
 func (r *Reader) CountEvents(_ context.Context, scopes []claim.Scope, results []CountResult) {
-	var isRefreshed bool
 	var refreshErr error
+	isRefreshed := time.Since(*r.listingTime.Load()) > maxListingAge
+	if isRefreshed {
+		refreshErr = r.refresh()
+	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	search := searcherPool.Get().(*searcher)
@@ -139,6 +156,9 @@ func (r *Reader) CountEvents(_ context.Context, scopes []claim.Scope, results []
 		}
 		if result.Err != nil && refreshErr != nil {
 			result.Err = refreshErr
+		}
+		if result.Err == nil {
+			result.AttestorEpoch = r.attestorEpoch
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
@@ -103,4 +105,21 @@ func TestFindLatestSurplusFindsAnyOmission(t *testing.T) {
 		require.True(t, found)
 		require.Equal(t, omitted.Height, height)
 	}
+}
+
+func TestReaderFollowsARebuildInANewAttestorEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		falseChain, trueChain, directory := newRandomChain(6, chainShape{200, 0, 1, 1}), newRandomChain(6, defaultShape), t.TempDir()
+		require.NoError(t, falseChain.buildIndex(t, directory, Shard{}).Close())
+		reader := openTestReader(t, directory)
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, trueChain.buildIndex(t, directory, Shard{}).SetAttestorEpoch(2))
+
+		scopes, results := []claim.Scope{trueChain.drawNonEmptyScope(t, HeightRange{1000, 1199})}, make([]CountResult, 1)
+		reader.CountEvents(t.Context(), scopes, results)
+		require.Equal(t, CountResult{Count: 0, AttestorEpoch: 0}, results[0])
+		time.Sleep(2 * maxListingAge)
+		reader.CountEvents(t.Context(), scopes, results)
+		require.Equal(t, CountResult{Count: trueChain.scanCount(scopes[0]), AttestorEpoch: 2}, results[0])
+	})
 }

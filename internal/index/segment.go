@@ -105,6 +105,7 @@ func mapSegment(file *os.File, name string) (*segment, error) {
 		return nil, errors.Join(err, mapping.Unmap())
 	}
 	opened.isMapped = true
+	opened.advise(mappingAdvice)
 	return opened, nil
 }
 

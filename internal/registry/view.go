@@ -87,6 +87,14 @@ func (v *View) LastGoodHeights() []uint64 {
 	return heights
 }
 
+// UnfreezeEpoch returns the attestor epoch that the latest unfreeze started, or 0.
+func (v *View) UnfreezeEpoch() uint64 {
+	if count := len(v.settings.revocations); count > 0 {
+		return v.settings.revocations[count-1].GetAttestorEpoch()
+	}
+	return 0
+}
+
 // HasFilter reports whether a sealed claim uses filter, so that a later seal need not carry it.
 func (v *View) HasFilter(filter *claim.Filter) (bool, error) {
 	filterID, err := v.findFilterID(filter.Hash())

@@ -24,6 +24,7 @@ const maxLiveBacklog = 32 * maxSweepRecords
 // read in. It is immutable once published, except for its link to the next batch.
 type sweepBatch struct {
 	commitIndex, registryEpoch, clockMs uint64
+	unfreezeEpoch                       uint64
 	firstSequence, nextSequence         uint64
 	records                             []byte
 	filters                             []*bcrv1.SweepFilter
@@ -100,7 +101,10 @@ func readSweepBatch(view *registry.View, firstSequence, endSequence uint64) (*sw
 	if err != nil {
 		return nil, err
 	}
-	batch := &sweepBatch{commitIndex: view.CommitIndex(), registryEpoch: view.Epoch(), clockMs: view.ClockMs(), firstSequence: firstSequence}
+	batch := &sweepBatch{
+		commitIndex: view.CommitIndex(), registryEpoch: view.Epoch(), clockMs: view.ClockMs(),
+		unfreezeEpoch: view.UnfreezeEpoch(), firstSequence: firstSequence,
+	}
 	filterBytes, hasFilter := 0, map[uint64]bool{}
 	for i, record := range records {
 		if hasFilter[record.FilterID] {

@@ -99,6 +99,7 @@ func (s *sweepSubscriber) sendBatch(batch *sweepBatch) error {
 		CommitIndex:      batch.commitIndex,
 		RegistryEpoch:    batch.registryEpoch,
 		ClockMs:          batch.clockMs,
+		UnfreezeEpoch:    batch.unfreezeEpoch,
 		RefutedSequences: batch.refutedSequences,
 	}
 	if s.nextSequence == batch.firstSequence {

@@ -105,6 +105,11 @@ func (s *Source) publishCheckpoint(ctx context.Context) error {
 	if s.hasCheckpoint(signed.AttestorEpoch, signed.Height) {
 		return apierror.New(apierror.TooFewAttestors, "the threshold of attestors has not reached height %d", signed.Height+1)
 	}
+	if signed.Height+1 == s.Index.NextHeight() {
+		if err := s.Index.SetAttestorEpoch(signed.AttestorEpoch); err != nil {
+			return err
+		}
+	}
 	s.checkpoint.Store(&signed)
 	select {
 	case s.checkpointUpdates <- struct{}{}:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -92,6 +93,8 @@ func (s *Source) openComponents(config Config) error {
 		if err := s.scanBlocks(context.Background(), nextHeight-1, nextHeight-1, func(*ledger.Block) error { return nil }); err != nil {
 			return fmt.Errorf("compare the chain with the header log of %s: %w", config.DataDirectory, err)
 		}
+	} else if err := os.RemoveAll(filepath.Join(config.DataDirectory, indexDirectory)); err != nil {
+		return fmt.Errorf("discard an index that has no headers, and may be of another chain: %w", err)
 	}
 
 	s.Index, err = index.OpenWriter(index.WriterConfig{

@@ -68,12 +68,16 @@ func (r checkResult) isOutage() bool {
 
 var errFaultyIndex = errors.New("the index is faulty")
 
-func (r *checkResult) addCount(source *namedIndex, count index.CountResult, memberCount uint64) {
+func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed sealedClaim) {
+	memberCount := uint64(sealed.MemberCount)
 	switch {
 	case count.Err != nil:
 		r.err = fmt.Errorf("index %s: %w", source.name, count.Err)
 	case count.Count > memberCount:
 		r.surplus = max(r.surplus, count.Count-memberCount)
+	case count.AttestorEpoch < sealed.unfreezeEpoch:
+		r.err = apierror.New(apierror.RangeNotCovered, "index %s is of attestor epoch %d, before the unfreeze to epoch %d; rebuild it",
+			source.name, count.AttestorEpoch, sealed.unfreezeEpoch)
 	case source.isFaulty.Load():
 		r.err = errFaultyIndex
 	case count.Count < memberCount:
@@ -109,7 +113,7 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []check
 		}
 		c.countEvents(ctx, source)
 		for i, count := range c.counts {
-			c.results[i].addCount(source, count, uint64(claims[i].MemberCount))
+			c.results[i].addCount(source, count, claims[i])
 		}
 	}
 	return c.results

@@ -20,6 +20,8 @@ const deadlineSpreadMs = 1000
 type sealedClaim struct {
 	*claim.SweepRecord
 	filter *claim.Filter
+	// unfreezeEpoch is the lowest attestor epoch of an index that can show the claim complete.
+	unfreezeEpoch uint64
 }
 
 func (c sealedClaim) getScope(sourceID common.Hash) claim.Scope {
@@ -47,7 +49,7 @@ func decodeClaims(response *bcrv1.StreamSweepResponse, filters map[uint64]*claim
 	}
 	claims := make([]sealedClaim, len(records))
 	for i := range records {
-		claims[i] = sealedClaim{&records[i], filters[records[i].FilterID]}
+		claims[i] = sealedClaim{&records[i], filters[records[i].FilterID], response.GetUnfreezeEpoch()}
 		if claims[i].filter == nil {
 			return nil, fmt.Errorf("claim %d has the undefined filter_id %d", records[i].Sequence, records[i].FilterID)
 		}

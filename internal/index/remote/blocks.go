@@ -115,6 +115,9 @@ func (b *AttestedBlocks) fetchHeaders(ctx context.Context, from, through uint64)
 
 // BuildIndex indexes the blocks that writer lacks. If they are most of the source, it first checks the free disk.
 func (b *AttestedBlocks) BuildIndex(ctx context.Context, writer *index.Writer, onProgress func(index.Progress)) error {
+	if err := b.bindAttestorEpoch(ctx, writer); err != nil {
+		return err
+	}
 	if writer.NextHeight() <= (b.upstream.Source.FirstHeight+b.Checkpoint.Height)/2 {
 		eventCount, err := b.estimateEventCount(ctx)
 		if err := cmp.Or(err, writer.CheckFreeDisk(eventCount)); err != nil {
@@ -122,6 +125,19 @@ func (b *AttestedBlocks) BuildIndex(ctx context.Context, writer *index.Writer, o
 		}
 	}
 	return writer.Extend(ctx, b.Checkpoint.Height, b.ScanBlocks, onProgress)
+}
+
+// bindAttestorEpoch gives an empty index the checkpoint's epoch. An index with blocks keeps its epoch, because nothing
+// shows that a later checkpoint is of the same chain.
+func (b *AttestedBlocks) bindAttestorEpoch(ctx context.Context, writer *index.Writer) error {
+	coverage, err := writer.GetCoverage(ctx)
+	if err != nil {
+		return err
+	}
+	if len(coverage.Segments) == 0 {
+		return writer.SetAttestorEpoch(b.Checkpoint.AttestorEpoch)
+	}
+	return index.CheckAttestorEpoch(coverage.AttestorEpoch, b.Checkpoint.AttestorEpoch)
 }
 
 // estimateEventCount extrapolates the number of events under the checkpoint from evenly spaced blocks.

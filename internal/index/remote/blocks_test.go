@@ -107,3 +107,14 @@ func TestFollowIndexesEachNewBlock(t *testing.T) {
 		require.Eventually(t, func() bool { return writer.NextHeight() > height }, time.Minute, time.Millisecond)
 	}
 }
+
+func TestIndexKeepsTheAttestorEpochOfItsFirstBlock(t *testing.T) {
+	chain := newChain()
+	writer := buildIndex(t, chain, t.TempDir(), index.Shard{})
+	blocks, err := newUpstream(&fakeSource{chain: chain}).FetchCheckpoint(t.Context())
+	require.NoError(t, err)
+	blocks.Checkpoint.AttestorEpoch = 2
+	require.NoError(t, blocks.BuildIndex(t.Context(), writer, nil))
+	blocks.Checkpoint.AttestorEpoch = 0
+	require.ErrorContains(t, blocks.BuildIndex(t.Context(), writer, nil), "is of attestor epoch 1, and takes no blocks")
+}

@@ -62,7 +62,7 @@ func (c *Client) countBatch(ctx context.Context, request *bcrv1.CountEventsReque
 		return c.newMalformedError("list of counts")
 	}
 	for i, count := range response.GetCounts() {
-		results[i] = index.CountResult{Count: count}
+		results[i] = index.CountResult{Count: count, AttestorEpoch: response.GetAttestorEpoch()}
 	}
 	for _, failure := range response.GetErrors() {
 		if failure.GetScopeIndex() >= uint32(len(results)) {
@@ -109,6 +109,7 @@ func (c *Client) GetCoverage(ctx context.Context) (index.Coverage, error) {
 			EventCount:  segment.GetEventCount(),
 		})
 	}
+	coverage.AttestorEpoch = response.GetAttestorEpoch()
 	coverage.SourceID, err = ledger.ParseHash("source_id", response.GetSourceId())
 	return coverage, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -55,10 +56,12 @@ func (h *handler) CountEvents(ctx context.Context, request *bcrv1.CountEventsReq
 	}
 	results := make([]index.CountResult, len(scopes))
 	h.reader.CountEvents(ctx, scopes, results)
-	response := &bcrv1.CountEventsResponse{Counts: make([]uint64, len(results))}
+	response := &bcrv1.CountEventsResponse{Counts: make([]uint64, len(results)), AttestorEpoch: math.MaxUint64}
 	for i, result := range results {
 		response.Counts[i] = result.Count
-		if result.Err != nil {
+		if result.Err == nil {
+			response.AttestorEpoch = min(response.AttestorEpoch, result.AttestorEpoch)
+		} else {
 			failure := apierror.From(result.Err)
 			response.Errors = append(response.Errors,
 				&bcrv1.CountError{ScopeIndex: uint32(i), Reason: failure.Reason, Message: failure.Message})
@@ -99,6 +102,7 @@ func (h *handler) GetCoverage(ctx context.Context, _ *bcrv1.GetCoverageRequest) 
 func CoverageToProto(coverage index.Coverage) *bcrv1.GetCoverageResponse {
 	response := &bcrv1.GetCoverageResponse{
 		SourceId: coverage.SourceID.Hex(), ShardIndex: coverage.Shard.Index, ShardCount: coverage.Shard.Count,
+		AttestorEpoch: coverage.AttestorEpoch,
 	}
 	for _, info := range coverage.Segments {
 		response.Segments = append(response.Segments, &bcrv1.IndexSegment{

@@ -189,17 +189,23 @@ func requireCopy(t *testing.T, chain *ledgertest.Chain, directory string) {
 	require.EqualValues(t, 10, count)
 }
 
-func TestDownloadStartsOverWhenTheTailIsReplaced(t *testing.T) {
+func TestDownloadKeepsItsSegmentsWhenTheTailIsReplaced(t *testing.T) {
 	chain, directory := newChain(), t.TempDir()
+	for range 5000 {
+		chain.AddBlock()
+	}
 	writer := buildIndex(t, chain, t.TempDir(), index.Shard{})
+	require.NoError(t, writer.Append(chain.AddBlock()))
 	_, client := serveIndex(t, writer)
+	var copyCount int
 	coverage, err := index.Download(t.Context(), directory, interceptedPeer{client, func(io.Writer) {
-		if height := writer.NextHeight(); height <= 171 {
-			require.NoError(t, writer.Append(&ledger.Block{Height: height}))
+		if copyCount++; copyCount == 1 {
+			require.NoError(t, writer.Append(chain.AddBlock()))
 		}
 	}}, nil)
 	require.NoError(t, err)
-	require.EqualValues(t, 171, coverage.Segments[0].Through)
+	require.Equal(t, 3, copyCount, "the segment, the replaced tail and the new tail")
+	require.Equal(t, chain.Head(), coverage.Segments[1].Through)
 	requireCopy(t, chain, directory)
 }
 
@@ -217,6 +223,18 @@ func TestDownloadCopiesOnlyMissingOrCorruptSegments(t *testing.T) {
 	}
 	require.Equal(t, 2, copyCount)
 	requireCopy(t, chain, directory)
+}
+
+func TestDownloadKeepsNoSegmentOfAnEarlierAttestorEpoch(t *testing.T) {
+	writer, directory := buildIndex(t, newChain(), t.TempDir(), index.Shard{}), t.TempDir()
+	_, client := serveIndex(t, writer)
+	var copyCount int
+	for _, epoch := range []uint64{1, 2, 2} {
+		require.NoError(t, writer.SetAttestorEpoch(epoch))
+		_, err := index.Download(t.Context(), directory, interceptedPeer{client, func(io.Writer) { copyCount++ }}, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, epoch, copyCount)
+	}
 }
 
 func TestDownloadPublishesNoCorruptSegment(t *testing.T) {

@@ -87,8 +87,10 @@ func (x *CountEventsRequest) GetScopes() []byte {
 type CountEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One count for each scope, which is 0 for a scope in errors.
-	Counts        []uint64      `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
-	Errors        []*CountError `protobuf:"bytes,2,rep,name=errors,proto3" json:"errors,omitempty"`
+	Counts []uint64      `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Errors []*CountError `protobuf:"bytes,2,rep,name=errors,proto3" json:"errors,omitempty"`
+	// As in GetCoverageResponse. It has no meaning if every scope failed.
+	AttestorEpoch uint64 `protobuf:"varint,3,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *CountEventsResponse) GetErrors() []*CountError {
 		return x.Errors
 	}
 	return nil
+}
+
+func (x *CountEventsResponse) GetAttestorEpoch() uint64 {
+	if x != nil {
+		return x.AttestorEpoch
+	}
+	return 0
 }
 
 // CountError is why one scope of a batch has no count.
@@ -356,7 +365,9 @@ type GetCoverageResponse struct {
 	ShardIndex uint32                 `protobuf:"varint,2,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	ShardCount uint32                 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Disjoint and in ascending order, possibly with gaps.
-	Segments      []*IndexSegment `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
+	Segments []*IndexSegment `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The earliest epoch on whose attestors the index relies, or 0 if that is unknown.
+	AttestorEpoch uint64 `protobuf:"varint,5,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +428,13 @@ func (x *GetCoverageResponse) GetSegments() []*IndexSegment {
 		return x.Segments
 	}
 	return nil
+}
+
+func (x *GetCoverageResponse) GetAttestorEpoch() uint64 {
+	if x != nil {
+		return x.AttestorEpoch
+	}
+	return 0
 }
 
 // IndexSegment describes one segment file.
@@ -586,10 +604,11 @@ const file_bcr_v1_index_proto_rawDesc = "" +
 	"\x12CountEventsRequest\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12\x18\n" +
 	"\afilters\x18\x02 \x03(\fR\afilters\x12\x16\n" +
-	"\x06scopes\x18\x03 \x01(\fR\x06scopes\"Y\n" +
+	"\x06scopes\x18\x03 \x01(\fR\x06scopes\"\x80\x01\n" +
 	"\x13CountEventsResponse\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12*\n" +
-	"\x06errors\x18\x02 \x03(\v2\x12.bcr.v1.CountErrorR\x06errors\"o\n" +
+	"\x06errors\x18\x02 \x03(\v2\x12.bcr.v1.CountErrorR\x06errors\x12%\n" +
+	"\x0eattestor_epoch\x18\x03 \x01(\x04R\rattestorEpoch\"o\n" +
 	"\n" +
 	"CountError\x12\x1f\n" +
 	"\vscope_index\x18\x01 \x01(\rR\n" +
@@ -604,14 +623,15 @@ const file_bcr_v1_index_proto_rawDesc = "" +
 	"\x13ListHeightsResponse\x12\x18\n" +
 	"\aheights\x18\x01 \x03(\x04R\aheights\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\rR\x06counts\"\x14\n" +
-	"\x12GetCoverageRequest\"\xa6\x01\n" +
+	"\x12GetCoverageRequest\"\xcd\x01\n" +
 	"\x13GetCoverageResponse\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
 	"shardIndex\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x120\n" +
-	"\bsegments\x18\x04 \x03(\v2\x14.bcr.v1.IndexSegmentR\bsegments\"\x86\x01\n" +
+	"\bsegments\x18\x04 \x03(\v2\x14.bcr.v1.IndexSegmentR\bsegments\x12%\n" +
+	"\x0eattestor_epoch\x18\x05 \x01(\x04R\rattestorEpoch\"\x86\x01\n" +
 	"\fIndexSegment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\aheights\x18\x02 \x01(\v2\x13.bcr.v1.HeightRangeR\aheights\x12\x12\n" +

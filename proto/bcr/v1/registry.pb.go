@@ -3082,8 +3082,11 @@ type StreamSweepResponse struct {
 	// Claims refuted since the previous response, so that watchers drop their own attempts. Omitted while
 	// the stream is catching up.
 	RefutedSequences []uint64 `protobuf:"varint,7,rep,packed,name=refuted_sequences,json=refutedSequences,proto3" json:"refuted_sequences,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The attestor epoch that the latest unfreeze started, or 0. An index of an earlier epoch may hold a
+	// false chain.
+	UnfreezeEpoch uint64 `protobuf:"varint,8,opt,name=unfreeze_epoch,json=unfreezeEpoch,proto3" json:"unfreeze_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamSweepResponse) Reset() {
@@ -3163,6 +3166,13 @@ func (x *StreamSweepResponse) GetRefutedSequences() []uint64 {
 		return x.RefutedSequences
 	}
 	return nil
+}
+
+func (x *StreamSweepResponse) GetUnfreezeEpoch() uint64 {
+	if x != nil {
+		return x.UnfreezeEpoch
+	}
+	return 0
 }
 
 var File_bcr_v1_registry_proto protoreflect.FileDescriptor
@@ -3374,7 +3384,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\"D\n" +
 	"\vSweepFilter\x12\x1b\n" +
 	"\tfilter_id\x18\x01 \x01(\x04R\bfilterId\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x95\x02\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xbc\x02\n" +
 	"\x13StreamSweepResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12\x19\n" +
@@ -3382,7 +3392,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\afilters\x18\x04 \x03(\v2\x13.bcr.v1.SweepFilterR\afilters\x12\x18\n" +
 	"\arecords\x18\x05 \x01(\fR\arecords\x12#\n" +
 	"\rnext_sequence\x18\x06 \x01(\x04R\fnextSequence\x12+\n" +
-	"\x11refuted_sequences\x18\a \x03(\x04R\x10refutedSequences*\xb2\x01\n" +
+	"\x11refuted_sequences\x18\a \x03(\x04R\x10refutedSequences\x12%\n" +
+	"\x0eunfreeze_epoch\x18\b \x01(\x04R\runfreezeEpoch*\xb2\x01\n" +
 	"\vReplicaRole\x12\x1c\n" +
 	"\x18REPLICA_ROLE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REPLICA_ROLE_RECOVERING\x10\x01\x12\x18\n" +
