@@ -96,12 +96,17 @@ func (h History) getScope(registry *bcrv1.GetRegistryResponse) (claim.Scope, err
 // account its bond.
 func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, bond, windowMs uint64) ([]*bcrv1.SubmitClaimResponse, error) {
 	var seals []*bcrv1.SubmitClaimResponse
+	previousMemberCount := uint32(0)
 	for {
 		statement := claim.Claim{Scope: scope, Bond: bond, WindowMs: windowMs}
 		provenMembers, err := prepareClaim(ctx, source, &statement)
 		if err != nil {
 			return seals, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
 		}
+		if len(seals) > 0 && previousMemberCount+statement.MemberCount <= claim.MaxMembers {
+			return seals, fmt.Errorf("the source split the range at height %d without need, which would lock another bond", scope.FromHeight)
+		}
+		previousMemberCount = statement.MemberCount
 		seal, err := a.SubmitClaim(ctx, statement, provenMembers)
 		if err != nil {
 			return seals, err

@@ -22,7 +22,9 @@ const (
 	maxIdleConnectionsPerHost = 1024
 	// idleConnectionTimeout is below the servers' idle timeout, so a request does not race their close.
 	idleConnectionTimeout = time.Minute
-	dialTimeout           = 3 * time.Second
+	// maxResponseBytes bounds what an untrusted source can make its caller allocate.
+	maxResponseBytes = 128 << 20
+	dialTimeout      = 3 * time.Second
 )
 
 // NewHTTPClient returns an HTTP client for any bcr service. It trusts the system's certificate authorities
@@ -87,7 +89,11 @@ func WithDefaults() connect.ClientOption {
 			return response, nil
 		}
 	}
-	return connect.WithClientOptions(withoutCompression(), connect.WithInterceptors(connect.UnaryInterceptorFunc(convertErrors)))
+	return connect.WithClientOptions(
+		withoutCompression(),
+		connect.WithReadMaxBytes(maxResponseBytes),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(convertErrors)),
+	)
 }
 
 func withoutCompression() connect.ClientOption {

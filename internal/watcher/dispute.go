@@ -24,6 +24,8 @@ const (
 	// have few slots: when refutations are slow, all watchers reach their delay, and would slow them further.
 	maxPrimaryRefutations = 32
 	maxBackupRefutations  = 1
+	// Retries have their own slots, so that disputes that cannot succeed do not starve new ones.
+	maxConcurrentRetries = 8
 	// evidenceDelayFactor stretches the stagger for evidence, which has no deadline.
 	evidenceDelayFactor = 10
 )
@@ -57,7 +59,7 @@ func (d *dispute) resolve(ctx context.Context) error {
 	return nil
 }
 
-// retry calls attempt, first after delay, until it succeeds or ctx ends. Each call holds one of slots.
+// retry calls attempt, first after delay, until it succeeds or ctx ends. The first call holds one of slots.
 func (d *dispute) retry(ctx context.Context, delay time.Duration, slots *semaphore.Weighted, attempt func(context.Context) error) error {
 	for failureCount := 1; wait.Sleep(ctx, delay) == nil && slots.Acquire(ctx, 1) == nil; failureCount++ {
 		err := attempt(ctx)
@@ -69,7 +71,7 @@ func (d *dispute) retry(ctx context.Context, delay time.Duration, slots *semapho
 			d.metrics.indexFaults.Inc()
 		}
 		d.warn("a disputed claim is unresolved", fmt.Errorf("sequence %d: %w", d.sealed.Sequence, err))
-		delay = getRetryDelay(failureCount)
+		delay, slots = getRetryDelay(failureCount), d.retrySlots
 	}
 	return ctx.Err()
 }

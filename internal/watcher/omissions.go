@@ -16,7 +16,7 @@ var errUnprovenSurplus = errors.New("no source proves an event that the index co
 
 // omissionFinder locates one claim's omissions in the watcher's indexes, and has the sources prove them.
 type omissionFinder struct {
-	*Config
+	*watcher
 	claimID    string
 	status     bcrv1.ClaimStatus
 	scope      claim.Scope
@@ -40,7 +40,7 @@ func (w *watcher) newOmissionFinder(ctx context.Context, sealed sealedClaim) (*o
 		return nil, err
 	}
 	finder := &omissionFinder{
-		Config:    &w.Config,
+		watcher:   w,
 		claimID:   response.GetClaim().GetClaimId(),
 		status:    response.GetClaim().GetStatus(),
 		scope:     sealed.getScope(w.Genesis.Source.ID),
@@ -142,9 +142,12 @@ func (f *omissionFinder) proveBlock(ctx context.Context, height uint64) ([]*bcrv
 		ExcludedLogIndexes: index.ListLogIndexes(f.members, height),
 	}
 	var errs []error
-	for _, source := range f.Sources {
-		proofs, err := f.fetchProofs(ctx, source, request)
+	firstIndex := int(f.preferredSourceIndex.Load())
+	for offset := range f.Sources {
+		sourceIndex := (firstIndex + offset) % len(f.Sources)
+		proofs, err := f.fetchProofs(ctx, f.Sources[sourceIndex], request)
 		if len(proofs) > 0 {
+			f.preferredSourceIndex.Store(int64(sourceIndex))
 			return proofs, nil
 		}
 		errs = append(errs, err)

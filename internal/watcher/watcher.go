@@ -7,6 +7,7 @@ import (
 	"crypto/ecdsa"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -42,7 +43,7 @@ type Registry interface {
 type Config struct {
 	Genesis  *genesis.Genesis
 	Registry Registry
-	// Sources prove omissions, and are tried in order.
+	// Sources prove omissions. The watcher stays with one until it fails.
 	Sources []bcrv1connect.SourceServiceClient
 	Indexes *IndexSet
 	// Payee receives the refuter's share of each bond that this watcher wins.
@@ -66,8 +67,11 @@ type watcher struct {
 	group        *errgroup.Group
 	primarySlots *semaphore.Weighted
 	backupSlots  *semaphore.Weighted
+	retrySlots   *semaphore.Weighted
 	evidenceSlot *semaphore.Weighted
 	warnings     rate.Sometimes
+	// preferredSourceIndex is the source that gave the latest proof.
+	preferredSourceIndex atomic.Int64
 }
 
 // Run watches the registry until ctx ends, and then returns nil. It waits through every outage.
@@ -99,6 +103,7 @@ func runEpoch(ctx context.Context, config Config, start cursor) error {
 		group:        group,
 		primarySlots: semaphore.NewWeighted(maxPrimaryRefutations),
 		backupSlots:  semaphore.NewWeighted(maxBackupRefutations),
+		retrySlots:   semaphore.NewWeighted(maxConcurrentRetries),
 		evidenceSlot: semaphore.NewWeighted(1),
 		warnings:     rate.Sometimes{Interval: warningInterval},
 	}
