@@ -41,12 +41,14 @@ func (s *IndexSet) Add(name string, added index.Index) {
 	s.indexes = append(s.indexes, &namedIndex{Index: added, name: name})
 }
 
-// CheckTrusted returns an error if every index has proven faulty.
+// CheckTrusted returns an error if an index has proven faulty.
 func (s *IndexSet) CheckTrusted() error {
-	if slices.ContainsFunc(s.indexes, func(candidate *namedIndex) bool { return !candidate.isFaulty.Load() }) {
-		return nil
+	for _, candidate := range s.indexes {
+		if candidate.isFaulty.Load() {
+			return fmt.Errorf("index %s lacks proven events", candidate.name)
+		}
 	}
-	return errors.New("every index lacks proven events")
+	return nil
 }
 
 // checkResult combines what the indexes say about one claim. A surplus outranks isComplete.
@@ -68,7 +70,7 @@ func (r checkResult) isOutage() bool {
 
 var errFaultyIndex = errors.New("the index is faulty")
 
-func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed sealedClaim) {
+func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed sealedClaim, canPass bool) {
 	memberCount := uint64(sealed.MemberCount)
 	switch {
 	case count.Err != nil:
@@ -82,7 +84,7 @@ func (r *checkResult) addCount(source *namedIndex, count index.CountResult, seal
 		r.err = errFaultyIndex
 	case count.Count < memberCount:
 		r.deficientIndex = source
-	default:
+	case canPass:
 		r.isComplete = true
 	}
 }
@@ -91,13 +93,15 @@ func (r *checkResult) addCount(source *namedIndex, count index.CountResult, seal
 type checker struct {
 	indexes  []*namedIndex
 	sourceID common.Hash
-	scopes   []claim.Scope
-	counts   []index.CountResult
-	results  []checkResult
+	// isSigning restricts passing claims to the first index, so that a watermark never rests on a foreign one.
+	isSigning bool
+	scopes    []claim.Scope
+	counts    []index.CountResult
+	results   []checkResult
 }
 
-func (s *IndexSet) newChecker(sourceID common.Hash) *checker {
-	return &checker{indexes: s.indexes, sourceID: sourceID}
+func (s *IndexSet) newChecker(sourceID common.Hash, isSigning bool) *checker {
+	return &checker{indexes: s.indexes, sourceID: sourceID, isSigning: isSigning}
 }
 
 // checkClaims returns one result per claim, valid until the next call.
@@ -107,13 +111,13 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []check
 		c.scopes, c.results = append(c.scopes, sealed.getScope(c.sourceID)), append(c.results, checkResult{})
 	}
 	c.counts = slices.Grow(c.counts[:0], len(claims))[:len(claims)]
-	for _, source := range c.indexes {
+	for position, source := range c.indexes {
 		if source.isPaused.Load() {
 			continue
 		}
 		c.countEvents(ctx, source)
 		for i, count := range c.counts {
-			c.results[i].addCount(source, count, claims[i])
+			c.results[i].addCount(source, count, claims[i], position == 0 || !c.isSigning)
 		}
 	}
 	return c.results

@@ -81,7 +81,7 @@ func getEarliestDeadline(claims []sealedClaim) uint64 {
 // sweepBacklog counts each task's claims. A claim with a surplus becomes a dispute, and the claims that could
 // not be checked are queued again.
 func (w *watcher) sweepBacklog(ctx context.Context) error {
-	checker := w.Indexes.newChecker(w.Genesis.Source.ID)
+	checker := w.Indexes.newChecker(w.Genesis.Source.ID, w.Key != nil)
 	for {
 		current, err := w.backlog.takeNext(ctx)
 		if err != nil {

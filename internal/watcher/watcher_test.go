@@ -181,9 +181,33 @@ func TestSecondIndexFindsWhatTheFirstLacks(t *testing.T) {
 		f.index.missingHeight = 2
 		f.addIndex()
 		f.sealClaim(statusOpen, 2)
-		f.sealClaim(statusOpen, 2, 2)
 		f.startWatcher()
-		f.requireOutcome(2, 1)
+		f.requireOutcome(1, 1)
+	})
+}
+
+func TestWatermarkDoesNotRestOnTheSecondIndex(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.index.headHeight.Store(1)
+		f.addIndex().missingHeight = 2
+		f.sealClaim(statusOpen, 2)
+		f.startWatcher()
+		f.requireOutcome(0)
+		f.index.headHeight.Store(2)
+		f.requireOutcome(1, 1)
+	})
+}
+
+func TestWatcherStaysWithTheSourceThatProves(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.source.isWithholding.Store(true)
+		f.config.Sources = append(f.config.Sources, &fakeSource{chain: f.chain})
+		f.sealClaim(statusOpen, 2)
+		f.startWatcher()
+		f.requireOutcome(1, 1)
+		f.sealClaim(statusOpen, 2)
+		f.requireOutcome(2, 1, 2)
+		require.EqualValues(f, 1, f.source.requestCount.Load())
 	})
 }
 

@@ -1,0 +1,53 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// splittingSource ends each claim at its first height, and raises its bond.
+type splittingSource struct {
+	bcrv1connect.SourceServiceClient
+	memberCount uint32
+}
+
+func (s splittingSource) PrepareClaim(_ context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	prepared := request.GetClaim()
+	prepared.Scope.ThroughHeight, prepared.MemberCount, prepared.Bond = prepared.GetScope().GetFromHeight(), s.memberCount, 1e9
+	return &bcrv1.PrepareClaimResponse{Claim: prepared}, nil
+}
+
+func (*fakeReplica) SubmitClaim(_ context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
+	return &bcrv1.SubmitClaimResponse{BurnIfRefuted: request.GetClaim().GetBond() / 2}, nil
+}
+
+func claimThreeBlocks(t *testing.T, source splittingSource) ([]*bcrv1.SubmitClaimResponse, error) {
+	key, err := crypto.GenerateKey()
+	require.NoError(t, err)
+	filter, err := claim.NewFilter([]claim.Term{{Contract: common.Address{1}, Topic0: common.Hash{1}}})
+	require.NoError(t, err)
+	account := client.NewAccount(newClient(t, client.Config{ReplicaURLs: []string{startReplica(t, &fakeReplica{})}}), key)
+	return account.ClaimScope(t.Context(), source, claim.Scope{SourceID: common.Hash{1}, ThroughHeight: 2, Filter: filter}, 10, 1000)
+}
+
+func TestClaimScopeFollowsNecessarySplitsWithItsOwnBond(t *testing.T) {
+	seals, err := claimThreeBlocks(t, splittingSource{memberCount: 5001})
+	require.NoError(t, err)
+	require.Len(t, seals, 3)
+	require.EqualValues(t, 5, seals[0].GetBurnIfRefuted())
+}
+
+func TestClaimScopeStopsAtANeedlessSplit(t *testing.T) {
+	seals, err := claimThreeBlocks(t, splittingSource{memberCount: 5000})
+	require.ErrorContains(t, err, "without need")
+	require.Len(t, seals, 1)
+}
