@@ -98,13 +98,15 @@ func truncateBits(value, width uint64) uint64 { return value & (1<<(width%64) - 
 // countBits returns the width of the narrowest field that holds value.
 func countBits(value uint64) uint64 { return uint64(bits.Len64(value)) }
 
+// maskIfLess returns all ones if left < right, and otherwise 0, in place of an unpredictable branch. Both are below 2^63.
+func maskIfLess(left, right uint64) uint64 { return uint64(int64(left-right) >> 63) }
+
 // selectBit returns the position of the set bit of word that has rank set bits below it. That bit must exist.
 func selectBit(word, rank uint64) uint64 {
 	var position uint64
 	for width := uint64(32); width > 0; width /= 2 {
 		lowCount := uint64(bits.OnesCount64(truncateBits(word>>(position%64), width)))
-		// The mask is all ones if the bit is in the upper half. A branch here would be unpredictable.
-		upperMask := uint64(int64(lowCount-rank-1) >> 63)
+		upperMask := ^maskIfLess(rank, lowCount)
 		rank -= lowCount & upperMask
 		position += width & upperMask
 	}

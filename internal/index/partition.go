@@ -19,6 +19,8 @@ import (
 const (
 	// slotSize covers an address and 32 bits for its record offset plus one. An empty slot is all zeros.
 	slotSize = 24
+	// nearSlotCount is the number of slots, from the home slot, that a lookup scans before it bisects.
+	nearSlotCount = 8
 	// partitionEntrySize covers a 64-bit offset, a 32-bit home slot count and a 32-bit slot count.
 	partitionEntrySize = 16
 	// maxPartitionSize bounds the records of one partition, in bytes.
@@ -68,6 +70,11 @@ func (s *slot) recordOffset() uint64 {
 }
 func (s *slot) isEmpty() bool { return s.recordOffset() == math.MaxUint64 }
 
+// hasAddress compares in two parts, because the compiler inlines only comparisons of up to 16 bytes.
+func (s *slot) hasAddress(address *common.Address) bool {
+	return [16]byte(s[4:]) == [16]byte(address[4:]) && [4]byte(s[:]) == [4]byte(address[:])
+}
+
 // partition is one entry of the partition table.
 type partition struct {
 	offset        uint64
@@ -105,24 +112,30 @@ func (r *segmentReader) readSlot(table partition, slotIndex uint64) *slot {
 	return (*slot)(r.readBytes(table.offset+slotIndex*slotSize, slotSize))
 }
 
-// findRecord returns the byte offset of the record of owner, if it has one.
-func (r *segmentReader) findRecord(owner hashedAddress) (offset uint64, ok bool) {
-	table := r.readPartition(owner.hash)
-	found := r.readSlot(table, r.searchSlots(table, owner))
-	return table.locateRecord(found), !found.isEmpty() && *found.address() == *owner.address
+// findRecord returns the byte offset of the record of owner in its partition, if it has one.
+func (r *segmentReader) findRecord(table partition, owner hashedAddress) (offset uint64, ok bool) {
+	// Comparing the nearest slots for equality is cheaper than hashing them for their order.
+	home := min(selectHomeSlot(owner.hash, r.partitionBits, table.homeSlotCount), table.slotCount)
+	end := min(home+nearSlotCount, table.slotCount)
+	for near := r.readBytes(table.offset+home*slotSize, (end-home)*slotSize); len(near) >= slotSize; near = near[slotSize:] {
+		if probed := (*slot)(near); probed.isEmpty() || probed.hasAddress(owner.address) {
+			return table.locateRecord(probed), !probed.isEmpty()
+		}
+	}
+	found := r.readSlot(table, r.searchSlots(table, end, owner))
+	return table.locateRecord(found), !found.isEmpty() && found.hasAddress(owner.address)
 }
 
-// searchSlots returns the index of the first slot from the home slot of target that is empty or not below target.
-func (r *segmentReader) searchSlots(table partition, target hashedAddress) uint64 {
+// searchSlots returns the index of the first slot from start that is empty or not below target. start is at least the
+// home slot of target.
+func (r *segmentReader) searchSlots(table partition, start uint64, target hashedAddress) uint64 {
 	isBelow := func(slotIndex uint64) bool {
 		probed := r.readSlot(table, slotIndex)
-		return !probed.isEmpty() && *probed.address() != *target.address &&
-			newHashedAddress(probed.address()).compare(target) < 0
+		return !probed.isEmpty() && newHashedAddress(probed.address()).compare(target) < 0
 	}
-	home := selectHomeSlot(target.hash, r.partitionBits, table.homeSlotCount)
-	first, end := home, home
+	first, end := start, start
 	for isBelow(end) {
-		first, end = end+1, end+1+(end-home)/2
+		first, end = end+1, end+1+(end-start)
 	}
 	for first < end {
 		if middle := (first + end) / 2; isBelow(middle) {

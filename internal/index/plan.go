@@ -24,16 +24,16 @@ type queryPlan struct {
 	// keys are the keys that a filter with slots selects, in ascending order of id.
 	keys []keyProbe
 	// lists are the lists that a filter without slots selects.
-	lists []postingList
+	lists []selectedList
 }
 
 // planCache is a lock-free, set-associative cache with random replacement. A hit writes no shared memory, so the
 // watchers of one process do not contend.
 type planCache [planCacheSets][planCacheWays]atomic.Pointer[queryPlan]
 
-func (s *searcher) getPlan(filter *claim.Filter) *queryPlan {
+func (r *segmentReader) getPlan(filter *claim.Filter) *queryPlan {
 	filterHash := filter.Hash()
-	set := &s.plans[binary.LittleEndian.Uint64(filterHash[:])%planCacheSets]
+	set := &r.plans[binary.LittleEndian.Uint64(filterHash[:])%planCacheSets]
 	way := 0
 	for ; way < planCacheWays; way++ {
 		plan := set[way].Load()
@@ -47,19 +47,21 @@ func (s *searcher) getPlan(filter *claim.Filter) *queryPlan {
 	if way == planCacheWays {
 		way = rand.IntN(planCacheWays)
 	}
-	plan := s.compilePlan(filter)
-	if s.err == nil {
+	plan := r.compilePlan(filter)
+	if r.err == nil {
 		set[way].Store(plan)
 	}
 	return plan
 }
 
-func (s *searcher) compilePlan(filter *claim.Filter) *queryPlan {
+func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
 	plan := &queryPlan{filterHash: filter.Hash()}
+	var contracts searcher
+	contracts.begin(r.segment)
 	for _, group := range filter.Groups() {
 		prefix := newListKey(&group.Topic0, &group.Contract)
-		for keyID := s.searchKeys(&prefix); keyID < s.KeyCount; keyID++ {
-			key := s.readKey(keyID)
+		for keyID := r.searchKeys(&prefix); keyID < r.KeyCount; keyID++ {
+			key := r.readKey(keyID)
 			if [keyPrefixSize]byte(key[:]) != [keyPrefixSize]byte(prefix[:]) {
 				break
 			}
@@ -68,10 +70,12 @@ func (s *searcher) compilePlan(filter *claim.Filter) *queryPlan {
 			case filter.HasSlots():
 				plan.keys = append(plan.keys, newKeyProbe(keyID))
 			default:
-				plan.lists = s.appendLists(plan.lists, key.contract(), []keyProbe{newKeyProbe(keyID)})
+				contracts.addLookup(0, newHashedAddress(key.contract()), []keyProbe{newKeyProbe(keyID)})
 			}
 		}
 	}
+	contracts.runLookups()
+	plan.lists, r.err = contracts.lists, cmp.Or(r.err, contracts.err)
 	slices.SortFunc(plan.keys, func(left, right keyProbe) int { return cmp.Compare(left.id, right.id) })
 	return plan
 }

@@ -1,108 +1,60 @@
 package index
 
 import (
-	"math/bits"
 	"slices"
 	"sync"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 )
 
-// searcher runs queries on one segment at a time. It belongs to one goroutine.
+// searcher runs a few queries together on one segment at a time. It belongs to one goroutine.
+//
+// A query is a chain of dependent loads, most of which miss the cache: slot, record header, key filter, skip table,
+// group, rank sample, buckets. So the searcher takes all its queries through one step before it starts the next, and
+// the misses of a step overlap.
 type searcher struct {
 	segmentReader
 	prefetcher
-	lists []postingList
+	lookups    []recordLookup
+	candidates []keyCandidate
+	lists      []selectedList
 }
+
+// recordLookup is the search for keys in the record of owner.
+type recordLookup struct {
+	queryIndex int
+	owner      hashedAddress
+	keys       []keyProbe
+	table      partition
+	offset     uint64
+	cursor     recordCursor
+}
+
+// keyCandidate is a key that the record of lookup may have, in one of groupCount groups from group.
+type keyCandidate struct {
+	lookup                   *recordLookup
+	keyID, group, groupCount uint64
+}
+
+type selectedList struct {
+	postingList
+	queryIndex int
+}
+
+// offsetRange is a half-open range of a segment's height offsets.
+type offsetRange struct{ from, end uint64 }
 
 var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
 
-// prefetchRecords loads the slot and then the record header of each subject of at most stageLength scopes.
-func (s *searcher) prefetchRecords(target *segment, scopes []claim.Scope) {
-	s.segmentReader = segmentReader{segment: target}
-	owners := make([]hashedAddress, 0, stageLength)
-	for i := range scopes {
-		if scope := &scopes[i]; scope.Subject != nil && scope.FromHeight <= target.Summary.Through && scope.ThroughHeight >= target.Summary.From {
-			owner := newHashedAddress(scope.Subject)
-			table := s.readPartition(owner.hash)
-			homeOffset := table.offset + selectHomeSlot(owner.hash, s.partitionBits, table.homeSlotCount)*slotSize
-			for line := range uint64(3) {
-				s.addOffset(homeOffset + line*cacheLineSize)
-			}
-			owners = append(owners, owner)
-		}
-	}
-	s.loadOffsets(s.data)
-	for _, owner := range owners {
-		if offset, ok := s.findRecord(owner); ok {
-			s.addOffset(offset)
-			s.addOffset(offset + cacheLineSize)
-		}
-	}
-	s.loadOffsets(s.data)
-}
-
-// countEvents returns the number of events of scope in target, whose range must overlap that of scope.
-func (s *searcher) countEvents(target *segment, scope *claim.Scope) (count uint64, err error) {
-	from, end := target.clipRange(scope)
-	for lists := range slices.Chunk(s.selectLists(target, scope), stageLength) {
-		if from > 0 || end < s.heightCount {
-			s.prefetchRanks(lists, from, end)
-		}
-		for i := range lists {
-			count += s.countBelow(&lists[i], end) - s.countBelow(&lists[i], from)
-		}
-	}
-	return count, s.err
-}
-
-// prefetchRanks loads the samples, and then the buckets and low bits, that countBelow reads for two limits.
-func (s *searcher) prefetchRanks(lists []postingList, from, end uint64) {
-	limits := [...]uint64{from, end}
-	if end == s.heightCount {
-		limits[1] = from
-	}
-	for i := range lists {
-		for _, limit := range limits {
-			s.addOffset(lists[i].locateSample(lists[i].selectBucket(limit)) / 8)
-		}
-	}
-	s.loadOffsets(s.data)
-	for i := range lists {
-		if list := &lists[i]; list.samplesStart < list.bucketsStart {
-			for _, limit := range limits {
-				// A bucket has a mean of at least half a value, and at most one unless the list has no low bits.
-				bucket := list.selectBucket(limit)
-				estimatedRank := s.readSample(list, bucket) + bucket%sampleInterval*3/4
-				s.addOffset((list.bucketsStart + bucket + estimatedRank) / 8)
-				s.addOffset((list.lowsStart + estimatedRank*list.lowWidth) / 8)
-			}
-		} else {
-			s.addOffset((list.lowsStart + list.count*list.lowWidth) / 8)
-		}
-	}
-	s.loadOffsets(s.data)
-}
-
-// appendHeights appends the height of each event of scope in target, list by list, but stops at maxLength.
-func (s *searcher) appendHeights(heights []uint64, target *segment, scope *claim.Scope, maxLength int) ([]uint64, error) {
-	from, end := target.clipRange(scope)
-	for _, list := range s.selectLists(target, scope) {
-		cursor, endIndex := listCursor{postingList: list}, s.countBelow(&list, end)
-		for cursor.seek(&s.segmentReader, from); cursor.index < endIndex && len(heights) < maxLength; {
-			heights = append(heights, target.Summary.From+cursor.readValue(&s.segmentReader))
-		}
-	}
-	return heights, s.err
-}
-
-// clipRange returns the range of scope as a half-open range of the segment's height offsets.
-func (s *segment) clipRange(scope *claim.Scope) (from, end uint64) {
+// clipRange returns the part of the range of scope that is in the segment. The two must overlap.
+func (s *segment) clipRange(scope *claim.Scope) offsetRange {
 	first, last := s.Summary.From, s.Summary.Through
-	return max(scope.FromHeight, first) - first, min(scope.ThroughHeight, last) - first + 1
+	return offsetRange{max(scope.FromHeight, first) - first, min(scope.ThroughHeight, last) - first + 1}
+}
+
+func (s *segment) overlapsScope(scope *claim.Scope) bool {
+	return scope.FromHeight <= s.Summary.Through && scope.ThroughHeight >= s.Summary.From
 }
 
 // checkScope returns an error if scope belongs to another source or shard.
@@ -115,43 +67,160 @@ func (s *segment) checkScope(scope *claim.Scope) error {
 	return s.checkIdentity(scope.SourceID, shard)
 }
 
-// selectLists starts a query on target, and returns the lists that the subject and filter of scope select. The result
-// is read-only, and valid until the next query.
-func (s *searcher) selectLists(target *segment, scope *claim.Scope) []postingList {
-	s.segmentReader = segmentReader{segment: target}
-	plan := s.getPlan(scope.Filter)
-	if len(plan.keys) == 0 {
-		return plan.lists
+// addCounts adds the events in target of each scope to its result, unless that has an error. If the segment is
+// corrupt, every scope that overlaps it fails.
+func (s *searcher) addCounts(target *segment, scopes []claim.Scope, results []CountResult) {
+	s.begin(target)
+	for i := range scopes {
+		if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
+			s.addQuery(i, &scopes[i])
+		}
 	}
-	s.lists = s.appendLists(s.lists[:0], scope.Subject, plan.keys)
-	return s.lists
+	s.runLookups()
+	for lists := range slices.Chunk(s.lists, stageLength) {
+		s.prefetchRanks(lists, scopes)
+		for i := range lists {
+			list := &lists[i]
+			offsets := target.clipRange(&scopes[list.queryIndex])
+			results[list.queryIndex].Count += s.countBelow(&list.postingList, offsets.end) - s.countBelow(&list.postingList, offsets.from)
+		}
+	}
+	for i := 0; s.err != nil && i < len(scopes); i++ {
+		if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
+			results[i] = CountResult{Err: s.err}
+		}
+	}
 }
 
-// appendLists appends the list of each of keys that the record of owner has.
-func (s *searcher) appendLists(lists []postingList, owner *common.Address, keys []keyProbe) []postingList {
-	offset, ok := s.findRecord(newHashedAddress(owner))
-	if !ok {
-		return lists
-	}
-	var cursor recordCursor
-	cursor.open(&s.segmentReader, offset)
-	var group uint64
-	for keys := range slices.Chunk(keys, stageLength) {
-		type candidate struct{ keyID, group uint32 }
-		candidates := make([]candidate, 0, stageLength)
-		for passed := cursor.probeKeys(&s.segmentReader, keys); passed != 0; passed &= passed - 1 {
-			keyID := keys[bits.TrailingZeros64(passed)].id
-			group = cursor.findGroup(group, keyID)
-			candidates = append(candidates, candidate{uint32(keyID), uint32(group)})
-			s.addOffset(cursor.locateGroup(group) / 8)
+// appendHeights appends the height of each event of scope in target, list by list, but stops at maxLength.
+func (s *searcher) appendHeights(heights []uint64, target *segment, scope *claim.Scope, maxLength int) ([]uint64, error) {
+	s.begin(target)
+	s.addQuery(0, scope)
+	s.runLookups()
+	offsets := target.clipRange(scope)
+	for _, list := range s.lists {
+		cursor, endIndex := listCursor{postingList: list.postingList}, s.countBelow(&list.postingList, offsets.end)
+		for cursor.seek(&s.segmentReader, offsets.from); cursor.index < endIndex && len(heights) < maxLength; {
+			heights = append(heights, target.Summary.From+cursor.readValue(&s.segmentReader))
 		}
-		s.loadOffsets(s.data)
-		for _, key := range candidates {
-			if cursor.seek(&s.segmentReader, uint64(key.group), uint64(key.keyID)) {
-				start, count := cursor.locateList(&s.segmentReader)
-				lists = append(lists, layOutList(start, count, s.heightCount))
+	}
+	return heights, s.err
+}
+
+func (s *searcher) begin(target *segment) {
+	s.segmentReader, s.prefetchedData = segmentReader{segment: target}, target.data
+	s.lookups, s.candidates, s.lists = s.lookups[:0], s.candidates[:0], s.lists[:0]
+}
+
+func (s *searcher) addQuery(queryIndex int, scope *claim.Scope) {
+	plan := s.getPlan(scope.Filter)
+	for _, list := range plan.lists {
+		s.lists = append(s.lists, selectedList{list.postingList, queryIndex})
+	}
+	if len(plan.keys) > 0 {
+		s.addLookup(queryIndex, newHashedAddress(scope.Subject), plan.keys)
+	}
+}
+
+func (s *searcher) addLookup(queryIndex int, owner hashedAddress, keys []keyProbe) {
+	s.lookups = append(s.lookups, recordLookup{})
+	lookup := &s.lookups[len(s.lookups)-1]
+	lookup.queryIndex, lookup.owner, lookup.keys, lookup.table = queryIndex, owner, keys, s.readPartition(owner.hash)
+	homeOffset := lookup.table.offset + selectHomeSlot(owner.hash, s.partitionBits, lookup.table.homeSlotCount)*slotSize
+	for line := range uint64(prefetchedSlotLines) {
+		s.prefetch(homeOffset + line*cacheLineSize)
+	}
+}
+
+// runLookups appends to s.lists every list that the lookups find.
+func (s *searcher) runLookups() {
+	s.findRecords()
+	s.findCandidates()
+	s.findGroups()
+	for _, candidate := range s.candidates {
+		if cursor := &candidate.lookup.cursor; cursor.seek(&s.segmentReader, candidate.group, candidate.keyID) {
+			start, count := cursor.locateList(&s.segmentReader)
+			s.lists = append(s.lists, selectedList{layOutList(start, count, s.heightCount), candidate.lookup.queryIndex})
+		}
+	}
+}
+
+// findRecords opens the cursor of each lookup, or drops its keys if the owner has no record.
+func (s *searcher) findRecords() {
+	s.loadPrefetched()
+	for i := range s.lookups {
+		lookup := &s.lookups[i]
+		var hasRecord bool
+		if lookup.offset, hasRecord = s.findRecord(lookup.table, lookup.owner); hasRecord {
+			s.prefetch(lookup.offset)
+		} else {
+			lookup.keys = nil
+		}
+	}
+	s.loadPrefetched()
+	for i := range s.lookups {
+		if lookup := &s.lookups[i]; lookup.keys != nil {
+			lookup.cursor.open(&s.segmentReader, lookup.offset)
+			for j := 0; lookup.cursor.filterSize > 0 && j < len(lookup.keys); j++ {
+				s.prefetch(lookup.cursor.locateFilterWord(&lookup.keys[j]) / 8)
 			}
 		}
 	}
-	return lists
+	s.loadPrefetched()
+}
+
+func (s *searcher) findCandidates() {
+	for i := range s.lookups {
+		if lookup := &s.lookups[i]; lookup.keys != nil {
+			lookup.cursor.probeKeys(&s.segmentReader, lookup.keys, func(keyID uint64) {
+				s.candidates = append(s.candidates, keyCandidate{lookup, keyID, 0, lookup.cursor.groupCount})
+			})
+		}
+	}
+}
+
+// findGroups bisects the skip tables in lockstep, until each candidate has one group.
+func (s *searcher) findGroups() {
+	for isSearching := true; isSearching; {
+		isSearching = false
+		for i := range s.candidates {
+			if candidate := &s.candidates[i]; candidate.groupCount > 1 {
+				cursor, half := &candidate.lookup.cursor, candidate.groupCount/2
+				firstKeyID := truncateBits(cursor.readTableEntry(candidate.group+half), cursor.keyWidth)
+				candidate.group += half &^ maskIfLess(candidate.keyID, firstKeyID)
+				candidate.groupCount -= half
+				isSearching = true
+			}
+		}
+	}
+	for _, candidate := range s.candidates {
+		s.prefetch(candidate.lookup.cursor.locateGroup(candidate.group) / 8)
+	}
+	s.loadPrefetched()
+}
+
+// prefetchRanks loads the samples, and then the buckets and low bits, that countBelow reads for the scopes' ranges.
+func (s *searcher) prefetchRanks(lists []selectedList, scopes []claim.Scope) {
+	type rank struct {
+		list   *postingList
+		bucket uint64
+	}
+	ranks := make([]rank, 0, 2*stageLength)
+	for i := range lists {
+		list, offsets := &lists[i].postingList, s.clipRange(&scopes[lists[i].queryIndex])
+		for _, limit := range [...]uint64{offsets.from, offsets.end} {
+			if limit > 0 && limit < s.heightCount {
+				ranks = append(ranks, rank{list, list.selectBucket(limit)})
+				s.prefetch(list.locateSample(list.selectBucket(limit)) / 8)
+			}
+		}
+	}
+	s.loadPrefetched()
+	for _, target := range ranks {
+		// A bucket has a mean of at least half a value, and at most one unless the list has no low bits.
+		estimate := s.readSample(target.list, target.bucket) + target.bucket%sampleInterval*3/4
+		s.prefetch((target.list.bucketsStart + target.bucket + estimate) / 8)
+		s.prefetch((target.list.lowsStart + estimate*target.list.lowWidth) / 8)
+	}
+	s.loadPrefetched()
 }

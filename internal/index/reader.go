@@ -142,31 +142,19 @@ func (r *Reader) CountEvents(_ context.Context, scopes []claim.Scope, results []
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	search := searcherPool.Get().(*searcher)
-	defer searcherPool.Put(search)
-	for i := range scopes {
-		if i%stageLength == 0 && len(scopes) > 1 {
-			r.prefetchRecords(search, scopes[i:min(i+stageLength, len(scopes))])
-		}
-		result := &results[i]
-		result.Count, result.Err = r.countScope(search, &scopes[i])
-		if result.Err != nil && !isRefreshed {
-			isRefreshed, refreshErr = true, r.refreshDuringQuery()
-			result.Count, result.Err = r.countScope(search, &scopes[i])
-		}
-		if result.Err != nil && refreshErr != nil {
-			result.Err = refreshErr
-		}
-		if result.Err == nil {
-			result.AttestorEpoch = r.attestorEpoch
-		}
+	for start := 0; start < len(scopes); start += stageLength {
+		r.countStage(scopes[start:min(start+stageLength, len(scopes))], results[start:])
 	}
-}
-
-func (r *Reader) prefetchRecords(search *searcher, scopes []claim.Scope) {
-	for _, target := range r.segments {
-		if target.DataSize >= minPrefetchedSize {
-			search.prefetchRecords(target, scopes)
+	// Each failed scope is retried alone, so a corrupt page fails only the scopes that need it.
+	for i := range scopes {
+		if results[i].Err == nil {
+			continue
+		}
+		if !isRefreshed {
+			isRefreshed, refreshErr = true, r.refreshDuringQuery()
+		}
+		if results[i].Err = refreshErr; refreshErr == nil {
+			r.countStage(scopes[i:i+1], results[i:])
 		}
 	}
 }
@@ -178,45 +166,52 @@ func (r *Reader) refreshDuringQuery() error {
 	return r.refresh()
 }
 
-func (r *Reader) countScope(search *searcher, scope *claim.Scope) (total uint64, err error) {
-	segments, err := r.selectSegments(scope)
-	for _, selected := range segments {
-		count, err := search.countEvents(selected, scope)
-		if err != nil {
-			return 0, err
+func (r *Reader) countStage(scopes []claim.Scope, results []CountResult) {
+	for i := range scopes {
+		results[i] = CountResult{AttestorEpoch: r.attestorEpoch}
+		if err := r.checkCovered(&scopes[i]); err != nil {
+			results[i] = CountResult{Err: err}
 		}
-		total += count
 	}
-	return total, err
+	search := searcherPool.Get().(*searcher)
+	defer searcherPool.Put(search)
+	for _, target := range r.segments {
+		search.addCounts(target, scopes, results)
+	}
 }
 
-// selectSegments returns the segments that overlap the range of scope, or an error unless they can answer all of it.
-func (r *Reader) selectSegments(scope *claim.Scope) ([]*segment, error) {
+func (r *Reader) countScope(scope claim.Scope) (uint64, error) {
+	var results [1]CountResult
+	r.countStage([]claim.Scope{scope}, results[:])
+	return results[0].Count, results[0].Err
+}
+
+// checkCovered returns an error unless the segments can answer for the whole range of scope.
+func (r *Reader) checkCovered(scope *claim.Scope) error {
 	if err := scope.Validate(); err != nil {
-		return nil, err
-	}
-	segments := r.segments
-	for len(segments) > 0 && segments[0].Summary.Through < scope.FromHeight {
-		segments = segments[1:]
+		return err
 	}
 	missing := HeightRange{scope.FromHeight, scope.ThroughHeight}
-	for i, candidate := range segments {
+	for _, candidate := range r.segments {
+		if candidate.Summary.Through < missing.From {
+			continue
+		}
 		if err := candidate.checkScope(scope); err != nil {
-			return nil, err
+			return err
 		}
 		if candidate.Summary.From > missing.From {
 			missing.Through = min(missing.Through, candidate.Summary.From-1)
 			break
 		}
 		if candidate.Summary.Through >= missing.Through {
-			return segments[:i+1], nil
+			return nil
 		}
 		missing.From = candidate.Summary.Through + 1
 	}
 	if r.openErr != nil {
-		return nil, apierror.From(fmt.Errorf("%w: %w", newGapError(missing), r.openErr))
+		return apierror.From(fmt.Errorf("%w: %w", newGapError(missing), r.openErr))
 	}
-	return nil, newGapError(missing)
+	return newGapError(missing)
 }
 
 // ListHeights implements Index.
@@ -251,19 +246,20 @@ func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint6
 	defer r.mutex.RUnlock()
 	search := searcherPool.Get().(*searcher)
 	defer searcherPool.Put(search)
-	if scope, err = r.narrowScope(search, scope, limit); err != nil {
+	if scope, err = r.narrowScope(scope, limit); err != nil {
 		return nil, err
 	}
-	segments, err := r.selectSegments(&scope)
-	for i := 0; i < len(segments) && err == nil; i++ {
-		heights, err = search.appendHeights(heights, segments[i], &scope, int(limit.EventCount)+ledger.MaxBlockEvents)
+	for _, target := range r.segments {
+		if err == nil && target.overlapsScope(&scope) {
+			heights, err = search.appendHeights(heights, target, &scope, int(limit.EventCount)+ledger.MaxBlockEvents)
+		}
 	}
 	return heights, err
 }
 
 // narrowScope bisects the length of the range of scope down to the part that limit selects.
-func (r *Reader) narrowScope(search *searcher, scope claim.Scope, limit Limit) (claim.Scope, error) {
-	count, err := r.countScope(search, &scope)
+func (r *Reader) narrowScope(scope claim.Scope, limit Limit) (claim.Scope, error) {
+	count, err := r.countScope(scope)
 	if count <= uint64(limit.EventCount) {
 		return scope, err
 	}
@@ -274,7 +270,7 @@ func (r *Reader) narrowScope(search *searcher, scope claim.Scope, limit Limit) (
 		} else {
 			candidate.ThroughHeight = scope.FromHeight + length - 1
 		}
-		if count, err = r.countScope(search, &candidate); err != nil {
+		if count, err = r.countScope(candidate); err != nil {
 			return scope, err
 		}
 		if count >= uint64(limit.EventCount) {

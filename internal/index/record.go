@@ -1,7 +1,6 @@
 package index
 
 import (
-	"math"
 	"math/bits"
 )
 
@@ -63,7 +62,8 @@ type recordCursor struct {
 	front                   bitView
 	filterStart, tableStart uint64
 	keyWidth, offsetWidth   uint64
-	groupsStart             uint64
+	frontStart, groupsStart uint64
+	filterSize              uint64
 
 	// The current group. entriesStart is a position in entries.
 	nextGroup            uint64
@@ -89,57 +89,36 @@ func (c *recordCursor) open(reader *segmentReader, offset uint64) {
 	}
 	c.listCount, c.groupCount = listCount, (listCount+groupLength-1)/groupLength
 	c.keyWidth, c.offsetWidth = reader.keyWidth, offsetWidth
-	frontStart, filterSize := offset*8+widthPairSize+listCountWidth, computeFilterSize(c.groupCount)
-	frontSize := filterSize + c.groupCount*(c.keyWidth+c.offsetWidth)
-	c.front, c.filterStart = reader.viewBits(frontStart, frontSize)
-	c.tableStart, c.groupsStart = c.filterStart+filterSize, frontStart+frontSize
+	c.frontStart, c.filterSize = offset*8+widthPairSize+listCountWidth, computeFilterSize(c.groupCount)
+	frontSize := c.filterSize + c.groupCount*(c.keyWidth+c.offsetWidth)
+	c.front, c.filterStart = reader.viewBits(c.frontStart, frontSize)
+	c.tableStart, c.groupsStart = c.filterStart+c.filterSize, c.frontStart+frontSize
 }
 
-// probeKeys returns a bit for each of at most 64 keys, which is clear if the record cannot have that key. No branch
-// depends on the filter's words, so their cache misses overlap.
-func (c *recordCursor) probeKeys(reader *segmentReader, keys []keyProbe) (candidates uint64) {
-	filterSize := c.tableStart - c.filterStart
-	if filterSize == 0 {
-		return c.intersectOnlyGroup(reader, keys)
-	}
-	for i := range keys {
-		missingBits := keys[i].mask &^ c.front.readWord(c.filterStart+keys[i].locateWord(filterSize))
-		_, isZero := bits.Sub64(missingBits, 1, 0)
-		candidates |= isZero << (i & 63)
-	}
-	return candidates
+func (c *recordCursor) locateFilterWord(key *keyProbe) uint64 {
+	return c.frontStart + key.locateWord(c.filterSize)
 }
 
-// intersectOnlyGroup is probeKeys for a record without a filter. It leaves the cursor before the first list.
-func (c *recordCursor) intersectOnlyGroup(reader *segmentReader, keys []keyProbe) (found uint64) {
+// probeKeys calls visit for each of keys that the record may have. It leaves the cursor before the first list.
+func (c *recordCursor) probeKeys(reader *segmentReader, keys []keyProbe, visit func(keyID uint64)) {
+	if c.filterSize > 0 {
+		for i := range keys {
+			if key := &keys[i]; key.mask&^c.front.readWord(c.filterStart+key.locateWord(c.filterSize)) == 0 {
+				visit(key.id)
+			}
+		}
+		return
+	}
 	c.enterGroup(reader, 0)
 	for i := range keys {
 		if c.keyID < keys[i].id && c.nextEntry < c.entryCount {
 			c.scanGroup(keys[i].id)
 		}
 		if c.keyID == keys[i].id {
-			found |= 1 << i
+			visit(c.keyID)
 		}
 	}
 	c.nextGroup = 0
-	return found
-}
-
-// findGroup returns the only group that can have keyID, given that it is not before group.
-func (c *recordCursor) findGroup(group, keyID uint64) uint64 {
-	front, stride, keyMask := c.front, c.keyWidth+c.offsetWidth, truncateBits(math.MaxUint64, c.keyWidth)
-	// The keys of one filter are often close, so after the first one the range to bisect is found by galloping.
-	length := c.groupCount - group
-	for step := uint64(4); group > 0 && step < length; step *= 8 {
-		if front.readWord(c.tableStart+(group+step)*stride)&keyMask > keyID {
-			length = step
-		}
-	}
-	for ; length > 1; length -= length / 2 {
-		_, isAbove := bits.Sub64(keyID, front.readWord(c.tableStart+(group+length/2)*stride)&keyMask, 0)
-		group += length / 2 & (isAbove - 1)
-	}
-	return group
 }
 
 func (c *recordCursor) readTableEntry(group uint64) uint64 {

@@ -23,6 +23,12 @@ func TestSegmentFormatIsStable(t *testing.T) {
 	require.Equal(t, uint32(0x5726eed9), crc32.ChecksumIEEE(run.data))
 }
 
+func countInSegment(target *segment, scope claim.Scope) (uint64, error) {
+	var results [1]CountResult
+	new(searcher).addCounts(target, []claim.Scope{scope}, results[:])
+	return results[0].Count, results[0].Err
+}
+
 // newSingleTermChain returns a chain whose block at each offset has one event for each of its subjects, and the scope
 // of those events over the whole chain, without a subject.
 func newSingleTermChain(t require.TestingT, subjectsByOffset [][]common.Address) (*randomChain, claim.Scope) {
@@ -54,7 +60,7 @@ func TestCountsAreExactInAClusteredList(t *testing.T) {
 		run := chain.buildRun(t, HeightRange{scope.FromHeight, scope.ThroughHeight})
 		for _, offset := range offsets {
 			scope.Subject, scope.FromHeight = &subject, testSource.FirstHeight+uint64(offset)
-			count, err := new(searcher).countEvents(run, &scope)
+			count, err := countInSegment(run, scope)
 			require.NoError(t, err)
 			require.Equal(t, chain.scanCount(scope), count)
 		}
@@ -73,7 +79,7 @@ func TestAddressesWithOneHomeSlotAreDistinguished(t *testing.T) {
 	run := chain.buildRun(t, HeightRange{scope.FromHeight, scope.ThroughHeight})
 	for i := range colliding {
 		scope.Subject = &colliding[i]
-		count, err := new(searcher).countEvents(run, &scope)
+		count, err := countInSegment(run, scope)
 		require.NoError(t, err)
 		require.EqualValues(t, i/200, count)
 	}
@@ -86,7 +92,7 @@ func TestFlippedBitNeverChangesACount(t *testing.T) {
 	for offset := len(data) - 1; offset >= 0; offset -= 7 {
 		data[offset] ^= 1 << (offset % 8)
 		if corrupt, err := decodeSegment("corrupt", data); err == nil {
-			count, err := new(searcher).countEvents(corrupt, &scope)
+			count, err := countInSegment(corrupt, scope)
 			require.True(t, count == expected || apierror.ReasonOf(err) == apierror.StorageFailure, "offset %d", offset)
 			require.Error(t, corrupt.verifyChecksums(), "offset %d", offset)
 		}
@@ -126,9 +132,8 @@ func FuzzSegment(f *testing.F) {
 			return
 		}
 		var search searcher
-		search.prefetchRecords(patched, scopes)
+		search.addCounts(patched, scopes, make([]CountResult, len(scopes)))
 		for i := range scopes {
-			_, _ = search.countEvents(patched, &scopes[i])
 			_, _ = search.appendHeights(nil, patched, &scopes[i], 1000)
 		}
 		_, _ = mergeInMemory(patched, next)
