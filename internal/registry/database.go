@@ -2,12 +2,10 @@ package registry
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/failstop"
 )
 
 const (
@@ -23,16 +22,11 @@ const (
 	DefaultCacheBytes = 384 << 20
 	maxMemTableBytes  = 32 << 20
 	lookupCacheSize   = 1024
-	// failedRetryDelay paces Pebble, which retries a failed compaction without a backoff until it is closed.
-	failedRetryDelay = 10 * time.Millisecond
 )
-
-// errCorrupt marks a failure after which the files of a database cannot be trusted.
-var errCorrupt = errors.New("state files are corrupt")
 
 // database is one open Pebble instance. The Store and each View hold a reference, and the last release closes it.
 //
-// The first storage error fails the database permanently; see failStopFS. The Raft log is the write-ahead log, so
+// The first storage error fails the database permanently; see package failstop. The Raft log is the write-ahead log, so
 // Pebble's own is disabled.
 type database struct {
 	pebble    *pebble.DB
@@ -44,9 +38,7 @@ type database struct {
 	// obsolete makes the last release remove the directory.
 	obsolete atomic.Bool
 	closed   chan struct{}
-	// health is cancelled with the first failure as its cause.
-	health       context.Context
-	cancelHealth context.CancelCauseFunc
+	guard    *failstop.Guard
 
 	// writerCache belongs to the store's writer. The first transaction creates it.
 	writerCache *writerCache
@@ -59,7 +51,6 @@ type database struct {
 // openDatabase opens or creates the database in directory, with one reference.
 func openDatabase(config Config, directory string) (*database, error) {
 	d := &database{directory: directory, logger: config.Logger, closed: make(chan struct{})}
-	d.health, d.cancelHealth = context.WithCancelCause(context.Background())
 	d.filtersByID, _ = lru.New[uint64, *claim.Filter](lookupCacheSize) // Fails only for a size below 1.
 	d.filterIDsByHash, _ = lru.New[common.Hash, uint64](lookupCacheSize)
 	d.sequencesByID, _ = lru.New[common.Hash, uint64](lookupCacheSize)
@@ -82,10 +73,9 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	comparer.Name, comparer.Split = "bcr.registry.v1", splitKey
 	cacheBytes := cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	options := &pebble.Options{
-		FS:                          failStopFS{FS: config.FS, database: d},
+		FS:                          config.FS,
 		Comparer:                    &comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		DisableWAL:                  true,
 		CacheSize:                   cacheBytes,
 		MemTableSize:                uint64(min(cacheBytes/8, maxMemTableBytes)),
 		MemTableStopWritesThreshold: 6,
@@ -95,19 +85,6 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		MaxOpenFiles:               8192,
-		Logger:                     pebbleLogger{d},
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = d.fail(fmt.Errorf("%w: %s: %w", errCorrupt, info.Path, info.Details))
-			},
-			BackgroundError: func(err error) {
-				if errors.Is(err, pebble.ErrCancelledCompaction) {
-					return
-				}
-				_ = d.fail(err)
-				time.Sleep(failedRetryDelay)
-			},
-		},
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
@@ -116,6 +93,7 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, findFileBoundary(startKey), nil
 	}
 	options.Experimental.EnableColumnarBlocks = func() bool { return false } // Row blocks compact faster.
+	d.guard = failstop.NewGuard(options, d.logger.With("directory", d.directory))
 	options.EnsureDefaults()
 	return options
 }
@@ -125,42 +103,29 @@ func (d *database) fail(cause error) error {
 	if cause == nil {
 		return nil
 	}
-	if d.health.Err() == nil {
-		d.logger.Error("state storage failed", "directory", d.directory, "error", cause.Error())
-	}
-	d.cancelHealth(cause)
+	d.guard.Fail(cause)
 	return d.checkHealth()
 }
 
 // failCorrupt records that stored data violates the format.
 func (d *database) failCorrupt(format string, args ...any) error {
-	return d.fail(fmt.Errorf("%w: %s", errCorrupt, fmt.Sprintf(format, args...)))
+	return d.fail(fmt.Errorf("%w: %s", failstop.ErrCorrupt, fmt.Sprintf(format, args...)))
 }
 
 // checkHealth returns a StorageFailure if the database has failed.
 func (d *database) checkHealth() error {
-	if d.health.Err() == nil {
+	if d.guard.Err() == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: %w", apierror.New(apierror.StorageFailure, "state storage failed"), context.Cause(d.health))
+	return fmt.Errorf("%w: %w", apierror.New(apierror.StorageFailure, "state storage failed"), d.guard.Err())
 }
-
-func isCorruption(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }
 
 // flush makes every committed batch durable.
 func (d *database) flush() error {
 	if err := d.checkHealth(); err != nil {
 		return err
 	}
-	flushed, err := d.pebble.AsyncFlush()
-	if err != nil {
-		return d.fail(err)
-	}
-	select {
-	case <-flushed:
-	case <-d.health.Done():
-	}
-	return d.checkHealth()
+	return d.fail(d.guard.WaitForFlush(d.pebble.AsyncFlush()))
 }
 
 func (d *database) release() {
@@ -175,23 +140,7 @@ func (d *database) close() {
 	if d.obsolete.Load() {
 		err = errors.Join(err, d.options.FS.Unwrap().RemoveAll(d.directory))
 	}
-	if err != nil && d.health.Err() == nil {
+	if err != nil && d.guard.Err() == nil {
 		d.logger.Warn("closing state database failed", "directory", d.directory, "error", err)
 	}
-}
-
-// pebbleLogger adapts a database to pebble.Logger.
-type pebbleLogger struct{ database *database }
-
-func (l pebbleLogger) Infof(format string, args ...any) {
-	l.database.logger.Debug(fmt.Sprintf(format, args...))
-}
-
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.database.logger.Warn(fmt.Sprintf(format, args...))
-}
-
-// Fatalf fails the database and panics. Behind failStopFS, Pebble calls it only for a violated invariant.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	panic(l.database.fail(fmt.Errorf(format, args...)))
 }

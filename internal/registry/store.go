@@ -21,6 +21,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/failstop"
 	"github.com/wuyan-lending/bcr/internal/statemachine"
 )
 
@@ -87,7 +88,7 @@ func (s *Store) Reopen() error {
 	failure := s.latest.Load().database.checkHealth()
 	s.detachDatabase()
 	s.retired.Wait()
-	if !isCorruption(failure) {
+	if !failstop.IsCorruption(failure) {
 		failure = nil
 	}
 	return s.openCurrent(failure)
