@@ -47,8 +47,7 @@ func startFixture(t *testing.T, directory string) *testCluster {
 	document, err := genesis.Load(provision.Layout(directory).GenesisPath())
 	require.NoError(t, err)
 	document.Replicas, document.CACertificate, document.OperatorTokenHash = empty.Genesis.Replicas, empty.Genesis.CACertificate, empty.Genesis.OperatorTokenHash
-	require.NoError(t, document.Save(empty.Layout.GenesisPath()))
-	require.NoError(t, document.Save(provision.Layout(empty.Layout.ReplicaDirectory(1)).GenesisPath()))
+	require.NoError(t, provision.ReplaceGenesis(empty.Layout, document))
 	data := provision.GetDataDirectory(empty.Layout.ReplicaDirectory(1))
 	require.NoError(t, os.RemoveAll(data))
 	require.NoError(t, os.CopyFS(data, os.DirFS(provision.GetDataDirectory(directory))))
@@ -74,7 +73,7 @@ func TestDataDirectoryOfEachReleaseOpens(t *testing.T) {
 			require.EqualValues(t, 4, audited.GetSettlementCount())
 			require.EqualValues(t, 4, audited.GetBodyCount())
 			// A replica can rebuild an unreadable state from its log, which must not hide an incompatibility.
-			require.NoDirExists(t, filepath.Join(provision.GetDataDirectory(cluster.Layout.ReplicaDirectory(1)), "state", "quarantine"))
+			require.NoDirExists(t, filepath.Join(provision.GetDataDirectory(cluster.Layout.ReplicaDirectory(1)), provision.StateDirectory, "quarantine"))
 
 			scope := cluster.getClaim(1).GetClaim().GetScope()
 			response, err := cluster.registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{

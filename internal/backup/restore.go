@@ -23,10 +23,6 @@ import (
 )
 
 const (
-	// These two are subdirectories of a replica's data directory.
-	stateDirectory  = "state"
-	bodiesDirectory = "bodies"
-
 	maxGenesisBytes = 256 << 20
 	// bodyWriterCount is the number of bodies that can share one fsync.
 	bodyWriterCount = 16
@@ -76,7 +72,7 @@ func Restore(ctx context.Context, config RestoreConfig) (report *bcrv1.BackupRep
 	}
 	if err = group.Wait(); err == nil {
 		// Until this write, a replica refuses to start on the state, which is of another registry than its genesis.
-		err = replaceGenesis(config.Layout, restored)
+		err = provision.ReplaceGenesis(config.Layout, restored)
 	}
 	if err != nil {
 		for _, directory := range directories {
@@ -85,15 +81,6 @@ func Restore(ctx context.Context, config RestoreConfig) (report *bcrv1.BackupRep
 		return nil, err
 	}
 	return report, nil
-}
-
-// replaceGenesis saves document in the cluster directory and in each replica's directory.
-func replaceGenesis(layout provision.Layout, document *genesis.Genesis) error {
-	err := document.Save(layout.GenesisPath())
-	for _, replica := range document.Replicas {
-		err = errors.Join(err, document.Save(provision.Layout(layout.ReplicaDirectory(replica.ID)).GenesisPath()))
-	}
-	return err
 }
 
 // restoration fills the data directory of one replica.
@@ -130,7 +117,7 @@ func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err 
 	if err := r.readGenesis(stream); err != nil {
 		return err
 	}
-	state, err := registry.Open(registry.Config{FS: r.fs, Directory: filepath.Join(r.directory, stateDirectory), Genesis: r.document})
+	state, err := registry.Open(registry.Config{FS: r.fs, Directory: filepath.Join(r.directory, provision.StateDirectory), Genesis: r.document})
 	if err != nil {
 		return err
 	}
@@ -177,7 +164,7 @@ func (r *restoration) readGenesis(stream io.Reader) error {
 }
 
 func (r *restoration) restoreBodies(ctx context.Context, stream io.Reader, view *registry.View) error {
-	store, err := bodystore.Open(bodystore.Config{FS: r.fs, Directory: filepath.Join(r.directory, bodiesDirectory)})
+	store, err := bodystore.Open(bodystore.Config{FS: r.fs, Directory: filepath.Join(r.directory, provision.BodiesDirectory)})
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func writeFile(t *testing.T, stream []byte) string {
 }
 
 func getStatePath(layout provision.Layout, replicaID uint64) string {
-	return filepath.Join(provision.GetDataDirectory(layout.ReplicaDirectory(replicaID)), stateDirectory)
+	return filepath.Join(provision.GetDataDirectory(layout.ReplicaDirectory(replicaID)), provision.StateDirectory)
 }
 
 func TestFailedRestoreLeavesTheClusterDirectoryUsable(t *testing.T) {

@@ -153,7 +153,7 @@ func (f *fullRegistry) installState(master string) (stateBytes int64) {
 		require.NoError(f.b, os.RemoveAll(data))
 		stateBytes = 0
 		require.NoError(f.b, filepath.Walk(master, func(path string, info fs.FileInfo, err error) error {
-			target := filepath.Join(data, "state", path[len(master):])
+			target := filepath.Join(data, provision.StateDirectory, path[len(master):])
 			switch {
 			case err != nil:
 				return err
