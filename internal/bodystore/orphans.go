@@ -31,18 +31,17 @@ type segmentUsage struct {
 func (s *Store) DeleteOrphans(ctx context.Context, appliedIndex uint64, isSealed SealedFunc) error {
 	for ctx.Err() == nil {
 		usage, err := s.collectOldestSegment(appliedIndex, isSealed)
-		switch {
-		case usage.segment == 0:
+		if usage.segment == 0 {
 			return err
-		case errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist):
-			// The index may still reach intact records after the damage, so the file is kept.
-			s.config.Logger.Warn("cannot search a body segment for orphans", "segment", usage.segment, "error", err)
-		case err != nil:
+		}
+		if err == nil && usage.garbageBytes*100 >= usage.totalBytes*maxGarbagePercent {
+			err = s.reclaimSegment(ctx, usage)
+		}
+		if errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+			// The index may still reach intact records in the file, so it is kept.
+			s.config.Logger.Warn("cannot reclaim a damaged body segment", "segment", usage.segment, "error", err)
+		} else if err != nil {
 			return err
-		case usage.garbageBytes*100 >= usage.totalBytes*maxGarbagePercent:
-			if err := s.reclaimSegment(ctx, usage); err != nil {
-				return err
-			}
 		}
 		if err := s.index.write(indexUpdate{key: encodeSegmentKey(usage.segment)}); err != nil {
 			return err

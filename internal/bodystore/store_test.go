@@ -245,6 +245,15 @@ func TestOnlySegmentsWithMuchGarbageAreRewritten(t *testing.T) {
 	}
 }
 
+func TestDamagedSegmentDoesNotBlockOrphanDeletion(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	store.putRange(0, 2*recordsPerSegment, 1)
+	store.corruptFile(store.getSegmentPath(1), 100)
+	store.deleteOrphansFrom(2, 2)
+	store.requireRange(1, 2)
+	store.requireError(recordsPerSegment, ErrNotFound)
+}
+
 func TestRetriedWriteSurvivesConcurrentOrphanDeletion(t *testing.T) {
 	const bodyCount = 3 * recordsPerSegment
 	store := openStore(t, vfs.NewMem())

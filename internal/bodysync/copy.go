@@ -34,6 +34,11 @@ type copyState struct {
 // body that no reachable replica has, provided that a majority is reachable: waiting would not restore it.
 // Such a body stays in GetMissingCount, and Run keeps asking for it.
 func (s *Syncer) CopyMissing(ctx context.Context) error {
+	return s.copyAllBodies(ctx, errNoReachableCopy)
+}
+
+// copyAllBodies skips the bodies whose fetch fails with toleratedErr.
+func (s *Syncer) copyAllBodies(ctx context.Context, toleratedErr error) error {
 	if err := s.copyLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -43,7 +48,7 @@ func (s *Syncer) CopyMissing(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := s.fetchMissing(ctx); err != nil || isAtEnd {
+		if err := s.fetchMissing(ctx, toleratedErr); err != nil || isAtEnd {
 			return err
 		}
 	}
@@ -56,7 +61,7 @@ func (s *Syncer) copyOverdueBodies(ctx context.Context) error {
 		return err
 	}
 	defer s.copyLock.Release(1)
-	fetchErr := s.fetchMissing(ctx)
+	fetchErr := s.fetchMissing(ctx, errNoReachableCopy)
 	if fetchErr != nil && len(s.copier.missing) >= maxMissingPerScan {
 		return fetchErr
 	}
@@ -91,14 +96,19 @@ func (s *Syncer) hasBody(reference Reference) bool {
 }
 
 // fetchMissing copies the bodies in the missing list, and saves the cursor if none remains. It requires copyLock.
-func (s *Syncer) fetchMissing(ctx context.Context) error {
+func (s *Syncer) fetchMissing(ctx context.Context, toleratedErr error) error {
 	fetches, fetchCtx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxConcurrentFetches)
 	for _, reference := range s.copier.missing {
 		if fetchCtx.Err() != nil {
 			break
 		}
-		fetches.Go(func() error { return s.copyBody(fetchCtx, reference) })
+		fetches.Go(func() error {
+			if err := s.copyBody(fetchCtx, reference); !errors.Is(err, toleratedErr) {
+				return err
+			}
+			return nil
+		})
 	}
 	err := fetches.Wait()
 	s.copier.missing = slices.DeleteFunc(s.copier.missing, s.hasBody)
@@ -115,16 +125,15 @@ func (s *Syncer) copyBody(ctx context.Context, reference Reference) error {
 		return nil
 	}
 	body, err := s.fetchBody(ctx, reference)
-	if errors.Is(err, errNoCopy) {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return s.config.Store.Put(ctx, reference.ClaimID, body, s.config.State.GetAppliedIndex())
 }
 
-// WaitComplete returns once requiredCount of the replicas have applied commitIndex and then completed
-// CopyMissing. It retries until ctx ends.
+// WaitComplete returns once requiredCount of the replicas have every body sealed up to commitIndex, and retries
+// until ctx ends. Unlike CopyMissing, it waits for a body that a disconnected replica may hold, because the
+// membership change that follows could remove that replica.
 func (s *Syncer) WaitComplete(ctx context.Context, replicaIDs []uint64, requiredCount int, commitIndex uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -151,5 +160,5 @@ func (s *Syncer) handleComplete(ctx context.Context, _ uint64, request []byte) (
 	if appliedIndex := s.config.State.GetAppliedIndex(); appliedIndex < commitIndex {
 		return nil, apierror.New(apierror.Recovering, "applied index %d is below %d", appliedIndex, commitIndex)
 	}
-	return nil, s.CopyMissing(ctx)
+	return nil, s.copyAllBodies(ctx, errNoCopy)
 }

@@ -23,8 +23,12 @@ const (
 	scrubReadsPerSecond = 100
 )
 
-// errNoCopy means that a majority of the replicas lack a body, and the others are disconnected.
-var errNoCopy = errors.New("no reachable replica has the body")
+var (
+	// errNoReachableCopy means that a majority of the replicas lack a body, and any others are disconnected.
+	errNoReachableCopy = errors.New("no reachable replica has the body")
+	// errNoCopy means that every replica lacks a body.
+	errNoCopy = fmt.Errorf("%w, and all are reachable", errNoReachableCopy)
+)
 
 // GetMembers returns the packed members of a sealed claim. If the local body is missing or corrupt, it fetches
 // and stores a peer's. It fails with apierror.Unavailable if no peer supplies one.
@@ -60,7 +64,7 @@ func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]by
 func (s *Syncer) fetchBody(ctx context.Context, reference Reference) ([]byte, error) {
 	peers := s.config.Transport.ListPeers()
 	lackingCount := 1
-	failure := errNoCopy
+	var failure error
 	for _, i := range rand.Perm(len(peers)) {
 		body, err := s.fetchFromPeer(ctx, peers[i], reference)
 		switch {
@@ -73,7 +77,13 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference) ([]byte, er
 			failure = err
 		}
 	}
-	if replicaCount := len(peers) + 1; errors.Is(failure, errNoCopy) && lackingCount <= replicaCount/2 {
+	switch replicaCount := len(peers) + 1; {
+	case failure != nil:
+	case lackingCount == replicaCount:
+		failure = errNoCopy
+	case lackingCount > replicaCount/2:
+		failure = errNoReachableCopy
+	default:
 		failure = fmt.Errorf("only %d of %d replicas are reachable", lackingCount, replicaCount)
 	}
 	return nil, fmt.Errorf("fetch the body of claim %s: %w", reference.ClaimID, failure)

@@ -207,3 +207,12 @@ func TestWaitCompleteWaitsForCommitIndex(t *testing.T) {
 	defer cancel()
 	require.Error(t, cluster.replicas[1].WaitComplete(ctx, allVoters, 1, 1))
 }
+
+func TestReplicaIsIncompleteWhileOnlyHolderIsDisconnected(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.sealClaim(3)
+	require.NoError(t, cluster.replicas[3].config.Transport.Close())
+	require.Eventually(t, func() bool { return cluster.replicas[1].CopyMissing(t.Context()) == nil }, 20*time.Second, time.Millisecond)
+	_, err := cluster.replicas[1].handleComplete(t.Context(), 2, make([]byte, 8))
+	require.ErrorIs(t, err, errNoReachableCopy)
+}
