@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -90,6 +91,11 @@ func (f *initFlags) buildConfig() (provision.Config, error) {
 	}
 	if f.minWindow <= 0 || f.maxWindow <= 0 {
 		return config, fmt.Errorf("--min-window %s and --max-window %s must be positive", f.minWindow, f.maxWindow)
+	}
+	for _, host := range f.hosts {
+		if host == "" || (strings.ContainsAny(host, ":/ ") && net.ParseIP(host) == nil) {
+			return config, fmt.Errorf("--hosts: %q must be a DNS name or an IP address, without a port", host)
+		}
 	}
 	config.Source, config.Attestors, config.Replicas = descriptor.Source, descriptor.Attestors, f.listReplicas()
 	config.Limits.MinWindowMs, config.Limits.MaxWindowMs = uint64(f.minWindow.Milliseconds()), uint64(f.maxWindow.Milliseconds())
