@@ -54,10 +54,7 @@ func newIndexCommand() *cobra.Command {
 		command.Flags().StringVar(&flags.descriptorPath, "descriptor", "", "the source's source.json `file`, in place of --genesis")
 	}
 	for _, command := range []*cobra.Command{build, serve} {
-		command.Flags().Func("shard", "build only the shard `INDEX/COUNT`, such as 0/4", func(text string) (err error) {
-			flags.shard, err = index.ParseShard(text)
-			return err
-		})
+		bindShardFlag(command, &flags.shard)
 	}
 	flags.listener.BindFlags(serve.Flags(), "127.0.0.1:7450")
 
@@ -223,4 +220,11 @@ func printIndexCoverage(command *cobra.Command, coverage index.Coverage) error {
 		fmt.Fprintf(table, "\n%d\t%d\t%d\t%d", segment.From, segment.Through, segment.EventCount, segment.Size)
 	}
 	return errors.Join(table.Flush(), printResult(command, remote.CoverageToProto(coverage), text.String()))
+}
+
+func bindShardFlag(command *cobra.Command, shard *index.Shard) {
+	command.Flags().Func("shard", "keep only the index shard `INDEX/COUNT`, such as 0/4", func(text string) (err error) {
+		*shard, err = index.ParseShard(text)
+		return err
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/evm"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
@@ -28,6 +29,7 @@ type chainFlags struct {
 	flags       *pflag.FlagSet
 	rpcURL      string
 	firstHeight uint64
+	shard       index.Shard
 
 	// simulatedFlags is the subset of flags that applies only to a simulated chain.
 	simulatedFlags  *pflag.FlagSet
@@ -43,6 +45,7 @@ func (f *chainFlags) bind(command *cobra.Command) {
 	f.simulatedFlags.DurationVar(&f.blockInterval, "block-interval", time.Duration(defaults.BlockIntervalMs)*time.Millisecond, "simulated chain: time between blocks")
 	f.simulatedFlags.StringVar(&f.extraEventsPath, "extra-events", "", "simulated chain: JSON Lines `file` of events to add")
 
+	bindShardFlag(command, &f.shard)
 	f.flags = command.Flags()
 	f.flags.AddFlagSet(f.simulatedFlags)
 	f.flags.StringVar(&f.rpcURL, "rpc-url", "", "EVM chain: `URL` of the JSON-RPC endpoint to follow")
@@ -77,6 +80,7 @@ func (f *chainFlags) openSource(config source.Config) (*source.Source, error) {
 	if err := ensureSource(config.DataDirectory, f.firstHeight); err != nil {
 		return nil, err
 	}
+	config.Shard = f.shard
 	config.OpenChain = func(identity ledger.Source, nextHeight uint64) (source.Chain, error) {
 		switch {
 		case f.flags.Changed("first-height") && f.firstHeight != identity.FirstHeight:
@@ -110,7 +114,8 @@ func (f *chainFlags) openSimulatedChain(dataDirectory string, attestedCount uint
 	if err := cmp.Or(configErr, extraErr, config.Validate()); err != nil {
 		return nil, err
 	}
-	if err := source.CheckFreeDisk(dataDirectory, config.BlockCount, uint64(float64(config.BlockCount)*config.EventsPerBlock)); err != nil {
+	eventCount := uint64(float64(config.BlockCount)*config.EventsPerBlock) / uint64(max(f.shard.Count, 1))
+	if err := source.CheckFreeDisk(dataDirectory, config.BlockCount, eventCount); err != nil {
 		return nil, err
 	}
 	return simulated.Open(dataDirectory, config, extraEvents, attestedCount)

@@ -35,7 +35,9 @@ type Config struct {
 	OpenChain func(source ledger.Source, nextHeight uint64) (Chain, error)
 	// RemoteSigners sign in addition to the keys in the data directory.
 	RemoteSigners []attestor.Signer
-	Logger        *slog.Logger
+	// Shard is the part of the index that the source keeps. The zero value is all of it.
+	Shard  index.Shard
+	Logger *slog.Logger
 }
 
 // Source is an open data directory. One goroutine calls Build or Run; the other methods and the exported
@@ -100,6 +102,7 @@ func (s *Source) openComponents(config Config) error {
 	s.Index, err = index.OpenWriter(index.WriterConfig{
 		Directory: filepath.Join(config.DataDirectory, indexDirectory),
 		Source:    descriptor.Source,
+		Shard:     config.Shard,
 		Logger:    config.Logger,
 	})
 	if err == nil {
