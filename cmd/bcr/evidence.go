@@ -1,22 +1,16 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/display"
 	"github.com/wuyan-lending/bcr/internal/evidence"
-	"github.com/wuyan-lending/bcr/ledger"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/internal/source"
 )
-
-// maxDescriptorSize is far above the size of a source descriptor with ledger.MaxAttestors keys.
-const maxDescriptorSize = 1 << 20
 
 func init() { register(newEvidenceCommand) }
 
@@ -48,7 +42,7 @@ func newEvidenceVerifyCommand(flags *clientFlags) *cobra.Command {
 	}
 	descriptorPath := command.Flags().String("attestors", "", "source.json `file` with the trusted keys, in place of those in genesis")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		source, attestors, err := flags.loadTrustedAttestors(command, *descriptorPath)
+		trusted, err := flags.loadTrustedDescriptor(*descriptorPath)
 		if err != nil {
 			return err
 		}
@@ -56,7 +50,7 @@ func newEvidenceVerifyCommand(flags *clientFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := evidence.Verify(bundle, source, attestors)
+		report, err := evidence.Verify(bundle, trusted.Source, trusted.Attestors)
 		if err != nil {
 			return fmt.Errorf("the evidence is invalid: %w", err)
 		}
@@ -65,21 +59,13 @@ func newEvidenceVerifyCommand(flags *clientFlags) *cobra.Command {
 	return command
 }
 
-func (f *clientFlags) loadTrustedAttestors(command *cobra.Command, descriptorPath string) (ledger.Source, ledger.AttestorSet, error) {
-	if descriptorPath == "" {
-		loaded, err := f.loadGenesis()
-		if err != nil {
-			return ledger.Source{}, ledger.AttestorSet{}, fmt.Errorf("without --attestors, the trusted keys come from genesis: %w", err)
-		}
-		return loaded.Source, loaded.Attestors, nil
+func (f *clientFlags) loadTrustedDescriptor(descriptorPath string) (source.Descriptor, error) {
+	if descriptorPath != "" {
+		return source.LoadDescriptor(descriptorPath)
 	}
-	descriptor, err := readTextInput(command, descriptorPath, func(input io.Reader) (*bcrv1.SourceDescriptor, error) {
-		content, err := io.ReadAll(io.LimitReader(input, maxDescriptorSize))
-		descriptor := new(bcrv1.SourceDescriptor)
-		return descriptor, errors.Join(err, protojson.Unmarshal(content, descriptor))
-	})
+	loaded, err := f.loadGenesis()
 	if err != nil {
-		return ledger.Source{}, ledger.AttestorSet{}, err
+		return source.Descriptor{}, fmt.Errorf("without --attestors, the trusted keys come from genesis: %w", err)
 	}
-	return ledger.SourceFromProto(descriptor)
+	return source.Descriptor{Source: loaded.Source, Attestors: loaded.Attestors}, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/book"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -77,7 +78,7 @@ func FuzzRead(f *testing.F) {
 	})
 }
 
-// cleanRegistry finds every wallet CLEAN, and fails a batch that holds failingWallet.
+// cleanRegistry finds every wallet CLEAN, and fails a large batch or one that holds failingWallet.
 type cleanRegistry struct {
 	bcrv1connect.RegistryServiceClient
 	failingWallet string
@@ -86,6 +87,9 @@ type cleanRegistry struct {
 func (r cleanRegistry) BatchGetVerdicts(_ context.Context, request *bcrv1.BatchGetVerdictsRequest) (*bcrv1.BatchGetVerdictsResponse, error) {
 	if slices.Contains(request.GetWallets(), r.failingWallet) {
 		return nil, errors.New("no quorum")
+	}
+	if len(request.GetWallets()) > 700 {
+		return nil, apierror.New(apierror.LimitExceeded, "the response is too large")
 	}
 	response := new(bcrv1.BatchGetVerdictsResponse)
 	for _, wallet := range request.GetWallets() {

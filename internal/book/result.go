@@ -54,6 +54,9 @@ func newResult(line int, commitIndex uint64, verdict *bcrv1.Verdict) result {
 	if event := verdict.GetEvent(); event != nil {
 		details = append(details, display.FormatEvent(event))
 	}
+	if verdict.GetFrozen() {
+		details = append(details, display.FrozenNotice)
+	}
 	for _, gap := range verdict.GetGaps() {
 		details = append(details, "not covered: "+display.FormatGap(gap))
 	}

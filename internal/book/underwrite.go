@@ -2,6 +2,7 @@ package book
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -109,6 +111,12 @@ func (u Underwriter) fetchResults(ctx context.Context, entries []Entry) ([]resul
 		}
 	}
 	response, err := u.Registry.BatchGetVerdicts(ctx, request)
+	// Wallets with many claims can make the response too large.
+	if middle := len(entries) / 2; middle > 0 && apierror.ReasonOf(err) == apierror.LimitExceeded {
+		firstHalf, firstErr := u.fetchResults(ctx, entries[:middle])
+		secondHalf, secondErr := u.fetchResults(ctx, entries[middle:])
+		return append(firstHalf, secondHalf...), cmp.Or(firstErr, secondErr)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("get the verdicts from line %d: %w", entries[0].Line, err)
 	}

@@ -11,6 +11,9 @@ import (
 // maxListedItems bounds the claims and ranges in a verdict's text. Its JSON has them all.
 const maxListedItems = 5
 
+// FrozenNotice explains a verdict from a frozen registry.
+const FrozenNotice = "the registry is frozen by conflicting checkpoints, so no coverage counts"
+
 // NameVerdict returns a verdict's name, such as CLEAN.
 func NameVerdict(kind bcrv1.VerdictKind) string {
 	return strings.TrimPrefix(bcrv1.VerdictKind_name[int32(kind)], "VERDICT_KIND_")
@@ -33,6 +36,9 @@ func FormatVerdict(response *bcrv1.GetVerdictResponse, policyName string) string
 		rows.addRow("Event\t%s", FormatEvent(event))
 		rows.addRow("Contract\t%s", event.GetContract())
 		rows.addRow("Claim\t%s", verdict.GetEventClaimId())
+	}
+	if verdict.GetFrozen() {
+		rows.addRow("Note\t%s", FrozenNotice)
 	}
 	for _, gap := range verdict.GetGaps() {
 		rows.addRow("Not covered\t%s", FormatGap(gap))

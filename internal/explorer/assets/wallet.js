@@ -19,7 +19,7 @@ import {
 
 /** @type {Record<string, string>} */
 const explanations = {
-  VERDICT_KIND_CLEAN: "Final claims cover every term of the policy without a gap, and hold no matching event.",
+  VERDICT_KIND_CLEAN: "Final claims cover these heights for every term of the policy, and hold no matching event.",
   VERDICT_KIND_PENDING: "The wallet is clean if its open claims become final.",
   VERDICT_KIND_EVENTS_FOUND: "A matching event is proven.",
   VERDICT_KIND_UNKNOWN: "Claims do not cover all of the required heights.",
@@ -83,12 +83,13 @@ function createPolicyForm(settings) {
 }
 
 /** @param {Message} verdict */
-function renderVerdict({ kind, coverage, event, eventClaimId, gaps }) {
+function renderVerdict({ kind, coverage, event, eventClaimId, gaps, frozen }) {
   const section = createSection(
     "Verdict",
     createElement("p", { class: "verdict" }, createBadge(kind)),
     createNote(explanations[kind]),
   );
+  if (frozen) section.append(createNote("The registry is frozen by conflicting checkpoints, so no coverage counts."));
   if (coverage) {
     section.append(
       createFields({
