@@ -30,7 +30,7 @@ func newClaimCommand() *cobra.Command {
 	}
 	flags := bindClientFlags(command)
 	command.AddCommand(newClaimSubmitCommand(flags), newClaimShowCommand(flags), newClaimListCommand(flags),
-		newClaimMembersCommand(flags), newClaimWaitCommand(flags))
+		newClaimMembersCommand(flags), newClaimWaitCommand(flags), newClaimSignCommand(flags))
 	return command
 }
 

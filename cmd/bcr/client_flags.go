@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/ecdsa"
 	"errors"
 	"os"
 	"time"
@@ -43,11 +44,15 @@ func (f *clientFlags) withClient(run func(*cobra.Command, *client.Client, []stri
 	}
 }
 
-func (f *clientFlags) loadAccount(registry *client.Client) (*client.Account, error) {
+func (f *clientFlags) loadKey() (*ecdsa.PrivateKey, error) {
 	if f.keyPath == "" {
 		return nil, errors.New("set --key or BCR_KEY to the account's key file")
 	}
-	key, err := client.LoadKey(f.keyPath)
+	return client.LoadKey(f.keyPath)
+}
+
+func (f *clientFlags) loadAccount(registry *client.Client) (*client.Account, error) {
+	key, err := f.loadKey()
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/devnet"
+	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
+)
+
+var shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
+
+// The shell blocks of each page run as one script, in which every command must succeed.
+func TestDocumentedExamples(t *testing.T) {
+	for _, program := range []string{"bash", "curl", "jq"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip("the examples need", program)
+		}
+	}
+	cluster := devnettest.Start(t, devnet.Config{SourceArgs: []string{"--blocks=3000"}})
+	for page, expectedOutput := range map[string]string{
+		"api.md":      `burnIfRefuted.*CLAIM_STATUS_OPEN.*VERDICT_KIND_PENDING.*CLAIM_STATUS_REFUTED.*REASON_NOT_FOUND`,
+		"borrower.md": `Status +FINAL.*Status +REFUTED.*VALID`,
+		"lender.md":   `Verdict +CLEAN.*,CLEAN,`,
+		"policies.md": `never-liquidated`,
+	} {
+		t.Run(page, func(t *testing.T) {
+			t.Parallel()
+			content, err := os.ReadFile(filepath.Join("../../docs", page))
+			require.NoError(t, err)
+			var script strings.Builder
+			for _, match := range shellBlockPattern.FindAllSubmatch(content, -1) {
+				script.Write(match[1])
+			}
+			shell := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script.String())
+			shell.Dir = t.TempDir()
+			shell.Env = []string{
+				"PATH=" + filepath.Dir(devnettest.BuildBinary(t)) + ":" + os.Getenv("PATH"),
+				"BCR_GENESIS=" + cluster.Layout.GenesisPath(),
+				"BCR_SOURCE=" + cluster.SourceURL,
+				"BCR_KEY=" + cluster.Layout.FundedKeyPath(),
+			}
+			output, err := shell.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.Regexp(t, "(?s)"+expectedOutput, string(output))
+		})
+	}
+}
