@@ -1,0 +1,37 @@
+# Which of 300 watchers refutes
+
+## Problem
+
+Every watcher sees every false claim within the same 20 ms. At 10,000 claims a second, 2% false, 300 attempts
+of three calls each (read the claim, fetch the proof, refute) would be 180,000 calls a second, nine times the
+real load. Watchers are not registered, so none knows how many others there are, and two of them must be enough
+when 298 fail.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A delay proportional to the rendezvous rank | Not built. With a 1 s range, the first of 300 waits 3 ms, but a lone watcher waits 500 ms on average, and 15 join during a 50 ms refutation. |
+| Each watcher reads the claim after its delay | Not built: still 60,000 reads a second. The feed announces refuted sequences instead, so a late watcher makes no call. |
+| Delay of 15 ms × log2(expected earlier watchers / 2)², with the number of watchers estimated from the own share of wins | 13.4 proofs a claim from a cold start, with 10 ms commits. |
+| The same, and one slot for the refutations for which a watcher is not among the first eight (741c624) | 13.2 with 10 ms commits, and 39.4 with 1 s commits. Kept. |
+
+The figures are from `go test -v -run FewOf300 ./internal/watcher`: 300 watchers, 100 false claims in 0.5 s, a
+simulated clock. They include the time in which the estimate rises from its initial 32.
+
+## What went wrong
+
+We assumed that refutations stay fast. On a saturated cluster they did not: once one took longer than the 735 ms
+of the longest delay, every watcher joined, and that load slowed the next one. A profile of a watcher process in
+that state showed 19% of its CPU in disputes and another 8% dialing connections for them. One backup slot makes
+the loop closed: 300 watchers have at most 300 backup attempts in flight, however slow the cluster is. A backup
+that wins halves its estimate, so the survivors of a mass failure soon become primary.
+
+A review found two ways to a wrong watermark, both fixed with tests:
+
+- With several indexes, any one could pass a claim. While a designated watcher's own index was 20 ms behind the
+  head, the source's index decided alone. Now only the first index passes claims for a watcher that signs.
+- After an unfreeze an index could still hold the discarded fork. Counts now carry the index's attestor epoch.
+
+The design calls a surplus that cannot be proven a faulty index. We do not: it looks the same as a source that
+withholds the proof, so the watcher retries and holds its watermark.
