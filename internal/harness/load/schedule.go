@@ -9,9 +9,13 @@ import (
 	"github.com/wuyan-lending/bcr/internal/wait"
 )
 
-// maxWorkerCount bounds the requests of one schedule that are in flight, and so the connections and the memory
-// during an outage. Later requests wait, and that time counts toward their latency.
-const maxWorkerCount = 4096
+// A schedule has at most inFlightSpan of its requests in flight, within the two worker counts. That bounds the
+// connections and the memory during an outage. Later requests wait, and that time counts toward their latency.
+const (
+	inFlightSpan   = 10 * time.Second
+	minWorkerCount = 64
+	maxWorkerCount = 16384
+)
 
 // Schedule is an open-loop schedule: request i is due i/Rate seconds after Start, whatever happened to the others.
 type Schedule struct {
@@ -25,7 +29,7 @@ type Schedule struct {
 func (s Schedule) Run(ctx context.Context, send func(index int, scheduled time.Duration)) {
 	var startedCount atomic.Int64
 	var workers sync.WaitGroup
-	for range min(s.RequestCount, maxWorkerCount) {
+	for range min(s.RequestCount, maxWorkerCount, max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds()))) {
 		workers.Go(func() {
 			for {
 				index := int(startedCount.Add(1)) - 1
