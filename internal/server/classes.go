@@ -26,6 +26,8 @@ const (
 	// maxUnscheduledDecodeBytes is the size above which decoding a message is bulk work. The request of a
 	// stream must not exceed it, because only a unary interceptor releases the worker.
 	maxUnscheduledDecodeBytes = 16 * kibibyte
+	// largeClaimBytes of proven members take about a millisecond to verify and compress.
+	largeClaimBytes = 128 * kibibyte
 	// maxResponseBytes bounds a page of claims and a batch of verdicts, whose elements vary widely in size.
 	maxResponseBytes = 16 * mebibyte
 
@@ -65,6 +67,9 @@ func compute[T any](ctx context.Context, c *class, task func() (T, error)) (resu
 // IsAcceptingRefutations.
 type Classes struct {
 	claims, refutations, control, reads, bulkReads, streams *class
+	// largeClaims has only workers. A claim of largeClaimBytes or more needs one in addition to a worker of
+	// claims, so that small claims never wait behind large ones.
+	largeClaims *class
 
 	all       []*class
 	isServing atomic.Bool
@@ -75,9 +80,9 @@ func NewClasses(uploadMemoryBytes int) *Classes {
 	// Bulk work shares one scheduler that leaves a processor free for refutations and consensus.
 	processorCount := runtime.GOMAXPROCS(0)
 	bulkWorkers := admission.NewScheduler(max(1, processorCount-1))
-	c := &Classes{}
+	c := &Classes{largeClaims: &class{workers: admission.NewScheduler(max(1, processorCount/2))}}
 	c.claims = c.addClass("claims", bulkWorkers,
-		admission.Limits{CapacityBytes: uploadMemoryBytes, OverheadBytes: 64 * kibibyte, MaxRequestBytes: maxClaimRequestBytes})
+		admission.Limits{CapacityBytes: uploadMemoryBytes, OverheadBytes: 128 * kibibyte, MaxRequestBytes: maxClaimRequestBytes})
 	c.refutations = c.addClass("refutations", admission.NewScheduler(max(1, processorCount/2)),
 		admission.Limits{CapacityBytes: 128 * mebibyte, OverheadBytes: 16 * kibibyte, MaxRequestBytes: maxProofRequestBytes})
 	c.control = c.addClass("control", admission.NewScheduler(1),
@@ -95,6 +100,14 @@ func (c *Classes) addClass(name string, workers *admission.Scheduler, limits adm
 	added := &class{name: name, gate: admission.NewGate(limits), workers: workers}
 	c.all = append(c.all, added)
 	return added
+}
+
+// runVerification runs a task that processes byteCount bytes of a claim.
+func (c *Classes) runVerification(ctx context.Context, byteCount int, task func() error) error {
+	if byteCount < largeClaimBytes {
+		return c.claims.run(ctx, task)
+	}
+	return c.largeClaims.run(ctx, func() error { return c.claims.run(ctx, task) })
 }
 
 func (c *Classes) getClass(procedure string) *class {

@@ -105,7 +105,7 @@ func (s *Server) verifyMembers(ctx context.Context, seal *registry.Seal, proven 
 		seal.Members, err = seal.Claim.VerifyMembers(proven, headers.GetEventsRoot)
 		return nil, err
 	}
-	err = s.config.Classes.claims.run(ctx, func() (err error) {
+	err = s.config.Classes.runVerification(ctx, len(proven), func() (err error) {
 		if seal.Members, err = seal.Claim.VerifyMembers(proven, headers.GetEventsRoot); err != nil {
 			return err
 		}
