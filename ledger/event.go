@@ -12,7 +12,6 @@ import (
 	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/merkle"
@@ -183,7 +182,7 @@ func (e *Event) ToProto() *bcrv1.Event {
 		Contract:   FormatAddress(e.Contract),
 		Topics:     FormatHashes(e.Topics),
 		DataLength: e.DataLength,
-		DataPrefix: hexutil.Encode(e.DataPrefix),
+		DataPrefix: formatHex(e.DataPrefix),
 	}
 	if e.DataLength > DataPrefixSize {
 		message.DataRestHash = e.DataRestHash.Hex()

@@ -123,3 +123,10 @@ func BenchmarkEventsRoot(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(block.Events)), "ns/event")
 }
+
+func BenchmarkEventToProto(b *testing.B) {
+	event := newEvent(3, 32)
+	for b.Loop() {
+		event.ToProto()
+	}
+}

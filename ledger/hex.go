@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/wuyan-lending/bcr/apierror"
 )
@@ -62,14 +61,19 @@ func ParseHashes(field string, texts []string) ([]common.Hash, error) {
 
 // FormatAddress returns an address in lower case. Unlike Address.Hex, it computes no checksum.
 func FormatAddress(address common.Address) string {
-	return hexutil.Encode(address[:])
+	return formatHex(address[:])
+}
+
+// formatHex is hexutil.Encode with one allocation instead of two.
+func formatHex(value []byte) string {
+	return string(hex.AppendEncode(append(make([]byte, 0, 2+2*DataPrefixSize), "0x"...), value))
 }
 
 // FormatHashes is the inverse of ParseHashes.
 func FormatHashes(hashes []common.Hash) []string {
 	texts := make([]string, len(hashes))
 	for i, hash := range hashes {
-		texts[i] = hash.Hex()
+		texts[i] = formatHex(hash[:])
 	}
 	return texts
 }

@@ -1,27 +1,28 @@
 package display
 
 import (
-	"github.com/wuyan-lending/bcr/claim"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// nameFilter returns the name of the built-in policy with that filter, or else the filter's term count. It
-// returns "" for an absent filter.
+// nameFilter returns the name of the built-in policy with these canonical clauses, or else their term count.
+// It returns "" for an absent filter.
 func nameFilter(message *bcrv1.Filter) string {
 	if message == nil {
 		return ""
 	}
-	filter, err := claim.FilterFromProto(message)
-	if err != nil {
-		return err.Error()
-	}
 	for _, builtin := range policy.ListBuiltins() {
-		if builtin.Filter.Hash() == filter.Hash() {
+		if proto.Equal(builtin.Filter.ToProto(), message) {
 			return builtin.Name
 		}
 	}
-	return formatCount(len(filter.Terms()), "term")
+	termCount := 0
+	for _, clause := range message.GetClauses() {
+		termCount += len(clause.GetContracts()) * max(len(clause.GetSlots()), 1)
+	}
+	return formatCount(termCount, "term")
 }
 
 // FormatPolicyList describes each policy in one row.
