@@ -130,6 +130,6 @@ type emptySource struct {
 }
 
 func (emptySource) PrepareClaim(_ context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
-	request.Claim.MembersRoot = claim.EmptyMembersRoot.Hex()
+	request.Claim.MemberCount, request.Claim.MembersRoot = 0, claim.EmptyMembersRoot.Hex()
 	return &bcrv1.PrepareClaimResponse{Claim: request.Claim}, nil
 }
