@@ -48,11 +48,12 @@ var scopeClasses = []struct {
 }{
 	{"standard-mix", warmScopeCount, (*scopeGenerator).drawStandardScope},
 	{"empty-zipf-wallets", warmScopeCount, func(g *scopeGenerator) claim.Scope { return g.drawEmptyScope(g.drawZipfWallet()) }},
-	{"empty-uniform-wallets", warmScopeCount, func(g *scopeGenerator) claim.Scope {
-		return g.drawEmptyScope(new(g.chain.Wallet(g.random.IntN(g.chain.Config().WalletCount))))
-	}},
+	{"empty-uniform-wallets", warmScopeCount, func(g *scopeGenerator) claim.Scope { return g.drawEmptyScope(g.drawUniformWallet()) }},
 	{"10000-members", warmScopeCount / 4, func(g *scopeGenerator) claim.Scope { return g.drawTransferScope(claim.MaxMembers) }},
-	{"256-terms-lending", warmScopeCount / 16, func(g *scopeGenerator) claim.Scope {
+	{"256-terms-uniform-wallets", warmScopeCount / 4, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(g.drawUniformWallet(), g.lending), claim.MaxMembers)
+	}},
+	{"256-terms-zipf-wallets", warmScopeCount / 16, func(g *scopeGenerator) claim.Scope {
 		return g.drawRange(g.newScope(g.drawZipfWallet(), g.lending), claim.MaxMembers)
 	}},
 	{"256-tokens-full-history", warmScopeCount / 16, func(g *scopeGenerator) claim.Scope {
@@ -133,6 +134,10 @@ func (g *scopeGenerator) drawLogUniform(lowest, highest int) int {
 
 func (g *scopeGenerator) drawZipfWallet() *common.Address {
 	return new(g.chain.Wallet(g.drawLogUniform(1, g.chain.Config().WalletCount) - 1))
+}
+
+func (g *scopeGenerator) drawUniformWallet() *common.Address {
+	return new(g.chain.Wallet(g.random.IntN(g.chain.Config().WalletCount)))
 }
 
 // drawStandardScope has the proportions of workloads/standard.json.

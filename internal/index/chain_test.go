@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"flag"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +16,10 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	_ = flag.Set("rapid.seed", "1") // A default, which the command line overrides.
+	goleak.VerifyTestMain(m)
+}
 
 var (
 	testSource = ledger.Source{ID: common.Hash{0x50}, FirstHeight: 1000}
