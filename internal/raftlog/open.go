@@ -39,15 +39,14 @@ func Open(config Config) (*Log, *Writer, error) {
 			continue
 		}
 		records, err := readSegment(config.FS, writer.getPath(file))
-		if errors.Is(err, errCorruptHeader) {
-			replayed.isTailLost = true
-		} else if err != nil {
+		if err != nil && !errors.Is(err, errTailLost) {
 			return nil, nil, fmt.Errorf("read %s: %w", writer.getPath(file), err)
 		}
 		for _, record := range records {
 			file.maxIndex = max(file.maxIndex, record.GetLastIndex())
 			replayed.addRecord(record)
 		}
+		replayed.isTailLost = replayed.isTailLost || err != nil
 		writer.segments = append(writer.segments, file)
 	}
 	log, isIntact := replayed.buildLog()
@@ -77,7 +76,7 @@ type replay struct {
 	last *pb.Record
 	// entries is the known suffix of the log, which ends at last.LastIndex.
 	entries []*pb.Entry
-	// isTailLost reports an unreadable segment after last.
+	// isTailLost reports unreadable records after last.
 	isTailLost bool
 }
 

@@ -129,6 +129,17 @@ func TestDamageToAnyByteIsDetectedOrDropsOnlyLastRecord(t *testing.T) {
 	}
 }
 
+func TestTwoDamagedLastRecordsAreNotTakenForTornWrite(t *testing.T) {
+	disk := vfs.NewMem()
+	writeRecords(t, disk, 4, 10)
+	data, err := disk.UnsafeGetFileDataBuffer(firstSegmentPath)
+	require.NoError(t, err)
+	data[len(data)-1]++
+	data[len(data)-1-(len(data)-headerBytes)/4]++
+	log, _ := openLog(t, disk)
+	require.False(t, log.Complete)
+}
+
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	disk := vfs.NewMem()
 	writeRecords(t, disk, 1, 10)

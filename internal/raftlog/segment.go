@@ -27,8 +27,9 @@ const (
 )
 
 var (
-	castagnoli       = crc32.MakeTable(crc32.Castagnoli)
-	errCorruptHeader = errors.New("segment header has a wrong checksum")
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	// errTailLost reports that a segment ends in more damage than a torn write explains.
+	errTailLost = errors.New("the last records of the segment are corrupt")
 )
 
 type marker [markerBytes]byte
@@ -51,28 +52,38 @@ func encodeFrame(buffer []byte, frameMarker marker, record *pb.Record) ([]byte, 
 	return frame, nil
 }
 
-// decodeSegment returns the intact records of a segment and skips the others.
+// decodeSegment returns the intact records of a segment and skips the others. They are valid with errTailLost too.
 func decodeSegment(data []byte) ([]*pb.Record, error) {
 	if len(data) <= headerBytes {
 		return nil, nil // The header is durable before any frame is written, so only such a file has a torn one.
 	}
 	if binary.LittleEndian.Uint32(data[headerBytes-4:]) != crc32.Checksum(data[:headerBytes-4], castagnoli) {
-		return nil, errCorruptHeader
+		return nil, errTailLost
 	}
 	if version := binary.LittleEndian.Uint32(data); version != formatVersion {
 		return nil, fmt.Errorf("segment has format version %d, expected %d", version, formatVersion)
 	}
 	frameMarker, rest := data[4:4+markerBytes], data[headerBytes:]
 	var records []*pb.Record
+	damagedCount := 0 // of the frames after the last intact one
 	for {
-		var found bool
-		if _, rest, found = bytes.Cut(rest, frameMarker); !found {
-			return records, nil
+		skipped, frame, found := bytes.Cut(rest, frameMarker)
+		if !found {
+			break
 		}
-		if record, size := decodeFrame(rest); record != nil {
-			records, rest = append(records, record), rest[size:]
+		if len(skipped) > 0 && damagedCount == 0 {
+			damagedCount++ // A frame has lost its marker.
+		}
+		record, size := decodeFrame(frame)
+		rest, damagedCount = frame[size:], damagedCount+1
+		if record != nil {
+			records, damagedCount = append(records, record), 0
 		}
 	}
+	if damagedCount > 1 {
+		return records, errTailLost // Each frame is durable before the next is written, so a crash tears only one.
+	}
+	return records, nil
 }
 
 // decodeFrame decodes what follows a marker. It returns nil for a torn or damaged frame.
