@@ -67,6 +67,16 @@ round; "one witness fewer" went from 0 failing seeds to 15.
 Random search still misses six of the eighteen in 300 seeds, all in the recovery protocol, so the directed tests carry
 those. No planted bug exercises the rule on previous voters; it rests on the argument above.
 
+## What the random search found
+
+A first long run was stopped after about 50,000 seeds, with no safety violation and two liveness failures. In both, a
+cluster of five waited indefinitely, and correctly, with three empty disks, although only two had been wiped.
+
+| Seed | The third empty disk | Fix |
+|---|---|---|
+| 6222 | The first leader was elected while a voter of genesis had not yet finished its first start | Raft starts only once every initial log is complete |
+| 46470 | A learner was promoted before it had recovered. The driver's wait for bodies can also end that early, after a snapshot | The leader promotes only a learner that acknowledges its current log |
+
 ## Cost
 
 A seed takes about 140 ms of CPU with `GOGC=400`, against an aim of 50 ms. The profile is flat; opening Pebble and

@@ -168,8 +168,8 @@ func (p *Procedure) advance() {
 
 func (p *Procedure) evaluateProbes() {
 	own := p.host.DescribeLog()
-	if p.probed.isClusterUnused(p.id, own) {
-		p.log.Complete, p.phase = true, phaseDone
+	if max(own.GetTerm(), p.probed.getMaxTerm()) == 0 {
+		p.evaluateFirstStart(own)
 		return
 	}
 	witnesses := p.probed.selectComplete()
@@ -181,6 +181,22 @@ func (p *Procedure) evaluateProbes() {
 		return
 	}
 	p.startFence()
+}
+
+// evaluateFirstStart begins a new cluster in two steps. Each initial voter marks its log complete once all of them
+// are at term 0; only unanimity proves that, because a majority of empty disks says nothing about the others. Raft
+// starts once all logs are complete, so the cluster tolerates the loss of disks from its first entry on.
+func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
+	voters := own.GetVoterSets()[0].GetIds()
+	unused := maps.Clone(p.probed)
+	maps.DeleteFunc(unused, func(_ uint64, reply *pb.ProbeReply) bool { return getLast(reply) != getLast(own) })
+	p.description = fmt.Sprintf("no reachable replica has a log, and a new cluster starts only when all of %v are running", voters)
+	if slices.Contains(voters, p.id) && unused.countAmong(voters) == len(voters)-1 {
+		p.log.Complete = true
+		if unused.selectComplete().countAmong(voters) == len(voters)-1 {
+			p.phase = phaseDone
+		}
+	}
 }
 
 func (p *Procedure) startFence() {
@@ -195,11 +211,7 @@ func (p *Procedure) startFence() {
 		p.description = fmt.Sprintf("waiting until %v have passed since its previous start", MinFenceInterval)
 		return
 	}
-	for _, reply := range p.probed {
-		p.fenceTerm = max(p.fenceTerm, reply.GetTerm())
-	}
-	p.fenceTerm++
-	p.phase = phaseFencing
+	p.phase, p.fenceTerm = phaseFencing, p.probed.getMaxTerm()+1
 	p.sendProbes()
 }
 
@@ -237,7 +249,7 @@ func (p *Procedure) checkCoverage(witnesses replies, newest *pb.ProbeReply) bool
 }
 
 func (p *Procedure) describeMissingVoters(voters []uint64, count, required int) string {
-	advice := "its own log is empty, and a new cluster starts only when all of its replicas are running"
+	advice := "its own log is empty or damaged"
 	if p.log.Complete {
 		advice = "if its disk is certainly current, `bcr cluster vouch` ends the wait"
 	}

@@ -12,20 +12,11 @@ import (
 // replies holds the latest reply of each other replica.
 type replies map[uint64]*pb.ProbeReply
 
-// isClusterUnused reports whether replica id is an initial voter and no initial voter has ever seen an election.
-// Only unanimity proves that: a majority of empty disks says nothing about the others.
-func (r replies) isClusterUnused(id uint64, own *pb.ProbeReply) bool {
-	voters := own.GetVoterSets()[0].GetIds()
-	for _, voter := range voters {
-		reply := r[voter]
-		if voter == id {
-			reply = own
-		}
-		if reply == nil || reply.GetTerm() != 0 || getLast(reply) != getLast(own) {
-			return false
-		}
+func (r replies) getMaxTerm() (term uint64) {
+	for _, reply := range r {
+		term = max(term, reply.GetTerm())
 	}
-	return slices.Contains(voters, id)
+	return term
 }
 
 // selectComplete returns the replies that count: a replica that knows it has lost its log witnesses nothing.

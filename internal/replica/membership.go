@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/replica/core"
 )
@@ -14,9 +16,9 @@ const (
 	// maxReplicaID excludes the ids that Raft reserves for its local threads.
 	maxReplicaID = math.MaxInt64
 
-	transferRetryInterval = 100 * time.Millisecond
-	transferTimeout       = 5 * time.Second
-	resignTimeout         = time.Second
+	retryInterval   = 100 * time.Millisecond
+	transferTimeout = 5 * time.Second
+	resignTimeout   = time.Second
 )
 
 // AddMember adds member as a learner, waits until it has the log and every body, and makes it a voter. It may be
@@ -66,7 +68,11 @@ func (r *Replica) reconcileMembership(ctx context.Context, plan func(Membership)
 	if _, err := r.WaitLinearizable(ctx); err != nil {
 		return 0, err
 	}
-	for {
+	// The leader ignores a change that it is not ready for, so the same one may be planned again.
+	for attempts := rate.NewLimiter(rate.Every(retryInterval), 2); ; {
+		if err := attempts.Wait(ctx); err != nil {
+			return 0, apierror.New(apierror.OutcomeUnknown, "the membership change is incomplete: %v", err)
+		}
 		status, err := r.fetchStatus(ctx)
 		if err != nil {
 			return 0, err
@@ -154,7 +160,7 @@ func (r *Replica) moveLeadership(ctx context.Context, successor uint64, timeout 
 		if err != nil || ctx.Err() != nil {
 			return apierror.New(apierror.Unavailable, "no reachable and up-to-date successor became the leader within %v", timeout)
 		}
-		attemptContext, cancelAttempt := context.WithTimeout(ctx, transferRetryInterval)
+		attemptContext, cancelAttempt := context.WithTimeout(ctx, retryInterval)
 		_ = r.waitForStatus(attemptContext, isDone) // A timeout leads to the next attempt.
 		cancelAttempt()
 	}

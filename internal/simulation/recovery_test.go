@@ -161,6 +161,18 @@ func TestEmptyMajorityNeverStartsSecondCluster(t *testing.T) {
 	require.ErrorContains(t, c.vouch(c.hosts[1]), "empty or damaged")
 }
 
+func TestFirstElectionWaitsUntilEveryLogIsComplete(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.intercept = func(sent envelope) bool { return sent.to == 1 && sent.message.GetProbeReply() != nil }
+	for _, started := range c.hosts {
+		started.start()
+	}
+	c.runFor(5 * time.Second)
+	require.Nil(t, c.findLeader())
+	c.healNetwork()
+	c.waitUntilReady(c.hosts...)
+}
+
 func TestEmptyDisksDoNotWitnessForEachOther(t *testing.T) {
 	c := startCluster(t, 5)
 	c.runFor(15 * time.Second) // The log is compacted, so both need a snapshot.
@@ -240,6 +252,17 @@ func TestDiskWithOldMembershipRecovers(t *testing.T) {
 	c.healNetwork()
 	victim.restartWithDisk(backup)
 	c.waitUntilReady(victim)
+}
+
+func TestLearnerIsNotPromotedBeforeItHasCaughtUp(t *testing.T) {
+	c := startCluster(t, 3)
+	absent := c.addHost()
+	for _, isLearner := range []bool{true, false} {
+		change := core.MembershipChange{Member: core.Member{ID: absent.id, Learner: isLearner}}
+		require.NoError(t, c.waitForAnswer(c.changeMembership(c.hosts[0], change)))
+	}
+	require.Len(t, c.membership.Members, 4)
+	require.Len(t, c.membership.GetVoters(), 3)
 }
 
 func TestNewMemberFindsClusterWithoutInitialMembers(t *testing.T) {

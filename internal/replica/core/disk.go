@@ -72,6 +72,9 @@ func (c *Core) finishWrite(err error) {
 		disk.retryAt = c.environment.Now() + retryInterval
 		return
 	}
+	if c.getWriteDuration() >= unresponsiveTimeout {
+		c.startup.isRecovered = false // The replica has ignored the leader, so it catches up as after a start.
+	}
 	callbacks := disk.afterRecord
 	disk.record, disk.afterRecord = nil, nil
 	for _, callback := range callbacks {

@@ -63,19 +63,28 @@ func (c *Core) startTransfer(id uint64) {
 	if c.leadership == nil || c.isTransferringLeadership() {
 		return
 	}
-	var successor, matchIndex uint64
-	c.node.WithProgress(func(candidate uint64, kind raft.ProgressType, progress tracker.Progress) {
-		isEligible := candidate != c.config.ID && kind == raft.ProgressTypePeer &&
-			c.environment.Now()-c.leadership.acknowledgedAt[candidate] < c.config.ElectionTimeout &&
-			c.log.GetSizeAfter(progress.Match) <= 2*c.config.Limits.UnappliedBytes
-		if isEligible && (id == AnyVoter || id == candidate) && progress.Match > matchIndex {
-			successor, matchIndex = candidate, progress.Match
+	var successor, successorIndex uint64
+	for _, voter := range c.state.membership.GetVoters() {
+		if matchIndex, isCurrent := c.getFollowerProgress(voter); isCurrent && (id == AnyVoter || id == voter) && matchIndex > successorIndex {
+			successor, successorIndex = voter, matchIndex
 		}
-	})
+	}
 	if successor != raft.None {
 		c.config.Logger.Info("handing over leadership", "successor", successor)
 		c.node.TransferLeader(successor)
 	}
+}
+
+// getFollowerProgress returns the last index that another replica acknowledged, and whether that is recent and near
+// the end of the log.
+func (c *Core) getFollowerProgress(followerID uint64) (matchIndex uint64, isCurrent bool) {
+	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == followerID && id != c.config.ID {
+			matchIndex = progress.Match
+		}
+	})
+	isRecent := c.environment.Now()-c.leadership.acknowledgedAt[followerID] < c.config.ElectionTimeout
+	return matchIndex, matchIndex > 0 && isRecent && c.log.GetSizeAfter(matchIndex) <= 2*c.config.Limits.UnappliedBytes
 }
 
 func (c *Core) isTransferringLeadership() bool {
@@ -124,7 +133,7 @@ func (c *Core) appendProposals() {
 		entries = append(entries, &raftpb.Entry{Data: queue.pop()})
 	}
 	if queue := &leader.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && c.canChangeMembership() {
-		entry := c.state.membership.createChangeEntry(queue.pop())
+		entry := c.createChangeEntry(queue.pop())
 		entries, leader.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2
 	}
 	if leader.isTickDue {

@@ -89,13 +89,17 @@ func (m Membership) applyEntry(index uint64, entry decodedEntry) Membership {
 	return m
 }
 
-// createChangeEntry returns the entry for a proposed change of m. A change that does not apply to m becomes a normal
-// entry, which only answers its origin, so every configuration entry of a log takes effect once it commits.
-func (m Membership) createChangeEntry(payload []byte) *raftpb.Entry {
+// createChangeEntry returns the entry for a proposed change. A stale change, or the promotion of a learner that has
+// not caught up, becomes a normal entry, which only answers its origin. Every configuration entry of a log thus takes
+// effect once it commits.
+func (c *Core) createChangeEntry(payload []byte) *raftpb.Entry {
 	entry := &raftpb.Entry{Data: payload}
 	change := changeFromProto(decodeEntry(entry).payload.GetMembershipChange())
-	next := m.WithChange(change)
-	if change.ExpectedIndex != m.Index || change.Member.ID == 0 || len(next.GetVoters()) == 0 {
+	voters := c.state.membership.WithChange(change).GetVoters()
+	if change.ExpectedIndex != c.state.membership.Index || change.Member.ID == 0 || len(voters) == 0 {
+		return entry
+	}
+	if _, isCurrent := c.getFollowerProgress(change.Member.ID); !isCurrent && slices.Contains(voters, change.Member.ID) {
 		return entry
 	}
 	kind := raftpb.ConfChangeAddNode

@@ -63,6 +63,7 @@ func (c *Core) handleSnapshotNotice(leaderID uint64, base *raftpb.SnapshotMetada
 		return // The leader repeats the notice for as long as it is needed.
 	}
 	c.installSnapshot(leaderID, func(error) { c.state.retryAt = c.environment.Now() + retryInterval })
+	c.startup.isRecovered = false
 	c.stopRaft()
 }
 
