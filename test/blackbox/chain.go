@@ -1,0 +1,211 @@
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	blockHeaderSize   = 8 + 32 + 32 + 8 + 4
+	eventHeaderSize   = 8 + 4 + 4 + 20 + 1 + 4
+	maxDataPrefixSize = 256
+	firstDataSlot     = 4
+)
+
+// event is a source event. Its packed form starts with the big-endian position, and so orders events.
+type event struct {
+	packed            []byte
+	height            uint64
+	txIndex, logIndex uint32
+	contract          common.Address
+	topics            []common.Hash
+	dataLength        uint32
+	dataPrefix        []byte
+	dataRestHash      []byte
+}
+
+// term is a term of a filter. Slot 0 belongs to scopes without a subject.
+type term struct {
+	contract common.Address
+	topic0   common.Hash
+	slot     int
+}
+
+// match is a term with the subject in its slot. The subject is zero for slot 0.
+type match struct {
+	term
+	subject common.Address
+}
+
+// chain is the ground truth: consecutive source blocks, decoded as docs/formats.md specifies.
+type chain struct {
+	firstHeight uint64
+	blocks      [][]*event
+	events      []*event
+	byMatch     map[match][]*event
+}
+
+// decodeChain decodes the blocks that operations fetched from the source.
+func decodeChain(operations []*operation) (*chain, error) {
+	c := &chain{byMatch: map[match][]*event{}}
+	for _, op := range operations {
+		response, _ := op.Response.Message.(*bcrv1.GetBlocksResponse)
+		for _, packed := range response.GetBlocks() {
+			if err := c.addBlock(packed); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for key := range c.byMatch {
+		if key.slot != 0 {
+			return c, nil
+		}
+	}
+	return nil, fmt.Errorf("no event in %d source blocks has an address in a slot", len(c.blocks))
+}
+
+func (c *chain) addBlock(packed []byte) error {
+	if len(packed) < blockHeaderSize {
+		return fmt.Errorf("packed block has %d bytes, expected at least %d", len(packed), blockHeaderSize)
+	}
+	height := binary.BigEndian.Uint64(packed)
+	if len(c.blocks) == 0 {
+		c.firstHeight = height
+	}
+	var block []*event
+	for rest := packed[blockHeaderSize:]; len(rest) > 0; {
+		decoded, err := decodeEvent(rest)
+		if err != nil {
+			return fmt.Errorf("block %d: %w", height, err)
+		}
+		block, rest = append(block, decoded), rest[len(decoded.packed):]
+		for _, key := range decoded.listMatches() {
+			c.byMatch[key] = append(c.byMatch[key], decoded)
+		}
+	}
+	c.blocks, c.events = append(c.blocks, block), append(c.events, block...)
+	return nil
+}
+
+var errTruncatedEvent = errors.New("truncated packed event")
+
+// decodeEvent decodes the event at the start of data.
+func decodeEvent(data []byte) (*event, error) {
+	if len(data) < eventHeaderSize {
+		return nil, errTruncatedEvent
+	}
+	decoded := &event{
+		height:     binary.BigEndian.Uint64(data),
+		txIndex:    binary.BigEndian.Uint32(data[8:]),
+		logIndex:   binary.BigEndian.Uint32(data[12:]),
+		contract:   common.Address(data[16:36]),
+		dataLength: binary.BigEndian.Uint32(data[37:]),
+	}
+	topicsEnd := eventHeaderSize + int(data[36])*common.HashLength
+	prefixEnd := topicsEnd + int(min(decoded.dataLength, maxDataPrefixSize))
+	end := prefixEnd
+	if decoded.dataLength > maxDataPrefixSize {
+		end += common.HashLength
+	}
+	if len(data) < end {
+		return nil, errTruncatedEvent
+	}
+	for topic := range slices.Chunk(data[eventHeaderSize:topicsEnd], common.HashLength) {
+		decoded.topics = append(decoded.topics, common.Hash(topic))
+	}
+	decoded.packed, decoded.dataPrefix, decoded.dataRestHash = data[:end], data[topicsEnd:prefixEnd], data[prefixEnd:end]
+	return decoded, nil
+}
+
+// canHoldSubject reports whether word is an address and, if slot is a data word, at least 2^96.
+func canHoldSubject(slot int, word []byte) bool {
+	bitCount := 8 * len(common.TrimLeftZeroes(word))
+	return bitCount <= 160 && (slot < firstDataSlot || bitCount > 96)
+}
+
+// listMatches returns every term and subject that selects the event, starting with slot 0.
+func (e *event) listMatches() []match {
+	if len(e.topics) == 0 {
+		return nil
+	}
+	matches := []match{{term: term{e.contract, e.topics[0], 0}}}
+	addWord := func(slot int, word []byte) {
+		if canHoldSubject(slot, word) {
+			matches = append(matches, match{term{e.contract, e.topics[0], slot}, common.BytesToAddress(word)})
+		}
+	}
+	for i, topic := range e.topics[1:] {
+		addWord(1+i, topic[:])
+	}
+	for i := range len(e.dataPrefix) / common.HashLength {
+		addWord(firstDataSlot+i, e.dataPrefix[i*common.HashLength:][:common.HashLength])
+	}
+	return matches
+}
+
+// selectEvents returns the events of a scope whose filter has clauses, in ascending order.
+func (c *chain) selectEvents(scope *bcrv1.Scope) []*event {
+	var selected []*event
+	for _, filterTerm := range listTerms(scope.GetFilter()) {
+		for _, candidate := range c.byMatch[match{filterTerm, common.HexToAddress(scope.GetSubject())}] {
+			if scope.GetFromHeight() <= candidate.height && candidate.height <= scope.GetThroughHeight() {
+				selected = append(selected, candidate)
+			}
+		}
+	}
+	slices.SortFunc(selected, func(left, right *event) int { return bytes.Compare(left.packed, right.packed) })
+	return slices.Compact(selected)
+}
+
+// getBlock returns nil for a height outside the chain.
+func (c *chain) getBlock(height uint64) []*event {
+	if offset := height - c.firstHeight; offset < uint64(len(c.blocks)) {
+		return c.blocks[offset]
+	}
+	return nil
+}
+
+// findEvent returns the event that equals reported in every field, or nil.
+func (c *chain) findEvent(reported *bcrv1.Event) *event {
+	position := reported.GetPosition()
+	block := c.getBlock(position.GetHeight())
+	if int(position.GetLogIndex()) >= len(block) {
+		return nil
+	}
+	actual := block[position.GetLogIndex()]
+	isSameTopic := func(topic common.Hash, text string) bool { return topic == common.HexToHash(text) }
+	if actual.txIndex == position.GetTxIndex() && actual.contract == common.HexToAddress(reported.GetContract()) &&
+		slices.EqualFunc(actual.topics, reported.GetTopics(), isSameTopic) &&
+		actual.dataLength == reported.GetDataLength() &&
+		bytes.Equal(actual.dataPrefix, common.FromHex(reported.GetDataPrefix())) &&
+		bytes.Equal(actual.dataRestHash, common.FromHex(reported.GetDataRestHash())) {
+		return actual
+	}
+	return nil
+}
+
+// decodeMembers returns the chain's event for each of the memberCount members of provenMembers. It
+// reports false if one is not on the chain.
+func (c *chain) decodeMembers(provenMembers []byte, memberCount uint32) ([]*event, bool) {
+	var members []*event
+	rest := provenMembers[min(4, len(provenMembers)):]
+	for range memberCount {
+		member, err := decodeEvent(rest)
+		if err != nil {
+			return nil, false
+		}
+		block := c.getBlock(member.height)
+		if int(member.logIndex) >= len(block) || !bytes.Equal(block[member.logIndex].packed, member.packed) {
+			return nil, false
+		}
+		members, rest = append(members, block[member.logIndex]), rest[len(member.packed):]
+	}
+	return members, true
+}

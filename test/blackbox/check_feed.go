@@ -1,0 +1,223 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	statusOpen    = bcrv1.ClaimStatus_CLAIM_STATUS_OPEN
+	statusFinal   = bcrv1.ClaimStatus_CLAIM_STATUS_FINAL
+	statusRefuted = bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
+)
+
+// state is the replay of the feed. Its timelines are keyed by commit index.
+type state struct {
+	claims          map[string]*claimState
+	claimsBySubject map[string][]*claimState
+	transfers       map[string]*bcrv1.Decision
+	balances        map[string]timeline[uint64, funds]
+	supply          timeline[uint64, funds]
+	genesisSupply   uint64
+}
+
+func newState() state {
+	return state{
+		claims:          map[string]*claimState{},
+		claimsBySubject: map[string][]*claimState{},
+		transfers:       map[string]*bcrv1.Decision{},
+		balances:        map[string]timeline[uint64, funds]{},
+	}
+}
+
+// funds are amounts, or changes of amounts modulo 2^64.
+type funds struct{ available, escrowed uint64 }
+
+func (f funds) add(change funds) funds {
+	return funds{f.available + change.available, f.escrowed + change.escrowed}
+}
+
+type claimState struct {
+	seal        *bcrv1.SealedClaim
+	sealClockMs uint64
+	settlement  *bcrv1.Settlement
+	// scope, members and omissions are set only for a claim of this run.
+	scope   *bcrv1.Scope
+	members []*event
+	// omissions has the first commit index at which each omitted event was proven.
+	omissions map[*event]uint64
+}
+
+// isSealedAt is false for a nil claim.
+func (s *claimState) isSealedAt(index uint64) bool { return s != nil && s.seal.GetSealIndex() <= index }
+
+// getSettlementAt returns nil for a claim that is nil or not settled at index.
+func (s *claimState) getSettlementAt(index uint64) *bcrv1.Settlement {
+	if s == nil || s.settlement.GetCommitIndex() > index {
+		return nil
+	}
+	return s.settlement
+}
+
+// isProvenAt reports whether target is a member or a recorded omission of the claim at index.
+func (s *claimState) isProvenAt(target *event, index uint64) bool {
+	if !s.isSealedAt(index) {
+		return false
+	}
+	provenIndex, isOmission := s.omissions[target]
+	return isOmission && provenIndex <= index || slices.Contains(s.members, target)
+}
+
+func compareCursor(decision *bcrv1.Decision, cursor *bcrv1.Cursor) int {
+	return cmp.Or(cmp.Compare(decision.GetCursor().GetCommitIndex(), cursor.GetCommitIndex()),
+		cmp.Compare(decision.GetCursor().GetOrdinal(), cursor.GetOrdinal()))
+}
+
+// mergeFeeds returns one decision for each cursor that any replica sent, and checks each feed against them.
+func (c *checker) mergeFeeds() []*bcrv1.Decision {
+	var merged []*bcrv1.Decision
+	var finalIndex uint64
+	for _, op := range c.operations {
+		if response, ok := op.Response.Message.(*bcrv1.StreamDecisionsResponse); ok {
+			merged = append(merged, response.GetDecisions()...)
+		} else {
+			finalIndex = max(finalIndex, op.getCommitIndex())
+		}
+	}
+	compare := func(left, right *bcrv1.Decision) int { return compareCursor(left, right.GetCursor()) }
+	slices.SortFunc(merged, compare)
+	merged = slices.CompactFunc(merged, func(left, right *bcrv1.Decision) bool { return compare(left, right) == 0 })
+
+	isEqual := func(left, right *bcrv1.Decision) bool { return proto.Equal(left, right) }
+	readBackIndexes := make([]uint64, c.replicaCount)
+	for _, op := range c.operations {
+		response, ok := op.Response.Message.(*bcrv1.StreamDecisionsResponse)
+		if !ok {
+			continue
+		}
+		request := op.Request.Message.(*bcrv1.StreamDecisionsRequest)
+		start, _ := slices.BinarySearchFunc(merged, request.GetFrom(), compareCursor)
+		end, _ := slices.BinarySearchFunc(merged, &bcrv1.Cursor{CommitIndex: response.GetCommitIndex() + 1}, compareCursor)
+		// A message may also have the first decisions of a later commit index.
+		expected := merged[start:min(max(end, start+len(response.GetDecisions())), len(merged))]
+		c.expect(ruleFeedsAgree, op, slices.EqualFunc(response.GetDecisions(), expected, isEqual),
+			"its %d decisions differ from the %d expected", len(response.GetDecisions()), len(expected))
+		if request.GetThroughCommitIndex() != 0 {
+			readBackIndexes[op.Replica] = response.GetCommitIndex()
+		}
+	}
+	for replica, index := range readBackIndexes {
+		c.expect(ruleFeedComplete, nil, index >= finalIndex,
+			"the feed of replica index %d ends at commit index %d, expected %d", replica, index, finalIndex)
+	}
+	return merged
+}
+
+func (c *checker) applyDecision(decision *bcrv1.Decision) {
+	index := decision.GetCursor().GetCommitIndex()
+	switch kind := decision.GetKind().(type) {
+	case *bcrv1.Decision_GenesisBalance:
+		c.genesisSupply += kind.GenesisBalance.GetAmount()
+		c.changeFunds(index, kind.GenesisBalance.GetAccount(), funds{available: kind.GenesisBalance.GetAmount()})
+	case *bcrv1.Decision_Transfer:
+		id := kind.Transfer.GetTransferId()
+		c.expect(ruleAppliedOnce, nil, c.transfers[id] == nil, "transfer %s is applied again at %d", id, index)
+		c.transfers[id] = decision
+		c.debitAccount(index, kind.Transfer.GetSender(), kind.Transfer.GetAmount())
+		c.changeFunds(index, kind.Transfer.GetRecipient(), funds{available: kind.Transfer.GetAmount()})
+		c.checkAttempts(id, index)
+	case *bcrv1.Decision_Seal:
+		c.applySeal(index, decision.GetClockMs(), kind.Seal)
+	case *bcrv1.Decision_Settlement:
+		c.applySettlement(index, kind.Settlement)
+	case *bcrv1.Decision_Evidence:
+		c.coverage["late evidence"]++
+		c.applyOmission(index, c.claims[kind.Evidence.GetClaimId()], kind.Evidence.GetEvent())
+	}
+}
+
+func (c *checker) changeFunds(index uint64, address string, change funds) {
+	c.balances[address] = c.balances[address].appendValue(index, c.balances[address].getLast().add(change))
+	c.supply = c.supply.appendValue(index, c.supply.getLast().add(change))
+}
+
+func (c *checker) debitAccount(index uint64, address string, amount uint64) {
+	available := c.balances[address].getLast().available
+	c.expect(ruleNoOverdraft, nil, amount <= available, "%s spends %d of %d at %d", address, amount, available, index)
+	c.changeFunds(index, address, funds{available: -amount})
+}
+
+func (c *checker) applySeal(index, clockMs uint64, seal *bcrv1.SealedClaim) {
+	id, signed := seal.GetClaimId(), seal.GetClaim()
+	c.expect(ruleAppliedOnce, nil, c.claims[id] == nil, "claim %s is sealed again at %d", id, index)
+	sequence := uint64(len(c.claims)) + 1
+	c.expect(ruleClaimUnchanged, nil,
+		computeClaimID(signed) == id && seal.GetSealIndex() == index && seal.GetSequence() == sequence,
+		"seal %d at commit index %d is %v", sequence, index, seal)
+	claim := &claimState{seal: seal, sealClockMs: clockMs, omissions: map[*event]uint64{}}
+	subject := signed.GetScope().GetSubject()
+	c.claims[id], c.claimsBySubject[subject] = claim, append(c.claimsBySubject[subject], claim)
+	c.debitAccount(index, signed.GetAuthorization().GetAccount(), signed.GetBond())
+	c.changeFunds(index, signed.GetAuthorization().GetAccount(), funds{escrowed: signed.GetBond()})
+	if len(c.attempts[id]) == 0 {
+		return
+	}
+	c.checkAttempts(id, index)
+	op := c.attempts[id][0]
+	request := op.Request.Message.(*bcrv1.SubmitClaimRequest)
+	members, areOnChain := c.chain.decodeMembers(request.GetProvenMembers(), signed.GetMemberCount())
+	claim.scope, claim.members = request.GetClaim().GetScope(), members
+	c.expect(ruleMembersReal, op, areOnChain && isSubsequence(members, c.chain.selectEvents(claim.scope)),
+		"claim %s is sealed with an invalid member", id)
+}
+
+func isSubsequence(part, whole []*event) bool {
+	for _, candidate := range whole {
+		if len(part) > 0 && part[0] == candidate {
+			part = part[1:]
+		}
+	}
+	return len(part) == 0
+}
+
+func (c *checker) applySettlement(index uint64, settlement *bcrv1.Settlement) {
+	id := settlement.GetClaimId()
+	claim := c.claims[id]
+	if !c.expect(ruleAppliedOnce, nil, claim != nil && claim.settlement == nil, "claim %s is not open at %d", id, index) {
+		return
+	}
+	claim.settlement = settlement
+	c.coverage["settlement "+settlement.GetStatus().String()]++
+	bond, owner := claim.seal.GetClaim().GetBond(), claim.seal.GetClaim().GetAuthorization().GetAccount()
+	expected := &bcrv1.Settlement{
+		ClaimId: id, Status: settlement.GetStatus(), CommitIndex: index, ClockMs: settlement.GetClockMs(),
+		Account: owner, ReturnedAmount: bond,
+	}
+	if settlement.GetStatus() == statusRefuted {
+		expected.ReturnedAmount, expected.PaidAmount, expected.BurnedAmount = 0, bond/2, bond-bond/2
+		expected.Payee, expected.Omission = settlement.GetPayee(), settlement.GetOmission()
+		c.changeFunds(index, settlement.GetPayee(), funds{available: expected.GetPaidAmount()})
+		c.applyOmission(index, claim, settlement.GetOmission().GetEvent())
+		c.checkAttempts(id+settlement.GetPayee(), index)
+	}
+	c.changeFunds(index, owner, funds{available: expected.GetReturnedAmount(), escrowed: -bond})
+	c.expect(ruleBondSplit, nil, proto.Equal(settlement, expected), "bond %d is settled as %v", bond, settlement)
+	if c.requiresSweep && len(claim.members) < len(c.chain.selectEvents(claim.scope)) {
+		c.expect(ruleFalseNotFinal, nil, settlement.GetStatus() != statusFinal, "claim %s is final at %d", id, index)
+	}
+}
+
+func (c *checker) applyOmission(index uint64, claim *claimState, reported *bcrv1.Event) {
+	if claim == nil || claim.scope == nil {
+		return
+	}
+	omitted := c.chain.findEvent(reported)
+	isOmission := slices.Contains(c.chain.selectEvents(claim.scope), omitted) && !slices.Contains(claim.members, omitted)
+	if c.expect(ruleOmissionReal, nil, isOmission, "claim %s does not omit %v", claim.seal.GetClaimId(), reported) {
+		claim.omissions[omitted] = cmp.Or(claim.omissions[omitted], index)
+	}
+}

@@ -1,0 +1,165 @@
+package main
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// recordedHistoryPath is a run without faults. To record it again:
+//
+//	bcr dev --watchers 0 --sweep-threshold 0 --source-arg=--blocks=20 --source-arg=--events-per-block=8
+//	go run . -duration 5s -rate 9 -blocks 10 -history testdata/history.jsonl.gz
+const recordedHistoryPath = "testdata/history.jsonl.gz"
+
+// tampering is applied to each operation of the recorded history.
+type tampering func(*operation)
+
+func checkTamperedHistory(t *testing.T, tamper tampering) *report {
+	t.Helper()
+	operations, err := readHistory(recordedHistoryPath)
+	require.NoError(t, err)
+	for _, op := range operations {
+		tamper(op)
+	}
+	slices.SortStableFunc(operations, func(left, right *operation) int { return int(left.End - right.End) })
+	result, err := checkHistory(operations)
+	require.NoError(t, err)
+	return result
+}
+
+func editResponses[Response proto.Message](edit func(Response)) tampering {
+	return func(op *operation) {
+		if response, ok := op.Response.Message.(Response); ok {
+			edit(response)
+		}
+	}
+}
+
+func editDecisions[Kind any](edit func(Kind)) tampering {
+	return editResponses(func(response *bcrv1.StreamDecisionsResponse) {
+		for _, decision := range response.GetDecisions() {
+			if kind, ok := decision.GetKind().(Kind); ok {
+				edit(kind)
+			}
+		}
+	})
+}
+
+func dropDecisions[Kind any]() tampering {
+	return editResponses(func(response *bcrv1.StreamDecisionsResponse) {
+		response.Decisions = slices.DeleteFunc(response.GetDecisions(), func(decision *bcrv1.Decision) bool {
+			_, ok := decision.GetKind().(Kind)
+			return ok
+		})
+	})
+}
+
+func refuseResponses[Response proto.Message](reason bcrv1.Reason, isRetryable bool) tampering {
+	return func(op *operation) {
+		if _, ok := op.Response.Message.(Response); ok {
+			op.Response.Message = &bcrv1.ErrorDetail{Reason: reason, Retryable: isRetryable, CommitIndex: op.getCommitIndex()}
+			op.Error, op.IsServerError = "refused", true
+		}
+	}
+}
+
+// insertOutage loses every response from 2 s to 5 s, while the recorded challenge clock keeps running.
+func insertOutage(op *operation) {
+	if 2*time.Second < op.End && op.End < 5*time.Second {
+		op.Response.Message, op.Error, op.IsServerError = nil, "connection reset", false
+	}
+}
+
+func TestRecordedHistoryHasNoViolation(t *testing.T) {
+	require.Empty(t, checkTamperedHistory(t, func(*operation) {}).violations)
+}
+
+func TestEachRuleDetectsTampering(t *testing.T) {
+	tamperings := map[rule]tampering{
+		ruleSealDurable:    dropDecisions[*bcrv1.Decision_Seal](),
+		ruleClaimUnchanged: editResponses(func(response *bcrv1.GetClaimResponse) { response.Claim.Claim.Bond++ }),
+		ruleMembersRead:    editResponses(func(response *bcrv1.ListMembersResponse) { slices.Reverse(response.Members) }),
+		ruleReadEverywhere: func(op *operation) {
+			if op.Replica == 3 {
+				refuseResponses[*bcrv1.ListMembersResponse](bcrv1.Reason_REASON_UNAVAILABLE, true)(op)
+			}
+		},
+
+		ruleRefutationWins: editResponses(func(response *bcrv1.RefuteResponse) { response.Settlement.Payee = "0x01" }),
+		ruleRefutationLost: refuseResponses[*bcrv1.RefuteResponse](bcrv1.Reason_REASON_CLAIM_SETTLED, false),
+		ruleClockWindow:    editDecisions(func(kind *bcrv1.Decision_Seal) { kind.Seal.Claim.WindowMs += 2000 }),
+		ruleRealWindow:     insertOutage,
+		ruleClockRate:      insertOutage,
+		ruleFalseNotFinal:  editResponses(func(response *bcrv1.GetRegistryResponse) { response.SweepThreshold = 2 }),
+
+		ruleAppliedOnce:  editDecisions(func(kind *bcrv1.Decision_Transfer) { kind.Transfer.TransferId = "0x01" }),
+		ruleBondSplit:    editDecisions(func(kind *bcrv1.Decision_Settlement) { kind.Settlement.PaidAmount *= 2 }),
+		ruleBondSettles:  dropDecisions[*bcrv1.Decision_Settlement](),
+		ruleNoOverdraft:  editDecisions(func(kind *bcrv1.Decision_GenesisBalance) { kind.GenesisBalance.Amount = 1000 }),
+		ruleFundsRefusal: refuseResponses[*bcrv1.SubmitClaimResponse](bcrv1.Reason_REASON_INSUFFICIENT_FUNDS, false),
+		ruleBalanceRead:  editResponses(func(response *bcrv1.GetBalanceResponse) { response.Escrowed = 0 }),
+		ruleSupplyRead:   editResponses(func(response *bcrv1.GetSupplyResponse) { response.Total++ }),
+
+		ruleForgeryRefused: func(op *operation) {
+			if op.Forgery != "" {
+				op.Error = ""
+			}
+		},
+		ruleMembersReal: func(op *operation) {
+			if request, ok := op.Request.Message.(*bcrv1.SubmitClaimRequest); ok && len(request.ProvenMembers) > 0 {
+				request.ProvenMembers[4+eventHeaderSize]++
+			}
+		},
+		ruleOmissionReal: editDecisions(func(kind *bcrv1.Decision_Evidence) { kind.Evidence.Event.DataLength++ }),
+
+		ruleFeedsAgree: func(op *operation) {
+			if op.Replica == 3 {
+				dropDecisions[*bcrv1.Decision_Evidence]()(op)
+			}
+		},
+		ruleFeedComplete: editResponses(func(response *bcrv1.StreamDecisionsResponse) { response.CommitIndex-- }),
+		ruleStatusRead:   editResponses(func(response *bcrv1.GetClaimResponse) { response.Claim.Status = statusFinal }),
+		ruleListRead:     editResponses(func(response *bcrv1.ListClaimsResponse) { response.Claims = nil }),
+		ruleVerdictRead: editResponses(func(response *bcrv1.GetVerdictResponse) {
+			response.Verdict.Kind = bcrv1.VerdictKind_VERDICT_KIND_CLEAN
+		}),
+		ruleReadCurrent:    editResponses(func(response *bcrv1.GetRegistryResponse) { response.CommitIndex-- }),
+		ruleEvidenceStored: dropDecisions[*bcrv1.Decision_Evidence](),
+		ruleTransferStored: dropDecisions[*bcrv1.Decision_Transfer](),
+		ruleRefusalHolds:   refuseResponses[*bcrv1.SubmitTransferResponse](bcrv1.Reason_REASON_NO_QUORUM, true),
+		ruleValidAccepted:  refuseResponses[*bcrv1.RefuteResponse](bcrv1.Reason_REASON_INVALID_PROOF, false),
+		ruleErrorDetail:    refuseResponses[*bcrv1.GetSupplyResponse](bcrv1.Reason_REASON_INTERNAL, false),
+		ruleAlwaysAnswered: func(op *operation) {
+			if _, ok := op.Request.Message.(*bcrv1.SubmitTransferRequest); ok {
+				op.Response.Message, op.Error, op.End = nil, "timeout", op.Start+requestTimeout
+			}
+		},
+	}
+	for violated, tamper := range tamperings {
+		t.Run(string(violated), func(t *testing.T) {
+			t.Parallel()
+			require.NotEmpty(t, checkTamperedHistory(t, tamper).violations[violated])
+		})
+	}
+}
+
+func FuzzAddBlock(f *testing.F) {
+	f.Add(make([]byte, blockHeaderSize+eventHeaderSize))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		decoded := &chain{byMatch: map[match][]*event{}}
+		if decoded.addBlock(packed) != nil {
+			return
+		}
+		repacked := slices.Clone(packed[:blockHeaderSize])
+		for _, item := range decoded.events {
+			repacked = append(repacked, item.packed...)
+		}
+		require.Equal(t, packed, repacked)
+	})
+}

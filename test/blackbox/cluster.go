@@ -1,0 +1,208 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	// requestTimeout is twice the time after which a replica must answer OUTCOME_UNKNOWN.
+	requestTimeout = 10 * time.Second
+	probeTimeout   = 500 * time.Millisecond
+	retryInterval  = 100 * time.Millisecond
+)
+
+type registry = bcrv1connect.RegistryServiceClient
+
+// method is a method expression of registry, such as registry.GetClaim.
+type method[Request, Response proto.Message] func(registry, context.Context, Request) (Response, error)
+
+// cluster holds the clients, and records their operations. It is safe for concurrent use.
+type cluster struct {
+	replicas  []registry
+	source    bcrv1connect.SourceServiceClient
+	startTime time.Time
+	// recentIndex is the commit index of the latest successful response.
+	recentIndex atomic.Uint64
+
+	mutex sync.Mutex
+	// operations is in ascending order of End.
+	operations []*operation
+}
+
+func connectCluster(genesisPath, sourceURL string) (*cluster, error) {
+	content, err := os.ReadFile(genesisPath)
+	if err != nil {
+		return nil, fmt.Errorf("read -genesis: %w", err)
+	}
+	var genesis struct {
+		CACertificate string `json:"ca_certificate"`
+		Replicas      []struct {
+			ClientURL string `json:"client_url"`
+		}
+	}
+	if err := json.Unmarshal(content, &genesis); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", genesisPath, err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(genesis.CACertificate)) || len(genesis.Replicas) == 0 {
+		return nil, fmt.Errorf("%s lacks ca_certificate or replicas", genesisPath)
+	}
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	client := &http.Client{Transport: &http.Transport{
+		Protocols:       &protocols,
+		TLSClientConfig: &tls.Config{RootCAs: roots},
+		// Pings detect the connections that a power loss leaves open.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 4 * time.Second},
+	}}
+	c := &cluster{source: bcrv1connect.NewSourceServiceClient(client, sourceURL), startTime: time.Now()}
+	for _, replica := range genesis.Replicas {
+		c.replicas = append(c.replicas, bcrv1connect.NewRegistryServiceClient(client, replica.ClientURL))
+	}
+	return c, nil
+}
+
+func (c *cluster) beginOperation(replica int, request proto.Message) *operation {
+	return &operation{Replica: replica, Start: time.Since(c.startTime), Request: message{request}}
+}
+
+func (c *cluster) endOperation(op *operation, response proto.Message, err error) {
+	if err == nil {
+		op.Response.Message = response
+		c.recentIndex.Store(op.getCommitIndex())
+	} else {
+		// A server may echo the expiry of the client's own deadline, which is not its error.
+		isDeadline := connect.CodeOf(err) == connect.CodeDeadlineExceeded
+		op.Error, op.IsServerError = err.Error(), connect.IsWireError(err) && !isDeadline
+		if connectError, ok := errors.AsType[*connect.Error](err); ok && len(connectError.Details()) > 0 {
+			// A detail that does not decode counts as absent, which ruleErrorDetail reports.
+			op.Response.Message, _ = connectError.Details()[0].Value()
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	op.End = time.Since(c.startTime)
+	c.operations = append(c.operations, op)
+}
+
+// endpoint addresses requests to one replica. Its forgery is copied to their operations.
+type endpoint struct {
+	cluster *cluster
+	replica int
+	forgery string
+}
+
+func (e endpoint) withForgery(forgery string) endpoint {
+	e.forgery = forgery
+	return e
+}
+
+// sendOnce makes and records one attempt. The response is nil unless it succeeds.
+func sendOnce[Request, Response proto.Message](
+	ctx context.Context, to endpoint, call method[Request, Response], request Request,
+) (Response, *operation) {
+	op := to.cluster.beginOperation(to.replica, request)
+	op.Forgery = to.forgery
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := call(to.cluster.replicas[to.replica], ctx, request)
+	to.cluster.endOperation(op, response, err)
+	return response, op
+}
+
+// sendWithRetry resends request to each replica in turn until the answer is definitive or ctx ends.
+func sendWithRetry[Request, Response proto.Message](
+	ctx context.Context, to endpoint, call method[Request, Response], request Request,
+) Response {
+	for delay := retryInterval; ; delay = min(2*delay, time.Second) {
+		response, op := sendOnce(ctx, to, call, request)
+		if op.isDefinitive() || !sleepFor(ctx, delay) {
+			return response
+		}
+		to.replica = (to.replica + 1) % len(to.cluster.replicas)
+	}
+}
+
+// probeReplica records the replica's applied index until ctx ends. findOutages needs these operations.
+func (c *cluster) probeReplica(ctx context.Context, replica int) {
+	for sleepFor(ctx, retryInterval/2) {
+		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		to := endpoint{cluster: c, replica: replica}
+		sendOnce(probeContext, to, registry.GetReplicaStatus, &bcrv1.GetReplicaStatusRequest{})
+		cancel()
+	}
+}
+
+// followFeed records the feed from genesis through throughIndex or, if that is 0, until ctx ends. After
+// streamDuration or an error, it resumes at the replica that is stride further.
+func (c *cluster) followFeed(ctx context.Context, replica, stride int, throughIndex uint64) {
+	const streamDuration = 7 * time.Second
+	request := &bcrv1.StreamDecisionsRequest{ThroughCommitIndex: throughIndex}
+	retryUntil(ctx, func() bool {
+		streamContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer time.AfterFunc(streamDuration, cancel).Stop()
+		var err error
+		request, err = c.recordStream(streamContext, replica, request)
+		replica = (replica + stride) % len(c.replicas)
+		return err == nil && throughIndex != 0
+	})
+}
+
+// recordStream records each message with the request that would resume the stream just before it, and
+// returns the request that resumes after the last one.
+func (c *cluster) recordStream(
+	ctx context.Context, replica int, request *bcrv1.StreamDecisionsRequest,
+) (*bcrv1.StreamDecisionsRequest, error) {
+	stream, err := c.replicas[replica].StreamDecisions(ctx, request)
+	if err != nil {
+		return request, err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		c.endOperation(c.beginOperation(replica, request), stream.Msg(), nil)
+		if decisions := stream.Msg().GetDecisions(); len(decisions) > 0 {
+			next := proto.CloneOf(decisions[len(decisions)-1].GetCursor())
+			next.Ordinal++
+			request = &bcrv1.StreamDecisionsRequest{From: next, ThroughCommitIndex: request.GetThroughCommitIndex()}
+		}
+	}
+	return request, stream.Err()
+}
+
+// sleepFor returns false if ctx ends before duration elapses.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// retryUntil calls attempt until it returns true, and returns false if ctx ends first.
+func retryUntil(ctx context.Context, attempt func() bool) bool {
+	for !attempt() {
+		if !sleepFor(ctx, retryInterval) {
+			return false
+		}
+	}
+	return true
+}

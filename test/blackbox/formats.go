@@ -1,0 +1,214 @@
+package main
+
+import (
+	"crypto/ecdsa"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// slotNames is indexed by a slot's bit in a slot mask.
+var slotNames = []string{
+	"", "topic1", "topic2", "topic3", "data0", "data1", "data2", "data3", "data4", "data5", "data6", "data7",
+}
+
+// buildFilter returns a filter with one clause for each term.
+func buildFilter(terms []term) *bcrv1.Filter {
+	filter := &bcrv1.Filter{}
+	for _, item := range terms {
+		clause := &bcrv1.Clause{Contracts: []string{item.contract.Hex()}, Topic0S: []string{item.topic0.Hex()}}
+		if item.slot != 0 {
+			clause.Slots = []string{slotNames[item.slot]}
+		}
+		filter.Clauses = append(filter.Clauses, clause)
+	}
+	return filter
+}
+
+// listTerms expands the clauses of filter.
+func listTerms(filter *bcrv1.Filter) []term {
+	var terms []term
+	for _, clause := range filter.GetClauses() {
+		slots := clause.GetSlots()
+		if len(slots) == 0 {
+			slots = slotNames[:1]
+		}
+		for _, contract := range clause.GetContracts() {
+			for _, topic0 := range clause.GetTopic0S() {
+				for _, slot := range slots {
+					terms = append(terms,
+						term{common.HexToAddress(contract), common.HexToHash(topic0), slices.Index(slotNames, slot)})
+				}
+			}
+		}
+	}
+	return terms
+}
+
+// encodeFilter returns the canonical encoding of filter.
+func encodeFilter(filter *bcrv1.Filter) []byte {
+	if len(filter.GetClauses()) == 0 {
+		return filter.GetEncoded()
+	}
+	masks := map[term]uint16{}
+	for _, item := range listTerms(filter) {
+		masks[term{contract: item.contract, topic0: item.topic0}] |= 1 << item.slot
+	}
+	contractsByPrefix := map[string][]common.Address{}
+	for pair, mask := range masks {
+		prefix := string(binary.BigEndian.AppendUint16(pair.topic0.Bytes(), mask))
+		contractsByPrefix[prefix] = append(contractsByPrefix[prefix], pair.contract)
+	}
+	var encoded []byte
+	for _, prefix := range slices.Sorted(maps.Keys(contractsByPrefix)) {
+		contracts := contractsByPrefix[prefix]
+		slices.SortFunc(contracts, common.Address.Cmp)
+		encoded = binary.BigEndian.AppendUint16(append(encoded, prefix...), uint16(len(contracts)))
+		for _, contract := range contracts {
+			encoded = append(encoded, contract[:]...)
+		}
+	}
+	return encoded
+}
+
+func hashBytes(parts ...[]byte) []byte {
+	sum := sha256.Sum256(slices.Concat(parts...))
+	return sum[:]
+}
+
+// buildTree returns the levels of the Merkle tree over events, from the leaves to the top.
+func buildTree(events []*event) [][][]byte {
+	var level [][]byte
+	for _, leaf := range events {
+		var padding []byte
+		if len(leaf.packed) == 2*common.HashLength {
+			padding = []byte{0}
+		}
+		level = append(level, hashBytes(leaf.packed, padding))
+	}
+	levels := [][][]byte{level}
+	for len(level) > 1 {
+		var parents [][]byte
+		for pair := range slices.Chunk(level, 2) {
+			parent := pair[0]
+			if len(pair) == 2 {
+				parent = hashBytes(pair...)
+			}
+			parents = append(parents, parent)
+		}
+		level, levels = parents, append(levels, parents)
+	}
+	return levels
+}
+
+func computeMembersRoot(members []*event) string {
+	top := encodeWord(0)
+	if len(members) > 0 {
+		levels := buildTree(members)
+		top = levels[len(levels)-1][0]
+	}
+	return hexutil.Encode(hashBytes(top, encodeWord(uint64(len(members)))))
+}
+
+// buildMultiproof proves the leaves of block at the ascending indexes, which it overwrites.
+func buildMultiproof(block []*event, indexes []int) []byte {
+	var proof []byte
+	for _, level := range buildTree(block) {
+		indexes = slices.Compact(indexes)
+		for _, index := range indexes {
+			sibling := index ^ 1
+			if _, isKnown := slices.BinarySearch(indexes, sibling); !isKnown && sibling < len(level) {
+				proof = append(proof, level[sibling]...)
+			}
+		}
+		for i := range indexes {
+			indexes[i] /= 2
+		}
+	}
+	return proof
+}
+
+// packProvenMembers returns the proven_members encoding of members.
+func (c *chain) packProvenMembers(members []*event) []byte {
+	if len(members) == 0 {
+		return nil
+	}
+	packed := binary.BigEndian.AppendUint32(nil, uint32(len(members)))
+	indexesByHeight := map[uint64][]int{}
+	for _, member := range members {
+		packed = append(packed, member.packed...)
+		indexesByHeight[member.height] = append(indexesByHeight[member.height], int(member.logIndex))
+	}
+	var proofs []byte
+	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
+		packed = binary.BigEndian.AppendUint32(packed, uint32(len(c.getBlock(height))))
+		proofs = append(proofs, buildMultiproof(c.getBlock(height), indexesByHeight[height])...)
+	}
+	return append(packed, proofs...)
+}
+
+// encodeWord returns value as a big-endian u256.
+func encodeWord(value uint64) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 24), value)
+}
+
+// parseWord returns a hex address or hash, left-padded to 32 bytes.
+func parseWord(text string) []byte { return common.HexToHash(text).Bytes() }
+
+// hashTypedData returns the EIP-712 digest of a request that starts with the fields of authorization.
+func hashTypedData(typeName, fieldTypes string, authorization *bcrv1.Authorization, fields ...[]byte) string {
+	hashText := func(text string) []byte { return crypto.Keccak256([]byte(text)) }
+	domain := crypto.Keccak256(hashText("EIP712Domain(string name,string version)"), hashText("bcr"), hashText("1"))
+	const authorizationTypes = "address account,bytes32 registryId,uint64 registryEpoch,bytes32 salt,uint64 expiryClockMs,"
+	structHash := crypto.Keccak256(
+		hashText(typeName+"("+authorizationTypes+fieldTypes+")"),
+		parseWord(authorization.GetAccount()), parseWord(authorization.GetRegistryId()),
+		encodeWord(authorization.GetRegistryEpoch()), parseWord(authorization.GetSalt()),
+		encodeWord(authorization.GetExpiryClockMs()), slices.Concat(fields...))
+	return hexutil.Encode(crypto.Keccak256([]byte{0x19, 0x01}, domain, structHash))
+}
+
+func computeClaimID(claim *bcrv1.Claim) string {
+	scope := claim.GetScope()
+	var hasSubject uint64
+	if scope.GetSubject() != "" {
+		hasSubject = 1
+	}
+	const fieldTypes = "bytes32 sourceId,uint64 fromHeight,uint64 throughHeight,bool hasSubject,address subject," +
+		"bytes32 filterHash,uint64 bond,uint64 windowMs,uint32 memberCount,bytes32 membersRoot"
+	return hashTypedData("Claim", fieldTypes, claim.GetAuthorization(),
+		parseWord(scope.GetSourceId()), encodeWord(scope.GetFromHeight()), encodeWord(scope.GetThroughHeight()),
+		encodeWord(hasSubject), parseWord(scope.GetSubject()), hashBytes(encodeFilter(scope.GetFilter())),
+		encodeWord(claim.GetBond()), encodeWord(claim.GetWindowMs()),
+		encodeWord(uint64(claim.GetMemberCount())), parseWord(claim.GetMembersRoot()))
+}
+
+func computeTransferID(transfer *bcrv1.Transfer) string {
+	return hashTypedData("Transfer", "address recipient,uint64 amount", transfer.GetAuthorization(),
+		parseWord(transfer.GetRecipient()), encodeWord(transfer.GetAmount()))
+}
+
+// account is a key with its address in lower case, as the registry prints it.
+type account struct {
+	key     *ecdsa.PrivateKey
+	address string
+}
+
+func newAccount(key *ecdsa.PrivateKey) account {
+	return account{key, hexutil.Encode(crypto.PubkeyToAddress(key.PublicKey).Bytes())}
+}
+
+func (a account) signDigest(digest string) string {
+	signature, err := crypto.Sign(parseWord(digest), a.key)
+	if err != nil {
+		panic(err) // The digest has 32 bytes and the key is valid.
+	}
+	return hexutil.Encode(signature)
+}

@@ -1,0 +1,155 @@
+package main
+
+import (
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	authorizationLifetimeMs = 600_000
+	maxExtraWindowMs        = 3000
+	maxExtraBond            = 1000
+)
+
+// scenario generates and sends a few related requests. Only one goroutine uses random.
+type scenario struct {
+	*load
+	random *rand.Rand
+}
+
+// generateUniqueBytes does not use the seed, so that runs on one cluster share no salt or account.
+func generateUniqueBytes(size int) []byte {
+	data := make([]byte, size)
+	cryptorand.Read(data)
+	return data
+}
+
+func generateAddress() string { return hexutil.Encode(generateUniqueBytes(common.AddressLength)) }
+
+func generateAccount() account {
+	return newAccount(crypto.ToECDSAUnsafe(generateUniqueBytes(common.HashLength)))
+}
+
+func pickElement[Element any](random *rand.Rand, elements []Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+func (s *scenario) pickEndpoint() endpoint {
+	return endpoint{cluster: s.cluster, replica: s.random.IntN(len(s.replicas))}
+}
+
+func (s *scenario) pickConsistency() *bcrv1.Consistency {
+	minIndex := s.recentIndex.Load() + s.random.Uint64N(3)
+	return pickElement(s.random, []*bcrv1.Consistency{
+		nil,
+		nil,
+		{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: minIndex}},
+		{Level: &bcrv1.Consistency_Stale{Stale: true}},
+	})
+}
+
+// pickSealedClaim prefers recent claims. It returns nil before the first seal.
+func (s *scenario) pickSealedClaim() *bcrv1.Claim {
+	const meanAge = 60
+	age := int(s.random.ExpFloat64() * meanAge)
+	s.sealedMutex.Lock()
+	defer s.sealedMutex.Unlock()
+	if len(s.sealed) == 0 {
+		return nil
+	}
+	return s.sealed[len(s.sealed)-1-age%len(s.sealed)]
+}
+
+// pickMatch returns a term and subject of a random event, so busy wallets are picked most often.
+func (s *scenario) pickMatch() match {
+	for {
+		if matches := pickElement(s.random, s.chain.events).listMatches(); len(matches) > 1 {
+			return pickElement(s.random, matches[1:])
+		}
+	}
+}
+
+// buildScope returns a scope over every block of the chain.
+func (s *scenario) buildScope(subject string, terms ...term) *bcrv1.Scope {
+	return &bcrv1.Scope{
+		SourceId:      s.initial.GetSource().GetSourceId(),
+		FromHeight:    s.chain.firstHeight,
+		ThroughHeight: s.chain.firstHeight + uint64(len(s.chain.blocks)) - 1,
+		Subject:       subject,
+		Filter:        buildFilter(terms),
+	}
+}
+
+// pickNonEmptyScope returns a scope that has at least one event.
+func (s *scenario) pickNonEmptyScope() *bcrv1.Scope {
+	picked, other := s.pickMatch(), s.pickMatch().term
+	if !canHoldSubject(other.slot, picked.subject[:]) {
+		other = picked.term
+	}
+	return s.buildScope(hexutil.Encode(picked.subject[:]), picked.term, other)
+}
+
+// splitScope divides scope by heights or by terms. Two height ranges overlap, adjoin, or miss one block.
+func (s *scenario) splitScope(scope *bcrv1.Scope) []*bcrv1.Scope {
+	subject, terms := scope.GetSubject(), listTerms(scope.GetFilter())
+	if s.random.IntN(3) == 0 || len(s.chain.blocks) < 3 {
+		return []*bcrv1.Scope{s.buildScope(subject, terms[:1]...), s.buildScope(subject, terms[1:]...)}
+	}
+	lower, upper := s.buildScope(subject, terms...), s.buildScope(subject, terms...)
+	lower.ThroughHeight = lower.FromHeight + uint64(s.random.IntN(len(s.chain.blocks)-2))
+	upper.FromHeight = lower.ThroughHeight + s.random.Uint64N(3)
+	return []*bcrv1.Scope{lower, upper}
+}
+
+func (s *scenario) buildAuthorization(signer account) *bcrv1.Authorization {
+	return &bcrv1.Authorization{
+		Account:       signer.address,
+		RegistryId:    s.initial.GetRegistryId(),
+		RegistryEpoch: s.initial.GetRegistryEpoch(),
+		Salt:          hexutil.Encode(generateUniqueBytes(common.HashLength)),
+		ExpiryClockMs: s.clockMs.Load() + authorizationLifetimeMs,
+	}
+}
+
+func (s *scenario) pickBond() uint64 {
+	return s.initial.GetLimits().GetMinBond() + s.random.Uint64N(maxExtraBond)
+}
+
+func (s *scenario) pickWindowMs() uint64 {
+	return s.initial.GetLimits().GetMinWindowMs() + s.random.Uint64N(maxExtraWindowMs)
+}
+
+func (s *scenario) buildClaim(signer account, scope *bcrv1.Scope, members []*event) *bcrv1.SubmitClaimRequest {
+	claim := &bcrv1.Claim{
+		Authorization: s.buildAuthorization(signer),
+		Scope:         scope,
+		Bond:          s.pickBond(),
+		WindowMs:      s.pickWindowMs(),
+		MemberCount:   uint32(len(members)),
+		MembersRoot:   computeMembersRoot(members),
+	}
+	return &bcrv1.SubmitClaimRequest{
+		Claim:         claim,
+		Signature:     signer.signDigest(computeClaimID(claim)),
+		ProvenMembers: s.chain.packProvenMembers(members),
+	}
+}
+
+func (s *scenario) buildTransfer(signer account, recipient string, amount uint64) *bcrv1.SubmitTransferRequest {
+	transfer := &bcrv1.Transfer{Authorization: s.buildAuthorization(signer), Recipient: recipient, Amount: amount}
+	return &bcrv1.SubmitTransferRequest{Transfer: transfer, Signature: signer.signDigest(computeTransferID(transfer))}
+}
+
+// flipBit returns a copy of data with one random bit inverted.
+func (s *scenario) flipBit(data []byte) []byte {
+	altered := slices.Clone(data)
+	altered[s.random.IntN(len(altered))] ^= 1 << s.random.IntN(8)
+	return altered
+}

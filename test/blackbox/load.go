@@ -1,0 +1,171 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/errgroup"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	maxConcurrentScenarios = 1000
+	largeClaimInterval     = 5 * time.Second
+	readBackConcurrency    = 32
+)
+
+// load is the state that the scenarios of a run share.
+type load struct {
+	*cluster
+	chain  *chain
+	funded account
+	// initial is the registry's state before the first scenario.
+	initial *bcrv1.GetRegistryResponse
+	// clockMs is a recent reading of the challenge clock.
+	clockMs atomic.Uint64
+
+	sealedMutex sync.Mutex
+	sealed      []*bcrv1.Claim
+}
+
+// runLoad runs the scenarios and the final reads, and returns the history. A cluster that does not recover
+// within cfg.drainTimeout is no error here: the history then violates a rule.
+func runLoad(ctx context.Context, cfg config) ([]*operation, error) {
+	l, err := prepareLoad(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, cfg.duration+cfg.drainTimeout)
+	defer cancel()
+	observerContext, stopObservers := context.WithCancel(ctx)
+	var observers sync.WaitGroup
+	for replica := range l.replicas {
+		observers.Go(func() { l.probeReplica(observerContext, replica) })
+		observers.Go(func() { l.pollClock(observerContext, replica) })
+		// Every second subscriber moves between replicas.
+		observers.Go(func() { l.followFeed(observerContext, replica, replica%2, 0) })
+	}
+	slog.Info("load started", "duration", cfg.duration, "source_events", len(l.chain.events))
+	l.runScenarios(ctx, cfg)
+	slog.Info("load ended; reading every claim from every replica", "claims", len(l.sealed))
+	l.readBackClaims(ctx)
+	stopObservers()
+	observers.Wait()
+	l.readBackFeeds(context.WithoutCancel(ctx), cfg.drainTimeout)
+	return l.operations, nil
+}
+
+// prepareLoad waits for a committed checkpoint and fetches the latest blocks under it.
+func prepareLoad(ctx context.Context, cfg config) (*load, error) {
+	key, err := crypto.LoadECDSA(cfg.keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("read -key: %w", err)
+	}
+	l := &load{funded: newAccount(key)}
+	if l.cluster, err = connectCluster(cfg.genesisPath, cfg.sourceURL); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, cfg.drainTimeout)
+	defer cancel()
+	if !retryUntil(ctx, func() bool {
+		l.initial = l.getRegistry(ctx)
+		return l.initial.GetCheckpoint() != nil
+	}) {
+		return nil, errors.New("no replica reported a checkpoint within -drain-timeout")
+	}
+	l.clockMs.Store(l.initial.GetClockMs())
+	head := l.initial.GetCheckpoint().GetHeight()
+	for height := max(head-min(head, cfg.blockCount-1), l.initial.GetSource().GetFirstHeight()); height <= head; {
+		request := &bcrv1.GetBlocksRequest{FromHeight: height, ThroughHeight: head}
+		op := l.beginOperation(sourceIndex, request)
+		response, err := l.source.GetBlocks(ctx, request)
+		if err != nil {
+			return nil, fmt.Errorf("get block %d from -source: %w", height, err)
+		}
+		l.endOperation(op, response, nil)
+		height += uint64(len(response.GetBlocks()))
+	}
+	l.chain, err = decodeChain(l.operations)
+	return l, err
+}
+
+func (l *load) getRegistry(ctx context.Context) *bcrv1.GetRegistryResponse {
+	return sendWithRetry(ctx, endpoint{cluster: l.cluster}, registry.GetRegistry, &bcrv1.GetRegistryRequest{})
+}
+
+// pollClock records linearizable readings of the challenge clock until ctx ends.
+func (l *load) pollClock(ctx context.Context, replica int) {
+	to := endpoint{cluster: l.cluster, replica: replica}
+	for sleepFor(ctx, retryInterval) {
+		if response, op := sendOnce(ctx, to, registry.GetRegistry, &bcrv1.GetRegistryRequest{}); op.isSuccess() {
+			l.clockMs.Store(response.GetClockMs())
+		}
+	}
+}
+
+// runScenarios starts scenarios at cfg.rate, whether or not earlier ones have ended, and waits for all.
+func (l *load) runScenarios(ctx context.Context, cfg config) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentScenarios)
+	interval := max(time.Second/time.Duration(cfg.rate), time.Microsecond)
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for index, start := 0, time.Now(); time.Since(start) < cfg.duration; index++ {
+		<-ticker.C
+		run := scenarioCycle[index%len(scenarioCycle)]
+		if index%int(largeClaimInterval/interval) == 0 {
+			run = (*scenario).runLargeClaim
+		}
+		current := &scenario{load: l, random: rand.New(rand.NewPCG(cfg.seed, uint64(index)))}
+		group.TryGo(func() error {
+			run(current, ctx)
+			return nil
+		})
+	}
+	_ = group.Wait() // Scenarios return no error.
+}
+
+// readBackClaims waits until each acknowledged claim is settled on each replica, and reads its members there.
+func (l *load) readBackClaims(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(readBackConcurrency)
+	for _, claim := range l.sealed {
+		claimID := computeClaimID(claim)
+		for replica := range l.replicas {
+			to := endpoint{cluster: l.cluster, replica: replica}
+			lastPage := &bcrv1.ListMembersRequest{ClaimId: claimID, Offset: max(claim.GetMemberCount(), pageSize) - pageSize}
+			group.Go(func() error {
+				retryUntil(ctx, func() bool {
+					response, op := sendOnce(ctx, to, registry.GetClaim, &bcrv1.GetClaimRequest{ClaimId: claimID})
+					return op.isDefinitive() && response.GetClaim().GetStatus() != statusOpen
+				})
+				retryUntil(ctx, func() bool {
+					_, op := sendOnce(ctx, to, registry.ListMembers, lastPage)
+					return op.isDefinitive()
+				})
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // The reads return no error.
+}
+
+// readBackFeeds reads each replica's whole feed, through a commit index that no recorded response exceeds.
+func (l *load) readBackFeeds(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	finalIndex := l.getRegistry(ctx).GetCommitIndex()
+	var group sync.WaitGroup
+	for replica := range l.replicas {
+		group.Go(func() { l.followFeed(ctx, replica, 0, finalIndex) })
+	}
+	group.Wait()
+}

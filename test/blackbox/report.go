@@ -1,0 +1,120 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// rule is one checkable consequence of a promise. It starts with the promise's name.
+type rule string
+
+const (
+	ruleSealDurable    rule = "P1 an acknowledged seal is in the feed at its commit index"
+	ruleClaimUnchanged rule = "P1 a claim keeps its signed digest, sequence and checkpoint"
+	ruleMembersRead    rule = "P1 the members read are the members submitted"
+	ruleReadEverywhere rule = "P1 every replica serves each acknowledged claim and its members"
+
+	ruleRefutationWins rule = "P2 an acknowledged refutation is the settlement"
+	ruleRefutationLost rule = "P2 a valid refutation loses only to an earlier settlement"
+	ruleClockWindow    rule = "P2 a final claim had its window on the challenge clock"
+	ruleRealWindow     rule = "P2 a final claim had its window in real time outside outages"
+	ruleClockRate      rule = "P2 the clock gains at most 500 ms on real time outside outages"
+	ruleFalseNotFinal  rule = "P2 with designated watchers, no false claim becomes final"
+
+	ruleAppliedOnce  rule = "P3 a transfer, seal or settlement is applied once"
+	ruleBondSplit    rule = "P3 a bond is returned, or split with one refuter"
+	ruleBondSettles  rule = "P3 each acknowledged claim settles"
+	ruleNoOverdraft  rule = "P3 no account is overdrawn"
+	ruleFundsRefusal rule = "P3 a refusal for insufficient funds matches the balance"
+	ruleBalanceRead  rule = "P3 a balance equals the replay at its commit index"
+	ruleSupplyRead   rule = "P3 the supply is constant, and its parts equal the replay"
+
+	ruleForgeryRefused rule = "P4 a forged claim, refutation or evidence is refused"
+	ruleMembersReal    rule = "P4 sealed members are distinct source events in scope"
+	ruleOmissionReal   rule = "P4 an omission is a source event in scope and no member"
+
+	ruleFeedsAgree     rule = "P5 each feed message has exactly the decisions from its cursor"
+	ruleFeedComplete   rule = "P5 every replica serves the whole feed at the end"
+	ruleStatusRead     rule = "P5 a status equals the replay at its commit index"
+	ruleListRead       rule = "P5 a list of claims equals the replay at its commit index"
+	ruleVerdictRead    rule = "P5 a verdict equals the replay at its commit index"
+	ruleReadCurrent    rule = "P5 a read is as recent as its consistency level requires"
+	ruleTransferStored rule = "P5 an acknowledged transfer is in the feed at its commit index"
+	ruleEvidenceStored rule = "P5 acknowledged evidence is in the feed"
+	ruleRefusalHolds   rule = "P5 a write takes effect only through an attempt that is not refused"
+	ruleValidAccepted  rule = "P5 a valid request is not refused as invalid"
+	ruleErrorDetail    rule = "P5 an error has a reason other than INTERNAL"
+	ruleAlwaysAnswered rule = "P5 a responsive replica answers every request"
+)
+
+const maxPrintedViolations = 5
+
+// report counts the checks of each rule, and the cases that the history covers.
+type report struct {
+	checkCounts map[rule]int
+	violations  map[rule][]string
+	coverage    map[string]int
+}
+
+// expect counts one check of checked on op, and records a violation unless holds. op may be nil.
+func (r *report) expect(checked rule, op *operation, holds bool, format string, arguments ...any) bool {
+	r.checkCounts[checked]++
+	if holds {
+		return true
+	}
+	text := fmt.Sprintf(format, arguments...)
+	if op != nil {
+		text = fmt.Sprintf("operation %d (%s, replica index %d, %v to %v, commit index %d): %s", op.line, describeOutcome(op),
+			op.Replica, op.Start.Round(time.Millisecond), op.End.Round(time.Millisecond), op.getCommitIndex(), text)
+	}
+	r.violations[checked] = append(r.violations[checked], text)
+	return false
+}
+
+// describeOutcome returns the method and result of op.
+func describeOutcome(op *operation) string {
+	name := strings.TrimSuffix(string(proto.MessageName(op.Request.Message).Name()), "Request")
+	switch detail := op.getErrorDetail(); {
+	case op.isSuccess():
+		return name + " succeeded"
+	case detail != nil:
+		return name + " " + detail.GetReason().String()
+	default:
+		return name + " unanswered"
+	}
+}
+
+func (r *report) countViolations() (count int) {
+	for _, violations := range r.violations {
+		count += len(violations)
+	}
+	return count
+}
+
+func (r *report) print(output io.Writer) {
+	for _, name := range slices.Sorted(maps.Keys(r.coverage)) {
+		fmt.Fprintf(output, "%8d  %s\n", r.coverage[name], name)
+	}
+	fmt.Fprintf(output, "\n%8s  %10s  RULE\n", "CHECKS", "VIOLATIONS")
+	checkTotals, violationTotals := map[string]int{}, map[string]int{}
+	for _, checked := range slices.Sorted(maps.Keys(r.checkCounts)) {
+		violations := r.violations[checked]
+		fmt.Fprintf(output, "%8d  %10d  %s\n", r.checkCounts[checked], len(violations), checked)
+		for _, violation := range violations[:min(len(violations), maxPrintedViolations)] {
+			fmt.Fprintf(output, "\tVIOLATION %s\n", violation)
+		}
+		promise, _, _ := strings.Cut(string(checked), " ")
+		checkTotals[promise] += r.checkCounts[checked]
+		violationTotals[promise] += len(violations)
+	}
+	fmt.Fprintln(output)
+	for _, promise := range slices.Sorted(maps.Keys(checkTotals)) {
+		fmt.Fprintf(output, "%s: %d checks, %d violations\n", promise, checkTotals[promise], violationTotals[promise])
+	}
+}

@@ -1,0 +1,280 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"google.golang.org/protobuf/proto"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	maxMemberCount = 10_000
+	pageSize       = 20
+)
+
+// scenarioCycle is the order in which scenarios start.
+var scenarioCycle = []func(*scenario, context.Context){
+	(*scenario).runHonestClaims, (*scenario).runFalseClaim, (*scenario).runReads,
+	(*scenario).runEmptyClaims, (*scenario).runForgedClaim, (*scenario).runReads,
+	(*scenario).runOverdraft, (*scenario).runFalseClaim, (*scenario).runReads,
+	(*scenario).runWritesWithoutRetry, (*scenario).runReads,
+}
+
+// sendWithDuplicates is sendWithRetry with, for a third of the requests, two concurrent duplicates.
+func sendWithDuplicates[Request, Response proto.Message](
+	ctx context.Context, s *scenario, call method[Request, Response], request Request,
+) Response {
+	var duplicates sync.WaitGroup
+	defer duplicates.Wait()
+	for range pickElement(s.random, []int{0, 0, 2}) {
+		to := s.pickEndpoint()
+		duplicates.Go(func() { sendOnce(ctx, to, call, request) })
+	}
+	return sendWithRetry(ctx, s.pickEndpoint(), call, request)
+}
+
+// sealClaim submits a claim of the funded account and returns its record, or nil if it is not sealed.
+func (s *scenario) sealClaim(ctx context.Context, scope *bcrv1.Scope, members []*event) *bcrv1.SealedClaim {
+	request := s.buildClaim(s.funded, scope, members)
+	response := sendWithDuplicates(ctx, s, registry.SubmitClaim, request)
+	if response == nil {
+		return nil
+	}
+	s.addSealedClaim(request.GetClaim())
+	return s.getClaim(ctx, response.GetClaimId())
+}
+
+func (s *scenario) addSealedClaim(claim *bcrv1.Claim) {
+	s.sealedMutex.Lock()
+	defer s.sealedMutex.Unlock()
+	s.sealed = append(s.sealed, claim)
+}
+
+func (s *scenario) getClaim(ctx context.Context, claimID string) *bcrv1.SealedClaim {
+	return sendWithRetry(ctx, s.pickEndpoint(), registry.GetClaim, &bcrv1.GetClaimRequest{ClaimId: claimID}).GetClaim()
+}
+
+// proveEvent gets the proof of target under the claim's checkpoint from the source, or nil if ctx ends.
+func (s *scenario) proveEvent(ctx context.Context, sealed *bcrv1.SealedClaim, target *event) (proof *bcrv1.EventProof) {
+	scope := s.buildScope("", target.listMatches()[0].term)
+	scope.FromHeight, scope.ThroughHeight = target.height, target.height
+	request := &bcrv1.ProveEventsRequest{Scope: scope, CheckpointHeight: sealed.GetCheckpoint().GetHeight()}
+	for _, other := range s.chain.selectEvents(scope) {
+		if other != target {
+			request.ExcludedLogIndexes = append(request.ExcludedLogIndexes, other.logIndex)
+		}
+	}
+	retryUntil(ctx, func() bool {
+		if response, err := s.source.ProveEvents(ctx, request); err == nil && len(response.GetProofs()) > 0 {
+			proof = response.GetProofs()[0]
+		}
+		return proof != nil
+	})
+	return proof
+}
+
+func sendRefutation(ctx context.Context, to endpoint, sealed *bcrv1.SealedClaim, proof *bcrv1.EventProof) {
+	request := &bcrv1.RefuteRequest{ClaimId: sealed.GetClaimId(), Payee: generateAddress(), Proof: proof}
+	if sendWithRetry(ctx, to, registry.Refute, request) != nil {
+		// A retry of the winner must succeed without a second payment.
+		sendOnce(ctx, to, registry.Refute, request)
+		sendOnce(ctx, to, registry.GetBalance, &bcrv1.GetBalanceRequest{Account: request.GetPayee()})
+	}
+}
+
+// runHonestClaims claims a wallet's events in two parts, and contests each with a member or an event out
+// of its scope.
+func (s *scenario) runHonestClaims(ctx context.Context) {
+	whole := s.pickNonEmptyScope()
+	target := pickElement(s.random, s.chain.selectEvents(whole))
+	for _, scope := range s.splitScope(whole) {
+		if sealed := s.sealClaim(ctx, scope, s.chain.selectEvents(scope)); sealed != nil {
+			sendRefutation(ctx, s.pickEndpoint().withForgery("no omission"), sealed, s.proveEvent(ctx, sealed, target))
+		}
+	}
+}
+
+// runEmptyClaims claims the history of a wallet without events, in two parts.
+func (s *scenario) runEmptyClaims(ctx context.Context) {
+	for _, scope := range s.splitScope(s.buildScope(generateAddress(), s.pickMatch().term, s.pickMatch().term)) {
+		s.sealClaim(ctx, scope, nil)
+	}
+}
+
+// runLargeClaim claims up to maxMemberCount events of a scope without a subject, and reads them all.
+func (s *scenario) runLargeClaim(ctx context.Context) {
+	terms := make([]term, 50)
+	for i := range terms {
+		terms[i] = s.pickMatch().term
+		terms[i].slot = 0
+	}
+	scope := s.buildScope("", terms...)
+	if events := s.chain.selectEvents(scope); len(events) > maxMemberCount {
+		scope.ThroughHeight = events[maxMemberCount].height - 1
+	}
+	if sealed := s.sealClaim(ctx, scope, s.chain.selectEvents(scope)); sealed != nil {
+		sendWithRetry(ctx, s.pickEndpoint(), registry.ListMembers, &bcrv1.ListMembersRequest{ClaimId: sealed.GetClaimId()})
+	}
+}
+
+// runFalseClaim omits one event or all. After a forged refutation, three refuters compete, either at once
+// or around the deadline. Then the omission is submitted as evidence.
+func (s *scenario) runFalseClaim(ctx context.Context) {
+	scope := s.pickNonEmptyScope()
+	events := s.chain.selectEvents(scope)
+	omitted := pickElement(s.random, events)
+	isEmpty := s.random.IntN(2) == 0
+	members := slices.DeleteFunc(events, func(member *event) bool { return isEmpty || member == omitted })
+	sealed := s.sealClaim(ctx, scope, members)
+	if sealed == nil {
+		return
+	}
+	proof := s.proveEvent(ctx, sealed, omitted)
+	if proof == nil {
+		return
+	}
+	forgery, forged := s.forgeProof(proof)
+	sendRefutation(ctx, s.pickEndpoint().withForgery(forgery), sealed, forged)
+	if s.random.IntN(2) == 0 {
+		s.waitForDeadline(ctx, sealed.GetClaimId())
+	}
+	var refuters sync.WaitGroup
+	for range 3 {
+		to := s.pickEndpoint()
+		refuters.Go(func() { sendRefutation(ctx, to, sealed, proof) })
+	}
+	refuters.Wait()
+	sendWithRetry(ctx, s.pickEndpoint().withForgery(forgery), registry.SubmitEvidence,
+		&bcrv1.SubmitEvidenceRequest{ClaimId: sealed.GetClaimId(), Proof: forged})
+	sendWithRetry(ctx, s.pickEndpoint(), registry.SubmitEvidence,
+		&bcrv1.SubmitEvidenceRequest{ClaimId: sealed.GetClaimId(), Proof: proof})
+}
+
+// waitForDeadline returns within about 200 ms of the claim's deadline, or once the claim is settled.
+func (s *scenario) waitForDeadline(ctx context.Context, claimID string) {
+	const margin = 200 * time.Millisecond
+	for {
+		remaining := time.Duration(s.getClaim(ctx, claimID).GetRemainingWindowMs()) * time.Millisecond
+		if remaining <= margin || !sleepFor(ctx, max(remaining-margin, retryInterval/2)) {
+			break
+		}
+	}
+	sleepFor(ctx, time.Duration(s.random.Int64N(int64(2*margin))))
+}
+
+func (s *scenario) forgeProof(proof *bcrv1.EventProof) (forgery string, forged *bcrv1.EventProof) {
+	forged = proto.CloneOf(proof)
+	switch choice := s.random.IntN(4); {
+	case choice == 0:
+		forged.Event.Position.TxIndex++
+		return "altered event", forged
+	case choice == 1:
+		forged.EventCount++
+		return "altered event count", forged
+	case choice == 2 && len(forged.GetHeaderPath()) > 0:
+		forged.HeaderPath[0] = hexutil.Encode(s.flipBit(parseWord(forged.GetHeaderPath()[0])))
+		return "altered header path", forged
+	default:
+		forged.Header.Timestamp++
+		return "unattested header", forged
+	}
+}
+
+// runForgedClaim submits a claim with exactly one defect.
+func (s *scenario) runForgedClaim(ctx context.Context) {
+	scope, signer := s.pickNonEmptyScope(), s.funded
+	members := s.chain.selectEvents(scope)
+	index := s.random.IntN(len(members))
+	const alteredEncoding = "altered proven_members"
+	forgery := alteredEncoding
+	switch s.random.IntN(5) {
+	case 0:
+		altered := *members[index]
+		altered.packed = s.flipBit(altered.packed)
+		forgery, members[index] = "altered member", &altered
+	case 1:
+		forgery, members = "duplicate member", slices.Insert(members, index, members[index])
+	case 2:
+		forgery, scope.Subject = "member out of scope", generateAddress()
+	case 3:
+		forgery, signer.key = "wrong signer", generateAccount().key
+	}
+	request := s.buildClaim(signer, scope, members)
+	if forgery == alteredEncoding {
+		request.ProvenMembers = s.flipBit(request.GetProvenMembers())
+	}
+	sendWithRetry(ctx, s.pickEndpoint().withForgery(forgery), registry.SubmitClaim, request)
+}
+
+// runOverdraft races a claim and a transfer for funds that cover only one. It then adds funds and resends
+// both, which must not change their results.
+func (s *scenario) runOverdraft(ctx context.Context) {
+	spender := generateAccount()
+	claim := s.buildClaim(spender, s.buildScope(spender.address, s.pickMatch().term), nil)
+	bond := claim.GetClaim().GetBond()
+	transfer := s.buildTransfer(spender, s.funded.address, bond)
+	var response *bcrv1.SubmitClaimResponse
+	for range 2 {
+		sendWithDuplicates(ctx, s, registry.SubmitTransfer, s.buildTransfer(s.funded, spender.address, bond))
+		var group sync.WaitGroup
+		to := s.pickEndpoint()
+		group.Go(func() { sendWithRetry(ctx, to, registry.SubmitTransfer, transfer) })
+		response = sendWithDuplicates(ctx, s, registry.SubmitClaim, claim)
+		group.Wait()
+		sendOnce(ctx, s.pickEndpoint(), registry.GetBalance,
+			&bcrv1.GetBalanceRequest{Consistency: s.pickConsistency(), Account: spender.address})
+	}
+	if response != nil {
+		s.addSealedClaim(claim.GetClaim())
+	}
+}
+
+// runWritesWithoutRetry sends each replica a transfer once, so no retry hides the effect of a refused one.
+func (s *scenario) runWritesWithoutRetry(ctx context.Context) {
+	var group sync.WaitGroup
+	for replica := range s.replicas {
+		request := s.buildTransfer(s.funded, generateAddress(), s.pickBond())
+		group.Go(func() {
+			sendOnce(ctx, endpoint{cluster: s.cluster, replica: replica}, registry.SubmitTransfer, request)
+		})
+	}
+	group.Wait()
+}
+
+// runReads reads a sealed claim, its account and its wallet, from random replicas at random consistency.
+func (s *scenario) runReads(ctx context.Context) {
+	claim := s.pickSealedClaim()
+	if claim == nil {
+		return
+	}
+	claimID, scope := computeClaimID(claim), claim.GetScope()
+	sendOnce(ctx, s.pickEndpoint(), registry.GetClaim,
+		&bcrv1.GetClaimRequest{Consistency: s.pickConsistency(), ClaimId: claimID})
+	offset := s.random.Uint32N(max(claim.GetMemberCount(), 1))
+	sendOnce(ctx, s.pickEndpoint(), registry.ListMembers,
+		&bcrv1.ListMembersRequest{Consistency: s.pickConsistency(), ClaimId: claimID, Offset: offset, Limit: pageSize})
+	sendOnce(ctx, s.pickEndpoint(), registry.GetBalance,
+		&bcrv1.GetBalanceRequest{Consistency: s.pickConsistency(), Account: claim.GetAuthorization().GetAccount()})
+	sendOnce(ctx, s.pickEndpoint(), registry.GetSupply, &bcrv1.GetSupplyRequest{Consistency: s.pickConsistency()})
+	if scope.GetSubject() == "" {
+		return
+	}
+	sendOnce(ctx, s.pickEndpoint(), registry.ListClaims,
+		&bcrv1.ListClaimsRequest{Consistency: s.pickConsistency(), Subject: scope.GetSubject(), PageSize: pageSize})
+	for _, heights := range []*bcrv1.Scope{scope, s.buildScope("")} {
+		policy := &bcrv1.Policy{
+			Filter:      scope.GetFilter(),
+			FirstHeight: heights.GetFromHeight(),
+			Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: heights.GetThroughHeight()},
+			MinBond:     pickElement(s.random, []uint64{0, 0, 0, claim.GetBond(), claim.GetBond() + 1}),
+			MinWindowMs: pickElement(s.random, []uint64{0, 0, 0, claim.GetWindowMs(), claim.GetWindowMs() + 1}),
+		}
+		sendOnce(ctx, s.pickEndpoint(), registry.GetVerdict,
+			&bcrv1.GetVerdictRequest{Consistency: s.pickConsistency(), Wallet: scope.GetSubject(), Policy: policy})
+	}
+}
