@@ -104,8 +104,8 @@ func BenchmarkMemoryUnderFlood(b *testing.B) {
 					}
 					time.Sleep(pollInterval)
 				})
-				for ; ctx.Err() == nil; time.Sleep(5 * pollInterval) {
-					peakBytes = max(peakBytes, cluster.getMetric(1, "process_resident_memory_bytes"))
+				for ; ctx.Err() == nil; time.Sleep(2 * pollInterval) {
+					peakBytes = max(peakBytes, cluster.getMetric("process_resident_memory_bytes"))
 				}
 				cancel()
 				stop()

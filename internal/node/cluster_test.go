@@ -38,7 +38,7 @@ const (
 	testBond     = 101
 	minWindowMs  = 100
 	longWindowMs = 3_600_000
-	pollInterval = 10 * time.Millisecond
+	pollInterval = 25 * time.Millisecond
 	waitTimeout  = time.Minute
 )
 

@@ -135,7 +135,7 @@ func TestStalledUploadsDoNotHoldCapacity(t *testing.T) {
 	}
 	cluster.sealClaim(cluster.draftClaim(externalHistory))
 	cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
-	cluster.waitUntil(func() bool { return cluster.getMetric(1, `bcr_admitted_bytes{class="claims"}`) == 0 })
+	cluster.waitUntil(func() bool { return cluster.getMetric(`bcr_admitted_bytes{class="claims"}`) == 0 })
 }
 
 func TestSubscriberThatStopsReadingIsDisconnected(t *testing.T) {
@@ -147,9 +147,9 @@ func TestSubscriberThatStopsReadingIsDisconnected(t *testing.T) {
 	require.NoError(t, err)
 	_, err = subscriber.StreamDecisions(t.Context(), &bcrv1.StreamDecisionsRequest{})
 	require.NoError(t, err)
-	cluster.waitUntil(func() bool { return cluster.getMetric(1, streamBytes) > 0 })
+	cluster.waitUntil(func() bool { return cluster.getMetric(streamBytes) > 0 })
 	for range 5 {
 		cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
 	}
-	cluster.waitUntil(func() bool { return cluster.getMetric(1, streamBytes) == 0 })
+	cluster.waitUntil(func() bool { return cluster.getMetric(streamBytes) == 0 })
 }

@@ -26,8 +26,9 @@ func getPage(t require.TestingT, url string) (statusCode int, content string) {
 	return response.StatusCode, string(body)
 }
 
-func (c *testCluster) getMetric(replicaID uint64, series string) float64 {
-	_, page := getPage(c.t, c.GetReplica(replicaID).ClientURL+"/metrics")
+// getMetric reads a series of replica 1.
+func (c *testCluster) getMetric(series string) float64 {
+	_, page := getPage(c.t, c.GetReplica(1).ClientURL+"/metrics")
 	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.+)$`).FindStringSubmatch(page)
 	require.NotNil(c.t, match, "no series %s", series)
 	value, err := strconv.ParseFloat(match[1], 64)

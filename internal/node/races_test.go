@@ -54,7 +54,7 @@ func TestRefutationsAroundTheClosingTickSettleOnce(t *testing.T) {
 		_, err := refuter.SubmitClaim(t.Context(), request)
 		assert.NoError(t, err)
 		remainingMs := draft.WindowMs
-		for ; remainingMs == draft.WindowMs; time.Sleep(5 * pollInterval) {
+		for ; remainingMs == draft.WindowMs; time.Sleep(2 * pollInterval) {
 			open, err := refuter.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: claimID})
 			assert.NoError(t, err)
 			remainingMs = open.GetClaim().GetRemainingWindowMs()
