@@ -20,6 +20,10 @@ const (
 // maxLiveBacklog is the most seals that the feed publishes at once. More appear when a snapshot is installed.
 const maxLiveBacklog = 32 * maxSweepRecords
 
+// sweepIdleInterval is the least time before a batch without seals or refutations. Sending one for each tick
+// would be a quarter of an idle replica's CPU time.
+const sweepIdleInterval = 250 * time.Millisecond
+
 // sweepBatch is the seals with sequences from firstSequence to nextSequence-1, and the state that they were
 // read in. It is immutable once published, except for its link to the next batch.
 type sweepBatch struct {
@@ -64,10 +68,13 @@ func (f *sweepFeed) run(ctx context.Context) {
 		if err != nil {
 			batch = &sweepBatch{err: err}
 		}
-		batch.publishTime, batch.superseded = time.Now(), make(chan struct{})
-		previous.next = batch
-		f.latest.Store(batch)
-		close(previous.superseded)
+		hasChanges := batch.nextSequence != previous.nextSequence || len(batch.refutedSequences) > 0
+		if hasChanges || time.Since(previous.publishTime) >= sweepIdleInterval {
+			batch.publishTime, batch.superseded = time.Now(), make(chan struct{})
+			previous.next = batch
+			f.latest.Store(batch)
+			close(previous.superseded)
+		}
 		if !batch.isPartial {
 			waitForNextBatch(ctx, stateSuperseded)
 		}

@@ -3067,7 +3067,7 @@ func (x *SweepFilter) GetEncoded() []byte {
 	return nil
 }
 
-// StreamSweepResponse is sent at once, and then at least every 250 ms. A replica that loses its quorum
+// StreamSweepResponse is sent at once, and then at least every 500 ms. A replica that loses its quorum
 // ends the stream.
 type StreamSweepResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
