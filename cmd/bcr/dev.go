@@ -56,7 +56,7 @@ The data is kept across restarts. The replica count, ports and sweep threshold a
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&config.Directory, "data-dir", "bcr-dev", "`directory` for keys, data and logs")
+	flags.StringVar(&config.Directory, "data-dir", ".bcr", "`directory` for keys, data and logs")
 	flags.IntVar(&config.ReplicaCount, "replicas", 0, "number of replicas (default 5)")
 	flags.IntVar(&config.WatcherCount, "watchers", provision.DefaultWatcherCount, "number of watcher processes")
 	flags.IntVar(&config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final")

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/internal/bodystore"
 	"github.com/wuyan-lending/bcr/internal/transport"
@@ -36,6 +37,8 @@ const (
 	copyInterval   = 500 * time.Millisecond
 	orphanInterval = 5 * time.Second
 	scrubInterval  = 10 * time.Second
+
+	failureLogInterval = 10 * time.Second
 )
 
 // Reference identifies the body of a sealed claim.
@@ -112,9 +115,10 @@ func (s *Syncer) Run(ctx context.Context) {
 func (s *Syncer) GetMissingCount() uint64 { return s.missingCount.Load() }
 
 func (s *Syncer) repeatTask(ctx context.Context, name string, interval time.Duration, task func(context.Context) error) {
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for wait.Sleep(ctx, interval) == nil {
 		if err := task(ctx); err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("body maintenance failed", "task", name, "error", err)
+			failureLog.Do(func() { s.config.Logger.Warn("body maintenance failed", "task", name, "error", err) })
 		}
 	}
 }

@@ -31,9 +31,8 @@ type secureSocket struct {
 }
 
 func (s *secureSocket) Read(buffer []byte) (int, error) {
-	if err := s.plain.SetReadDeadline(time.Now().Add(s.idleTimeout)); err != nil {
-		return 0, err
-	}
+	// Some connections refuse a deadline once the peer has closed them, although TLS still holds unread data.
+	_ = s.plain.SetReadDeadline(time.Now().Add(s.idleTimeout))
 	return s.secure.Read(buffer)
 }
 

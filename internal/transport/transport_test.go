@@ -200,6 +200,28 @@ func TestStreamCarriesBytesBothWays(t *testing.T) {
 	require.Equal(t, bytes.Repeat([]byte("ab"), 1<<20), response)
 }
 
+// closedPipeConnection refuses a deadline, as a net.Pipe does after its other end is closed.
+type closedPipeConnection struct{ net.Conn }
+
+func (closedPipeConnection) SetReadDeadline(time.Time) error { return io.ErrClosedPipe }
+
+func TestStreamDeliversDataSentBeforeClose(t *testing.T) {
+	pair := newPair(t, func(ctx context.Context, peerID uint64, address string) (net.Conn, error) {
+		connection, err := transport.DialTCP(ctx, peerID, address)
+		return closedPipeConnection{connection}, err
+	})
+	pair.server.HandleStream("greet", func(_ context.Context, _ uint64, stream io.ReadWriter) error {
+		_, err := io.WriteString(stream, "hello")
+		return err
+	})
+	stream, err := pair.client.OpenStream(t.Context(), 2, "greet")
+	require.NoError(t, err)
+	defer stream.Close()
+	response, err := io.ReadAll(stream)
+	require.NoError(t, err)
+	require.Equal(t, "hello", string(response))
+}
+
 func BenchmarkCall(b *testing.B) {
 	for _, size := range []int{256, 256 << 10} {
 		b.Run(fmt.Sprintf("bytes=%d", size), func(b *testing.B) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/provision"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -46,7 +47,11 @@ func (f *fault) changeMembership(ctx context.Context) error {
 		if _, err := admin.RemoveReplica(ctx, &bcrv1.RemoveReplicaRequest{ReplicaId: id}); err != nil {
 			return fmt.Errorf("remove replica %d: %w", id, err)
 		}
+		dataDirectory := provision.GetDataDirectory(f.cluster.Layout.ReplicaDirectory(id))
 		f.cluster.RemoveReplica(id)
+		if err := os.RemoveAll(dataDirectory); err != nil {
+			return err
+		}
 	}
 	return nil
 }
