@@ -105,8 +105,7 @@ type RegistryServiceClient interface {
 	SubmitClaim(context.Context, *v1.SubmitClaimRequest) (*v1.SubmitClaimResponse, error)
 	// Proves an omission from an open claim. It needs no account or signature.
 	Refute(context.Context, *v1.RefuteRequest) (*v1.RefuteResponse, error)
-	// Proves an omission from a settled claim. On success the claim is not coverage, and its subject has this
-	// event or a later one of the same term. Evidence that changes neither is not stored again.
+	// Proves an omission from a settled claim.
 	SubmitEvidence(context.Context, *v1.SubmitEvidenceRequest) (*v1.SubmitEvidenceResponse, error)
 	SubmitTransfer(context.Context, *v1.SubmitTransferRequest) (*v1.SubmitTransferResponse, error)
 	// Advances a designated watcher's watermark.
@@ -516,8 +515,7 @@ type RegistryServiceHandler interface {
 	SubmitClaim(context.Context, *v1.SubmitClaimRequest) (*v1.SubmitClaimResponse, error)
 	// Proves an omission from an open claim. It needs no account or signature.
 	Refute(context.Context, *v1.RefuteRequest) (*v1.RefuteResponse, error)
-	// Proves an omission from a settled claim. On success the claim is not coverage, and its subject has this
-	// event or a later one of the same term. Evidence that changes neither is not stored again.
+	// Proves an omission from a settled claim.
 	SubmitEvidence(context.Context, *v1.SubmitEvidenceRequest) (*v1.SubmitEvidenceResponse, error)
 	SubmitTransfer(context.Context, *v1.SubmitTransferRequest) (*v1.SubmitTransferResponse, error)
 	// Advances a designated watcher's watermark.
