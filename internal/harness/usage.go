@@ -84,11 +84,11 @@ func (c *cluster) measureProcess(ctx context.Context, process endpoint) Usage {
 	for isLast := false; !isLast; _ = wait.Sleep(ctx, scrapeInterval) {
 		isLast = ctx.Err() != nil
 		metrics := c.scrapeMetrics(context.WithoutCancel(ctx), process)
-		if metrics == nil {
+		counter := metrics.getFirst("process_cpu_seconds_total")
+		if counter == 0 {
 			continue
 		}
 		// The counter falls when the process restarts. That interval is left out of the mean.
-		counter := metrics.getFirst("process_cpu_seconds_total")
 		if !previousTime.IsZero() && counter >= previousCounter {
 			cpuSeconds += counter - previousCounter
 			measuredSeconds += time.Since(previousTime).Seconds()

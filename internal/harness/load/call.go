@@ -28,8 +28,11 @@ const (
 // replica sends each request once, to one replica.
 type replica struct {
 	bcrv1connect.RegistryServiceClient
-	index int
-	url   string
+	// streams serves the streaming calls, which pool does not support.
+	streams bcrv1connect.RegistryServiceClient
+	pool    *connectionPool
+	index   int
+	url     string
 	// avoidedUntil is a time.Duration since the start of the run.
 	avoidedUntil atomic.Int64
 }

@@ -45,9 +45,16 @@ func Connect(replicaURLs []string, sourceURL, caCertificate string) (*Cluster, e
 		source:     bcrv1connect.NewSourceServiceClient(httpClient, sourceURL, client.WithDefaults()),
 	}
 	for index, url := range replicaURLs {
-		// The errors stay in their wire form, so that the history tells a refusal from a missing answer.
-		direct := bcrv1connect.NewRegistryServiceClient(uploader{httpClient}, url, connect.WithAcceptCompression("gzip", nil, nil))
-		cluster.replicas = append(cluster.replicas, &replica{RegistryServiceClient: direct, index: index, url: url})
+		pool := &connectionPool{dialer: httpClient.Transport.(*http.Transport)}
+		uncompressed := connect.WithAcceptCompression("gzip", nil, nil)
+		cluster.replicas = append(cluster.replicas, &replica{
+			// The errors stay in their wire form, so that the history tells a refusal from a missing answer.
+			RegistryServiceClient: bcrv1connect.NewRegistryServiceClient(pool, url, uncompressed),
+			streams:               bcrv1connect.NewRegistryServiceClient(httpClient, url, uncompressed),
+			pool:                  pool,
+			index:                 index,
+			url:                   url,
+		})
 	}
 	return cluster, nil
 }
@@ -56,6 +63,9 @@ func Connect(replicaURLs []string, sourceURL, caCertificate string) (*Cluster, e
 func (c *Cluster) Close() {
 	c.Registry.Close()
 	c.HTTPClient.CloseIdleConnections()
+	for _, target := range c.replicas {
+		target.pool.closeIdle()
+	}
 }
 
 // Driver performs one run. Call SendLoad, then WaitForSettlement once the faults have ended, then Finish.

@@ -34,7 +34,7 @@ func (r *feedReader) readFrom(ctx context.Context, target *replica, throughCommi
 	defer cancel()
 	idleTimer := time.AfterFunc(feedIdleTimeout, cancel)
 	defer idleTimer.Stop()
-	stream, err := target.StreamDecisions(ctx, &bcrv1.StreamDecisionsRequest{From: r.next, ThroughCommitIndex: throughCommitIndex})
+	stream, err := target.streams.StreamDecisions(ctx, &bcrv1.StreamDecisionsRequest{From: r.next, ThroughCommitIndex: throughCommitIndex})
 	if err != nil {
 		return fmt.Errorf("%s: %w", target.url, err)
 	}

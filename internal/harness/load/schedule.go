@@ -14,7 +14,7 @@ import (
 const (
 	inFlightSpan   = 10 * time.Second
 	minWorkerCount = 64
-	maxWorkerCount = 16384
+	maxWorkerCount = 4096
 )
 
 // Schedule is an open-loop schedule: request i is due i/Rate seconds after Start, whatever happened to the others.

@@ -26,5 +26,5 @@ func TestSlowResponsesDoNotDelayLaterRequests(t *testing.T) {
 }
 
 func TestRequestPastTheConcurrencyLimitKeepsItsScheduledTime(t *testing.T) {
-	require.Equal(t, time.Minute-inFlightSpan, recordLateness(t, 20_000)[inFlightSpan.Milliseconds()])
+	require.Equal(t, time.Minute-maxWorkerCount*time.Millisecond, recordLateness(t, maxWorkerCount+1)[maxWorkerCount])
 }

@@ -50,7 +50,7 @@ func (d *Driver) stallUpload(ctx context.Context, target *replica, firstHalf []b
 
 // stallSubscriber opens the decision feed and never reads it.
 func stallSubscriber(ctx context.Context, target *replica) {
-	if stream, err := target.StreamDecisions(ctx, &bcrv1.StreamDecisionsRequest{}); err == nil {
+	if stream, err := target.streams.StreamDecisions(ctx, &bcrv1.StreamDecisionsRequest{}); err == nil {
 		<-ctx.Done()
 		stream.Close()
 	}

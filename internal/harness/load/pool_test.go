@@ -1,0 +1,63 @@
+package load
+
+import (
+	"context"
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+func startReplica(t *testing.T, handler http.Handler) (*replica, *httptest.Server) {
+	t.Helper()
+	server := httptest.NewTLSServer(handler)
+	t.Cleanup(server.Close)
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	cluster, err := Connect([]string{server.URL}, "", string(certificate))
+	require.NoError(t, err)
+	t.Cleanup(cluster.Close)
+	return cluster.replicas[0], server
+}
+
+func requireReason(t *testing.T, expected apierror.Reason, target *replica, provenSize int) {
+	t.Helper()
+	_, err := target.uploadClaim(t.Context(), &bcrv1.SubmitClaimRequest{ProvenMembers: make([]byte, provenSize)})
+	reason, _ := classifyError(err)
+	require.Equal(t, expected, reason, err)
+}
+
+func TestUploadArrivesAsOneMessage(t *testing.T) {
+	target, _ := startReplica(t, connect.NewUnaryHandlerSimple(bcrv1connect.RegistryServiceSubmitClaimProcedure,
+		func(_ context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
+			return &bcrv1.SubmitClaimResponse{ClaimId: request.GetSignature(), Sequence: uint64(len(request.GetProvenMembers()))}, nil
+		}))
+	for _, size := range []int{0, maxCopiedProofSize, maxCopiedProofSize + 1, 4 << 20, 1} {
+		response, err := target.uploadClaim(t.Context(), &bcrv1.SubmitClaimRequest{Signature: "0x01", ProvenMembers: make([]byte, size)})
+		require.NoError(t, err)
+		require.Equal(t, "0x01", response.GetClaimId())
+		require.EqualValues(t, size, response.GetSequence())
+	}
+}
+
+func TestRefusalBeforeTheUploadEndsIsNotAnUnknownOutcome(t *testing.T) {
+	target, _ := startReplica(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_ = connect.NewErrorWriter().Write(writer, request, apierror.ToConnect(apierror.New(apierror.Overloaded, "overloaded")))
+	}))
+	for _, size := range []int{8 << 20, 0, 8 << 20} {
+		requireReason(t, apierror.Overloaded, target, size)
+	}
+}
+
+func TestOnlyAFailedDialCountsAsNotSent(t *testing.T) {
+	target, server := startReplica(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	requireReason(t, apierror.OutcomeUnknown, target, 1)
+	server.Close()
+	requireReason(t, apierror.Unavailable, target, 1)
+}
