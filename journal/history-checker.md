@@ -1,0 +1,53 @@
+# Checking a history
+
+## Problem
+
+P1 to P5 must be checked on histories of up to millions of requests, and the checker must be able to fail.
+
+## Design
+
+Every response carries a commit index, and the decision feed is a total order. So the checker needs no search: it
+verifies that the feed is legal, that each response equals the feed's state at its index, and that indexes respect real
+time. The same indexes bound when each entry was committed: after the last linearizable read that missed it, and before
+the first response that showed it. That gives the real duration of each window, and the detection latency, without a feed
+subscriber that would load one replica during the timed part.
+
+Porcupine is a second check that ignores commit indexes. It runs on each claim separately. One model of all balances
+was not tried, because transfers connect every account.
+
+## Where the checker was wrong
+
+| Symptom | Cause | Replacement |
+|---|---|---|
+| 435 changed member sets in the first smoke run | The plan copied the members' digest before it was computed | Copy it after proving |
+| Porcupine timed out (10 s) on a claim with 300 refuters | 299 equal, concurrent lost refutations have 2^299 subsets | Keep the one that ended first. A settled claim stays settled, so this is exact. |
+| Seeds 1, 7 and 9 of the first 16: the clock gained 510 to 517 ms, limit 500 | At a load average of 200 the credit was late, and the clock then returned to its earlier lead. There was no outage in those intervals. | Below |
+| No refutation lost in `race-deadline` (893 of 893 won) | They were sent within 100 ms of a remaining window that was read before the window's start delay was known | Move the send time after each win or loss: 760 won and 130 lost |
+
+The clock check now measures the same 500 ms from the best reading of a 2 s span. That has two blind spots: a gain within
+2 s after an equal loss, and a jump in the first 2 s of a run. So a check with no allowance was added: the clock may not
+reach a claim's reported deadline before a full window with a quorum. The author of the fault injector, a model that did
+not write the change, checked it. It found the clock check alone weaker and P2 as a whole stricter, and required the
+planted clock bug to be run against the new checker, which is the run below.
+
+## Planted bugs
+
+Each bug was planted alone in a scratch copy, and run with `workloads/faults.json --sweep-threshold 0`.
+
+| Promise | Bug | Seed | Violations |
+|---|---|---|---|
+| P1 | The Raft log skips fsync | 18 (power loss of all) | P1 4,246; also P2, P3, P5 and verdicts |
+| P2 | A new leader credits the time since the last tick that it applied | 1 (majority partitioned, then killed) | P2 604 |
+| P3 | The refuter is paid twice | 18 | P3 964 |
+| P4 | A member's proof is not compared with the events root | 18 | P4 123 |
+| P5 | Reads skip the read barrier | 18 | P5 1,665; also P1 and P2 |
+
+The first two bugs survived their first run. It used a plain `go build`, which lacks the `clock_offset` fault, so the same
+seeds drew schedules without any quorum loss. One seed is thus a weak test: of 100 seeds, 49 lose the quorum, and there
+are 9 power losses of a majority. `workloads/quorum-loss.json` scripts both, and catches the first bug with 879 violations
+of P1 and the second with 1,067 of P2.
+
+## Results
+
+`scripts/run-fault-seeds` on commit 10236fe, seeds 1 to 100, on a machine with a load average of 30 to 170: 849 faults of
+all 19 kinds, 277,890 sealed claims, 28,576 refutations, 25.6M conditions and no violation.

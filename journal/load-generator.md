@@ -1,0 +1,33 @@
+# Generating the load
+
+## Problem
+
+At capacity the generator shares 12 cores with 300 watchers and the source. It must offer 10,000 claims and 10,000 verdict
+reads a second, about 1.5M members, and every core that it uses lowers the result.
+
+## Choices
+
+- **Prove and sign first.** A minute at that rate has 91M members, too many to hold. Each size class has a pool (20,000,
+  400 and 50 sets), and a claim takes a pooled set under a new salt and a new range with the same events. A run of 480,000
+  claims had 467,806 distinct scopes and 22,941 distinct member sets. The watchers' index lookups for non-empty claims are
+  therefore warmer than with all-new data. Empty claims, 70% of all, are drawn afresh.
+- **Zipf exponent 0.8 for the subjects of empty claims.** The chain's activity has exponent 1. With 1 for claims too, one
+  wallet would submit about 5% of them; with 0.8 it submits 0.9%.
+- **Sparse histories.** The first filter (4 tokens, sender only) had no two events in one transaction. Adding the recipient
+  gave 3.2 members a block on the small chain, which shares proofs and flatters the result. The filter is now two terms,
+  and denser histories than 1.95 a block are left out. The medium chain's longest ones have 1.3.
+
+## What was tried
+
+| Client | Result |
+|---|---|
+| Connect on `http.Transport` | 6.8 GB of heap at 5,000 claims/s once requests queued, since each held a copy of its proofs; `memmove` was 23% of the CPU |
+| Proofs appended to the request body without a copy (8435443) | 1.9 to 2.1 GB and 2.6 to 2.8 cores at 7,000 claims/s |
+| The same with 16,384 requests in flight instead of 4,096 (73113b2) | Ran out of file descriptors within 5 s of saturation. Reverted. |
+| A pool that writes and reads on the caller's goroutine (ba281c3) | 0.66, 0.64 and 0.60 cores against 1.73, 1.26 and 1.48, alternately, at 2,000 claims/s with `GOMAXPROCS=2` on a busy machine. The older side also had the 16,384 limit, so its goroutines are part of the difference. |
+
+## A wrong guess
+
+The first quiet run showed the watchers at 8.4 cores. The guess was one `GetClaim` from every watcher for every false
+claim. But the sweep feed already carries the refuted sequences; the watchers send those reads only when a refutation is
+slower than their stagger, so saturation adds load.
