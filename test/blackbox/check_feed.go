@@ -72,6 +72,22 @@ func (s *claimState) isProvenAt(target *event, index uint64) bool {
 	return isOmission && provenIndex <= index || slices.Contains(s.members, target)
 }
 
+func (s *claimState) hasOmissionAt(index uint64) bool {
+	for _, provenIndex := range s.omissions {
+		if provenIndex <= index {
+			return true
+		}
+	}
+	return false
+}
+
+// isAnyProvenAt reports whether a claim about subject has proven one of events at index.
+func (s *state) isAnyProvenAt(subject string, events []*event, index uint64) bool {
+	return slices.ContainsFunc(s.claimsBySubject[subject], func(claim *claimState) bool {
+		return slices.ContainsFunc(events, func(target *event) bool { return claim.isProvenAt(target, index) })
+	})
+}
+
 func compareCursor(decision *bcrv1.Decision, cursor *bcrv1.Cursor) int {
 	return cmp.Or(cmp.Compare(decision.GetCursor().GetCommitIndex(), cursor.GetCommitIndex()),
 		cmp.Compare(decision.GetCursor().GetOrdinal(), cursor.GetOrdinal()))

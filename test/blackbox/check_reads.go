@@ -150,8 +150,8 @@ func (c *checker) checkReadBack() {
 	}
 }
 
-// checkVerdict accepts EVENTS_FOUND for any proven match from the policy's first height on. It requires
-// that verdict if a claim about the wallet has proven a match within the policy's heights.
+// checkVerdict expects EVENTS_FOUND for any proven match from the policy's first height on, even above its
+// through_height.
 func (c *checker) checkVerdict(op *operation, request *bcrv1.GetVerdictRequest, verdict *bcrv1.Verdict) {
 	index, policy, claims := op.getCommitIndex(), request.GetPolicy(), c.claimsBySubject[request.GetWallet()]
 	if slices.ContainsFunc(claims, func(claim *claimState) bool { return claim.scope == nil }) {
@@ -161,33 +161,29 @@ func (c *checker) checkVerdict(op *operation, request *bcrv1.GetVerdictRequest, 
 	c.coverage["verdict "+verdict.GetKind().String()]++
 	scope := &bcrv1.Scope{
 		Subject: request.GetWallet(), Filter: policy.GetFilter(),
-		FromHeight: policy.GetFirstHeight(), ThroughHeight: policy.GetThroughHeight(),
+		FromHeight: policy.GetFirstHeight(), ThroughHeight: math.MaxUint64,
 	}
-	if verdict.GetKind() != bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND {
-		expected := c.computeVerdict(scope, policy, index)
-		c.expect(ruleVerdictRead, op, verdict.GetKind() == expected, "got %v, expected %v", verdict.GetKind(), expected)
+	matches, expected := c.chain.selectEvents(scope), bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
+	if verdict.GetKind() == expected {
+		found := c.chain.findEvent(verdict.GetEvent())
+		c.expect(ruleVerdictRead, op,
+			slices.Contains(matches, found) && c.claims[verdict.GetEventClaimId()].isProvenAt(found, index),
+			"the event is not a proven match: %v", verdict)
 		return
 	}
-	scope.ThroughHeight = math.MaxUint64
-	found := c.chain.findEvent(verdict.GetEvent())
-	c.expect(ruleVerdictRead, op,
-		slices.Contains(c.chain.selectEvents(scope), found) && c.claims[verdict.GetEventClaimId()].isProvenAt(found, index),
-		"the event is not a proven match: %v", verdict)
+	if !c.isAnyProvenAt(request.GetWallet(), matches, index) {
+		expected = judgeCoverage(claims, policy, index)
+	}
+	c.expect(ruleVerdictRead, op, verdict.GetKind() == expected, "got %v, expected %v", verdict.GetKind(), expected)
 }
 
-func (c *checker) computeVerdict(scope *bcrv1.Scope, policy *bcrv1.Policy, index uint64) bcrv1.VerdictKind {
-	matches := c.chain.selectEvents(scope)
+// judgeCoverage returns the verdict at index for a wallet with claims and no proven match.
+func judgeCoverage(claims []*claimState, policy *bcrv1.Policy, index uint64) bcrv1.VerdictKind {
 	var final, open []*bcrv1.Scope
-	for _, claim := range c.claimsBySubject[scope.GetSubject()] {
-		if slices.ContainsFunc(matches, func(target *event) bool { return claim.isProvenAt(target, index) }) {
-			return bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
-		}
+	for _, claim := range claims {
 		signed := claim.seal.GetClaim()
-		isCoverage := claim.isSealedAt(index) &&
+		isCoverage := claim.isSealedAt(index) && !claim.hasOmissionAt(index) &&
 			signed.GetBond() >= policy.GetMinBond() && signed.GetWindowMs() >= policy.GetMinWindowMs()
-		for _, provenIndex := range claim.omissions {
-			isCoverage = isCoverage && provenIndex > index
-		}
 		if settlement := claim.getSettlementAt(index); isCoverage && settlement == nil {
 			open = append(open, claim.scope)
 		} else if isCoverage && settlement.GetStatus() == statusFinal {
@@ -195,19 +191,19 @@ func (c *checker) computeVerdict(scope *bcrv1.Scope, policy *bcrv1.Policy, index
 		}
 	}
 	switch {
-	case isCovered(scope, final):
+	case isCovered(policy, final):
 		return bcrv1.VerdictKind_VERDICT_KIND_CLEAN
-	case isCovered(scope, append(final, open...)):
+	case isCovered(policy, append(final, open...)):
 		return bcrv1.VerdictKind_VERDICT_KIND_PENDING
 	default:
 		return bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
 	}
 }
 
-// isCovered reports whether each term and height of required is in one of scopes.
-func isCovered(required *bcrv1.Scope, scopes []*bcrv1.Scope) bool {
-	for _, requiredTerm := range listTerms(required.GetFilter()) {
-		for height := required.GetFromHeight(); height <= required.GetThroughHeight(); {
+// isCovered reports whether each term and height of policy is in one of scopes.
+func isCovered(policy *bcrv1.Policy, scopes []*bcrv1.Scope) bool {
+	for _, requiredTerm := range listTerms(policy.GetFilter()) {
+		for height := policy.GetFirstHeight(); height <= policy.GetThroughHeight(); {
 			i := slices.IndexFunc(scopes, func(scope *bcrv1.Scope) bool {
 				return scope.GetFromHeight() <= height && height <= scope.GetThroughHeight() &&
 					slices.Contains(listTerms(scope.GetFilter()), requiredTerm)

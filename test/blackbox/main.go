@@ -37,7 +37,7 @@ func main() {
 	flag.StringVar(&cfg.historyPath, "history", "history.jsonl.gz", "`file` for the recorded operations")
 	flag.DurationVar(&cfg.duration, "duration", time.Minute, "duration of the load")
 	flag.DurationVar(&cfg.drainTimeout, "drain-timeout", 2*time.Minute,
-		"time after the load within which every claim must settle and every replica must answer")
+		"time after the load to settle every claim and read it from every replica; raise it with -rate")
 	flag.Uint64Var(&cfg.seed, "seed", 1, "seed of the scenarios")
 	flag.UintVar(&cfg.rate, "rate", 50, "scenarios started each second")
 	flag.Uint64Var(&cfg.blockCount, "blocks", 1000, "number of latest source blocks that the claims are about")
