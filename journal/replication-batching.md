@@ -34,6 +34,10 @@ for each command.
 It costs 9% of saturated throughput, because `Apply` idles while the next batch commits. The maximum barely moved, and
 its cause was not isolated.
 
+A limit in bytes misses ticks, which are tiny but finalize up to 512 claims each. During a mass expiry on a busy machine
+they were appended every 10 ms, faster than they applied, and refutations waited up to 1.9 s. An early tick is now
+proposed only while no committed tick is waiting for `Apply`.
+
 ## An idle replica
 
 The guess was that a 10 ms timer costs nothing. With almost no load, followers used 0.13 cores and the leader 0.21, most

@@ -173,6 +173,18 @@ func TestRefutationOvertakesQueuedProposals(t *testing.T) {
 	require.Less(t, refutation.result.(registry.Result).CommitIndex, writes[firstRefused-1].result.(registry.Result).CommitIndex)
 }
 
+func TestEarlyTicksFollowSpeedOfApply(t *testing.T) {
+	c := startCluster(t, 3)
+	c.forcesBacklog = true
+	c.runFor(time.Second)
+	fastCount := len(c.ticks)
+	require.Greater(t, fastCount, 70)
+
+	c.applyDelay = 40 * time.Millisecond
+	c.runFor(time.Second)
+	require.LessOrEqual(t, len(c.ticks)-fastCount, int(time.Second/c.applyDelay))
+}
+
 func TestClockKeepsPaceWithHealthyQuorum(t *testing.T) {
 	for _, getLatency := range []func(direction) time.Duration{getLANLatency, getWANLatency} {
 		c := newCluster(t, 1, 5)

@@ -43,6 +43,8 @@ type cluster struct {
 	logger         *slog.Logger
 	limits         core.Limits
 	diskLatency    time.Duration
+	applyDelay     time.Duration // added to each Apply
+	forcesBacklog  bool
 	initialMembers []core.Member
 	hosts          []*host // hosts[i] has id i+1
 	workload       workload

@@ -93,6 +93,8 @@ func (s observedStore) Apply(entries []statemachine.Entry, applied statemachine.
 	return results, err
 }
 
+func (s observedStore) HasBacklog() bool { return s.host.cluster.forcesBacklog || s.Store.HasBacklog() }
+
 func (s observedStore) Sync() error {
 	if err := s.host.injectDiskError(errorfs.Op{Kind: errorfs.OpFileWrite}); err != nil {
 		return err

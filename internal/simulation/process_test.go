@@ -72,7 +72,11 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 	if worker == core.WorkerSync || worker == core.WorkerBodies {
 		duration *= 20
 	}
-	c.schedule(max(p.host.diskStalledUntil-c.now, 0)+c.drawDuration(duration), func() {
+	delay := max(p.host.diskStalledUntil-c.now, 0)
+	if worker == core.WorkerState {
+		delay += c.applyDelay
+	}
+	c.schedule(delay+c.drawDuration(duration), func() {
 		if p.isRunning() {
 			err := work()
 			c.schedule(c.drawDuration(duration), func() { p.post(func() { done(err) }) })

@@ -11,6 +11,16 @@ import (
 	"github.com/wuyan-lending/bcr/internal/transport"
 )
 
+// maxEarlyTickCount bounds the early ticks in flight. It covers a round trip of 80 ms.
+const maxEarlyTickCount = 8
+
+// isEarlyTickDue reports whether to propose a tick for the state machine's backlog. Such ticks are small but slow to
+// apply, so none is added while one waits for Apply: they would accumulate ahead of refutations.
+func (c *Core) isEarlyTickDue() bool {
+	ticks := c.leadership.unappliedTicks
+	return c.state.hasBacklog && (len(ticks) == 0 || (ticks[0] > c.log.CommitIndex && len(ticks) < maxEarlyTickCount))
+}
+
 func (c *Core) createTickEntry() *raftpb.Entry {
 	leader := c.leadership
 	leader.isTickDue, leader.lastTickAt = false, c.environment.Now()

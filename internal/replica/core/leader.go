@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -25,6 +26,7 @@ type leadership struct {
 	meter                clock.Meter
 	heartbeatAt          time.Duration
 	lastTickAt           time.Duration
+	unappliedTicks       []uint64 // indexes, ascending
 	isTickDue            bool
 	lastAppends          map[uint64]sentAppend    // by follower
 	acknowledgedAt       map[uint64]time.Duration // of each follower's last MsgAppResp
@@ -93,7 +95,8 @@ func (c *Core) isTransferringLeadership() bool {
 
 func (c *Core) handleLeaderTimer(now time.Duration) {
 	leader := c.leadership
-	if now-leader.lastTickAt >= clock.TickInterval || c.state.hasBacklog {
+	leader.unappliedTicks = slices.DeleteFunc(leader.unappliedTicks, func(index uint64) bool { return index <= c.state.applied.Index })
+	if now-leader.lastTickAt >= clock.TickInterval || c.isEarlyTickDue() {
 		leader.isTickDue = true
 	}
 	// If the followers have committed what this disk is still writing, theirs are faster. When all disks stall
@@ -138,6 +141,7 @@ func (c *Core) appendProposals() {
 	}
 	if leader.isTickDue {
 		entries = append(entries, c.createTickEntry())
+		leader.unappliedTicks = append(leader.unappliedTicks, c.log.GetLast().Index+uint64(len(entries)))
 	}
 	queue := &leader.queues[pb.Queue_QUEUE_NORMAL]
 	if queue.bytes > 0 && c.canAppendNormalCommands() && (len(entries) > 0 || c.startBatch(&leader.appends, appendInterval)) {
