@@ -18,7 +18,7 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// settlementTimeout is how long, beyond one window, the number of open claims may fail to fall.
 	settlementTimeout      = time.Minute
-	auditReadersPerReplica = 8
+	auditReadersPerReplica = 64
 )
 
 // WaitForSettlement returns once no claim is open, or once their number has stopped falling. The checker then
