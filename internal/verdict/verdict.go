@@ -24,7 +24,7 @@ const (
 type Policy struct {
 	Filter                            *claim.Filter
 	FirstHeight, MinBond, MinWindowMs uint64
-	// Coverage must reach both targets. A request sets one of them.
+	// Coverage must reach both targets. A request sets one of them, and the other is 0.
 	TargetHeight, TargetTimestamp uint64
 	// OmitFullGapTerms leaves out the terms of a gap if they are all the terms of Filter.
 	OmitFullGapTerms bool
@@ -39,20 +39,24 @@ func PolicyFromProto(message *bcrv1.Policy) (*Policy, error) {
 	switch {
 	case !filter.HasSlots():
 		return nil, apierror.New(apierror.InvalidArgument, "policy.filter has no slots, so it cannot select the events of a wallet")
-	case message.GetTarget() == nil:
-		return nil, apierror.New(apierror.InvalidArgument, "policy needs through_height or through_timestamp")
 	case max(message.GetFirstHeight(), message.GetThroughHeight()) > ledger.MaxHeight:
 		return nil, apierror.New(apierror.InvalidArgument, "policy.first_height %d or policy.through_height %d exceeds the largest height %d",
 			message.GetFirstHeight(), message.GetThroughHeight(), uint64(ledger.MaxHeight))
 	}
-	return &Policy{
-		Filter:          filter,
-		FirstHeight:     message.GetFirstHeight(),
-		MinBond:         message.GetMinBond(),
-		MinWindowMs:     message.GetMinWindowMs(),
-		TargetHeight:    message.GetThroughHeight(),
-		TargetTimestamp: message.GetThroughTimestamp(),
-	}, nil
+	required := &Policy{Filter: filter, FirstHeight: message.GetFirstHeight(), MinBond: message.GetMinBond(), MinWindowMs: message.GetMinWindowMs()}
+	switch target := message.GetTarget().(type) {
+	case *bcrv1.Policy_ThroughHeight:
+		if target.ThroughHeight < required.FirstHeight {
+			return nil, apierror.New(apierror.InvalidArgument, "policy.through_height %d is below policy.first_height %d",
+				target.ThroughHeight, required.FirstHeight)
+		}
+		required.TargetHeight = target.ThroughHeight
+	case *bcrv1.Policy_ThroughTimestamp:
+		required.TargetTimestamp = max(target.ThroughTimestamp, 1) // 0 would leave no target to bound the gaps.
+	default:
+		return nil, apierror.New(apierror.InvalidArgument, "policy needs through_height or through_timestamp")
+	}
+	return required, nil
 }
 
 // isReachedBy reports whether coverage that ends with last meets the targets.

@@ -64,6 +64,14 @@ func TestGapOfATimestampTargetEndsAtTheCheckpoint(t *testing.T) {
 	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 10, ThroughHeight: 11}}, getVerdict(t, state, required).GetGaps()[0].GetRanges())
 }
 
+func TestGapOfTimestampZeroEndsAtTheCheckpoint(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(10)
+	required, err := verdict.PolicyFromProto(&bcrv1.Policy{Builtin: policy.NeverLiquidated, Target: &bcrv1.Policy_ThroughTimestamp{}})
+	require.NoError(t, err)
+	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 0, ThroughHeight: 9}}, getVerdict(t, state, *required).GetGaps()[0].GetRanges())
+}
+
 func TestRangesOfAFragmentedWalletAreBounded(t *testing.T) {
 	state := registrytest.New(t)
 	state.AddBlocks(8400)
@@ -145,6 +153,7 @@ func TestInvalidPolicyIsRefused(t *testing.T) {
 		"absent":       nil,
 		"no target":    {Builtin: policy.NeverLiquidated},
 		"no slots":     {Filter: withoutSlots.ToProto(), Target: target},
+		"empty range":  {Builtin: policy.NeverLiquidated, FirstHeight: 1, Target: target},
 		"large height": {Builtin: policy.NeverLiquidated, FirstHeight: 1 << 63, Target: target},
 	} {
 		_, err := verdict.PolicyFromProto(message)

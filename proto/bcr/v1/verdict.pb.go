@@ -195,6 +195,7 @@ type isPolicy_Target interface {
 }
 
 type Policy_ThroughHeight struct {
+	// At least first_height.
 	ThroughHeight uint64 `protobuf:"varint,6,opt,name=through_height,json=throughHeight,proto3,oneof"`
 }
 
