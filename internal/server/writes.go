@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/replica"
@@ -62,6 +63,9 @@ func (s *Server) SubmitTransfer(ctx context.Context, request *bcrv1.SubmitTransf
 	transfer, err := claim.TransferFromProto(request.GetTransfer())
 	if err != nil {
 		return nil, err
+	}
+	if transfer.Recipient == (common.Address{}) {
+		return nil, apierror.New(apierror.InvalidArgument, "recipient is the zero address, from which nobody can spend")
 	}
 	if err := verifySignature(ctx, s.config.Classes.claims, &transfer, request.GetSignature()); err != nil {
 		return nil, err
