@@ -22,7 +22,7 @@ const (
 )
 
 // Reason is the machine-readable cause of an error. For a write, every reason except
-// REASON_OUTCOME_UNKNOWN is a refusal: this attempt never takes effect.
+// REASON_OUTCOME_UNKNOWN and REASON_INTERNAL is a refusal: this attempt never takes effect.
 type Reason int32
 
 const (
@@ -66,7 +66,8 @@ const (
 	Reason_REASON_FAILED_PRECONDITION Reason = 58
 	Reason_REASON_NOT_FOUND           Reason = 70
 	Reason_REASON_PERMISSION_DENIED   Reason = 71
-	Reason_REASON_INTERNAL            Reason = 72
+	// An unexpected failure. Treat a write as after REASON_OUTCOME_UNKNOWN.
+	Reason_REASON_INTERNAL Reason = 72
 )
 
 // Enum value maps for Reason.
