@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/internal/cliflag"
 )
 
 func main() {
@@ -21,6 +23,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newCapacityCommand(), newNodeCommand())
+	cliflag.EnforceSyntax(root)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "bcr-harness:", err)
 		os.Exit(1)

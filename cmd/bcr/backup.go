@@ -46,6 +46,7 @@ func newBackupCommand() *cobra.Command {
 		},
 	}
 	flags.bind(command)
+	bindForceFlag(command)
 	return command
 }
 

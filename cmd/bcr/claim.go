@@ -5,9 +5,11 @@ import (
 	"context"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/display"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -41,6 +43,9 @@ func (f *clientFlags) withClaim(run func(command *cobra.Command, registry *clien
 		if err != nil {
 			return run(command, registry, args[0])
 		}
+		if sequence == 0 {
+			return apierror.New(apierror.NotFound, "no claim has sequence 0: sequence numbers start at 1")
+		}
 		response, err := registry.GetClaim(command.Context(), &bcrv1.GetClaimRequest{Sequence: sequence})
 		if err != nil {
 			return err
@@ -67,16 +72,16 @@ func showClaim(command *cobra.Command, registry *client.Client, claimID string) 
 }
 
 func newClaimWaitCommand(flags *clientFlags) *cobra.Command {
-	var timeout durationFlag
+	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "wait CLAIM",
 		Short: "Wait until a claim is settled; exit 0 if it is FINAL, and 2 if it is REFUTED or VOID",
 		Args:  cobra.ExactArgs(1),
 		RunE: flags.withClaim(func(command *cobra.Command, registry *client.Client, claimID string) error {
 			ctx := command.Context()
-			if timeout.Duration > 0 {
+			if timeout > 0 {
 				var cancel context.CancelFunc
-				ctx, cancel = context.WithTimeout(ctx, timeout.Duration)
+				ctx, cancel = context.WithTimeout(ctx, timeout)
 				defer cancel()
 			}
 			settled, err := registry.WaitForSettlement(ctx, claimID)
@@ -89,7 +94,7 @@ func newClaimWaitCommand(flags *clientFlags) *cobra.Command {
 			return requireFinal(settled)
 		}),
 	}
-	command.Flags().Var(&timeout, "timeout", "fail after this `duration` (default: never)")
+	command.Flags().DurationVar(&timeout, "timeout", 0, "fail after this `duration` (default: never)")
 	return command
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,7 @@ type submitFlags struct {
 	wallet        string
 	throughHeight uint64
 	bond          uint64
-	window        durationFlag
+	window        time.Duration
 	isEmpty       bool
 	shouldWait    bool
 }
@@ -44,7 +45,7 @@ becomes several claims, each with its own bond. Run the command again to renew t
 	command.Flags().StringVar(&flags.wallet, "wallet", "", "`address` that the claims are about (default: the key's)")
 	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "last `height` to cover (default: the attested head)")
 	command.Flags().Uint64Var(&flags.bond, "bond", 0, "`amount` to bond on each claim (default: the policy's or the registry's minimum)")
-	command.Flags().Var(&flags.window, "window", "`duration` of the challenge window (default: the policy's or the registry's minimum)")
+	command.Flags().DurationVar(&flags.window, "window", 0, "`duration` of the challenge window (default: the policy's or the registry's minimum)")
 	command.Flags().BoolVar(&flags.isEmpty, "empty", false, "claim that there is no event without asking a source; if there is one, the bond is lost")
 	command.Flags().BoolVar(&flags.shouldWait, "wait", false, "wait until the claims are settled; exit 2 unless all are FINAL")
 	return command

@@ -4,7 +4,6 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"os"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
@@ -97,20 +96,3 @@ func overrideIfSet[Value any](command *cobra.Command, name string, target *Value
 		*target = value
 	}
 }
-
-// durationFlag is a flag value in the syntax of policy files, which also has days.
-type durationFlag struct{ time.Duration }
-
-func (d *durationFlag) Set(text string) (err error) {
-	d.Duration, err = policy.ParseDuration(text)
-	return err
-}
-
-func (d *durationFlag) String() string {
-	if d.Duration == 0 {
-		return "" // Keeps "(default 0s)" out of --help.
-	}
-	return d.Duration.String()
-}
-
-func (d *durationFlag) Type() string { return "duration" }

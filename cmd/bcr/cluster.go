@@ -159,19 +159,14 @@ func newSetLimitsCommand(flags *clusterFlags) *cobra.Command {
 		Short: "Change the limits on new claims; a limit that is not named stays",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			limits, err := flags.fetchLimits(command.Context())
+			state, err := flags.fetchRegistry(command.Context())
 			if err != nil {
 				return err
 			}
-			if command.Flags().Changed("min-bond") {
-				limits.MinBond = minBond
-			}
-			if command.Flags().Changed("min-window") {
-				limits.MinWindowMs = uint64(max(0, minWindow.Milliseconds()))
-			}
-			if command.Flags().Changed("max-window") {
-				limits.MaxWindowMs = uint64(max(0, maxWindow.Milliseconds()))
-			}
+			limits := state.GetLimits()
+			overrideIfSet(command, "min-bond", &limits.MinBond, minBond)
+			overrideIfSet(command, "min-window", &limits.MinWindowMs, uint64(minWindow.Milliseconds()))
+			overrideIfSet(command, "max-window", &limits.MaxWindowMs, uint64(maxWindow.Milliseconds()))
 			return callAdmin(command, flags, "The limits are set", bcrv1connect.AdminServiceClient.SetLimits, &bcrv1.SetLimitsRequest{Limits: limits})
 		},
 	}
@@ -180,16 +175,6 @@ func newSetLimitsCommand(flags *clusterFlags) *cobra.Command {
 	command.Flags().DurationVar(&maxWindow, "max-window", 0, "longest challenge window")
 	command.MarkFlagsOneRequired("min-bond", "min-window", "max-window")
 	return command
-}
-
-func (f *clusterFlags) fetchLimits(ctx context.Context) (*bcrv1.Limits, error) {
-	registry, err := f.newClient()
-	if err != nil {
-		return nil, err
-	}
-	defer registry.Close()
-	response, err := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-	return response.GetLimits(), err
 }
 
 func newUnfreezeCommand(flags *clusterFlags) *cobra.Command {

@@ -9,7 +9,6 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/display"
 	"github.com/wuyan-lending/bcr/internal/evidence"
-	"github.com/wuyan-lending/bcr/internal/source"
 )
 
 func init() { register(newEvidenceCommand) }
@@ -24,6 +23,7 @@ func newEvidenceCommand() *cobra.Command {
 func newEvidenceExportCommand(flags *clientFlags) *cobra.Command {
 	command := &cobra.Command{Use: "export CLAIM", Short: "Write the proof that a refuted claim is false, as JSON", Args: cobra.ExactArgs(1)}
 	outputPath := command.Flags().StringP("output", "o", "", "`file` to write (default: standard output)")
+	bindForceFlag(command)
 	command.RunE = flags.withClaim(func(command *cobra.Command, registry *client.Client, claimID string) error {
 		bundle, err := evidence.Export(command.Context(), registry, claimID)
 		if err != nil {
@@ -42,7 +42,7 @@ func newEvidenceVerifyCommand(flags *clientFlags) *cobra.Command {
 	}
 	descriptorPath := command.Flags().String("attestors", "", "source.json `file` with the trusted keys, in place of those in genesis")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		trusted, err := flags.loadTrustedDescriptor(*descriptorPath)
+		trusted, err := flags.loadDescriptor("--attestors", *descriptorPath)
 		if err != nil {
 			return err
 		}
@@ -57,15 +57,4 @@ func newEvidenceVerifyCommand(flags *clientFlags) *cobra.Command {
 		return printResult(command, report, display.FormatEvidence(report))
 	}
 	return command
-}
-
-func (f *clientFlags) loadTrustedDescriptor(descriptorPath string) (source.Descriptor, error) {
-	if descriptorPath != "" {
-		return source.LoadDescriptor(descriptorPath)
-	}
-	loaded, err := f.loadGenesis()
-	if err != nil {
-		return source.Descriptor{}, fmt.Errorf("without --attestors, the trusted keys come from genesis: %w", err)
-	}
-	return source.Descriptor{Source: loaded.Source, Attestors: loaded.Attestors}, nil
 }

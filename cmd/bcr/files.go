@@ -33,12 +33,26 @@ func readTextInput[Value any](command *cobra.Command, path string, parse func(io
 	return value, nil
 }
 
-// writeOutput calls write with path, or with standard output if path is empty. A regular file is replaced
-// only if write succeeds.
+// bindForceFlag adds the flag that writeOutput reads.
+func bindForceFlag(command *cobra.Command) {
+	command.Flags().Bool("force", false, "replace the output file if it exists")
+}
+
+// writeOutput calls write with path, or with standard output if path is empty. It replaces a file that has
+// content only under --force.
 func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
 	if path == "" || path == standardStreamPath {
 		return write(command.OutOrStdout())
 	}
+	isForced, _ := command.Flags().GetBool("force")
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 && !isForced {
+		return fmt.Errorf("%s already exists: name another file, or add --force to replace it", path)
+	}
+	return replaceOutput(path, write)
+}
+
+// replaceOutput calls write with path. A regular file is replaced only if write succeeds.
+func replaceOutput(path string, write func(io.Writer) error) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		// A rename would replace the device, pipe or link itself.
 		file, err := os.Create(path)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"os"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -66,6 +70,40 @@ func (f *connectionFlags) newClient() (*client.Client, error) {
 		return nil, errors.New("no registry is named: set --genesis (BCR_GENESIS) or --registry (BCR_REGISTRY)")
 	}
 	return client.New(config)
+}
+
+// fetchRegistry reads the registry's state over a connection of its own.
+func (f *connectionFlags) fetchRegistry(ctx context.Context) (*bcrv1.GetRegistryResponse, error) {
+	registry, err := f.newClient()
+	if err != nil {
+		return nil, err
+	}
+	defer registry.Close()
+	return registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+}
+
+// fetchDescriptor returns the registry's source with its current attestor set.
+func (f *connectionFlags) fetchDescriptor(ctx context.Context) (descriptor source.Descriptor, err error) {
+	state, err := f.fetchRegistry(ctx)
+	if err == nil {
+		descriptor.Source, descriptor.Attestors, err = ledger.SourceFromProto(state.GetSource())
+	}
+	return descriptor, err
+}
+
+// loadDescriptor reads the source.json at path, which is the value of flagName, or else the descriptor in genesis.
+func (f *connectionFlags) loadDescriptor(flagName, path string) (source.Descriptor, error) {
+	if path != "" {
+		return source.LoadDescriptor(path)
+	}
+	if f.genesisPath == "" {
+		return source.Descriptor{}, errors.New("the attestors to trust are unknown: set --genesis (BCR_GENESIS) or " + flagName)
+	}
+	loaded, err := f.loadGenesis()
+	if err != nil {
+		return source.Descriptor{}, err
+	}
+	return source.Descriptor{Source: loaded.Source, Attestors: loaded.Attestors}, nil
 }
 
 func (f *connectionFlags) newHTTPClient() (*http.Client, error) {

@@ -15,9 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/httpserver"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
-	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/ledger"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 func init() { register(newIndexCommand) }
@@ -170,46 +168,18 @@ func (f *indexFlags) newUpstream() (*remote.Upstream, error) {
 	if err != nil {
 		return nil, err
 	}
-	descriptor, err := f.loadDescriptor()
+	descriptor, err := f.connection.loadDescriptor("--descriptor", f.descriptorPath)
 	getAttestors := func(ctx context.Context, epoch uint64) (ledger.AttestorSet, error) {
 		if epoch > descriptor.Attestors.Epoch {
-			current, err := f.fetchCurrentAttestors(ctx)
+			current, err := f.connection.fetchDescriptor(ctx)
 			if err != nil {
-				return ledger.AttestorSet{}, err
+				return ledger.AttestorSet{}, fmt.Errorf("read the rotated attestor set: %w", err)
 			}
-			descriptor.Attestors = current
+			descriptor.Attestors = current.Attestors
 		}
 		return descriptor.Attestors, nil
 	}
 	return &remote.Upstream{Service: service, Source: descriptor.Source, GetAttestors: getAttestors}, err
-}
-
-func (f *indexFlags) loadDescriptor() (source.Descriptor, error) {
-	if f.descriptorPath != "" {
-		return source.LoadDescriptor(f.descriptorPath)
-	}
-	if f.connection.genesisPath == "" {
-		return source.Descriptor{}, errors.New("the attestors to trust are unknown: set --genesis (BCR_GENESIS) or --descriptor")
-	}
-	loaded, err := f.connection.loadGenesis()
-	if err != nil {
-		return source.Descriptor{}, err
-	}
-	return source.Descriptor{Source: loaded.Source, Attestors: loaded.Attestors}, nil
-}
-
-func (f *indexFlags) fetchCurrentAttestors(ctx context.Context) (ledger.AttestorSet, error) {
-	registry, err := f.connection.newClient()
-	if err != nil {
-		return ledger.AttestorSet{}, fmt.Errorf("read the rotated attestor set: %w", err)
-	}
-	defer registry.Close()
-	response, err := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-	if err != nil {
-		return ledger.AttestorSet{}, err
-	}
-	_, attestors, err := ledger.SourceFromProto(response.GetSource())
-	return attestors, err
 }
 
 func printIndexCoverage(command *cobra.Command, coverage index.Coverage) error {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/cliflag"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -62,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		}
 		root.AddCommand(command)
 	}
+	cliflag.EnforceSyntax(root)
 	return root
 }
 
@@ -75,7 +77,7 @@ func getVersion() string {
 // printError writes err to standard error and, under --json, also as an object to standard output.
 func printError(command *cobra.Command, err error) {
 	fmt.Fprintln(os.Stderr, "bcr:", err)
-	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
+	if isJSONRequested(command) {
 		report := &bcrv1.ErrorReport{Error: err.Error(), Detail: apierror.From(err).ToProto()}
 		report.Detail.Reason = apierror.ReasonOf(err)
 		fmt.Println(protojson.MarshalOptions{UseProtoNames: true}.Format(report))

@@ -132,7 +132,7 @@ func (f *chainFlags) resolveConfig(dataDirectory string) (simulated.Config, erro
 		config.BlockCount = preset.BlockCount
 	}
 	if f.flags.Changed("block-interval") {
-		config.BlockIntervalMs = uint64(max(0, f.blockInterval.Milliseconds()))
+		config.BlockIntervalMs = uint64(f.blockInterval.Milliseconds())
 	}
 	newShapeFlags(&config).VisitAll(func(field *pflag.Flag) {
 		if flag := f.flags.Lookup(field.Name); flag.Changed {

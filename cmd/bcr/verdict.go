@@ -26,8 +26,8 @@ type verdictFlags struct {
 	column        string
 	outputPath    string
 	minBond       uint64
-	minWindow     durationFlag
-	maxAge        durationFlag
+	minWindow     time.Duration
+	maxAge        time.Duration
 	throughHeight uint64
 }
 
@@ -51,9 +51,10 @@ A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is C
 	command.Flags().StringVar(&flags.column, "column", "", "`header` or number of the wallets' column, if several hold addresses")
 	command.Flags().StringVarP(&flags.outputPath, "output", "o", "", "`file` for a book's verdicts; JSON Lines if it ends in .jsonl (default: standard output)")
 	command.Flags().Uint64Var(&flags.minBond, "min-bond", 0, "ignore claims with a bond below this `amount` (default: the policy's)")
-	command.Flags().Var(&flags.minWindow, "min-window", "ignore claims with a window below this `duration` (default: the policy's)")
-	command.Flags().Var(&flags.maxAge, "max-age", "coverage must reach a block at most this `duration` old (default: the policy's, or 24h)")
+	command.Flags().DurationVar(&flags.minWindow, "min-window", 0, "ignore claims with a window below this `duration` (default: the policy's)")
+	command.Flags().DurationVar(&flags.maxAge, "max-age", 0, "coverage must reach a block at most this `duration` old (default: the policy's, or 24h)")
 	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "coverage must reach this `height`, whatever its age")
+	bindForceFlag(command)
 	command.MarkFlagsOneRequired("wallet", "wallets")
 	for _, name := range []string{"wallets", "column", "output"} {
 		command.MarkFlagsMutuallyExclusive("wallet", name)
@@ -68,8 +69,8 @@ func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Cl
 		return err
 	}
 	overrideIfSet(command, "min-bond", &lenderPolicy.MinBond, f.minBond)
-	overrideIfSet(command, "min-window", &lenderPolicy.MinWindow, f.minWindow.Duration)
-	overrideIfSet(command, "max-age", &lenderPolicy.MaxAge, f.maxAge.Duration)
+	overrideIfSet(command, "min-window", &lenderPolicy.MinWindow, f.minWindow)
+	overrideIfSet(command, "max-age", &lenderPolicy.MaxAge, f.maxAge)
 	requirement := lenderPolicy.ToProtoAtTime(time.Now())
 	overrideIfSet(command, "through-height", &requirement, lenderPolicy.ToProtoAtHeight(f.throughHeight))
 	if f.walletsPath != "" {

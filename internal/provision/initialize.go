@@ -137,8 +137,10 @@ func issueKeyPair(layout Layout, pathPrefix string, issue func(*pki.Authority) (
 	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(pathPrefix + keyExtension); err == nil {
-		return fmt.Errorf("%s%s: %w", pathPrefix, keyExtension, fs.ErrExist)
+	for _, path := range []string{pathPrefix + keyExtension, pathPrefix + certificateExtension} {
+		if _, err := os.Stat(path); err == nil {
+			return fmt.Errorf("%s: %w", path, fs.ErrExist)
+		}
 	}
 	pair, err := issue(authority)
 	if err != nil {

@@ -91,7 +91,9 @@ func TestCheckpointsContinueAcrossCrashesAndRotation(t *testing.T) {
 
 	rotationPath := filepath.Join(t.TempDir(), "rotation.json")
 	cluster.runCommand("attestor", "propose-rotation", rotationPath, successor.publicKey)
-	cluster.runCommand("attestor", "sign-rotation", rotationPath, first.keyPath, first.keyPath, successor.keyPath)
+	require.Error(t, cluster.newCommand("attestor", "propose-rotation", first.keyPath, successor.publicKey).Run(), "the output is a key file")
+	require.Error(t, cluster.newCommand("attestor", "sign-rotation", rotationPath, successor.keyPath).Run(), "the key is not in the current set")
+	cluster.runCommand("attestor", "sign-rotation", rotationPath, first.keyPath, first.keyPath)
 	require.Error(t, cluster.newCommand("attestor", "submit-rotation", rotationPath).Run())
 	cluster.runCommand("attestor", "sign-rotation", rotationPath, absent.keyPath)
 	cluster.runCommand("attestor", "submit-rotation", rotationPath)

@@ -510,6 +510,60 @@ func (x *EvidenceReport) GetOmittedEvent() *Event {
 	return nil
 }
 
+// RotationProposal is the file of `bcr attestor propose-rotation`, which collects signatures offline.
+type RotationProposal struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rotation *Rotation              `protobuf:"bytes,1,opt,name=rotation,proto3" json:"rotation,omitempty"`
+	// The set whose threshold must sign rotation.
+	Current       *AttestorSet `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotationProposal) Reset() {
+	*x = RotationProposal{}
+	mi := &file_bcr_v1_cli_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotationProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotationProposal) ProtoMessage() {}
+
+func (x *RotationProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_cli_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotationProposal.ProtoReflect.Descriptor instead.
+func (*RotationProposal) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RotationProposal) GetRotation() *Rotation {
+	if x != nil {
+		return x.Rotation
+	}
+	return nil
+}
+
+func (x *RotationProposal) GetCurrent() *AttestorSet {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
 var File_bcr_v1_cli_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_cli_proto_rawDesc = "" +
@@ -559,7 +613,10 @@ const file_bcr_v1_cli_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x12.bcr.v1.CheckpointR\n" +
 	"checkpoint\x122\n" +
-	"\romitted_event\x18\x04 \x01(\v2\r.bcr.v1.EventR\fomittedEventB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
+	"\romitted_event\x18\x04 \x01(\v2\r.bcr.v1.EventR\fomittedEvent\"o\n" +
+	"\x10RotationProposal\x12,\n" +
+	"\brotation\x18\x01 \x01(\v2\x10.bcr.v1.RotationR\brotation\x12-\n" +
+	"\acurrent\x18\x02 \x01(\v2\x13.bcr.v1.AttestorSetR\acurrentB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
 var (
 	file_bcr_v1_cli_proto_rawDescOnce sync.Once
@@ -573,7 +630,7 @@ func file_bcr_v1_cli_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_cli_proto_rawDescData
 }
 
-var file_bcr_v1_cli_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_bcr_v1_cli_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_bcr_v1_cli_proto_goTypes = []any{
 	(*AccountReport)(nil),    // 0: bcr.v1.AccountReport
 	(*PolicyReport)(nil),     // 1: bcr.v1.PolicyReport
@@ -582,36 +639,40 @@ var file_bcr_v1_cli_proto_goTypes = []any{
 	(*RefutationReport)(nil), // 4: bcr.v1.RefutationReport
 	(*EvidenceBundle)(nil),   // 5: bcr.v1.EvidenceBundle
 	(*EvidenceReport)(nil),   // 6: bcr.v1.EvidenceReport
-	(*Filter)(nil),           // 7: bcr.v1.Filter
-	(*SealedClaim)(nil),      // 8: bcr.v1.SealedClaim
-	(*Event)(nil),            // 9: bcr.v1.Event
-	(*Settlement)(nil),       // 10: bcr.v1.Settlement
-	(*Claim)(nil),            // 11: bcr.v1.Claim
-	(*SignedCheckpoint)(nil), // 12: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),         // 13: bcr.v1.Rotation
-	(*EventProof)(nil),       // 14: bcr.v1.EventProof
-	(*AbsenceProof)(nil),     // 15: bcr.v1.AbsenceProof
-	(*Checkpoint)(nil),       // 16: bcr.v1.Checkpoint
+	(*RotationProposal)(nil), // 7: bcr.v1.RotationProposal
+	(*Filter)(nil),           // 8: bcr.v1.Filter
+	(*SealedClaim)(nil),      // 9: bcr.v1.SealedClaim
+	(*Event)(nil),            // 10: bcr.v1.Event
+	(*Settlement)(nil),       // 11: bcr.v1.Settlement
+	(*Claim)(nil),            // 12: bcr.v1.Claim
+	(*SignedCheckpoint)(nil), // 13: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),         // 14: bcr.v1.Rotation
+	(*EventProof)(nil),       // 15: bcr.v1.EventProof
+	(*AbsenceProof)(nil),     // 16: bcr.v1.AbsenceProof
+	(*Checkpoint)(nil),       // 17: bcr.v1.Checkpoint
+	(*AttestorSet)(nil),      // 18: bcr.v1.AttestorSet
 }
 var file_bcr_v1_cli_proto_depIdxs = []int32{
-	7,  // 0: bcr.v1.PolicyReport.filter:type_name -> bcr.v1.Filter
+	8,  // 0: bcr.v1.PolicyReport.filter:type_name -> bcr.v1.Filter
 	1,  // 1: bcr.v1.PolicyList.policies:type_name -> bcr.v1.PolicyReport
-	8,  // 2: bcr.v1.SubmissionReport.claims:type_name -> bcr.v1.SealedClaim
-	9,  // 3: bcr.v1.RefutationReport.omitted_events:type_name -> bcr.v1.Event
-	10, // 4: bcr.v1.RefutationReport.settlement:type_name -> bcr.v1.Settlement
-	11, // 5: bcr.v1.EvidenceBundle.claim:type_name -> bcr.v1.Claim
-	12, // 6: bcr.v1.EvidenceBundle.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	13, // 7: bcr.v1.EvidenceBundle.rotations:type_name -> bcr.v1.Rotation
-	14, // 8: bcr.v1.EvidenceBundle.omission:type_name -> bcr.v1.EventProof
-	15, // 9: bcr.v1.EvidenceBundle.absence:type_name -> bcr.v1.AbsenceProof
-	11, // 10: bcr.v1.EvidenceReport.claim:type_name -> bcr.v1.Claim
-	16, // 11: bcr.v1.EvidenceReport.checkpoint:type_name -> bcr.v1.Checkpoint
-	9,  // 12: bcr.v1.EvidenceReport.omitted_event:type_name -> bcr.v1.Event
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 2: bcr.v1.SubmissionReport.claims:type_name -> bcr.v1.SealedClaim
+	10, // 3: bcr.v1.RefutationReport.omitted_events:type_name -> bcr.v1.Event
+	11, // 4: bcr.v1.RefutationReport.settlement:type_name -> bcr.v1.Settlement
+	12, // 5: bcr.v1.EvidenceBundle.claim:type_name -> bcr.v1.Claim
+	13, // 6: bcr.v1.EvidenceBundle.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	14, // 7: bcr.v1.EvidenceBundle.rotations:type_name -> bcr.v1.Rotation
+	15, // 8: bcr.v1.EvidenceBundle.omission:type_name -> bcr.v1.EventProof
+	16, // 9: bcr.v1.EvidenceBundle.absence:type_name -> bcr.v1.AbsenceProof
+	12, // 10: bcr.v1.EvidenceReport.claim:type_name -> bcr.v1.Claim
+	17, // 11: bcr.v1.EvidenceReport.checkpoint:type_name -> bcr.v1.Checkpoint
+	10, // 12: bcr.v1.EvidenceReport.omitted_event:type_name -> bcr.v1.Event
+	14, // 13: bcr.v1.RotationProposal.rotation:type_name -> bcr.v1.Rotation
+	18, // 14: bcr.v1.RotationProposal.current:type_name -> bcr.v1.AttestorSet
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_cli_proto_init() }
@@ -628,7 +689,7 @@ func file_bcr_v1_cli_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_cli_proto_rawDesc), len(file_bcr_v1_cli_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,69 @@
+// Package cliflag gives every flag and argument of a command line one syntax.
+package cliflag
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/wuyan-lending/bcr/policy"
+)
+
+// EnforceSyntax changes how root and its current subcommands parse their command line:
+//   - An integer is decimal. pflag alone reads 01000 as octal.
+//   - A duration has the syntax of policy files, which includes days and excludes negative values.
+//   - An empty value or argument is an error, so an unset shell variable never selects a default.
+func EnforceSyntax(root *cobra.Command) {
+	root.PersistentPreRunE = func(_ *cobra.Command, arguments []string) error {
+		if index := slices.Index(arguments, ""); index >= 0 {
+			return fmt.Errorf("argument %d is empty", index+1)
+		}
+		return nil
+	}
+	wrapFlags(root)
+}
+
+func wrapFlags(command *cobra.Command) {
+	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+		flag.Value = strictValue{flag.Value}
+		if flag.DefValue == "[]" || flag.DefValue == "0s" {
+			flag.DefValue = "" // --help hides these defaults only for pflag's own types.
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		wrapFlags(subcommand)
+	}
+}
+
+// strictValue validates the text of a flag, and passes it on in a form that pflag reads unambiguously.
+type strictValue struct{ pflag.Value }
+
+func (v strictValue) Set(text string) error {
+	if text == "" {
+		return errors.New("the value is empty")
+	}
+	switch strings.TrimRight(v.Type(), "0123456789") {
+	case "int", "uint":
+		number, isDecimal := new(big.Int).SetString(strings.ReplaceAll(text, "_", ""), 10)
+		if !isDecimal {
+			return errors.New("expected a decimal integer")
+		}
+		if v.Value.Set(number.String()) != nil {
+			return fmt.Errorf("the value is outside the range of %s", v.Type())
+		}
+		return nil
+	case "duration":
+		duration, err := policy.ParseDuration(text)
+		if err != nil {
+			return err
+		}
+		return v.Value.Set(duration.String())
+	default:
+		return v.Value.Set(text)
+	}
+}
