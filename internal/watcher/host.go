@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"time"
 
@@ -24,11 +23,6 @@ import (
 
 // attemptTimeout is short so that a silent replica costs a refutation little of its window.
 const attemptTimeout = 750 * time.Millisecond
-
-// ballastBytesPerWatcher raises the heap size at which garbage is collected. The live heap is small and each
-// collection scans the stack of every dispute, so without it they are frequent and costly. The ballast's own pages
-// are never touched. See journal/capacity.md.
-const ballastBytesPerWatcher, maxBallastWatcherCount = 4 << 20, 128
 
 // Identity is one watcher's account. Key is nil for a watcher that only refutes.
 type Identity struct {
@@ -53,7 +47,6 @@ type HostConfig struct {
 
 // RunHost runs the watchers until ctx ends or one of them fails.
 func RunHost(ctx context.Context, host HostConfig) error {
-	defer runtime.KeepAlive(make([]byte, ballastBytesPerWatcher*min(len(host.Identities), maxBallastWatcherCount)))
 	httpClient, err := client.NewHTTPClient(host.Client.CACertificate)
 	if err != nil {
 		return err
