@@ -61,6 +61,9 @@ func (t *transaction) applyTransfer(message *bcrv1.Transfer) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if transfer.Amount == 0 {
+		return Result{}, apierror.New(apierror.InvalidArgument, "transfer.amount must be at least 1")
+	}
 	id := transfer.ID()
 	return t.applyOnce(id, 0, func() (uint64, error) { return 0, t.moveFunds(id, &transfer) })
 }

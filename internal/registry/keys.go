@@ -23,6 +23,7 @@ const (
 	filterTable      table = 'g' // filter id -> encoded filter
 	filterIDTable    table = 'h' // filter hash -> filter id
 	checkpointTable  table = 'k' // attestor epoch, height -> SignedCheckpoint
+	evidenceTable    table = 'l' // sequence, height, log index -> ()
 	positionsTable   table = 'p' // sequence -> claim.Positions
 	rotationTable    table = 'r' // attestor epoch -> Rotation
 	settlementTable  table = 's' // sequence -> Settlement

@@ -155,6 +155,11 @@ func TestRepeatedTransferMovesFundsOnce(t *testing.T) {
 	require.Equal(t, supply-7, state.GetBalance(borrower).GetAvailable())
 }
 
+func TestTransferOfZeroIsRefused(t *testing.T) {
+	state := newRegistry(t)
+	requireRefusal(t, apierror.InvalidArgument, state.Apply(encodeTransfer(state, watcher, 0)))
+}
+
 func TestTransferToTheSenderCreatesNoFunds(t *testing.T) {
 	state := newRegistry(t)
 	state.MustApply(encodeTransfer(state, borrower, supply))

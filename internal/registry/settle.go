@@ -79,9 +79,8 @@ func answerLateRefutation(target storedClaim, omission *registrypb.Omission) (Re
 		getID(target.record), settlement.GetStatus(), settlement.GetCommitIndex())
 }
 
-// applyEvidence stores an omission from a settled claim if it can change a verdict: it is the first against a
-// final claim, or the subject's latest event of its kind. Other valid evidence succeeds without a write, so
-// retries are idempotent and a claim with many omissions is no free storage.
+// applyEvidence stores an omission from a settled claim. One that is already stored against that claim, as evidence
+// or as its refutation, succeeds without a write.
 func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	loader := t.newClaimLoader()
 	defer loader.close()
@@ -96,12 +95,13 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	if target.settlement == nil {
 		return apierror.New(apierror.FailedPrecondition, "claim %s is open: submit the omission as a refutation", getID(target.record))
 	}
-	isLatest, err := t.isLatestMatch(target.record, &proof.Event)
-	endsCoverage := target.getStatus() == statusFinal && !target.settlement.GetHasLateEvidence()
-	if err != nil || !isLatest && !endsCoverage {
+	key := evidenceTable.makeKey(target.sequence, proof.Event.Height, uint64(proof.Event.LogIndex))
+	stored, err := t.getBytes(key)
+	if err != nil || stored != nil || proto.Equal(target.settlement.GetOmission().GetEvent(), proof.Event.ToProto()) {
 		return err
 	}
-	if endsCoverage {
+	t.putBytes(key, nil)
+	if target.getStatus() == statusFinal && !target.settlement.GetHasLateEvidence() {
 		t.deleteSpan(finalSection, target)
 	}
 	t.putMatches(target.record, []ledger.Event{proof.Event})

@@ -113,10 +113,10 @@ func TestLateEvidenceChangesNeitherStatusNorBond(t *testing.T) {
 	require.Equal(t, supply, state.GetBalance(borrower).GetAvailable())
 }
 
-func TestEvidenceIsStoredOnlyIfItIsNew(t *testing.T) {
+func TestEachOmissionOfAClaimIsStoredOnce(t *testing.T) {
 	state := newRegistry(t)
 	seal := state.Seal(state.NewClaim(0, 20), firstEvent, secondEvent)
-	require.Nil(t, state.Refute(seal, firstEvent).Err)
+	require.Nil(t, state.Refute(seal, secondEvent).Err)
 	decisionCount := len(state.ListDecisions(nil))
 	for range 2 {
 		require.Nil(t, state.SubmitEvidence(seal, firstEvent).Err)

@@ -190,12 +190,10 @@ func (m *model) checkVerdict(t *rapid.T, wallet common.Address, required *verdic
 		}))
 		return
 	}
-	// An event is not recorded if a later one of its kind is. If that one is revoked, the earlier one may be unknown.
+	// A seal records only its last matches. If those are revoked, its earlier members are unknown to a verdict.
 	for _, proof := range matches {
-		require.True(t, slices.ContainsFunc(m.proofs, func(later modelProof) bool {
-			return *later.seal.Claim.Subject == wallet && later.event.Contract == proof.event.Contract &&
-				later.event.Height > max(proof.event.Height, m.validHeights[later.seal.ID])
-		}))
+		require.True(t, proof.seal.Members.Positions.Contains(proof.event.Position))
+		require.Greater(t, proof.seal.Claim.ThroughHeight, m.validHeights[proof.seal.ID])
 		require.NotContains(t, actual.GetCoverage().GetClaimIds(), proof.seal.ID.Hex())
 	}
 	final := m.listCoverage(wallet, required, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
