@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 )
 
 // LoadKey reads a secp256k1 private key from a file of 64 hex digits, with or without a 0x prefix.
@@ -34,13 +36,8 @@ func CreateKey(path string) (*ecdsa.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("create key: %w", err)
-	}
-	_, err = fmt.Fprintf(file, "%x\n", crypto.FromECDSA(key))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return nil, fmt.Errorf("write key: %w", err)
+	if err := filesystem.CreateFile(path, fmt.Appendf(nil, "%x\n", crypto.FromECDSA(key)), 0o600); err != nil {
+		return nil, err
 	}
 	return key, nil
 }

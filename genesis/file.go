@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -80,5 +80,5 @@ func (g *Genesis) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
-	return renameio.WriteFile(path, content, 0o644)
+	return filesystem.ReplaceFile(path, content, 0o644)
 }

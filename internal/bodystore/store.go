@@ -110,15 +110,6 @@ func lockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
 	return fs.Lock(fs.PathJoin(directory, "LOCK"))
 }
 
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
-}
-
 // Close fails the writes that have not started and releases the files.
 func (s *Store) Close() error {
 	close(s.closing)

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/failstop"
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 )
 
 const (
@@ -138,7 +139,11 @@ func (w *writer) createSegment() error {
 	// Open may have created the directory and its parent, so their names are synced too.
 	fs, directory := w.store.config.FS, w.store.config.Directory
 	parent := fs.PathDir(directory)
-	return errors.Join(syncDirectory(fs, directory), syncDirectory(fs, parent), syncDirectory(fs, fs.PathDir(parent)))
+	return errors.Join(
+		filesystem.SyncDirectory(fs.OpenDir, directory),
+		filesystem.SyncDirectory(fs.OpenDir, parent),
+		filesystem.SyncDirectory(fs.OpenDir, fs.PathDir(parent)),
+	)
 }
 
 func (w *writer) closeSegment() {

@@ -12,6 +12,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 )
 
 // The file names are a directory's only manifest. A segment appears by an atomic rename, and supersedes the segments
@@ -95,11 +97,7 @@ func publishSegment(directory, name string, write func(*os.File) error) error {
 	if err := os.Rename(file.Name(), filepath.Join(directory, name)); err != nil || isTail(name) {
 		return err
 	}
-	parent, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return filesystem.SyncDirectory(os.Open, directory)
 }
 
 // EstimateBuildBytes returns the expected peak disk use of a build of eventCount events.

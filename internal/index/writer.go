@@ -9,12 +9,12 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"path/filepath"
 	"runtime"
 	"sync"
 
 	"github.com/gofrs/flock"
 
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -98,12 +98,9 @@ func OpenWriter(config WriterConfig) (*Writer, error) {
 
 // lockDirectory makes the caller the only writer of directory, and removes the files that a crash left incomplete.
 func lockDirectory(directory string, logger *slog.Logger) (*flock.Flock, error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	lock, err := filesystem.LockDirectory(directory, lockName)
+	if err != nil {
 		return nil, err
-	}
-	lock := flock.New(filepath.Join(directory, lockName))
-	if isLocked, err := lock.TryLock(); !isLocked {
-		return nil, cmp.Or(err, fmt.Errorf("index %s already has a writer", directory))
 	}
 	if err := removeIncompleteFiles(directory, logger); err != nil {
 		return nil, errors.Join(err, lock.Close())

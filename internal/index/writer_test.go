@@ -171,7 +171,7 @@ func TestOpenWriterRemovesTheFilesOfAnInterruptedMerge(t *testing.T) {
 func TestOpenWriterRefusesASecondWriter(t *testing.T) {
 	writer := openTestWriter(t, t.TempDir(), Shard{})
 	_, err := OpenWriter(writer.config)
-	require.ErrorContains(t, err, "already has a writer")
+	require.ErrorContains(t, err, "in use by another process")
 }
 
 func TestOpenWriterRefusesAnotherIndex(t *testing.T) {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/google/renameio/v2"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 	"github.com/wuyan-lending/bcr/internal/pki"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -75,7 +75,7 @@ func Initialize(layout Layout, config Config) (*genesis.Genesis, error) {
 		return nil, err
 	}
 	if err := errors.Join(
-		renameio.WriteFile(layout.OperatorTokenPath(), []byte(token+"\n"), privateFileMode),
+		filesystem.ReplaceFile(layout.OperatorTokenPath(), []byte(token+"\n"), privateFileMode),
 		writeKeyPair(layout.join(authorityName), authority.KeyPair()),
 		document.Save(layout.GenesisPath()),
 	); err != nil {

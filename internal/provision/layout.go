@@ -6,8 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 	"github.com/wuyan-lending/bcr/internal/pki"
 )
 
@@ -72,8 +71,8 @@ func readKeyPair(pathPrefix string) (pki.KeyPair, error) {
 }
 
 func writeKeyPair(pathPrefix string, pair pki.KeyPair) error {
-	if err := renameio.WriteFile(pathPrefix+keyExtension, pair.KeyPEM, privateFileMode); err != nil {
+	if err := filesystem.ReplaceFile(pathPrefix+keyExtension, pair.KeyPEM, privateFileMode); err != nil {
 		return err
 	}
-	return renameio.WriteFile(pathPrefix+certificateExtension, pair.CertificatePEM, publicFileMode)
+	return filesystem.ReplaceFile(pathPrefix+certificateExtension, pair.CertificatePEM, publicFileMode)
 }

@@ -8,9 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 	"github.com/wuyan-lending/bcr/internal/pki"
 )
 
@@ -106,7 +105,7 @@ func AddReplica(layout Layout, replica genesis.Replica) error {
 		document.Save(filepath.Join(directory, genesisFile)),
 		issueKeyPair(layout, filepath.Join(directory, peerName), issuePeer),
 		IssueServerCertificate(layout, filepath.Join(directory, apiName), clientURL.Hostname()),
-		renameio.WriteFile(filepath.Join(directory, replicaFile), append(settings, '\n'), publicFileMode),
+		filesystem.ReplaceFile(filepath.Join(directory, replicaFile), append(settings, '\n'), publicFileMode),
 	); err != nil {
 		return errors.Join(err, os.RemoveAll(directory))
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 	pb "github.com/wuyan-lending/bcr/internal/replicationpb"
 )
 
@@ -102,7 +103,7 @@ func (w *Writer) startSegment() error {
 	if err := w.writeDurably(encodeHeader(w.marker)); err != nil {
 		return err
 	}
-	return w.syncDirectory(w.config.Directory)
+	return filesystem.SyncDirectory(w.config.FS.OpenDir, w.config.Directory)
 }
 
 // abandonSegment closes the current segment after cause, and deletes it if it holds no durable record, so that
@@ -127,15 +128,7 @@ func (w *Writer) createDirectory() error {
 	if err := w.config.FS.MkdirAll(w.config.Directory, 0o700); err != nil {
 		return err
 	}
-	return w.syncDirectory(w.config.FS.PathDir(w.config.Directory))
-}
-
-func (w *Writer) syncDirectory(path string) error {
-	directory, err := w.config.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return filesystem.SyncDirectory(w.config.FS.OpenDir, w.config.FS.PathDir(w.config.Directory))
 }
 
 func (w *Writer) getPath(file segment) string {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 )
 
 const (
@@ -48,15 +50,7 @@ func (d stateDirectory) create() error {
 	if err := errors.Join(parent.create(), d.fs.MkdirAll(d.path, 0o700)); err != nil {
 		return err
 	}
-	return parent.sync()
-}
-
-func (d stateDirectory) sync() error {
-	file, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return filesystem.SyncDirectory(d.fs.OpenDir, parent.path)
 }
 
 // readCurrent returns the current generation, or 0 if there is none.
@@ -74,7 +68,7 @@ func (d stateDirectory) readCurrent() (uint64, error) {
 
 // setCurrent durably makes generation the current one.
 func (d stateDirectory) setCurrent(generation uint64) (err error) {
-	if err := d.sync(); err != nil {
+	if err := filesystem.SyncDirectory(d.fs.OpenDir, d.path); err != nil {
 		return err
 	}
 	marker, _, err := atomicfs.LocateMarker(d.fs, d.path, markerName)

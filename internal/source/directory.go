@@ -10,11 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/gofrs/flock"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
-	"github.com/wuyan-lending/bcr/internal/statefile"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -60,7 +59,7 @@ func Init(dataDirectory string, options InitOptions) (Descriptor, error) {
 		return Descriptor{}, fmt.Errorf("attestor count is %d and first height is %d; expected 0 to %d and at most %d",
 			options.AttestorCount, options.FirstHeight, ledger.MaxAttestors, uint64(ledger.MaxHeight))
 	}
-	lock, err := lockDirectory(dataDirectory)
+	lock, err := filesystem.LockDirectory(dataDirectory, lockFile)
 	if err != nil {
 		return Descriptor{}, err
 	}
@@ -85,7 +84,7 @@ func Init(dataDirectory string, options InitOptions) (Descriptor, error) {
 	if err := cmp.Or(descriptor.Attestors.Validate(), err); err != nil {
 		return Descriptor{}, err
 	}
-	return descriptor, statefile.WriteFile(path, append(text, '\n'), 0o644)
+	return descriptor, filesystem.CreateFile(path, append(text, '\n'), 0o644)
 }
 
 // NewAttestorSet returns an unvalidated set. A threshold of 0 means more than two thirds of the keys.
@@ -136,17 +135,4 @@ func loadLocalKeys(dataDirectory string) ([]ed25519.PrivateKey, error) {
 		paths[i] = filepath.Join(dataDirectory, path)
 	}
 	return attestor.LoadKeys(paths...)
-}
-
-// lockDirectory creates dataDirectory if need be, and excludes other processes until the lock is closed.
-func lockDirectory(dataDirectory string) (*flock.Flock, error) {
-	if err := os.MkdirAll(dataDirectory, 0o755); err != nil {
-		return nil, err
-	}
-	lock := flock.New(filepath.Join(dataDirectory, lockFile))
-	isLocked, err := lock.TryLock()
-	if err == nil && !isLocked {
-		err = fmt.Errorf("data directory %s is in use by another process", dataDirectory)
-	}
-	return lock, err
 }

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
@@ -152,7 +153,7 @@ type signingDirectory struct {
 // openDirectory must be followed by Close, also after an error.
 func (d *signingDirectory) openDirectory(directory string, source ledger.Source, keys []ed25519.PrivateKey, logger *slog.Logger) error {
 	d.logger = logger
-	lock, err := lockDirectory(directory)
+	lock, err := filesystem.LockDirectory(directory, lockFile)
 	if err != nil {
 		return err
 	}

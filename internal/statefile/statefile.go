@@ -2,14 +2,12 @@
 package statefile
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 )
 
 const formatVersion = 1
@@ -30,7 +28,7 @@ func Save(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return WriteFile(path, append(data, '\n'), 0o644)
+	return filesystem.ReplaceFile(path, append(data, '\n'), 0o644)
 }
 
 // Load reads into value what Save wrote. The error for a missing file wraps fs.ErrNotExist.
@@ -50,17 +48,4 @@ func Load(path string, value any) error {
 		return fmt.Errorf("%s is corrupt: checksum mismatch", path)
 	}
 	return json.Unmarshal(stored.Content, value)
-}
-
-// WriteFile replaces the file at path with data, atomically and durably.
-func WriteFile(path string, data []byte, mode os.FileMode) error {
-	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return err
-	}
-	// renameio syncs the data but not the rename.
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return cmp.Or(directory.Sync(), directory.Close())
 }

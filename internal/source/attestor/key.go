@@ -5,18 +5,14 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"io/fs"
 	"os"
 
-	"github.com/wuyan-lending/bcr/internal/statefile"
+	"github.com/wuyan-lending/bcr/internal/filesystem"
 )
 
 // CreateKey generates a key and stores it at path in PKCS #8 PEM, readable only by its owner. It refuses to
 // replace a file.
 func CreateKey(path string) (ed25519.PublicKey, error) {
-	if _, err := os.Lstat(path); err == nil {
-		return nil, fmt.Errorf("create attestor key %s: %w", path, fs.ErrExist)
-	}
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -25,7 +21,7 @@ func CreateKey(path string) (ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return publicKey, statefile.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
+	return publicKey, filesystem.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
 }
 
 // LoadKeys reads the keys that CreateKey stored at paths.
