@@ -17,7 +17,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/harness"
 	"github.com/wuyan-lending/bcr/internal/harness/affinity"
 	"github.com/wuyan-lending/bcr/internal/harness/load"
-	"github.com/wuyan-lending/bcr/internal/harness/parallel"
+	"github.com/wuyan-lending/bcr/internal/parallel"
 	"github.com/wuyan-lending/bcr/internal/wait"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/harness/parallel"
+	"github.com/wuyan-lending/bcr/internal/parallel"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 

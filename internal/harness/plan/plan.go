@@ -18,8 +18,8 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/harness/history"
 	"github.com/wuyan-lending/bcr/internal/harness/oracle"
-	"github.com/wuyan-lending/bcr/internal/harness/parallel"
 	"github.com/wuyan-lending/bcr/internal/harness/workload"
+	"github.com/wuyan-lending/bcr/internal/parallel"
 )
 
 // Each use of the seed has its own PCG stream. Verdict read i uses verdictStream+i.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/harness/history"
-	"github.com/wuyan-lending/bcr/internal/harness/parallel"
+	"github.com/wuyan-lending/bcr/internal/parallel"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/merkle"
 )

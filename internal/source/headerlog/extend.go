@@ -2,11 +2,8 @@ package headerlog
 
 import (
 	"context"
-	"runtime"
-	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/wuyan-lending/bcr/internal/parallel"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -32,23 +29,11 @@ func (l *Log) Extend(ctx context.Context, blocks ledger.BlockReader, nextHeight 
 // computeHeaders fills headers with those that follow the log.
 func (l *Log) computeHeaders(ctx context.Context, blocks ledger.BlockReader, headers []ledger.Header) error {
 	fromHeight := l.NextHeight()
-	var startedCount atomic.Uint64
-	group, ctx := errgroup.WithContext(ctx)
-	for range min(runtime.GOMAXPROCS(0), len(headers)) {
-		group.Go(func() error {
-			var block ledger.Block
-			for ctx.Err() == nil {
-				offset := startedCount.Add(1) - 1
-				if offset >= uint64(len(headers)) {
-					return nil
-				}
-				if err := blocks.ReadBlock(fromHeight+offset, &block); err != nil {
-					return err
-				}
-				headers[offset] = block.Header(l.source.ID)
-			}
-			return ctx.Err()
-		})
-	}
-	return group.Wait()
+	return parallel.ForEachWithBuffer(ctx, len(headers), func(offset int, block *ledger.Block) error {
+		if err := blocks.ReadBlock(fromHeight+uint64(offset), block); err != nil {
+			return err
+		}
+		headers[offset] = block.Header(l.source.ID)
+		return nil
+	})
 }
