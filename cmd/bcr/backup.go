@@ -25,11 +25,7 @@ func newBackupCommand() *cobra.Command {
 		Example: "  bcr backup --genesis cluster/genesis.json --token-file cluster/operator.token registry.backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			token, err := flags.readToken()
-			if err != nil {
-				return err
-			}
-			registry, err := flags.newClient()
+			registry, token, err := flags.newOperatorClient()
 			if err != nil {
 				return err
 			}

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/provision"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -34,8 +35,15 @@ func (f *clusterFlags) readToken() (string, error) {
 	if f.tokenPath == "" {
 		return "", errors.New("set --token-file or BCR_TOKEN_FILE to the operator.token file that bcr init wrote")
 	}
-	token, err := os.ReadFile(f.tokenPath)
-	return strings.TrimSpace(string(token)), err
+	return provision.ReadOperatorToken(f.tokenPath)
+}
+
+// newOperatorClient returns a client, and the token that its administrative calls need.
+func (f *clusterFlags) newOperatorClient() (registry *client.Client, token string, err error) {
+	if token, err = f.readToken(); err == nil {
+		registry, err = f.newClient()
+	}
+	return registry, token, err
 }
 
 func newClusterCommand() *cobra.Command {
@@ -59,11 +67,7 @@ func callAdmin[Request any, Response adminResponse](
 	command *cobra.Command, flags *clusterFlags, summary string,
 	method func(bcrv1connect.AdminServiceClient, context.Context, Request) (Response, error), request Request,
 ) error {
-	token, err := flags.readToken()
-	if err != nil {
-		return err
-	}
-	registry, err := flags.newClient()
+	registry, token, err := flags.newOperatorClient()
 	if err != nil {
 		return err
 	}

@@ -68,9 +68,7 @@ func (c *cluster) attach(running RunningCluster, config *workload.Workload) (err
 	}
 	c.replicaURLs, c.sourceURL, c.fundedKeyPath = running.ReplicaURLs, running.SourceURL, running.KeyPath
 	if len(c.replicaURLs) == 0 {
-		for _, replica := range c.genesis.Replicas {
-			c.replicaURLs = append(c.replicaURLs, replica.ClientURL)
-		}
+		c.replicaURLs = c.genesis.ListClientURLs()
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -79,9 +78,9 @@ func startCluster(t testing.TB, nodeArgs ...string) *testCluster {
 	t.Cleanup(cluster.client.Close)
 	cluster.key, err = client.LoadKey(processes.Layout.FundedKeyPath())
 	require.NoError(t, err)
-	token, err := os.ReadFile(processes.Layout.OperatorTokenPath())
+	token, err := provision.ReadOperatorToken(processes.Layout.OperatorTokenPath())
 	require.NoError(t, err)
-	cluster.admin = cluster.client.NewAdmin(strings.TrimSpace(string(token)))
+	cluster.admin = cluster.client.NewAdmin(token)
 	return cluster
 }
 

@@ -25,14 +25,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/transport"
 )
 
-// The subdirectories of a replica's data directory.
-const (
-	logDirectory     = "raft"
-	stateDirectory   = "state"
-	bodiesDirectory  = "bodies"
-	headersDirectory = "headers"
-)
-
 // node holds the parts of one replica.
 type node struct {
 	config   Config
@@ -100,7 +92,7 @@ func (n *node) openListener() error {
 
 func (n *node) openState() (err error) {
 	n.state, err = registry.Open(registry.Config{
-		FS: n.config.FS, Directory: n.getPath(stateDirectory), Genesis: n.identity.Genesis,
+		FS: n.config.FS, Directory: n.getPath(provision.StateDirectory), Genesis: n.identity.Genesis,
 		Logger: n.config.Logger, Metrics: n.metrics,
 	})
 	if err != nil {
@@ -124,7 +116,7 @@ func (n *node) openTransport() error {
 }
 
 func (n *node) openBodies() error {
-	store, err := bodystore.Open(bodystore.Config{FS: n.config.FS, Directory: n.getPath(bodiesDirectory), Logger: n.config.Logger})
+	store, err := bodystore.Open(bodystore.Config{FS: n.config.FS, Directory: n.getPath(provision.BodiesDirectory), Logger: n.config.Logger})
 	if err != nil {
 		return fmt.Errorf("open the body store: %w", err)
 	}
@@ -141,7 +133,7 @@ func (n *node) openHeaders() error {
 		return err
 	}
 	n.headers, err = headerstore.Open(headerstore.Config{
-		Directory: n.getPath(headersDirectory), Source: n.identity.Genesis.Source, Sources: sources,
+		Directory: n.getPath(provision.HeadersDirectory), Source: n.identity.Genesis.Source, Sources: sources,
 		Transport: n.transport, Logger: n.config.Logger, Metrics: n.metrics,
 	})
 	if err != nil {
@@ -158,7 +150,7 @@ func (n *node) openServer() (err error) {
 	}
 	classes := server.NewClasses(configureProcessors(), n.config.UploadMemoryBytes)
 	n.replica, err = replica.New(replica.Config{
-		ID: n.identity.ID, InitialMembers: members, FS: n.config.FS, Directory: n.getPath(logDirectory),
+		ID: n.identity.ID, InitialMembers: members, FS: n.config.FS, Directory: n.getPath(provision.LogDirectory),
 		StateMachine: n.state, Transport: n.transport, Bodies: n.bodies,
 		IsAcceptingRefutations: func() bool { return n.probe.isServing.Load() && classes.IsAcceptingRefutations() },
 		ElectionTimeout:        n.config.ElectionTimeout, Logger: n.config.Logger, Registerer: n.metrics,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/wuyan-lending/bcr/internal/filesystem"
 	"github.com/wuyan-lending/bcr/internal/pki"
@@ -39,9 +40,6 @@ type Layout string
 // GenesisPath returns the path of the public genesis file.
 func (l Layout) GenesisPath() string { return l.join(genesisFile) }
 
-// CACertificatePath returns the path of the certificate that API clients trust.
-func (l Layout) CACertificatePath() string { return l.join(authorityName + certificateExtension) }
-
 // OperatorTokenPath returns the path of the bearer token for administration.
 func (l Layout) OperatorTokenPath() string { return l.join("operator.token") }
 
@@ -60,6 +58,12 @@ func (l Layout) join(name string) string { return filepath.Join(string(l), name)
 
 // GetDataDirectory returns the subdirectory of a replica directory that holds everything the replica writes.
 func GetDataDirectory(replicaDirectory string) string { return filepath.Join(replicaDirectory, "data") }
+
+// ReadOperatorToken returns the token in a file that Initialize wrote.
+func ReadOperatorToken(path string) (string, error) {
+	content, err := os.ReadFile(path)
+	return strings.TrimSpace(string(content)), err
+}
 
 func readKeyPair(pathPrefix string) (pki.KeyPair, error) {
 	certificate, err := os.ReadFile(pathPrefix + certificateExtension)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/provision"
@@ -16,7 +15,7 @@ const addedReplicaCount = 2
 // changeMembership adds two replicas, makes one of them the leader, and removes both after the step's duration.
 // The original replicas remain, because the source and the watchers know only their URLs.
 func (f *fault) changeMembership(ctx context.Context) error {
-	token, err := os.ReadFile(f.cluster.Layout.OperatorTokenPath())
+	token, err := provision.ReadOperatorToken(f.cluster.Layout.OperatorTokenPath())
 	if err != nil {
 		return err
 	}
@@ -25,7 +24,7 @@ func (f *fault) changeMembership(ctx context.Context) error {
 		return err
 	}
 	defer registry.Close()
-	admin := registry.NewAdmin(strings.TrimSpace(string(token)))
+	admin := registry.NewAdmin(token)
 
 	var addedIDs []uint64
 	for range addedReplicaCount {

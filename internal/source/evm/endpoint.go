@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -31,7 +31,8 @@ type Endpoint struct {
 
 // NewEndpoint returns the Endpoint at an HTTP or HTTPS URL. It does no I/O.
 func NewEndpoint(endpointURL string, logger *slog.Logger) (*Endpoint, error) {
-	if parsed, err := url.Parse(endpointURL); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+	if _, err := genesis.ParseURL(endpointURL); err != nil {
+		// err quotes the URL, which often holds an API key.
 		return nil, errors.New("the JSON-RPC URL is not of the form http://HOST or https://HOST")
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
