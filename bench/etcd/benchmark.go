@@ -78,7 +78,9 @@ func (b *benchmark) run(ctx context.Context) error {
 		return err
 	}
 	for _, measure := range []func(*cluster){
-		func(nodes *cluster) { b.report.Submissions = b.measurePuts(ctx, nodes, mixedWriterCount, mixed.submissions) },
+		func(nodes *cluster) {
+			b.report.Submissions = b.measurePuts(ctx, nodes, mixedWriterCount, mixed.submissions)
+		},
 		func(nodes *cluster) { b.report.Bodies = b.measurePuts(ctx, nodes, mixedWriterCount, mixed.bodies) },
 		func(nodes *cluster) { b.report.BulkSubmissions = b.measureBulk(ctx, nodes, bulk.submissions) },
 		func(nodes *cluster) { b.report.BulkBodies = b.measureBulk(ctx, nodes, bulk.bodies) },

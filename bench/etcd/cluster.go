@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/wuyan-lending/bcr/internal/harness"
+	"github.com/wuyan-lending/bcr/internal/devnet"
 	"github.com/wuyan-lending/bcr/internal/harness/affinity"
 )
 
@@ -36,7 +36,7 @@ func (c *cluster) start(ctx context.Context, directory string, cores affinity.As
 	if err != nil {
 		return err
 	}
-	addresses, err := harness.FindFreeAddresses(2 * nodeCount)
+	addresses, err := devnet.FindFreeAddresses(2 * nodeCount)
 	if err != nil {
 		return err
 	}

@@ -9,9 +9,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/bodystore"
-	"github.com/wuyan-lending/bcr/internal/parallel"
 	"github.com/wuyan-lending/bcr/internal/harness/plan"
 	"github.com/wuyan-lending/bcr/internal/harness/workload"
+	"github.com/wuyan-lending/bcr/internal/parallel"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/ledger"
 )

@@ -28,16 +28,11 @@ func TestClientCommands(t *testing.T) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": requireExitCode, "capture": captureOutput},
 		Setup: func(environment *testscript.Env) error {
 			environment.Setenv("PATH", binaryDirectory)
-			environment.Vars = append(environment.Vars, listClientVariables(cluster)...)
+			environment.Vars = append(environment.Vars, devnettest.ListClientVariables(cluster)...)
 			environment.Setenv("SOURCE_DESCRIPTOR", filepath.Join(config.SourceDirectory, "source.json"))
 			return nil
 		},
 	})
-}
-
-// listClientVariables returns the environment variables that `bcr dev` prints.
-func listClientVariables(cluster *devnet.Cluster) []string {
-	return []string{"BCR_GENESIS=" + cluster.Layout.GenesisPath(), "BCR_SOURCE=" + cluster.SourceURL, "BCR_KEY=" + cluster.Layout.FundedKeyPath()}
 }
 
 // requireExitCode implements "exits CODE PROGRAM ARGUMENT...".

@@ -40,7 +40,7 @@ func TestDocumentedExamples(t *testing.T) {
 			}
 			shell := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script.String())
 			shell.Dir = t.TempDir()
-			shell.Env = append(listClientVariables(cluster), "PATH="+filepath.Dir(devnettest.BuildBinary(t))+":"+os.Getenv("PATH"))
+			shell.Env = append(devnettest.ListClientVariables(cluster), "PATH="+filepath.Dir(devnettest.BuildBinary(t))+":"+os.Getenv("PATH"))
 			output, err := shell.CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			require.Regexp(t, "(?s)"+expectedOutput, string(output))

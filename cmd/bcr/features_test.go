@@ -67,13 +67,11 @@ func newFeatureBench(b *testing.B, via string) *featureBench {
 	}
 	httpClient, err := client.NewHTTPClient("")
 	require.NoError(b, err)
-	key, err := client.LoadKey(bench.cluster.Layout.FundedKeyPath())
-	require.NoError(b, err)
 	bench.chain, err = simulated.Load(config.SourceDirectory)
 	require.NoError(b, err)
 	bench.registry = &client.Client{RegistryServiceClient: bcrv1connect.NewRegistryServiceClient(httpClient, bench.cluster.ListClientURLs()[0], protocol)}
 	bench.source = bcrv1connect.NewSourceServiceClient(httpClient, bench.cluster.SourceURL, protocol)
-	bench.account = client.NewAccount(bench.registry, key)
+	bench.account = client.NewAccount(bench.registry, devnettest.LoadFundedKey(b, bench.cluster))
 	return bench
 }
 
@@ -103,7 +101,7 @@ func (f *featureBench) runOperation(next operation) error {
 		return err
 	}
 	command := exec.Command(devnettest.BuildBinary(f), strings.Fields(next.commandLine)...)
-	command.Env = listClientVariables(f.cluster)
+	command.Env = devnettest.ListClientVariables(f.cluster)
 	// An exit code above 1 is a verdict.
 	if output, err := command.CombinedOutput(); err != nil && command.ProcessState.ExitCode() <= 1 {
 		return fmt.Errorf("%w: %s", err, output)

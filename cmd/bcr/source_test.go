@@ -31,7 +31,7 @@ func TestShardedSourcePreparesOnlyItsOwnScopes(t *testing.T) {
 		cluster := devnettest.Start(t, devnet.Config{SourceDirectory: directory, SourceArgs: []string{"--blocks=100", "--shard", shard}})
 		refusedCount := 0
 		for _, wallet := range expectedWallets {
-			if output, err := runBinary(t.Context(), binary, listClientVariables(cluster), "claim", "submit", "--wallet", wallet); err == nil {
+			if output, err := runBinary(t.Context(), binary, devnettest.ListClientVariables(cluster), "claim", "submit", "--wallet", wallet); err == nil {
 				claimedWallets = append(claimedWallets, wallet)
 			} else {
 				require.Contains(t, output, "belongs to shard "+otherShard)

@@ -52,12 +52,8 @@ func startCluster(t *testing.T, config devnet.Config) *testCluster {
 
 func connectCluster(t *testing.T, processes *devnet.Cluster, config devnet.Config) *testCluster {
 	cluster := &testCluster{Cluster: processes, t: t, config: config}
-	key, err := client.LoadKey(cluster.Layout.FundedKeyPath())
-	require.NoError(t, err)
-	cluster.registry, err = client.New(client.Config{ReplicaURLs: cluster.ListClientURLs()})
-	require.NoError(t, err)
-	t.Cleanup(cluster.registry.Close)
-	cluster.account = client.NewAccount(cluster.registry, key)
+	cluster.registry = devnettest.NewClient(t, processes)
+	cluster.account = client.NewAccount(cluster.registry, devnettest.LoadFundedKey(t, processes))
 	return cluster
 }
 
@@ -142,8 +138,7 @@ func TestRestoredClusterContinuesInANewEpoch(t *testing.T) {
 	require.Equal(t, original.Genesis.RegistryID, restored.Genesis.RegistryID)
 	require.Greater(t, restored.getClaim(2).GetDeadlineClockMs(), open.GetDeadlineClockMs())
 
-	key, err := client.LoadKey(restored.Layout.FundedKeyPath())
-	require.NoError(t, err)
+	key := devnettest.LoadFundedKey(t, restored.Cluster)
 	transfer := claim.Transfer{Recipient: common.Address{2}, Amount: 1, Authorization: claim.Authorization{
 		Account: restored.account.Address(), RegistryID: restored.Genesis.RegistryID, RegistryEpoch: saved.GetRegistryEpoch(), ExpiryClockMs: longWindowMs,
 	}}

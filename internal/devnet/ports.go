@@ -77,6 +77,19 @@ func (b *portBlock) describeReplica(id uint64) (genesis.Replica, error) {
 	}, nil
 }
 
+// FindFreeAddresses returns count distinct loopback addresses on which nothing listens.
+func FindFreeAddresses(count int) (addresses []string, err error) {
+	for range count {
+		reservation, err := net.Listen("tcp", formatAddress(0))
+		if err != nil {
+			return nil, err
+		}
+		defer reservation.Close() // Only after the loop, so that the ports are distinct.
+		addresses = append(addresses, reservation.Addr().String())
+	}
+	return addresses, nil
+}
+
 const addressFormat = "127.0.0.1:%d"
 
 func formatAddress(port int) string { return fmt.Sprintf(addressFormat, port) }

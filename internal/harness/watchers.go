@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/devnet"
 	"github.com/wuyan-lending/bcr/internal/harness/load"
 	"github.com/wuyan-lending/bcr/internal/harness/workload"
 	"github.com/wuyan-lending/bcr/internal/wait"
@@ -63,7 +63,7 @@ func (f *watcherFleet) configure(config *workload.Workload, sourceDirectory stri
 	if config.WatcherFaults.LossyIndex > 0 {
 		f.lossyIndex = httptest.NewUnstartedServer(nil)
 	}
-	addresses, err := FindFreeAddresses(processCount)
+	addresses, err := devnet.FindFreeAddresses(processCount)
 	if err != nil {
 		return err
 	}
@@ -89,19 +89,6 @@ func (f *watcherFleet) configure(config *workload.Workload, sourceDirectory stri
 		host.args = append(host.args, "--payee", ledger.FormatAddress(load.DerivePayee("watcher", number)))
 	}
 	return nil
-}
-
-// FindFreeAddresses returns count distinct loopback addresses on which nothing listens.
-func FindFreeAddresses(count int) (addresses []string, err error) {
-	for range count {
-		reservation, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer reservation.Close() // Only after the loop, so that the ports are distinct.
-		addresses = append(addresses, reservation.Addr().String())
-	}
-	return addresses, nil
 }
 
 func (f *watcherFleet) editCommand(processName string, command *exec.Cmd) {

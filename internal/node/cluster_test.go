@@ -25,6 +25,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/devnet"
+	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
 	"github.com/wuyan-lending/bcr/internal/provision"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/wait"
@@ -76,8 +77,7 @@ func startCluster(t testing.TB, nodeArgs ...string) *testCluster {
 	cluster.client, err = client.New(client.Config{ReplicaURLs: processes.ListClientURLs(), RetryTimeout: waitTimeout})
 	require.NoError(t, err)
 	t.Cleanup(cluster.client.Close)
-	cluster.key, err = client.LoadKey(processes.Layout.FundedKeyPath())
-	require.NoError(t, err)
+	cluster.key = devnettest.LoadFundedKey(t, processes)
 	token, err := provision.ReadOperatorToken(processes.Layout.OperatorTokenPath())
 	require.NoError(t, err)
 	cluster.admin = cluster.client.NewAdmin(token)

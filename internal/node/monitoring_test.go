@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"regexp"
@@ -55,10 +54,7 @@ func TestReplicaWithoutAQuorumIsLiveButNotReady(t *testing.T) {
 
 func TestAlertsAndDocumentationNameRealMetrics(t *testing.T) {
 	t.Parallel()
-	probe, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, probe.Close())
-	watcherAddress := probe.Addr().String()
+	watcherAddress := devnettest.FindFreeAddress(t)
 	cluster := devnettest.Start(t, devnet.Config{
 		WatcherCount: 1, WatcherArgs: []string{"--listen", watcherAddress}, SourceArgs: []string{"--blocks", "100"},
 	})

@@ -3,6 +3,7 @@ package devnettest
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
@@ -18,6 +19,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/devnet"
 )
 
@@ -63,6 +65,36 @@ func Start(t testing.TB, config devnet.Config) *devnet.Cluster {
 		cluster.Close()
 	})
 	return cluster
+}
+
+// ListClientVariables returns the environment variables that `bcr dev` prints for cluster.
+func ListClientVariables(cluster *devnet.Cluster) []string {
+	return []string{"BCR_GENESIS=" + cluster.Layout.GenesisPath(), "BCR_SOURCE=" + cluster.SourceURL, "BCR_KEY=" + cluster.Layout.FundedKeyPath()}
+}
+
+// NewClient returns a client of cluster that is closed when the test ends.
+func NewClient(t testing.TB, cluster *devnet.Cluster) *client.Client {
+	t.Helper()
+	registry, err := client.New(client.Config{ReplicaURLs: cluster.ListClientURLs()})
+	require.NoError(t, err)
+	t.Cleanup(registry.Close)
+	return registry
+}
+
+// LoadFundedKey returns the key of the account that cluster funds at genesis.
+func LoadFundedKey(t testing.TB, cluster *devnet.Cluster) *ecdsa.PrivateKey {
+	t.Helper()
+	key, err := client.LoadKey(cluster.Layout.FundedKeyPath())
+	require.NoError(t, err)
+	return key
+}
+
+// FindFreeAddress returns a loopback address on which nothing listens.
+func FindFreeAddress(t testing.TB) string {
+	t.Helper()
+	addresses, err := devnet.FindFreeAddresses(1)
+	require.NoError(t, err)
+	return addresses[0]
 }
 
 func logOutput(t testing.TB, cluster *devnet.Cluster) {

@@ -2,7 +2,6 @@ package endtoend
 
 import (
 	"fmt"
-	"net"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/sourcetest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -26,18 +26,11 @@ var firstHeightFlag = fmt.Sprint("--first-height=", runStart)
 // attestorIdentity is the key and the listen address of an attestor process.
 type attestorIdentity struct{ keyPath, publicKey, address string }
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 // createAttestors returns count identities, and the flag with which a source reaches them all.
 func (c *cluster) createAttestors(count int) (identities []attestorIdentity, sourceFlag string) {
 	var urls []string
 	for range count {
-		identity := attestorIdentity{keyPath: filepath.Join(c.t.TempDir(), "attestor.key"), address: findFreeAddress(c.t)}
+		identity := attestorIdentity{keyPath: filepath.Join(c.t.TempDir(), "attestor.key"), address: devnettest.FindFreeAddress(c.t)}
 		identity.publicKey = c.runCommand("attestor", "new-key", identity.keyPath)
 		identities, urls = append(identities, identity), append(urls, "http://"+identity.address)
 	}

@@ -44,16 +44,8 @@ func (c *cluster) startProcesses(sourceDirectory string, sourceArguments ...stri
 		DesignatedCount: 1,
 		SweepThreshold:  1,
 	})
-	c.environment = []string{
-		"BCR_GENESIS=" + c.Layout.GenesisPath(),
-		"BCR_SOURCE=" + c.SourceURL,
-		"BCR_KEY=" + c.Layout.FundedKeyPath(),
-		"BCR_TOKEN_FILE=" + c.Layout.OperatorTokenPath(),
-	}
-	var err error
-	c.registry, err = client.New(client.Config{ReplicaURLs: c.ListClientURLs()})
-	require.NoError(c.t, err)
-	c.t.Cleanup(c.registry.Close)
+	c.environment = append(devnettest.ListClientVariables(c.Cluster), "BCR_TOKEN_FILE="+c.Layout.OperatorTokenPath())
+	c.registry = devnettest.NewClient(c.t, c.Cluster)
 }
 
 func (c *cluster) newCommand(arguments ...string) *exec.Cmd {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
 	"github.com/wuyan-lending/bcr/internal/source/sourcetest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -48,7 +49,7 @@ func startForkedCluster(t *testing.T) *forkedCluster {
 
 // freezeRegistry lets the same key, with an empty data directory, sign the true chain for a second source.
 func (c *forkedCluster) freezeRegistry() {
-	c.compromised.address = findFreeAddress(c.t)
+	c.compromised.address = devnettest.FindFreeAddress(c.t)
 	c.startAttestor(c.compromised, c.t.TempDir(), c.sourceDirectory, c.trueEndpoint)
 	c.startDaemon("source", "serve", "--data-dir", c.secondSourceDirectory, "--listen", "127.0.0.1:0",
 		"--rpc-url", c.trueEndpoint.URL, "--attestor", "http://"+c.compromised.address)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
 	"github.com/wuyan-lending/bcr/internal/source/evm"
 	"github.com/wuyan-lending/bcr/internal/source/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -86,8 +87,7 @@ func TestOmissionFromLargestReceiptHasSmallProof(t *testing.T) {
 	var members claim.Builder
 	members.AddBlock(&blocks[0], logIndexes)
 
-	key, err := client.LoadKey(cluster.Layout.FundedKeyPath())
-	require.NoError(t, err)
+	key := devnettest.LoadFundedKey(t, cluster.Cluster)
 	statement := claim.Claim{Scope: scope, Bond: 100, WindowMs: uint64(time.Hour.Milliseconds()), MemberCount: 9999, MembersRoot: members.MembersRoot()}
 	seal, err := client.NewAccount(cluster.registry, key).SubmitClaim(t.Context(), statement, members.ProvenMembers())
 	require.NoError(t, err)
