@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/harness"
 )
 
@@ -17,6 +18,9 @@ func newRunCommand() *cobra.Command {
 			"every outcome against an oracle. It exits with status 1 on a violation.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
+			if err := cliflag.CheckOutputPath(command, flags.options.HistoryPath); err != nil {
+				return err
+			}
 			config, err := flags.loadWorkload(command, args[0])
 			if err != nil {
 				return err
@@ -37,6 +41,7 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	flags.bind(command)
+	cliflag.BindForce(command)
 	running := &flags.options.Running
 	command.Flags().StringVar(&flags.options.HistoryPath, "history", "", "`file` for every request and response (default: saved only on a violation)")
 	command.Flags().StringVar(&running.GenesisPath, "genesis", "", "genesis `file` of a running cluster")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -39,7 +40,7 @@ func newProposeRotationCommand() *cobra.Command {
 		},
 	}
 	connection.bind(command)
-	bindForceFlag(command)
+	cliflag.BindForce(command)
 	command.Flags().IntVar(&threshold, "threshold", 0, "`number` of the new attestors that must sign (default: more than two thirds)")
 	return command
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/internal/backup"
+	"github.com/wuyan-lending/bcr/internal/cliflag"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -42,7 +43,7 @@ func newBackupCommand() *cobra.Command {
 		},
 	}
 	flags.bind(command)
-	bindForceFlag(command)
+	cliflag.BindForce(command)
 	return command
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/display"
 	"github.com/wuyan-lending/bcr/internal/evidence"
 )
@@ -23,7 +24,7 @@ func newEvidenceCommand() *cobra.Command {
 func newEvidenceExportCommand(flags *clientFlags) *cobra.Command {
 	command := &cobra.Command{Use: "export CLAIM", Short: "Write the proof that a refuted claim is false, as JSON", Args: cobra.ExactArgs(1)}
 	outputPath := command.Flags().StringP("output", "o", "", "`file` to write (default: standard output)")
-	bindForceFlag(command)
+	cliflag.BindForce(command)
 	command.RunE = flags.withClaim(func(command *cobra.Command, registry *client.Client, claimID string) error {
 		bundle, err := evidence.Export(command.Context(), registry, claimID)
 		if err != nil {

@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/wuyan-lending/bcr/internal/cliflag"
 )
 
 // standardStreamPath stands for standard input or standard output.
@@ -33,20 +35,14 @@ func readTextInput[Value any](command *cobra.Command, path string, parse func(io
 	return value, nil
 }
 
-// bindForceFlag adds the flag that writeOutput reads.
-func bindForceFlag(command *cobra.Command) {
-	command.Flags().Bool("force", false, "replace the output file if it exists")
-}
-
 // writeOutput calls write with path, or with standard output if path is empty. It replaces a file that has
 // content only under --force.
 func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
 	if path == "" || path == standardStreamPath {
 		return write(command.OutOrStdout())
 	}
-	isForced, _ := command.Flags().GetBool("force")
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 && !isForced {
-		return fmt.Errorf("%s already exists: name another file, or add --force to replace it", path)
+	if err := cliflag.CheckOutputPath(command, path); err != nil {
+		return err
 	}
 	return replaceOutput(path, write)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/book"
+	"github.com/wuyan-lending/bcr/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/display"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -54,7 +55,7 @@ A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is C
 	command.Flags().DurationVar(&flags.minWindow, "min-window", 0, "ignore claims with a window below this `duration` (default: the policy's)")
 	command.Flags().DurationVar(&flags.maxAge, "max-age", 0, "coverage must reach a block at most this `duration` old (default: the policy's, or 24h)")
 	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "coverage must reach this `height`, whatever its age")
-	bindForceFlag(command)
+	cliflag.BindForce(command)
 	command.MarkFlagsOneRequired("wallet", "wallets")
 	for _, name := range []string{"wallets", "column", "output"} {
 		command.MarkFlagsMutuallyExclusive("wallet", name)

@@ -1,4 +1,4 @@
-// Package cliflag gives every flag and argument of a command line one syntax.
+// Package cliflag gives every flag and argument of a command line one syntax, and protects existing output files.
 package cliflag
 
 import (
