@@ -12,7 +12,7 @@ type Error struct {
 	Message string
 	// MemberIndex is the zero-based index of the member that caused the refusal, or nil.
 	MemberIndex *uint32
-	// CommitIndex is the commit index at which the request was judged, or 0.
+	// CommitIndex is the commit index at which the request was evaluated, or 0.
 	CommitIndex uint64
 	// Stored reports that the registry stored the refusal under the request's id, so no attempt succeeds.
 	Stored bool

@@ -33,9 +33,6 @@ const (
 	Data7
 )
 
-// MaxMatches is the most subjects of one event.
-const MaxMatches = int(Data7)
-
 const addressPadding = common.HashLength - common.AddressLength
 
 var slotNames = []string{"none", "topic1", "topic2", "topic3", "data0", "data1", "data2", "data3", "data4", "data5", "data6", "data7"}

@@ -82,7 +82,7 @@ func newMembershipError(position ledger.Position, memberIndex int) error {
 	return apierror.New(apierror.EventIsMember, "the event at %s is a member of the claim", position).AtMember(memberIndex)
 }
 
-// VerifyOmission judges a refutation: proof must prove, under the claim's checkpoint, an event that passes
+// VerifyOmission evaluates a refutation: proof must prove, under the claim's checkpoint, an event that passes
 // CheckOmission.
 func (s *Scope) VerifyOmission(source ledger.Source, checkpoint ledger.Checkpoint, members Positions, proof *ledger.EventProof) error {
 	if err := cmp.Or(source.CheckID(s.SourceID), s.CheckOmission(members, &proof.Event)); err != nil {

@@ -36,8 +36,8 @@ func newVerdictCommand() *cobra.Command {
 	var flags verdictFlags
 	command := &cobra.Command{
 		Use:   "verdict (--wallet ADDRESS | --wallets FILE)",
-		Short: "Judge a wallet, or a book of wallets, under a policy; exit 0 only for CLEAN",
-		Long: `Judge a wallet, or a book of wallets, under a policy.
+		Short: "Evaluate a wallet, or a book of wallets, under a policy; exit 0 only for CLEAN",
+		Long: `Evaluate a wallet, or a book of wallets, under a policy.
 
 The exit code is 0 for CLEAN, 2 for EVENTS_FOUND, 3 for PENDING, 4 for UNKNOWN and 1 for an error.
 A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is CLEAN.`,

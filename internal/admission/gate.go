@@ -119,7 +119,7 @@ func (g *Gate) grow(admitted *ticket, bufferBytes int) error {
 	return nil
 }
 
-// adjust changes the charge by byteCount, which may be negative. It reports whether the budget had room for an
+// adjust changes the charge by byteCount, which may be negative. It reports whether the budget had capacity for an
 // increase, after evicting stalled requests.
 func (g *Gate) adjust(admitted *ticket, byteCount int) (hadCapacity bool) {
 	g.mutex.Lock()

@@ -29,18 +29,18 @@ type result struct {
 	kind bcrv1.VerdictKind
 }
 
-func nameKind(kind bcrv1.VerdictKind) string {
+func formatKind(kind bcrv1.VerdictKind) string {
 	if kind == Invalid {
 		return "INVALID"
 	}
-	return display.NameVerdict(kind)
+	return display.FormatVerdictKind(kind)
 }
 
 func newResult(line int, commitIndex uint64, verdict *bcrv1.Verdict) result {
 	row := result{
 		Line:        line,
 		Wallet:      verdict.GetWallet(),
-		Verdict:     nameKind(verdict.GetKind()),
+		Verdict:     formatKind(verdict.GetKind()),
 		CommitIndex: strconv.FormatUint(commitIndex, 10),
 		kind:        verdict.GetKind(),
 	}

@@ -33,7 +33,7 @@ type Summary map[bcrv1.VerdictKind]int
 func (s Summary) String() string {
 	var counts []string
 	for _, kind := range slices.Sorted(maps.Keys(s)) {
-		counts = append(counts, fmt.Sprintf("%d %s", s[kind], nameKind(kind)))
+		counts = append(counts, fmt.Sprintf("%d %s", s[kind], formatKind(kind)))
 	}
 	return strings.Join(counts, ", ")
 }
@@ -61,7 +61,7 @@ type Underwriter struct {
 }
 
 // WriteVerdicts writes one result for each entry, in order. Batches are requested concurrently, and each is
-// judged at its own commit index.
+// evaluated at its own commit index.
 func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output io.Writer) (Summary, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxBatchesInFlight)
@@ -127,7 +127,7 @@ func (u Underwriter) fetchResults(ctx context.Context, entries []Entry) ([]resul
 	results := make([]result, len(entries))
 	for i, entry := range entries {
 		if entry.Err != nil {
-			results[i] = result{Line: entry.Line, Verdict: nameKind(Invalid), Detail: entry.Err.Error()}
+			results[i] = result{Line: entry.Line, Verdict: formatKind(Invalid), Detail: entry.Err.Error()}
 			continue
 		}
 		results[i], verdicts = newResult(entry.Line, response.GetCommitIndex(), verdicts[0]), verdicts[1:]

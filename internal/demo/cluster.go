@@ -17,7 +17,7 @@ import (
 const liquidationHeight = 12_345
 
 var (
-	honestWallet     = common.HexToAddress("0x1111111111111111111111111111111111111111")
+	cleanWallet      = common.HexToAddress("0x1111111111111111111111111111111111111111")
 	liquidatedWallet = common.HexToAddress("0x2222222222222222222222222222222222222222")
 	busyWallet       = common.HexToAddress("0x3333333333333333333333333333333333333333")
 

@@ -57,7 +57,7 @@ func Run(ctx context.Context, binary string, output io.Writer) (err error) {
 	}
 	defer func() { err = errors.Join(err, d.cluster.Close()) }()
 	for _, step := range []func(context.Context) error{
-		d.connect, d.sealClaims, d.killLeader, d.checkFalseClaim, d.checkHonestClaim, d.checkLargeClaim, d.checkSupply,
+		d.connect, d.sealClaims, d.killLeader, d.checkFalseClaim, d.checkCompleteClaim, d.checkLargeClaim, d.checkSupply,
 	} {
 		if err := step(ctx); err != nil {
 			return err
@@ -102,7 +102,7 @@ func (d *demo) sealClaims(ctx context.Context) error {
 		filter      *claim.Filter
 		description string
 	}{
-		{honestWallet, d.policy.Filter, `An honest borrower claims "never liquidated"`},
+		{cleanWallet, d.policy.Filter, `An honest borrower claims "never liquidated"`},
 		{busyWallet, repayments, "A borrower claims a history of 10,000 repayments"},
 		{liquidatedWallet, d.policy.Filter, `A borrower hides a liquidation and claims "never liquidated"`},
 	} {
@@ -161,17 +161,17 @@ func (d *demo) checkFalseClaim(ctx context.Context) error {
 	return nil
 }
 
-func (d *demo) checkHonestClaim(ctx context.Context) error {
-	settlement, err := d.waitForStatus(ctx, honestWallet, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
+func (d *demo) checkCompleteClaim(ctx context.Context) error {
+	settlement, err := d.waitForStatus(ctx, cleanWallet, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
 	if err != nil {
 		return err
 	}
 	d.printf("The honest claim is FINAL. Its bond of %d is returned.", settlement.GetReturnedAmount())
-	verdict, err := d.readVerdict(ctx, honestWallet, bcrv1.VerdictKind_VERDICT_KIND_CLEAN)
+	verdict, err := d.readVerdict(ctx, cleanWallet, bcrv1.VerdictKind_VERDICT_KIND_CLEAN)
 	if err != nil {
 		return err
 	}
-	d.printf("Verdict for %s: CLEAN from height %d through %d.", honestWallet, verdict.GetCoverage().GetFromHeight(), verdict.GetCoverage().GetThroughHeight())
+	d.printf("Verdict for %s: CLEAN from height %d through %d.", cleanWallet, verdict.GetCoverage().GetFromHeight(), verdict.GetCoverage().GetThroughHeight())
 	return nil
 }
 

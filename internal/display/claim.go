@@ -19,7 +19,7 @@ func ParseClaimStatus(name string) (bcrv1.ClaimStatus, error) {
 	return bcrv1.ClaimStatus(status), nil
 }
 
-func nameStatus(status bcrv1.ClaimStatus) string {
+func formatStatus(status bcrv1.ClaimStatus) string {
 	return strings.TrimPrefix(status.String(), claimStatusPrefix)
 }
 
@@ -50,13 +50,13 @@ func FormatClaims(claims ...*bcrv1.SealedClaim) string {
 func (t *table) addStatement(statement *bcrv1.Claim) {
 	scope := statement.GetScope()
 	t.addRow("Wallet\t%s", cmp.Or(scope.GetSubject(), "any"))
-	t.addRow("Filter\t%s", nameFilter(scope.GetFilter()))
+	t.addRow("Filter\t%s", formatFilter(scope.GetFilter()))
 	t.addRow("Members\t%d", statement.GetMemberCount())
 	t.addRow("Heights\t%s", formatHeights(scope))
 }
 
 func describeStatus(sealed *bcrv1.SealedClaim) string {
-	name := nameStatus(sealed.GetStatus())
+	name := formatStatus(sealed.GetStatus())
 	switch {
 	case sealed.GetAwaitingSweep():
 		return fmt.Sprintf("%s, awaiting the sweep of %s", name, strings.Join(sealed.GetLaggingWatchers(), ", "))
@@ -83,8 +83,8 @@ func FormatClaimList(list *bcrv1.ListClaimsResponse) string {
 	rows := table{"SEQUENCE\tSTATUS\tWALLET\tFILTER\tHEIGHTS\tMEMBERS\tBOND"}
 	for _, sealed := range list.GetClaims() {
 		statement, scope := sealed.GetClaim(), sealed.GetClaim().GetScope()
-		rows.addRow("%d\t%s\t%s\t%s\t%s\t%d\t%d", sealed.GetSequence(), nameStatus(sealed.GetStatus()), cmp.Or(scope.GetSubject(), "any"),
-			nameFilter(scope.GetFilter()), formatHeights(scope), statement.GetMemberCount(), statement.GetBond())
+		rows.addRow("%d\t%s\t%s\t%s\t%s\t%d\t%d", sealed.GetSequence(), formatStatus(sealed.GetStatus()), cmp.Or(scope.GetSubject(), "any"),
+			formatFilter(scope.GetFilter()), formatHeights(scope), statement.GetMemberCount(), statement.GetBond())
 	}
 	if list.GetNextSequence() != 0 {
 		rows.addRow("For more, add --from-sequence %d.", list.GetNextSequence())
@@ -101,7 +101,7 @@ func FormatMembers(page *bcrv1.ListMembersResponse, offset uint32) string {
 	for i, member := range page.GetMembers() {
 		position := member.GetPosition()
 		rows.addRow("%d\t%d\t%d\t%d\t%s\t%s", int(offset)+i, position.GetHeight(), position.GetTxIndex(), position.GetLogIndex(),
-			member.GetContract(), nameEvent(member))
+			member.GetContract(), formatEventName(member))
 	}
 	return rows.String()
 }

@@ -42,10 +42,10 @@ func FormatSupply(supply *bcrv1.GetSupplyResponse) string {
 
 // FormatEvent names an event and its position in one line.
 func FormatEvent(event *bcrv1.Event) string {
-	return fmt.Sprintf("%s at %s", nameEvent(event), ledger.PositionFromProto(event.GetPosition()))
+	return fmt.Sprintf("%s at %s", formatEventName(event), ledger.PositionFromProto(event.GetPosition()))
 }
 
-func nameEvent(event *bcrv1.Event) string {
+func formatEventName(event *bcrv1.Event) string {
 	if len(event.GetTopics()) == 0 {
 		return "anonymous event"
 	}

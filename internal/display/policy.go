@@ -7,9 +7,9 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// nameFilter returns the name of the built-in policy with these canonical clauses, or else their term count.
+// formatFilter returns the name of the built-in policy with these canonical clauses, or else their term count.
 // It returns "" for an absent filter.
-func nameFilter(message *bcrv1.Filter) string {
+func formatFilter(message *bcrv1.Filter) string {
 	if message == nil {
 		return ""
 	}

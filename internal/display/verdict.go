@@ -14,8 +14,8 @@ const maxListedItems = 5
 // FrozenNotice explains a verdict from a frozen registry.
 const FrozenNotice = "the registry is frozen by conflicting checkpoints, so no coverage counts"
 
-// NameVerdict returns a verdict's name, such as CLEAN.
-func NameVerdict(kind bcrv1.VerdictKind) string {
+// FormatVerdictKind returns a verdict's name, such as CLEAN.
+func FormatVerdictKind(kind bcrv1.VerdictKind) string {
 	return strings.TrimPrefix(bcrv1.VerdictKind_name[int32(kind)], "VERDICT_KIND_")
 }
 
@@ -23,7 +23,7 @@ func NameVerdict(kind bcrv1.VerdictKind) string {
 func FormatVerdict(response *bcrv1.GetVerdictResponse, policyName string) string {
 	verdict := response.GetVerdict()
 	var rows table
-	rows.addRow("Verdict\t%s", NameVerdict(verdict.GetKind()))
+	rows.addRow("Verdict\t%s", FormatVerdictKind(verdict.GetKind()))
 	rows.addRow("Wallet\t%s", verdict.GetWallet())
 	rows.addRow("Policy\t%s", policyName)
 	if coverage := verdict.GetCoverage(); coverage != nil {
@@ -53,7 +53,7 @@ func FormatGap(gap *bcrv1.Gap) string {
 	for i, heights := range gap.GetRanges() {
 		ranges[i] = formatHeights(heights)
 	}
-	return fmt.Sprintf("heights %s for %s", joinItems(ranges, ", "), cmp.Or(nameFilter(gap.GetTerms()), "all terms"))
+	return fmt.Sprintf("heights %s for %s", joinItems(ranges, ", "), cmp.Or(formatFilter(gap.GetTerms()), "all terms"))
 }
 
 func joinItems(items []string, separator string) string {

@@ -28,7 +28,7 @@ type cluster struct {
 	// The remaining fields are zero for a cluster that the harness did not start.
 	local    *devnet.Cluster
 	injector *faults.Injector
-	watchers watcherFleet
+	watchers watcherGroup
 	cores    affinity.Assignment
 	// lacksSweepQuorum is set if fewer watchers run than the sweep threshold.
 	lacksSweepQuorum bool

@@ -54,7 +54,7 @@ func (c *cluster) injectFaults(ctx context.Context, config *workload.Workload) (
 	stall := faults.Record{Kind: faults.WatchersCutOff, End: time.Now().Add(config.Duration.Duration + stalledWindowCount*config.Window.Duration)}
 	watcherCtx, cancel := context.WithDeadline(ctx, stall.End)
 	defer cancel()
-	var disturbances errgroup.Group
+	var watcherFaults errgroup.Group
 	var pauseErr error
 	sweepingCount := min(countDesignatedWatchers(config), config.WatcherCount)
 	for index, process := range c.watchers.processes {
@@ -64,18 +64,18 @@ func (c *cluster) injectFaults(ctx context.Context, config *workload.Workload) (
 				sweepingCount--
 			}
 		}
-		disturbances.Go(func() error { return disturbWatcher(watcherCtx, c.local.Watchers[index], process.fault) })
+		watcherFaults.Go(func() error { return injectWatcherFault(watcherCtx, c.local.Watchers[index], process.fault) })
 	}
 	stall.Start = time.Now()
 	records, err := c.injector.Run(ctx, c.local, config.Duration.Duration)
 	if config.WatcherFaults.Stalled > 0 && sweepingCount < config.SweepThreshold {
 		records = append(records, stall)
 	}
-	return faultLog{records, c.lacksSweepQuorum}, errors.Join(err, pauseErr, disturbances.Wait())
+	return faultLog{records, c.lacksSweepQuorum}, errors.Join(err, pauseErr, watcherFaults.Wait())
 }
 
-// disturbWatcher keeps a fault in effect until ctx ends, and leaves the process running.
-func disturbWatcher(ctx context.Context, process *devnet.Process, fault watcherFault) error {
+// injectWatcherFault keeps a fault in effect until ctx ends, and leaves the process running.
+func injectWatcherFault(ctx context.Context, process *devnet.Process, fault watcherFault) error {
 	interrupt, restore := process.Pause, process.Resume
 	switch fault {
 	case noWatcherFault, lossyIndexWatcher:

@@ -37,9 +37,9 @@ const (
 	lossyIndexWatcher
 )
 
-// watcherFleet spreads the workload's watchers over devnet's watcher processes. Each process hosts the watcher of
+// watcherGroup spreads the workload's watchers over devnet's watcher processes. Each process hosts the watcher of
 // its own key and its share of the others. The faulty processes come first, so they include the designated ones.
-type watcherFleet struct {
+type watcherGroup struct {
 	processes  []watcherProcess
 	lossyIndex *httptest.Server
 }
@@ -54,14 +54,14 @@ func countDesignatedWatchers(config *workload.Workload) int {
 	return max(defaultDesignatedCount, config.SweepThreshold)
 }
 
-func (f *watcherFleet) configure(config *workload.Workload, sourceDirectory string) error {
+func (g *watcherGroup) configure(config *workload.Workload, sourceDirectory string) error {
 	processCount := min(config.WatcherCount, max(cmp.Or(config.WatcherProcessCount, config.WatcherCount), countDesignatedWatchers(config)))
 	healthyCount := processCount - config.WatcherFaults.Count()
 	if healthyCount < 0 {
 		return fmt.Errorf("watcher_faults names %d processes, but only %d host watchers", config.WatcherFaults.Count(), processCount)
 	}
 	if config.WatcherFaults.LossyIndex > 0 {
-		f.lossyIndex = httptest.NewUnstartedServer(nil)
+		g.lossyIndex = httptest.NewUnstartedServer(nil)
 	}
 	addresses, err := devnet.FindFreeAddresses(processCount)
 	if err != nil {
@@ -76,23 +76,23 @@ func (f *watcherFleet) configure(config *workload.Workload, sourceDirectory stri
 	) {
 		indexLocation := filepath.Join(sourceDirectory, "index")
 		if fault == lossyIndexWatcher {
-			indexLocation = "http://" + f.lossyIndex.Listener.Addr().String()
+			indexLocation = "http://" + g.lossyIndex.Listener.Addr().String()
 		}
-		f.processes = append(f.processes, watcherProcess{
+		g.processes = append(g.processes, watcherProcess{
 			endpoint: endpoint{name: fmt.Sprintf("watcher-%d", index+1), url: "http://" + addresses[index]},
 			args:     []string{"--listen", addresses[index], "--index", indexLocation},
 			fault:    fault,
 		})
 	}
 	for number := processCount; number < config.WatcherCount; number++ {
-		host := &f.processes[number%processCount]
+		host := &g.processes[number%processCount]
 		host.args = append(host.args, "--payee", ledger.FormatAddress(load.DerivePayee("watcher", number)))
 	}
 	return nil
 }
 
-func (f *watcherFleet) editCommand(processName string, command *exec.Cmd) {
-	for _, process := range f.processes {
+func (g *watcherGroup) editCommand(processName string, command *exec.Cmd) {
+	for _, process := range g.processes {
 		if process.name == processName {
 			command.Args = append(command.Args, process.args...)
 		}
@@ -113,17 +113,17 @@ func (c *cluster) waitForWatchers(ctx context.Context) error {
 	return nil
 }
 
-func (f *watcherFleet) serveLossyIndex(sourceURL string) {
-	if f.lossyIndex != nil {
+func (g *watcherGroup) serveLossyIndex(sourceURL string) {
+	if g.lossyIndex != nil {
 		correct := bcrv1connect.NewIndexServiceClient(http.DefaultClient, sourceURL, client.WithDefaults())
-		_, f.lossyIndex.Config.Handler = bcrv1connect.NewIndexServiceHandler(lossyIndex{correct: correct})
-		f.lossyIndex.Start()
+		_, g.lossyIndex.Config.Handler = bcrv1connect.NewIndexServiceHandler(lossyIndex{correct: correct})
+		g.lossyIndex.Start()
 	}
 }
 
-func (f *watcherFleet) close() {
-	if f.lossyIndex != nil {
-		f.lossyIndex.Close()
+func (g *watcherGroup) close() {
+	if g.lossyIndex != nil {
+		g.lossyIndex.Close()
 	}
 }
 

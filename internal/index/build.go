@@ -84,7 +84,7 @@ func (w *Writer) Build(ctx context.Context, throughHeight uint64, scan ScanFunc,
 	return w.compact(ctx, selectByRatio, workerCount, onProgress)
 }
 
-// CheckFreeDisk returns an error unless there is room to build the writer's shard of a source with eventCount events.
+// CheckFreeDisk returns an error unless there is enough free disk to build the writer's shard of a source with eventCount events.
 func (w *Writer) CheckFreeDisk(eventCount uint64) error {
 	return CheckFreeDisk(w.directory, EstimateBuildBytes(eventCount/uint64(w.config.Shard.Count)))
 }

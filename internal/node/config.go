@@ -19,7 +19,7 @@ const (
 	defaultUploadMemoryBytes = 256 << 20
 	minUploadMemoryBytes     = 1 << 20
 	defaultInlineBodyBytes   = 4 << 10
-	// maxInlineBodyBytes leaves room in a command for the rest of the seal record.
+	// maxInlineBodyBytes reserves space in a command for the rest of the seal record.
 	maxInlineBodyBytes = replica.MaxCommandBytes / 2
 )
 

@@ -126,13 +126,13 @@ func TestConflictFreezesTheRegistryUntilTheOperatorUnfreezesIt(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	refutation := cluster.sealFalseClaim(longWindowMs)
-	honest := getChain().SignCheckpoint(externalHistory.eventCount)
-	forked := ledger.SignedCheckpoint{Checkpoint: honest.Checkpoint}
+	canonical := getChain().SignCheckpoint(externalHistory.eventCount)
+	forked := ledger.SignedCheckpoint{Checkpoint: canonical.Checkpoint}
 	forked.HeaderHash[0] ^= 1
 	for _, key := range getChain().Keys {
 		forked.Attestations = append(forked.Attestations, forked.Sign(key))
 	}
-	_, err := cluster.client.SubmitConflict(t.Context(), &bcrv1.SubmitConflictRequest{First: honest.ToProto(), Second: forked.ToProto()})
+	_, err := cluster.client.SubmitConflict(t.Context(), &bcrv1.SubmitConflictRequest{First: canonical.ToProto(), Second: forked.ToProto()})
 	require.NoError(t, err)
 	request, _ := cluster.draftClaim(emptyHistory).sign()
 	_, err = cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request)

@@ -46,9 +46,9 @@ func TestMembersAndAbsenceProofsAreServedByEveryReplica(t *testing.T) {
 func TestVerdictsFollowSettlementAndEvidence(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	honest := cluster.draftClaim(emptyHistory)
-	honest.ThroughHeight, honest.WindowMs = inlineHistory.eventCount, minWindowMs
-	cluster.sealClaim(honest)
+	complete := cluster.draftClaim(emptyHistory)
+	complete.ThroughHeight, complete.WindowMs = inlineHistory.eventCount, minWindowMs
+	cluster.sealClaim(complete)
 	unrefuted := cluster.sealFalseClaim(minWindowMs)
 	cluster.waitUntil(func() bool { return cluster.getRegistry().GetOpenClaimCount() == 0 })
 	_, err := cluster.client.Refute(t.Context(), unrefuted)
@@ -56,7 +56,7 @@ func TestVerdictsFollowSettlementAndEvidence(t *testing.T) {
 	_, err = cluster.client.SubmitEvidence(t.Context(), &bcrv1.SubmitEvidenceRequest{ClaimId: unrefuted.GetClaimId(), Proof: unrefuted.GetProof()})
 	require.NoError(t, err)
 
-	policy := &bcrv1.Policy{Filter: testFilter.ToProto(), Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: honest.ThroughHeight}}
+	policy := &bcrv1.Policy{Filter: testFilter.ToProto(), Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: complete.ThroughHeight}}
 	wallets := []string{emptyHistory.wallet.Hex(), inlineHistory.wallet.Hex(), externalHistory.wallet.Hex()}
 	batch, err := cluster.client.BatchGetVerdicts(t.Context(), &bcrv1.BatchGetVerdictsRequest{Wallets: wallets, Policy: policy})
 	require.NoError(t, err)
@@ -74,13 +74,13 @@ func TestReplicaWithoutAQuorumServesOnlyWeakReads(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	sealed := cluster.sealClaim(cluster.draftClaim(inlineHistory))
-	survivor := cluster.GetReplica(1).Client
+	minorityReplica := cluster.GetReplica(1).Client
 	readClaim := func(consistency *bcrv1.Consistency) error {
-		_, err := survivor.GetClaim(t.Context(), &bcrv1.GetClaimRequest{Consistency: consistency, Sequence: 1})
+		_, err := minorityReplica.GetClaim(t.Context(), &bcrv1.GetClaimRequest{Consistency: consistency, Sequence: 1})
 		return err
 	}
 	require.NoError(t, readClaim(nil))
-	stream, err := survivor.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{})
+	stream, err := minorityReplica.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{})
 	require.NoError(t, err)
 	defer stream.Close()
 	for _, replica := range cluster.ListReplicas()[2:] {
@@ -92,7 +92,7 @@ func TestReplicaWithoutAQuorumServesOnlyWeakReads(t *testing.T) {
 	}
 	requireReason(t, apierror.NoQuorum, apierror.FromConnect(stream.Err()))
 	request, _ := cluster.draftClaim(emptyHistory).sign()
-	_, err = survivor.SubmitClaim(t.Context(), request)
+	_, err = minorityReplica.SubmitClaim(t.Context(), request)
 	requireReason(t, apierror.NoQuorum, err)
 	requireReason(t, apierror.NoQuorum, readClaim(nil))
 	require.NoError(t, readClaim(&bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}}))

@@ -16,7 +16,7 @@ import (
 type Result struct {
 	// Err is the refusal, or nil.
 	Err *apierror.Error
-	// CommitIndex is the index at which the command was judged. For the retry of a claim, a transfer or a
+	// CommitIndex is the index at which the command was evaluated. For the retry of a claim, a transfer or a
 	// refutation, that is the index of the first attempt.
 	CommitIndex uint64
 	// Sequence is set for a seal.
@@ -78,7 +78,7 @@ func (s *Store) applyBatch(current *state, entries []statemachine.Entry, results
 	return txn.commit()
 }
 
-// Simulate judges command against v without writing, and reports whether applying it would change the state.
+// Simulate evaluates command against v without writing, and reports whether applying it would change the state.
 // It lets a replica refuse invalid and duplicate commands before they reach the log. It is not meant for seals.
 func (v *View) Simulate(command []byte) (result Result, changes bool, err error) {
 	txn := &transaction{reader: v.reader, cache: newWriterCache(v.CommitIndex())}

@@ -63,9 +63,9 @@ func TestRotationReplacesTheAttestorSet(t *testing.T) {
 
 func TestConflictNeedsTwoDifferentCheckpointsAtOneHeight(t *testing.T) {
 	state := newRegistry(t)
-	honest := state.Chain.SignCheckpoint(15)
-	requireRefusal(t, apierror.InvalidArgument, state.Apply(registry.EncodeConflict(honest, honest)))
-	requireRefusal(t, apierror.InvalidArgument, state.Apply(registry.EncodeConflict(honest, state.SignFork(16))))
+	canonical := state.Chain.SignCheckpoint(15)
+	requireRefusal(t, apierror.InvalidArgument, state.Apply(registry.EncodeConflict(canonical, canonical)))
+	requireRefusal(t, apierror.InvalidArgument, state.Apply(registry.EncodeConflict(canonical, state.SignFork(16))))
 	require.False(t, state.View().IsFrozen())
 }
 

@@ -150,7 +150,7 @@ func (t *transaction) skipSettledClaims() error {
 	return err
 }
 
-// resetQueue returns every open claim to the first stage, to be judged under new watermarks or window starts.
+// resetQueue returns every open claim to the first stage, to be evaluated under new watermarks or window starts.
 func (t *transaction) resetQueue() {
 	t.clearTable(deadlineTable)
 	t.counters.QueuedCount = t.counters.SettledCount

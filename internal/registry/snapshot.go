@@ -26,7 +26,7 @@ import (
 const (
 	frameHeaderSize  = 8
 	targetFrameBytes = 256 << 10
-	// maxFrameBytes leaves room for the largest value, which one command must carry.
+	// maxFrameBytes allows for the largest value, which one command must carry.
 	maxFrameBytes    = 32 << 20
 	targetTableBytes = 64 << 20
 )

@@ -26,7 +26,7 @@ import (
 const (
 	// DefaultElectionTimeout suits round trips of up to about 100 ms.
 	DefaultElectionTimeout = 400 * time.Millisecond
-	// MinElectionTimeout leaves room for several heartbeats at the resolution of the timer.
+	// MinElectionTimeout allows for several heartbeats at the resolution of the timer.
 	MinElectionTimeout = 10 * core.TimerInterval
 	// MaxCommandBytes bounds one command.
 	MaxCommandBytes = 4 << 20

@@ -132,7 +132,7 @@ func (s *Server) simulate(ctx context.Context, write unbondedWrite) (result regi
 	return result, changesState, err
 }
 
-// tagError returns err with the commit index of the view that it was judged in.
+// tagError returns err with the commit index of the view that it was evaluated in.
 func tagError(err error, commitIndex uint64) error {
 	if err == nil {
 		return nil

@@ -15,7 +15,7 @@ type envelope struct {
 	message *pb.Message
 }
 
-// network is harsher than TCP: a message can outlive both its sender and its receiver, and reach the next run.
+// network gives fewer guarantees than TCP: a message can outlive both its sender and its receiver, and reach the next run.
 type network struct {
 	// getLatency returns the least one-way delay.
 	getLatency func(direction) time.Duration

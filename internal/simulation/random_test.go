@@ -111,30 +111,30 @@ func runRandomFaults(t *testing.T, seed uint64) *faultInjector {
 }
 
 func (f *faultInjector) injectFault() {
-	victim := drawElement(&f.scheduler, f.hosts...)
+	target := drawElement(&f.scheduler, f.hosts...)
 	if leader := f.findLeader(); leader != nil && f.drawChance(0.3) {
-		victim = leader
+		target = leader
 	}
-	group := f.drawGroup(victim)
-	victims := drawElement(&f.scheduler, []*host{victim}, []*host{victim}, []*host{victim}, group)
+	group := f.drawGroup(target)
+	targets := drawElement(&f.scheduler, []*host{target}, []*host{target}, []*host{target}, group)
 	duration := f.drawDuration(drawElement(&f.scheduler, 50*time.Millisecond, time.Second, maxFaultDuration))
 	switch kind := f.random.IntN(24); {
 	case kind < 7:
-		f.impairHosts(victims, duration)
+		f.impairHosts(targets, duration)
 	case kind < 8:
 		f.impairHosts(f.hosts, duration)
 	case kind < 11:
-		f.impairNetwork(victims, duration)
+		f.impairNetwork(targets, duration)
 	case kind < 13:
 		for _, copied := range group {
 			f.backups[copied] = copied.disk.copySynced()
 		}
 	case kind < 16:
-		f.replaceDisk(victim)
+		f.replaceDisk(target)
 	case kind < 20:
-		f.loseRecentWrites(victim, group)
+		f.loseRecentWrites(target, group)
 	default:
-		f.changeMember(victim)
+		f.changeMember(target)
 	}
 }
 
@@ -143,16 +143,16 @@ func (f *faultInjector) drawGroup(last *host) []*host {
 	return append(slices.DeleteFunc(f.listHostsExcept(last), func(*host) bool { return f.drawChance(0.5) }), last)
 }
 
-// loseRecentWrites makes victim forget what only its side of a partition knows, and then partitions differently.
+// loseRecentWrites makes target forget what only its side of a partition knows, and then partitions differently.
 // Independent faults almost never line up in this way.
-func (f *faultInjector) loseRecentWrites(victim *host, side []*host) {
-	f.backups[victim] = victim.disk.copySynced()
+func (f *faultInjector) loseRecentWrites(target *host, side []*host) {
+	f.backups[target] = target.disk.copySynced()
 	f.healNetwork()
 	f.partition(side...)
 	f.runFor(f.drawDuration(300 * time.Millisecond))
-	f.replaceDisk(victim)
+	f.replaceDisk(target)
 	f.replaceDisk(side[0])
-	for _, isolated := range [][]*host{{cmp.Or(f.findLeader(), side[0])}, f.drawGroup(victim)} {
+	for _, isolated := range [][]*host{{cmp.Or(f.findLeader(), side[0])}, f.drawGroup(target)} {
 		f.healNetwork()
 		f.partition(isolated...)
 		f.runFor(f.drawDuration(drawElement(&f.scheduler, 100*time.Millisecond, 1500*time.Millisecond)))
@@ -160,26 +160,26 @@ func (f *faultInjector) loseRecentWrites(victim *host, side []*host) {
 	f.healNetwork()
 }
 
-func (f *faultInjector) impairHosts(victims []*host, duration time.Duration) {
+func (f *faultInjector) impairHosts(targets []*host, duration time.Duration) {
 	kind := drawElement(&f.scheduler, "kill", "power loss", "power loss", "pause", "stalled disk", "failing disk", "shedding")
-	for _, victim := range victims {
-		f.logger.Info("fault", "kind", kind, "replica", victim.id, "duration", duration)
+	for _, target := range targets {
+		f.logger.Info("fault", "kind", kind, "replica", target.id, "duration", duration)
 		switch until := f.now + duration; kind {
 		case "kill":
-			victim.kill()
+			target.kill()
 		case "power loss":
-			victim.cutPower()
+			target.cutPower()
 		case "pause":
-			victim.pausedUntil = max(victim.pausedUntil, until)
+			target.pausedUntil = max(target.pausedUntil, until)
 		case "stalled disk":
-			victim.diskStalledUntil = max(victim.diskStalledUntil, until)
+			target.diskStalledUntil = max(target.diskStalledUntil, until)
 		case "failing disk":
-			victim.diskFailingUntil = until
-			victim.failingOperation = drawElement(&f.scheduler, errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData, errorfs.OpRemove)
+			target.diskFailingUntil = until
+			target.failingOperation = drawElement(&f.scheduler, errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData, errorfs.OpRemove)
 		case "shedding":
-			victim.sheddingUntil = until
+			target.sheddingUntil = until
 		}
-		f.schedule(duration, victim.start)
+		f.schedule(duration, target.start)
 	}
 }
 
@@ -197,8 +197,8 @@ func (f *faultInjector) impairNetwork(side []*host, duration time.Duration) {
 	f.schedule(duration, f.healNetwork)
 }
 
-func (f *faultInjector) replaceDisk(victim *host) {
-	backup, hasBackup := f.backups[victim]
+func (f *faultInjector) replaceDisk(target *host) {
+	backup, hasBackup := f.backups[target]
 	isOld := hasBackup && f.drawChance(0.8)
 	membership := f.membership
 	voterCount := len(membership.GetVoters())
@@ -206,7 +206,7 @@ func (f *faultInjector) replaceDisk(victim *host) {
 		voterCount--
 	}
 	damagedCount := f.countDamagedHosts()
-	if _, isMember := membership.FindMember(victim.id); !isMember || len(f.entries) == 0 ||
+	if _, isMember := membership.FindMember(target.id); !isMember || len(f.entries) == 0 ||
 		damagedCount >= (voterCount-1)/2 || (damagedCount > 0 && (isOld || f.hasOldDisk)) {
 		return
 	}
@@ -216,14 +216,14 @@ func (f *faultInjector) replaceDisk(victim *host) {
 	part := drawElement(&f.scheduler, "log and state", "log and state", "log", "state")
 	switch part {
 	case "log":
-		backup.state = victim.disk.state
+		backup.state = target.disk.state
 	case "state":
-		backup.log = victim.disk.log
+		backup.log = target.disk.log
 	}
-	f.logger.Info("fault", "kind", "replaced disk", "replica", victim.id, "is_old", isOld, "part", part)
-	f.damagedHosts, f.hasOldDisk = append(f.damagedHosts, victim), isOld
+	f.logger.Info("fault", "kind", "replaced disk", "replica", target.id, "is_old", isOld, "part", part)
+	f.damagedHosts, f.hasOldDisk = append(f.damagedHosts, target), isOld
 	f.replacedDiskCount++
-	victim.restartWithDisk(backup)
+	target.restartWithDisk(backup)
 }
 
 func (f *faultInjector) countDamagedHosts() int {
@@ -231,18 +231,18 @@ func (f *faultInjector) countDamagedHosts() int {
 	return len(f.damagedHosts)
 }
 
-func (f *faultInjector) changeMember(victim *host) {
+func (f *faultInjector) changeMember(target *host) {
 	proposer := drawElement(&f.scheduler, f.hosts...)
 	if !proposer.isReady() {
 		return
 	}
 	membership := proposer.getStatus().Membership
 	if f.drawChance(0.4) {
-		victim = f.hosts[len(f.hosts)-1]
+		target = f.hosts[len(f.hosts)-1]
 	}
-	member, isMember := membership.FindMember(victim.id)
+	member, isMember := membership.FindMember(target.id)
 	change := core.MembershipChange{
-		ExpectedIndex: membership.Index, Member: core.Member{ID: victim.id, Learner: !isMember}, Remove: isMember && !member.Learner,
+		ExpectedIndex: membership.Index, Member: core.Member{ID: target.id, Learner: !isMember}, Remove: isMember && !member.Learner,
 	}
 	if change.Remove {
 		if voterCount := len(membership.GetVoters()); voterCount <= minVoterCount || f.countDamagedHosts() > (voterCount-2)/2 {

@@ -40,21 +40,21 @@ func (c *cluster) addVoter(proposer *host) *host {
 func TestLeaderCannotCommitWithStaleAcknowledgement(t *testing.T) {
 	c := startCluster(t, 5)
 	leader, followers := c.getRoles()
-	victim, backup := followers[0], followers[0].disk.copySynced()
-	c.partition(leader, victim)
+	target, backup := followers[0], followers[0].disk.copySynced()
+	c.partition(leader, target)
 	write := c.proposeTransfer(leader)
 	c.runFor(20 * time.Millisecond) // The leader now counts two of the three copies that it needs.
 
 	c.healNetwork()
 	c.partition(leader)
-	victim.restartWithDisk(backup)
-	c.waitUntil("the victim has recovered", victim.hasStartedRaft)
+	target.restartWithDisk(backup)
+	c.waitUntil("the target has recovered", target.hasStartedRaft)
 	c.healNetwork()
 	c.partition(leader, followers[1]) // This follower would be the third copy, in a minority.
 
 	require.Error(t, c.waitForAnswer(write))
-	c.waitUntilReady(victim)
-	c.requireWrite(victim)
+	c.waitUntilReady(target)
+	c.requireWrite(target)
 }
 
 // startUnheardCampaign leaves hosts[0] a candidate that is one term ahead of every other replica. It returns that
@@ -82,8 +82,8 @@ func startUnheardCampaign(c *cluster) (term uint64, staleGrants []envelope) {
 
 func TestForgottenVoteCannotElectSecondLeader(t *testing.T) {
 	c := startCluster(t, 5)
-	candidate, victim, lateVoter := c.hosts[0], c.hosts[1], c.hosts[2]
-	backup := victim.disk.copySynced()
+	candidate, target, lateVoter := c.hosts[0], c.hosts[1], c.hosts[2]
+	backup := target.disk.copySynced()
 	term, _ := startUnheardCampaign(c)
 
 	var lateRequest envelope
@@ -95,19 +95,19 @@ func TestForgottenVoteCannotElectSecondLeader(t *testing.T) {
 			if sent.to == lateVoter.id {
 				lateRequest = sent
 			}
-			return sent.to != victim.id
+			return sent.to != target.id
 		case raftpb.MsgApp, raftpb.MsgHeartbeat:
 			return true // The replies would reveal the candidate's term to the old leader.
 		}
 		return false
 	}
-	c.waitUntil("the victim has voted", func() bool { return victim.getStatus().Term == term+1 })
+	c.waitUntil("the target has voted", func() bool { return target.getStatus().Term == term+1 })
 	c.runFor(10 * time.Millisecond)
 
-	// The victim forgets its vote and recovers from replicas that know nothing of the candidate's term.
+	// The target forgets its vote and recovers from replicas that know nothing of the candidate's term.
 	candidate.pausedUntil = c.now + 3*time.Second
-	victim.restartWithDisk(backup)
-	c.waitUntil("the victim has recovered", victim.hasStartedRaft)
+	target.restartWithDisk(backup)
+	c.waitUntil("the target has recovered", target.hasStartedRaft)
 	c.healNetwork()
 	c.partition(candidate, lateVoter)
 	c.deliver(lateRequest)
@@ -132,20 +132,20 @@ func TestPreVoteGrantsOfEarlierTermAreIgnored(t *testing.T) {
 func TestOldDiskRegainsCommittedEntryBeforeVoting(t *testing.T) {
 	c := startCluster(t, 5)
 	leader, followers := c.getRoles()
-	victim, holder, backup := followers[0], followers[1], followers[0].disk.copySynced()
-	c.partition(leader, victim, holder)
-	// The holder never learns that the entry is committed, so only the floor carries it to the victim.
+	target, holder, backup := followers[0], followers[1], followers[0].disk.copySynced()
+	c.partition(leader, target, holder)
+	// The holder never learns that the entry is committed, so only the floor carries it to the target.
 	commitIndex := leader.getStatus().CommitIndex
 	c.intercept = func(sent envelope) bool { return decodeRaftMessage(t, sent).GetCommit() > commitIndex }
 	index := c.requireWrite(leader)
 
 	leader.cutPower()
 	c.healNetwork()
-	victim.restartWithDisk(backup)
-	c.waitUntil("the victim has recovered", victim.hasStartedRaft)
+	target.restartWithDisk(backup)
+	c.waitUntil("the target has recovered", target.hasStartedRaft)
 	holder.cutPower()
-	c.waitUntilReady(victim)
-	require.Greater(t, c.requireWrite(victim), index)
+	c.waitUntilReady(target)
+	require.Greater(t, c.requireWrite(target), index)
 }
 
 func TestEmptyMajorityNeverStartsSecondCluster(t *testing.T) {
@@ -223,35 +223,35 @@ func TestVouchEndsWaitForUnreachableVoters(t *testing.T) {
 func TestWrongVouchLeadsBackToRecovery(t *testing.T) {
 	c := startCluster(t, 3)
 	_, followers := c.getRoles()
-	victim, backup := followers[0], followers[0].disk.copySynced()
-	c.requireWrite(victim)
+	target, backup := followers[0], followers[0].disk.copySynced()
+	c.requireWrite(target)
 	c.runFor(10 * time.Millisecond)
-	c.partition(victim)
-	victim.restartWithDisk(backup)
-	require.NoError(t, c.vouch(victim))
+	c.partition(target)
+	target.restartWithDisk(backup)
+	require.NoError(t, c.vouch(target))
 	c.healNetwork()
-	c.waitUntilReady(victim)
+	c.waitUntilReady(target)
 }
 
 func TestDiskWithOldMembershipRecovers(t *testing.T) {
 	c := startCluster(t, 3)
-	victim, backup := c.hosts[0], c.hosts[0].disk.copySynced()
+	target, backup := c.hosts[0], c.hosts[0].disk.copySynced()
 	for range 3 {
-		c.addVoter(victim)
+		c.addVoter(target)
 	}
 	c.runFor(time.Second)
 
 	// The other initial replicas cover the old membership, but not the current one.
 	c.partition(c.hosts[:3]...)
-	victim.restartWithDisk(backup)
+	target.restartWithDisk(backup)
 	c.runFor(5 * time.Second)
-	require.ErrorContains(t, victim.getStatus().Refusal, "[1 2 3 4 5 6]")
+	require.ErrorContains(t, target.getStatus().Refusal, "[1 2 3 4 5 6]")
 
 	// The current one suffices, although the old one can no longer be covered.
 	c.hosts[2].kill()
 	c.healNetwork()
-	victim.restartWithDisk(backup)
-	c.waitUntilReady(victim)
+	target.restartWithDisk(backup)
+	c.waitUntilReady(target)
 }
 
 func TestLearnerIsNotPromotedBeforeItHasCaughtUp(t *testing.T) {

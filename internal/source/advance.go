@@ -13,7 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// CheckFreeDisk fails if dataDirectory has no room for the headers and the index of a chain of this size. A
+// CheckFreeDisk fails if dataDirectory has too little free disk for the headers and the index of a chain of this size. A
 // directory whose first build has reached its signature needs none.
 func CheckFreeDisk(dataDirectory string, blockCount, eventCount uint64) error {
 	if _, err := os.Stat(filepath.Join(dataDirectory, signedStateFile)); err == nil {

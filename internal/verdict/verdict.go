@@ -105,7 +105,7 @@ func (e *Evaluator) Evaluate(view *registry.View, required *Policy, wallets ...c
 	for _, i := range order {
 		verdicts[i] = &bcrv1.Verdict{Wallet: ledger.FormatAddress(wallets[i]), Frozen: view.IsFrozen()}
 		run.selectWallet(wallets[i])
-		if err := run.judgeWallet(query, verdicts[i]); err != nil {
+		if err := run.evaluateWallet(query, verdicts[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -157,9 +157,9 @@ func (e *evaluation) selectWallet(wallet common.Address) {
 	e.spans, e.uncoveredHeight = e.spans[:0], e.policy.FirstHeight
 }
 
-// judgeWallet fills in verdict for the current wallet. A claim that holds a match has recorded it as a proven
+// evaluateWallet fills in verdict for the current wallet. A claim that holds a match has recorded it as a proven
 // event, so once no event is found, any claim that meets the policy is free of matches.
-func (e *evaluation) judgeWallet(query registry.EventQuery, verdict *bcrv1.Verdict) error {
+func (e *evaluation) evaluateWallet(query registry.EventQuery, verdict *bcrv1.Verdict) error {
 	proven, err := e.reader.FindEvent(query, e.policy.FirstHeight)
 	if err != nil {
 		return err

@@ -119,7 +119,7 @@ func TestRevokedLatestEventUncoversAnEarlierOne(t *testing.T) {
 	require.Zero(t, actual.GetEvent().GetPosition().GetHeight())
 }
 
-func TestSelfRefutationDoesNotBuryALiquidation(t *testing.T) {
+func TestSelfRefutationDoesNotHideALiquidation(t *testing.T) {
 	state := registrytest.New(t)
 	harmless := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic1}
 	state.AddBlocks(1, ledgertest.NewEvent(harmless, registrytest.Borrower), liquidation)

@@ -30,7 +30,7 @@ type IndexSet struct {
 type namedIndex struct {
 	index.Index
 	name string
-	// isFaulty is set once the index has lacked a proven event. Its surpluses are still pursued, because a
+	// isFaulty is set once the index has lacked a proven event. Its surpluses are still disputed, because a
 	// refutation proves itself, but it no longer shows a claim complete.
 	isFaulty atomic.Bool
 	isPaused atomic.Bool
@@ -57,15 +57,15 @@ type checkResult struct {
 	isComplete bool
 	// surplus is the largest excess of a count over the member count.
 	surplus uint64
-	// deficientIndex is not yet marked faulty, but counted fewer events than the claim has members.
-	deficientIndex *namedIndex
+	// undercountingIndex is not yet marked faulty, but counted fewer events than the claim has members.
+	undercountingIndex *namedIndex
 	// err is why an index could not check the claim.
 	err error
 }
 
 // isOutage reports whether the claim is unchecked for a reason that has nothing to do with the claim.
 func (r checkResult) isOutage() bool {
-	return r.deficientIndex == nil && apierror.ReasonOf(r.err) != apierror.RangeNotCovered
+	return r.undercountingIndex == nil && apierror.ReasonOf(r.err) != apierror.RangeNotCovered
 }
 
 var errFaultyIndex = errors.New("the index is faulty")
@@ -83,7 +83,7 @@ func (r *checkResult) addCount(source *namedIndex, count index.CountResult, seal
 	case source.isFaulty.Load():
 		r.err = errFaultyIndex
 	case count.Count < memberCount:
-		r.deficientIndex = source
+		r.undercountingIndex = source
 	case canPass:
 		r.isComplete = true
 	}

@@ -94,7 +94,7 @@ func (w *watcher) sweepBacklog(ctx context.Context) error {
 			case result.surplus > 0:
 				disputed := &dispute{watcher: w, task: w.backlog.split(current, current.claims[i]), sealed: current.claims[i], surplus: result.surplus}
 				w.group.Go(func() error { return disputed.resolve(ctx) })
-			case !result.isComplete || result.deficientIndex != nil:
+			case !result.isComplete || result.undercountingIndex != nil:
 				unchecked, failures = append(unchecked, current.claims[i]), append(failures, result)
 			}
 		}
@@ -123,11 +123,11 @@ func (w *watcher) requeueUnchecked(ctx context.Context, current *task, claims []
 		}
 		status := response.GetClaim().GetStatus()
 		if status == statusOpen {
-			w.distrustIndex(failure.deficientIndex, sealed)
+			w.markIndexFaulty(failure.undercountingIndex, sealed)
 			break
 		}
 		w.backlog.setStatus(sealed.Sequence, status)
-		if status == statusVoid || failure.deficientIndex != nil {
+		if status == statusVoid || failure.undercountingIndex != nil {
 			claims, failures = slices.Delete(claims, i, i+1), slices.Delete(failures, i, i+1)
 		} else {
 			i++
@@ -140,8 +140,8 @@ func (w *watcher) requeueUnchecked(ctx context.Context, current *task, claims []
 	return nil
 }
 
-// distrustIndex marks an index, unless it is nil, as faulty: it has fewer events than an open claim has members.
-func (w *watcher) distrustIndex(faulty *namedIndex, sealed sealedClaim) {
+// markIndexFaulty marks an index, unless it is nil, as faulty: it has fewer events than an open claim has members.
+func (w *watcher) markIndexFaulty(faulty *namedIndex, sealed sealedClaim) {
 	if faulty != nil && !faulty.isFaulty.Swap(true) {
 		w.metrics.indexFaults.Inc()
 		w.Logger.Error("the index lacks proven events and no longer passes claims; rebuild it and restart",

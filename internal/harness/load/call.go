@@ -89,7 +89,7 @@ func (d *Driver) chooseReplica(preferredIndex int) *replica {
 	return target
 }
 
-// sendWithRetries repeats attempt on successive replicas until the request is judged. It stops at the workload's
+// sendWithRetries repeats attempt on successive replicas until the request is evaluated. It stops at the workload's
 // retry timeout, or later if an attempt left the outcome unknown.
 func (d *Driver) sendWithRetries(ctx context.Context, replicaIndex int, scheduled time.Duration, attempt attemptFunc) history.Call {
 	deadline := scheduled + d.workload.RetryTimeout.Duration

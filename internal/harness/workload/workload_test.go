@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const shippedDirectory = "../../../workloads"
+const workloadDirectory = "../../../workloads"
 
 // loadOverSmoke loads content from the file custom.json, which is beside a copy of smoke.json.
 func loadOverSmoke(t *testing.T, content string) (*Workload, error) {
 	t.Helper()
 	directory := t.TempDir()
-	smoke, err := os.ReadFile(filepath.Join(shippedDirectory, "smoke.json"))
+	smoke, err := os.ReadFile(filepath.Join(workloadDirectory, "smoke.json"))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "smoke.json"), smoke, 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "custom.json"), []byte(content), 0o600))
@@ -23,7 +23,7 @@ func loadOverSmoke(t *testing.T, content string) (*Workload, error) {
 }
 
 func TestShippedWorkloadsAreValid(t *testing.T) {
-	paths, err := filepath.Glob(filepath.Join(shippedDirectory, "*.json"))
+	paths, err := filepath.Glob(filepath.Join(workloadDirectory, "*.json"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
@@ -61,7 +61,7 @@ func TestCyclicExtendsIsAnError(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	smoke, err := os.ReadFile(filepath.Join(shippedDirectory, "smoke.json"))
+	smoke, err := os.ReadFile(filepath.Join(workloadDirectory, "smoke.json"))
 	require.NoError(f, err)
 	f.Add(smoke)
 	f.Fuzz(func(t *testing.T, content []byte) {

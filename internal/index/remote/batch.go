@@ -16,7 +16,7 @@ const (
 	maxBatchScopes  = 4096
 	maxBatchFilters = 256
 	maxRequestBytes = 1 << 20
-	// maxBatchFilterBytes leaves room in a request for one more filter and for the scopes.
+	// maxBatchFilterBytes reserves space in a request for one more filter and for the scopes.
 	maxBatchFilterBytes = maxRequestBytes / 2
 )
 

@@ -106,7 +106,7 @@ func (c *Core) stepPeerMessage(message *raftpb.Message) {
 }
 
 // raiseTerm makes the running RawNode a follower in term, unless it has reached that term. A leader that is deposed
-// in this way has the best log and no rival, so it campaigns at once.
+// in this way has the best log and no competing candidate, so it campaigns at once.
 func (c *Core) raiseTerm(term uint64) {
 	if term <= c.election.term {
 		return

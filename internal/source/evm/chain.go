@@ -37,15 +37,15 @@ func HasChain(dataDirectory string) bool {
 	return err == nil
 }
 
-// quietLogger drops Pebble's informational messages.
-type quietLogger struct{ pebble.Logger }
+// errorOnlyLogger drops Pebble's informational messages.
+type errorOnlyLogger struct{ pebble.Logger }
 
-func (quietLogger) Infof(string, ...any) {}
+func (errorOnlyLogger) Infof(string, ...any) {}
 
 // OpenChain opens or creates the chain of a source data directory. With a nil endpoint, the chain grows only
 // by AppendBlocks.
 func OpenChain(dataDirectory string, firstHeight uint64, endpoint *Endpoint) (*Chain, error) {
-	database, err := pebble.Open(filepath.Join(dataDirectory, blocksDirectory), &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	database, err := pebble.Open(filepath.Join(dataDirectory, blocksDirectory), &pebble.Options{Logger: errorOnlyLogger{pebble.DefaultLogger}})
 	if err != nil {
 		return nil, err
 	}

@@ -186,7 +186,7 @@ type ErrorDetail struct {
 	Retryable bool                   `protobuf:"varint,2,opt,name=retryable,proto3" json:"retryable,omitempty"`
 	// Zero-based index of the member that caused the refusal.
 	MemberIndex *uint32 `protobuf:"varint,3,opt,name=member_index,json=memberIndex,proto3,oneof" json:"member_index,omitempty"`
-	// The commit index at which the request was judged, or 0.
+	// The commit index at which the request was evaluated, or 0.
 	CommitIndex uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The refusal is stored under the request's id, so every attempt gets it.
 	Stored        bool `protobuf:"varint,5,opt,name=stored,proto3" json:"stored,omitempty"`
