@@ -107,9 +107,25 @@ func newAddReplicaCommand(flags *clusterFlags) *cobra.Command {
 
 func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
 	return newReplicaCommand("remove ID", "Remove a replica once the others hold its bodies", func(command *cobra.Command, id uint64) error {
+		if _, err := flags.findMember(command.Context(), id); err != nil {
+			return err
+		}
 		return callAdmin(command, flags, fmt.Sprintf("Replica %d is removed", id),
 			bcrv1connect.AdminServiceClient.RemoveReplica, &bcrv1.RemoveReplicaRequest{ReplicaId: id})
 	})
+}
+
+func (f *clusterFlags) findMember(ctx context.Context, id uint64) (*bcrv1.ReplicaReport, error) {
+	status, err := f.fetchClusterStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, report := range status.GetReplicas() {
+		if report.GetReplicaId() == id {
+			return report, nil
+		}
+	}
+	return nil, fmt.Errorf("no replica reports %d as a member: see bcr cluster status", id)
 }
 
 func newTransferLeaderCommand(flags *clusterFlags) *cobra.Command {
@@ -121,18 +137,13 @@ func newTransferLeaderCommand(flags *clusterFlags) *cobra.Command {
 
 func newVouchCommand(flags *clusterFlags) *cobra.Command {
 	command := newReplicaCommand("vouch ID", "Declare that a waiting replica's disk is current", func(command *cobra.Command, id uint64) error {
-		status, err := flags.fetchClusterStatus(command.Context())
+		member, err := flags.findMember(command.Context(), id)
 		if err != nil {
 			return err
 		}
-		for _, report := range status.GetReplicas() {
-			if report.GetStatus().GetReplicaId() == id {
-				flags.registryURLs = []string{report.GetClientUrl()}
-				return callAdmin(command, flags, fmt.Sprintf("Replica %d starts from its own disk", id),
-					bcrv1connect.AdminServiceClient.Vouch, &bcrv1.VouchRequest{ReplicaId: id})
-			}
-		}
-		return fmt.Errorf("replica %d does not answer", id)
+		flags.registryURLs = []string{member.GetClientUrl()}
+		return callAdmin(command, flags, fmt.Sprintf("Replica %d starts from its own disk", id),
+			bcrv1connect.AdminServiceClient.Vouch, &bcrv1.VouchRequest{ReplicaId: id})
 	})
 	command.Long = command.Short + ", so that it starts although too few voters answer.\n" +
 		"Vouching for a disk that was restored from a copy can lose acknowledged writes."

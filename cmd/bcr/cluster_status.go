@@ -29,7 +29,7 @@ func newClusterStatusCommand(flags *clusterFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := printResult(command, status, formatClusterStatus(status)); err != nil {
+			if err := printResult(command, status, formatReplicas(status)+formatRegistry(status.GetRegistry())); err != nil {
 				return err
 			}
 			if !slices.ContainsFunc(status.GetReplicas(), func(report *bcrv1.ReplicaReport) bool { return report.GetStatus().GetReady() }) {
@@ -54,6 +54,9 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterSt
 	if err != nil {
 		return nil, err
 	}
+	newReplicaClient := func(url string) bcrv1connect.RegistryServiceClient {
+		return bcrv1connect.NewRegistryServiceClient(httpClient, url, client.WithDefaults())
+	}
 	reports := map[string]*bcrv1.ReplicaReport{}
 	fetchReports := func(urls []string) (ordered []*bcrv1.ReplicaReport) {
 		var group sync.WaitGroup
@@ -62,7 +65,7 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterSt
 				report := &bcrv1.ReplicaReport{ClientUrl: url}
 				reports[url] = report
 				group.Go(func() {
-					fillReport(ctx, report, bcrv1connect.NewRegistryServiceClient(httpClient, url, client.WithDefaults()))
+					fillReport(ctx, report, newReplicaClient(url))
 				})
 			}
 			ordered = append(ordered, reports[url])
@@ -73,15 +76,25 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterSt
 	configured := fetchReports(config.ReplicaURLs)
 	newest := slices.MaxFunc(configured, func(left, right *bcrv1.ReplicaReport) int {
 		return cmp.Compare(left.GetStatus().GetCommitIndex(), right.GetStatus().GetCommitIndex())
-	}).GetStatus()
-	var memberURLs []string
-	for _, member := range slices.Concat(newest.GetVoters(), newest.GetLearners()) {
-		memberURLs = append(memberURLs, member.GetClientUrl())
-	}
-	if len(memberURLs) == 0 {
+	})
+	members := slices.Concat(newest.GetStatus().GetVoters(), newest.GetStatus().GetLearners())
+	if len(members) == 0 {
 		return &bcrv1.ClusterStatus{Replicas: configured}, nil
 	}
-	return &bcrv1.ClusterStatus{Replicas: fetchReports(memberURLs)}, nil
+	var memberURLs []string
+	for _, member := range members {
+		memberURLs = append(memberURLs, member.GetClientUrl())
+	}
+	status := &bcrv1.ClusterStatus{Replicas: fetchReports(memberURLs)}
+	for i, member := range members {
+		status.Replicas[i].ReplicaId = member.GetId()
+	}
+	readCtx, cancel := context.WithTimeout(ctx, replicaStatusTimeout)
+	defer cancel()
+	stale := &bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}}
+	// The replica's report says why it cannot be read.
+	status.Registry, _ = newReplicaClient(newest.GetClientUrl()).GetRegistry(readCtx, &bcrv1.GetRegistryRequest{Consistency: stale})
+	return status, nil
 }
 
 func fillReport(ctx context.Context, report *bcrv1.ReplicaReport, replica bcrv1connect.RegistryServiceClient) {
@@ -93,14 +106,14 @@ func fillReport(ctx context.Context, report *bcrv1.ReplicaReport, replica bcrv1c
 	}
 }
 
-func formatClusterStatus(cluster *bcrv1.ClusterStatus) string {
+func formatReplicas(cluster *bcrv1.ClusterStatus) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprint(table, "ID\tURL\tROLE\tTERM\tCOMMIT INDEX\tCLOCK\tHEADERS\tMISSING BODIES\tSTATE")
 	for _, report := range cluster.GetReplicas() {
 		status := report.GetStatus()
 		if status == nil {
-			fmt.Fprintf(table, "\n-\t%s\t-\t-\t-\t-\t-\t-\t%s", report.GetClientUrl(), report.GetError())
+			fmt.Fprintf(table, "\n%d\t%s\t-\t-\t-\t-\t-\t-\t%s", report.GetReplicaId(), report.GetClientUrl(), report.GetError())
 			continue
 		}
 		fmt.Fprintf(table, "\n%d\t%s\t%s\t%d\t%d\t%v\t%d\t%d\t%s", status.GetReplicaId(), report.GetClientUrl(),
@@ -110,4 +123,24 @@ func formatClusterStatus(cluster *bcrv1.ClusterStatus) string {
 	}
 	table.Flush()
 	return text.String()
+}
+
+func formatRegistry(registry *bcrv1.GetRegistryResponse) string {
+	if registry == nil {
+		return ""
+	}
+	text := fmt.Sprintf("\n\nRegistry epoch %d: %d claims, %d open. ", registry.GetRegistryEpoch(), registry.GetClaimCount(), registry.GetOpenClaimCount())
+	if checkpoint := registry.GetCheckpoint(); checkpoint != nil {
+		text += fmt.Sprintf("Checkpoint at height %d, attestor epoch %d.", checkpoint.GetHeight(), checkpoint.GetAttestorEpoch())
+	} else {
+		text += "No checkpoint."
+	}
+	text += fmt.Sprintf("\nSweep threshold %d of %d.", registry.GetSweepThreshold(), len(registry.GetDesignatedWatchers()))
+	for _, watcher := range registry.GetDesignatedWatchers() {
+		text += fmt.Sprintf("\n  %s has swept through commit index %d", watcher.GetWatcher(), watcher.GetCommitIndex())
+	}
+	if registry.GetFrozen() {
+		text += "\nFROZEN by conflicting checkpoints: see bcr cluster unfreeze."
+	}
+	return text
 }

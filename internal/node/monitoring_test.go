@@ -58,7 +58,7 @@ func TestAlertsAndDocumentationNameRealMetrics(t *testing.T) {
 	cluster := devnettest.Start(t, devnet.Config{
 		WatcherCount: 1, WatcherArgs: []string{"--listen", watcherAddress}, SourceArgs: []string{"--blocks", "100"},
 	})
-	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md", "../../docs/watcher.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.EventuallyWithT(t, func(t *assert.CollectT) {

@@ -140,6 +140,7 @@ func TestConflictFreezesTheRegistryUntilTheOperatorUnfreezesIt(t *testing.T) {
 	_, err = cluster.GetReplica(1).Client.Refute(t.Context(), refutation)
 	requireReason(t, apierror.Frozen, err)
 
+	require.Contains(t, cluster.runCommand("status"), "FROZEN")
 	cluster.runCommand("unfreeze", "--last-good-height", 100, "--epoch", 2, "--threshold", 1, getChain().Attestors.ToProto().GetPublicKeys()[0])
 	settled, err := cluster.client.WaitForSettlement(t.Context(), refutation.GetClaimId())
 	require.NoError(t, err)

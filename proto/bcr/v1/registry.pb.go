@@ -2748,10 +2748,12 @@ func (x *GetReplicaStatusResponse) GetMissingBodyCount() uint64 {
 
 // ReplicaReport is one replica's status, or the reason why it gave none.
 type ReplicaReport struct {
-	state         protoimpl.MessageState    `protogen:"open.v1"`
-	ClientUrl     string                    `protobuf:"bytes,1,opt,name=client_url,json=clientUrl,proto3" json:"client_url,omitempty"`
-	Status        *GetReplicaStatusResponse `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	Error         string                    `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	state     protoimpl.MessageState    `protogen:"open.v1"`
+	ClientUrl string                    `protobuf:"bytes,1,opt,name=client_url,json=clientUrl,proto3" json:"client_url,omitempty"`
+	Status    *GetReplicaStatusResponse `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Error     string                    `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// 0 if no replica reported the membership.
+	ReplicaId     uint64 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2807,10 +2809,19 @@ func (x *ReplicaReport) GetError() string {
 	return ""
 }
 
+func (x *ReplicaReport) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
 // ClusterStatus is the output of `bcr cluster status --json`.
 type ClusterStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*ReplicaReport       `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*ReplicaReport       `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// A stale read from the most advanced replica; absent if that fails.
+	Registry      *GetRegistryResponse `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2848,6 +2859,13 @@ func (*ClusterStatus) Descriptor() ([]byte, []int) {
 func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetRegistry() *GetRegistryResponse {
+	if x != nil {
+		return x.Registry
 	}
 	return nil
 }
@@ -3365,14 +3383,17 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\bclock_ms\x18\n" +
 	" \x01(\x04R\aclockMs\x12!\n" +
 	"\fheader_count\x18\v \x01(\x04R\vheaderCount\x12,\n" +
-	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\"~\n" +
+	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\"\x9d\x01\n" +
 	"\rReplicaReport\x12\x1d\n" +
 	"\n" +
 	"client_url\x18\x01 \x01(\tR\tclientUrl\x128\n" +
 	"\x06status\x18\x02 \x01(\v2 .bcr.v1.GetReplicaStatusResponseR\x06status\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"B\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x04 \x01(\x04R\treplicaId\"{\n" +
 	"\rClusterStatus\x121\n" +
-	"\breplicas\x18\x01 \x03(\v2\x15.bcr.v1.ReplicaReportR\breplicas\"n\n" +
+	"\breplicas\x18\x01 \x03(\v2\x15.bcr.v1.ReplicaReportR\breplicas\x127\n" +
+	"\bregistry\x18\x02 \x01(\v2\x1b.bcr.v1.GetRegistryResponseR\bregistry\"n\n" +
 	"\x16StreamDecisionsRequest\x12\"\n" +
 	"\x04from\x18\x01 \x01(\v2\x0e.bcr.v1.CursorR\x04from\x120\n" +
 	"\x14through_commit_index\x18\x02 \x01(\x04R\x12throughCommitIndex\"l\n" +
@@ -3564,58 +3585,59 @@ var file_bcr_v1_registry_proto_depIdxs = []int32{
 	69, // 44: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
 	44, // 45: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
 	45, // 46: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
-	70, // 47: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	71, // 48: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	50, // 49: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	2,  // 50: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	4,  // 51: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	6,  // 52: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	8,  // 53: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	10, // 54: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	12, // 55: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	14, // 56: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	16, // 57: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	18, // 58: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	21, // 59: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	23, // 60: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	25, // 61: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	27, // 62: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	29, // 63: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	33, // 64: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	35, // 65: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	37, // 66: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	39, // 67: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	41, // 68: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	43, // 69: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	47, // 70: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	49, // 71: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	3,  // 72: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	5,  // 73: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	7,  // 74: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	9,  // 75: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	11, // 76: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	13, // 77: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	15, // 78: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	17, // 79: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	20, // 80: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	22, // 81: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	24, // 82: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	26, // 83: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	28, // 84: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	32, // 85: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	34, // 86: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	36, // 87: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	38, // 88: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	40, // 89: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	42, // 90: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	44, // 91: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	48, // 92: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	51, // 93: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	72, // [72:94] is the sub-list for method output_type
-	50, // [50:72] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	20, // 47: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
+	70, // 48: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	71, // 49: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	50, // 50: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	2,  // 51: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	4,  // 52: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	6,  // 53: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	8,  // 54: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	10, // 55: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	12, // 56: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	14, // 57: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	16, // 58: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	18, // 59: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	21, // 60: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	23, // 61: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	25, // 62: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	27, // 63: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	29, // 64: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	33, // 65: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	35, // 66: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	37, // 67: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	39, // 68: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	41, // 69: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	43, // 70: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	47, // 71: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	49, // 72: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	3,  // 73: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	5,  // 74: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	7,  // 75: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	9,  // 76: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	11, // 77: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	13, // 78: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	15, // 79: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	17, // 80: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	20, // 81: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	22, // 82: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	24, // 83: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	26, // 84: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	28, // 85: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	32, // 86: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	34, // 87: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	36, // 88: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	38, // 89: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	40, // 90: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	42, // 91: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	44, // 92: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	48, // 93: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	51, // 94: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	73, // [73:95] is the sub-list for method output_type
+	51, // [51:73] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
