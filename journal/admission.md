@@ -1,0 +1,57 @@
+# Keeping refutations fast while a replica is overloaded
+
+A replica must refuse excess claims cheaply, and a refutation must not wait for the claims that it accepts. Unless noted,
+figures are from an otherwise idle 32-core AMD EPYC machine with five replicas of 4 cores, 8 s of load, and three
+alternating runs of each side.
+
+## Admission by bytes
+
+Verification time is proportional to the size of a request, so one budget in bytes bounds both memory and queueing
+time. I did not build a rate limit, because the right rate depends on the mix and the machine.
+
+Reserving `Content-Length` before reading lets a client that sends half a body hold the budget. A read timeout alone
+would have to be long for slow browsers and short against such clients, so a stalled request is evicted after 250 ms
+when another needs its bytes, and after 5 s otherwise.
+
+`BenchmarkMemoryUnderFlood` floods one replica (4 processors, `GOMEMLIMIT=1GiB`, busy machine) with each kind of request.
+It showed that bytes on the wire are not enough: 500 clients sending 260 KB filters of empty clauses were all admitted,
+and decoding them took every processor and 764 MiB. With large messages decoded on the bulk workers the peak is 373 MiB
+and the excess is refused. Writing the benchmark also showed that a page of claims and a batch of verdicts had no size
+limit.
+
+## Workers
+
+I first guessed that leaving one of four processors free of verification would be enough for refutations. It was not:
+reading uploads, TLS and body writes fill that processor. At `fb726c4`, with 800 claims of 10,000 members offered a second:
+
+| Workers for large claims | Million members/s | Refutation p50, ms | Refutation p99, ms |
+|---|---|---|---|
+| 3 of 4 | 3.36, 5.87, 6.49 | 111, 67, 62 | 546, 133, 125 |
+| 2 of 4 (chosen) | 5.06, 5.44, 5.62 | 17, 12, 11 | 52, 49, 45 |
+
+The host was contended during the first run of each. Two workers cost about a tenth of the bulk throughput. On the
+standard mix at 8,000 claims/s they lower the seal p99 from 392, 291, 313 ms to 230, 233, 166 ms, because an empty claim no longer
+waits behind three large ones. The same change halved the number of small claims admitted at once, which matters only at
+overload.
+
+## What counts as accepting refutations
+
+If any refused refutation stopped the clock, one connection could stop it. If none did, a full queue would consume the
+windows of false claims. So only a refusal or delay of a connection with at most 16 requests in progress counts.
+
+My first version took "the listener is serving" to mean that it was open. But at its connection limit a listener sheds
+clients before any handler runs, and the clock would have kept running. The replica now connects to itself five times a
+second. A host that fills the connection limit of a majority can thus stop the clock, which costs time and never an answer.
+
+## Connect
+
+I read `handler.go`, `envelope.go`, `buffer_pool.go` and the unary path of `protocol_connect.go` in connect-go v1.21.1.
+
+| What it does | Consequence |
+|---|---|
+| It reads and decodes the whole message before any interceptor runs. | Admission is HTTP middleware. An interceptor marks the end of decoding and the start of encoding. |
+| Past `WithReadMaxBytes` it reads and discards the rest of the body. | The gate refuses by `Content-Length` first. |
+| It decompresses up to that limit, whatever the size on the wire. | Compressed requests are disabled. |
+| Small and large messages share one pool of buffers, and decoding copies `bytes` fields out of them. | `proven_members` bypasses it: see [seal-pipeline.md](seal-pipeline.md). |
+| It answers an expired context itself, without an error detail. | A client takes any error without a detail for an unknown outcome. |
+| `Send` blocks while the client does not read, and has no timeout. | The gate wraps the response writer, and sets an expired write deadline on a stalled one. |
