@@ -19,8 +19,9 @@ import (
 //   - A duration has the syntax of policy files, which includes days and excludes negative values.
 //   - An empty value or argument is an error, so an unset shell variable never selects a default.
 func EnforceSyntax(root *cobra.Command) {
-	root.PersistentPreRunE = func(_ *cobra.Command, arguments []string) error {
-		if index := slices.Index(arguments, ""); index >= 0 {
+	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
+		// A shell passes an empty argument to request the completions of a new word.
+		if index := slices.Index(arguments, ""); index >= 0 && command.Name() != cobra.ShellCompRequestCmd {
 			return fmt.Errorf("argument %d is empty", index+1)
 		}
 		return nil

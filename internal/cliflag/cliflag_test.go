@@ -58,3 +58,15 @@ func TestUsageOmitsZeroDefaults(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, command.UsageString(), "default")
 }
+
+func TestShellCompletionAcceptsAnEmptyWord(t *testing.T) {
+	root := &cobra.Command{Use: "root"}
+	root.AddCommand(&cobra.Command{Use: "submit", Run: func(*cobra.Command, []string) {}})
+	cliflag.EnforceSyntax(root)
+	var output strings.Builder
+	root.SetOut(&output)
+	root.SetErr(&output)
+	root.SetArgs([]string{cobra.ShellCompNoDescRequestCmd, ""})
+	require.NoError(t, root.Execute())
+	require.Contains(t, output.String(), "submit")
+}
