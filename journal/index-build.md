@@ -1,0 +1,45 @@
+# Building the index
+
+The target is the headers and index of 40M blocks in 15 minutes, 16 GiB of memory and 45 GB of disk. Every run here shared
+the 32-core machine with other work and was made once, except the first row, so CPU time is the steadier figure.
+
+## Shape
+
+Each worker turns 8,192 blocks into a segment on the heap. About 2 GB of those are merged into a file, which is the unit of
+resumption. Every 8 files are merged again, and a last merge leaves one segment.
+
+Small segments repeat addresses and keys: 19 bytes an event at 20,000 blocks, 8.4 at 1M and 5.8 at 40M. The inputs and the
+output of the last merge exist together, so writing the smallest segments to disk would have needed over 70 GB, and skipping the
+middle merge about 46 GB (both computed from those sizes). With it, the peak is 39.7 GB.
+
+## Measurements
+
+| Version | Blocks | Wall | CPU | Peak resident | Load average |
+|---|---|---|---|---|---|
+| First (6f0db03), index only, two runs | 4M | 52 s, 56 s | 738 s, 703 s | 13.3, 12.5 GiB | 12 to 24 |
+| Cache-sized buckets, sorted records, overlapped writing, GC target 25% (6212ce9) | 4M | 42 s | 588 s | 10.1 GiB | 21 to 25 |
+| With key filters and a 3 GiB merge lookahead; headers included | 40M | 494 s | 7,237 s | 17.5 GiB | 48 |
+| Bounded merge memory (5b08e67) | 40M | 700 s | 7,586 s | 10.2 GiB | 83 |
+
+The changes of the second row were measured only together. The profiles show where the CPU time went:
+
+- Interning addresses in one large Go map took 93 to 107 s, nearly all cache misses. Scattering postings into 256 buckets and
+  interning within a bucket takes 36 s, plus about 31 s for the scatter.
+- Counting lists in arrays indexed by key id (3M keys for each worker) made merges take 216 s. Sorting each record's lists
+  takes them to 154 s.
+- Interning keys still takes 123 s, and is the next thing to fix.
+
+The first full build missed the memory target. Wrong guess: that memory would not grow with the chain once a batch was bounded.
+Three things in the merges did: the lookahead, input pages that workers read while the writer waited for one very busy address,
+and the buffers that each worker kept after such an address. The last row bounds all three. Its longer wall time coincides
+with a higher load; whether the smaller lookahead also contributes was not measured. Both builds gave a segment of the
+same size and the same last 16 MB, which hold 94% of its page checksums.
+
+## go-ethereum's filtermaps
+
+On short chains filtermaps is smaller: 14.0 bytes an event against 24.5 at 5,000 blocks, and 13.5 against 13.6 at 100,000. At 1M
+blocks it is 13.5 against 8.4, short of the aim of twice as good. A run at 5M blocks was stopped for lack of disk.
+
+Its build time flatters this index. From block 0, filtermaps indexes in its head mode, which copies a 1.5 MB table for each
+block: 58% of the indexer's time in a profile, and more in garbage collection. A mainnet node indexes most history
+backwards from a checkpoint, without that copy.
