@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -61,11 +62,27 @@ func (i *Injector) Run(ctx context.Context, cluster *devnet.Cluster, duration ti
 	err := i.runSchedule(ctx, cluster, time.Now().Add(duration))
 	slices.SortFunc(i.records, func(first, second Record) int { return first.Start.Compare(second.Start) })
 	if err != nil {
-		return i.records, err
+		return i.records, errors.Join(err, healCluster(cluster))
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	return i.records, cluster.WaitUntilReady(ctx)
+}
+
+// healCluster ends the faults that an error interrupted, so that the caller can still read and check the state.
+func healCluster(cluster *devnet.Cluster) (err error) {
+	var servers []*devnet.Process
+	if cluster.Source != nil {
+		servers = append(servers, cluster.Source)
+	}
+	for _, replica := range cluster.ListReplicas() {
+		err = errors.Join(err, faultnode.WriteConditions(replica.Directory, faultnode.Conditions{}))
+		servers = append(servers, replica.Process)
+	}
+	for _, server := range servers {
+		err = errors.Join(err, server.Start(), server.Resume())
+	}
+	return err
 }
 
 func (i *Injector) runSchedule(ctx context.Context, cluster *devnet.Cluster, endTime time.Time) error {
