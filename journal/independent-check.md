@@ -1,0 +1,74 @@
+# Independent check
+
+The harness shares its encodings and client with the product, so one bug could affect both and go unseen.
+`test/blackbox` was written by a model that read the five promises, the docs, the proto files and `bcr --help`, and none
+of the product's Go code. It has its own event decoder, Merkle trees, multiproofs, filter encoding and EIP-712 digests,
+all from `docs/formats.md`. Ground truth is the source's latest 1,000 blocks; refutation proofs come from the source.
+
+```sh
+go run ./test/blackbox -genesis cluster/genesis.json -source SOURCE_URL -key cluster/funded.key -duration 100s -seed 11
+```
+
+The cluster needs `--min-window 1s`, and the checker must reach every running replica. Faults come from outside.
+
+## Promises listed
+
+`test/blackbox/report.go` has the 31 rules. A unit test makes each one fail on a tampered history.
+
+| Promise | Checked consequences |
+|---|---|
+| P1 | An acknowledged seal is in the feed at its commit index. Its digest, sequence, checkpoint and members never change. Every replica serves it at the end. |
+| P2 | An acknowledged refutation is the settlement, and a valid one loses only to an earlier settlement. A final claim had its whole window, on the clock and in real time outside outages. The clock gains at most 500 ms. With designated watchers no false claim is final. |
+| P3 | Each transfer, seal and settlement applies once. Each bond settles, with the right split. No overdraft. Balances, supply and refusals for funds equal a replay of the feed. |
+| P4 | Forged claims, refutations and evidence are refused. Members and omissions are source events in scope. |
+| P5 | Feeds agree and resume without gap or repeat. Statuses, lists and verdicts equal the replay. Each consistency level holds, and no replica's reads go back, even on an old disk. Acknowledged writes are in the feed and refused ones are not. Errors have a reason. A responsive replica answers every request. |
+
+## Runs
+
+Each run had 100 s of load at 50 scenarios a second, on one busy 32-core machine. A script outside the repository injected
+one fault at a time: SIGKILL of the leader, a minority, a majority or all; SIGSTOP of the leader, a majority, all, the
+source or the watchers; SIGTERM; a crash loop; an empty disk on a minority that includes the leader; and an old disk,
+half of the time with a restart of every replica. Runs with threshold 0 had no watchers, so that refutations sent at the
+deadline raced finality. At commit `783d77b`:
+
+| Replicas | Threshold | TLS | Seed | Faults | Outage | Claims | Checks | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 5 | 0 | no | 11 | 22 | 20.5 s | 2,888 | 334,044 | 0 |
+| 5 | 2 | yes | 12 | 17 | 14.8 s | 2,902 | 327,136 | 0 |
+| 7 | 0 | yes | 13 | 17 | 13.0 s | 2,899 | 419,491 | 0 |
+| 7 | 2 | no | 14 | 20 | 17.7 s | 2,914 | 408,049 | 0 |
+
+These runs had no power loss, partition, disk error or membership change. The load does not use absence proofs,
+`BatchGetVerdicts`, `GetGaps`, `StreamSweep`, freezes or restores, and does not check a verdict's coverage or gaps.
+
+## Findings
+
+**Acknowledged evidence was lost (P5).** With the same seeds on earlier code, both runs with watchers failed: 197 of 865
+and 205 of 868 acknowledged `SubmitEvidence` calls never reached the feed. The registry kept only the latest event for
+each wallet and term. No verdict in those runs was wrong, so the first decision was to document that and check the weaker
+contract. That was a mistake:
+
+- With liquidations at heights 50 and 150, a refutation with 150 and acknowledged evidence for 50, an unfreeze with last
+  good height 100 gave `UNKNOWN` instead of `EVENTS_FOUND`.
+- A second model reviewed the replacement rule and found two holes that the original did not have.
+
+The replacement was never committed. `ac965cc` stores every distinct omission, and the original rule now passes.
+
+**The load generator had a bug.** It paired a subject below 2^96 with a data slot, which the registry refuses as
+documented: 16 reported violations in the first four runs. The generator was fixed and the rule is unchanged. The same
+review accepted that fix, and a stricter verdict rule.
+
+**The docs, as a new user.** The demo and the commands for borrowers, lenders, policies, the API, watchers, the index,
+membership, backup, restore, audit, EVM import, rotation and unfreeze all ran. Not run: the systemd deployment, a live EVM
+endpoint, separate attestor processes, shards and the browser pages. Bad input showed these defects, which `e3ecb45`,
+`04b2b82`, `adb8446` and `ac965cc` followed up:
+
+| Input | Result at the time |
+|---|---|
+| `--bond 01000` | Parsed as octal, and bonded 512 |
+| `--output` naming the input book or a key file | Replaced it |
+| `--wallet ""` | Bonded a claim about the key's own address |
+| `cluster status` during a freeze | Showed only `ready` |
+| `cluster remove` of an unknown id | Reported success |
+| `sign-rotation` with a foreign key | Counted the signature |
+| A transfer of 0, or to the zero address; a verdict with `--first-height` above `--through-height` | Accepted |
