@@ -2,6 +2,7 @@
 package apierror
 
 import (
+	"context"
 	"errors"
 	"fmt"
 )
@@ -34,12 +35,14 @@ func (e *Error) AtMember(index int) *Error {
 	return &located
 }
 
-// From returns a copy of the Error that err wraps, with the full message of err. Any other error gets the
-// reason Internal. err must not be nil.
+// From returns a copy of the Error that err wraps, with the full message of err. The error of a context gets
+// the reason OutcomeUnknown, and any other Internal. err must not be nil.
 func From(err error) *Error {
 	result := Error{Reason: Internal}
 	if wrapped, ok := errors.AsType[*Error](err); ok {
 		result = *wrapped
+	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		result.Reason = OutcomeUnknown
 	}
 	result.Message = err.Error()
 	return &result

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/upload"
 	"github.com/wuyan-lending/bcr/internal/wait"
 )
 
@@ -41,6 +42,11 @@ func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host, request.Host = target.Scheme, target.Host, target.Host
 	request.URL.Path = strings.TrimSuffix(target.Path, "/") + request.URL.Path
+	if ctx, byteCount := request.Context(), request.ContentLength; byteCount > upload.LargeBytes {
+		request.Header.Set("Expect", "100-continue")
+		trace := &httptrace.ClientTrace{Got100Continue: func() { upload.ExtendTimeout(ctx, byteCount) }}
+		request = request.WithContext(httptrace.WithClientTrace(ctx, trace))
+	}
 	return s.httpClient.Do(request)
 }
 
@@ -111,7 +117,7 @@ func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 // sendAttempt makes one attempt. wasSent is false if the attempt never had a connection.
 func sendAttempt(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest, timeout time.Duration) (response connect.AnyResponse, wasSent bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := upload.WithTimeout(ctx, timeout)
 	defer cancel()
 	var wasConnected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }}

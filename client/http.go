@@ -25,6 +25,8 @@ const (
 	// maxResponseBytes bounds what an untrusted source can make its caller allocate.
 	maxResponseBytes = 128 << 20
 	dialTimeout      = 3 * time.Second
+	// expectContinueTimeout applies behind a proxy that does not relay "100 Continue".
+	expectContinueTimeout = 2 * time.Second
 )
 
 // NewHTTPClient returns an HTTP client for any bcr service. It trusts the system's certificate authorities
@@ -54,9 +56,10 @@ func NewHTTPClient(caCertificate string) (*http.Client, error) {
 			tlsDialer := tls.Dialer{NetDialer: dialer, Config: &tls.Config{RootCAs: roots}}
 			return tlsDialer.DialContext(ctx, network, address)
 		},
-		MaxIdleConnsPerHost: maxIdleConnectionsPerHost,
-		IdleConnTimeout:     idleConnectionTimeout,
-		DisableCompression:  true,
+		MaxIdleConnsPerHost:   maxIdleConnectionsPerHost,
+		IdleConnTimeout:       idleConnectionTimeout,
+		ExpectContinueTimeout: expectContinueTimeout,
+		DisableCompression:    true,
 	}}, nil
 }
 

@@ -121,7 +121,7 @@ func (e *Exchange) Reserve(byteCount int) error {
 // Write implements http.ResponseWriter. Large data is charged until the client has received it.
 func (e *Exchange) Write(data []byte) (int, error) {
 	e.ReleaseWorker()
-	if len(data) > progressBytes {
+	if len(data) > largeBytes {
 		e.gate.adjust(e.ticket, len(data))
 		defer e.gate.adjust(e.ticket, -len(data))
 	}

@@ -13,11 +13,14 @@ import (
 
 const (
 	// progressBytes is the amount that a client must send or receive to count as making progress.
-	progressBytes = 64 << 10
+	progressBytes = 16 << 10
+	// largeBytes is the size above which a body or response takes long enough to transfer to be charged for it.
+	largeBytes = 64 << 10
 	// StallTimeout is the time without progress after which EvictStalled aborts a request.
 	StallTimeout = 5 * time.Second
-	// contendedStallTimeout replaces StallTimeout when another request needs the capacity.
-	contendedStallTimeout = 250 * time.Millisecond
+	// contendedStallTimeout replaces StallTimeout when another request needs the capacity. It must outlast TCP
+	// retransmissions, or on a congested link each upload is evicted for one that is no faster.
+	contendedStallTimeout = time.Second
 	// fairShareRequests is the number of concurrent requests up to which a connection is within its fair share.
 	fairShareRequests = 16
 )
@@ -149,7 +152,7 @@ func (g *Gate) reclaimCapacity(address string, bufferBytes int) error {
 func (g *Gate) hasCapacity(address string, bufferBytes int) bool {
 	half := g.limits.CapacityBytes / 2
 	switch {
-	case bufferBytes > progressBytes && g.arrivingBytes >= half:
+	case bufferBytes > largeBytes && g.arrivingBytes >= half:
 		return false
 	case g.connectionRequests[address] >= fairShareRequests:
 		return g.usedBytes < half
@@ -182,7 +185,7 @@ func (g *Gate) charge(admitted *ticket, overheadBytes, bufferBytes int) {
 	admitted.chargedBytes += overheadBytes + bufferBytes
 	g.usedBytes += overheadBytes + bufferBytes
 	g.hostBytes[getHost(admitted.address)] += overheadBytes + bufferBytes
-	if bufferBytes > progressBytes {
+	if bufferBytes > largeBytes {
 		admitted.arrivingBytes += bufferBytes
 		g.arrivingBytes += bufferBytes
 	}

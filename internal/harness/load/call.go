@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/harness/history"
+	"github.com/wuyan-lending/bcr/internal/upload"
 	"github.com/wuyan-lending/bcr/internal/wait"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -47,7 +48,7 @@ type attemptFunc func(*replica) history.Call
 func call[Request any, Response response](ctx context.Context, driver *Driver, target *replica, scheduled time.Duration,
 	method func(*replica, context.Context, Request) (Response, error), request Request,
 ) (Response, history.Call) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := upload.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	attempt := history.Call{Scheduled: scheduled, ReplicaIndex: uint8(target.index)}
 	attempt.Start = driver.getElapsed()

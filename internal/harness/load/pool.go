@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/wuyan-lending/bcr/internal/upload"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -132,7 +133,18 @@ func (c *connection) exchange(request *http.Request) (*http.Response, error) {
 	fmt.Fprintf(&c.buffer, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n",
 		request.URL.Path, request.URL.Host, int(request.ContentLength)+len(fieldPrefix)+len(proven))
 	_ = request.Header.Write(&c.buffer) // A bytes.Buffer does not fail.
-	c.buffer.WriteString("\r\n")
+	if len(proven) <= upload.LargeBytes {
+		c.buffer.WriteString("\r\n")
+	} else {
+		c.buffer.WriteString("Expect: 100-continue\r\n\r\n")
+		if _, err := c.buffer.WriteTo(c.Conn); err != nil {
+			return nil, err
+		}
+		if response, err := c.readResponse(request, isUpload); err != nil || response.StatusCode != http.StatusContinue {
+			return response, err
+		}
+		upload.ExtendTimeout(request.Context(), int64(len(proven)))
+	}
 	if _, err := c.buffer.ReadFrom(request.Body); err != nil {
 		return nil, err
 	}
@@ -144,6 +156,10 @@ func (c *connection) exchange(request *http.Request) (*http.Response, error) {
 		// A replica may refuse an upload without reading it. A failed write shows as a failed read.
 		go func() { _, _ = c.Write(proven) }()
 	}
+	return c.readResponse(request, isUpload)
+}
+
+func (c *connection) readResponse(request *http.Request, isUpload bool) (*http.Response, error) {
 	response, err := http.ReadResponse(c.reader, request)
 	if err != nil {
 		return nil, err

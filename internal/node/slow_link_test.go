@@ -1,0 +1,77 @@
+package node_test
+
+import (
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/wuyan-lending/bcr/client"
+)
+
+// slowLink is a TCP proxy whose connections share one upstream bandwidth.
+type slowLink struct {
+	url       string
+	limiter   *rate.Limiter
+	sentBytes atomic.Int64
+}
+
+func startSlowLink(t *testing.T, targetURL string, bytesPerSecond rate.Limit) *slowLink {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	link := &slowLink{url: "http://" + listener.Addr().String(), limiter: rate.NewLimiter(bytesPerSecond, 64<<10)}
+	go func() {
+		for sender, err := listener.Accept(); err == nil; sender, err = listener.Accept() {
+			go link.forward(sender, strings.TrimPrefix(targetURL, "http://"))
+		}
+	}()
+	return link
+}
+
+func (l *slowLink) forward(sender net.Conn, address string) {
+	defer sender.Close()
+	receiver, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	go func() {
+		defer receiver.Close()
+		_, _ = io.Copy(receiver, io.TeeReader(sender, l))
+	}()
+	_, _ = io.Copy(sender, receiver)
+}
+
+// Write waits until the link has carried data.
+func (l *slowLink) Write(data []byte) (int, error) {
+	time.Sleep(l.limiter.ReserveN(time.Now(), len(data)).Delay())
+	l.sentBytes.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// The replica admits 20 of the claims at once, each of which then takes longer than an attempt's timeout.
+func TestCongestedLinkCarriesEachClaimAboutOnce(t *testing.T) {
+	t.Parallel()
+	const claimCount = 30
+	cluster := startCluster(t, "--upload-memory-bytes=41943040")
+	link := startSlowLink(t, cluster.GetReplica(1).ClientURL, 4<<20)
+	sender, err := client.New(client.Config{ReplicaURLs: []string{link.url}, RetryTimeout: waitTimeout})
+	require.NoError(t, err)
+	defer sender.Close()
+	draft := cluster.draftClaim(history{largestHistory.wallet, 2000})
+	start := time.Now()
+	runConcurrently(claimCount, func(int) {
+		request, _ := draft.sign()
+		_, err := sender.SubmitClaim(t.Context(), request)
+		assert.NoError(t, err)
+	})
+	copyCount := float64(link.sentBytes.Load()) / float64(claimCount*len(draft.proven))
+	t.Logf("the link carried each claim of %d bytes %.2f times in %v", len(draft.proven), copyCount, time.Since(start))
+	require.Less(t, copyCount, 1.75)
+}

@@ -1,0 +1,37 @@
+// Package upload holds the client side of admission for large requests. Such a request sends its body only
+// after "100 Continue", so a refusal costs no bandwidth, and its timeout then allows for a slow link.
+package upload
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// LargeBytes is the body size above which a request carries "Expect: 100-continue".
+	LargeBytes = 256 << 10
+	// minBytesPerSecond is the slowest transfer that a client waits for.
+	minBytesPerSecond = 128 << 10
+)
+
+type extenderKey struct{}
+
+// WithTimeout is context.WithTimeout with a timeout that ExtendTimeout can restart. On expiry the context's
+// cause is context.DeadlineExceeded.
+func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	extend := func(extension time.Duration) { timer.Reset(timeout + extension) }
+	return context.WithValue(ctx, extenderKey{}, extend), func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// ExtendTimeout restarts the timeout of ctx, if WithTimeout gave it one, and adds the time to send byteCount
+// bytes. Call it when the server has admitted the request.
+func ExtendTimeout(ctx context.Context, byteCount int64) {
+	if extend, ok := ctx.Value(extenderKey{}).(func(time.Duration)); ok {
+		extend(time.Duration(byteCount) * time.Second / minBytesPerSecond)
+	}
+}
