@@ -148,7 +148,7 @@ func (n *node) openServer() (err error) {
 	for _, initial := range n.identity.Genesis.Replicas {
 		members = append(members, replica.Member{ID: initial.ID, PeerAddress: initial.PeerAddress, ClientURL: initial.ClientURL})
 	}
-	classes := server.NewClasses(configureProcessors(), n.config.UploadMemoryBytes)
+	classes := server.NewClasses(n.config.UploadMemoryBytes)
 	n.replica, err = replica.New(replica.Config{
 		ID: n.identity.ID, InitialMembers: members, FS: n.config.FS, Directory: n.getPath(provision.LogDirectory),
 		StateMachine: n.state, Transport: n.transport, Bodies: n.bodies,

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -75,8 +76,9 @@ type Classes struct {
 }
 
 // NewClasses returns the request classes. Claims and transfers in progress use at most uploadMemoryBytes.
-func NewClasses(processorCount, uploadMemoryBytes int) *Classes {
+func NewClasses(uploadMemoryBytes int) *Classes {
 	// Bulk work shares one scheduler that leaves a processor free for refutations and consensus.
+	processorCount := runtime.GOMAXPROCS(0)
 	bulkWorkers := admission.NewScheduler(max(1, processorCount-1))
 	c := &Classes{largeClaims: &class{workers: admission.NewScheduler(max(1, processorCount/2))}}
 	c.claims = c.addClass("claims", bulkWorkers,

@@ -17,7 +17,7 @@ func TestLargestClaimFitsARequestInJSON(t *testing.T) {
 
 func TestLateRefutationSuspendsAcceptance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		classes := NewClasses(4, mebibyte)
+		classes := NewClasses(mebibyte)
 		require.False(t, classes.IsAcceptingRefutations(), "the listener is not serving")
 		classes.isServing.Store(true)
 		release := make(chan error)
