@@ -10,7 +10,7 @@ Verification time is proportional to the size of a request, so one budget in byt
 time. I did not build a rate limit, because the right rate depends on the mix and the machine.
 
 Reserving `Content-Length` before reading lets a client that sends half a body hold the budget. A read timeout alone
-would have to be long for slow browsers and short against such clients, so a stalled request is evicted after 250 ms
+would have to be long for slow browsers and short against such clients, so a stalled request is evicted after 1 s
 when another needs its bytes, and after 5 s otherwise.
 
 `BenchmarkMemoryUnderFlood` floods one replica (4 processors, `GOMEMLIMIT=1GiB`, busy machine) with each kind of request.
@@ -18,6 +18,21 @@ It showed that bytes on the wire are not enough: 500 clients sending 260 KB filt
 and decoding them took every processor and 764 MiB. With large messages decoded on the bulk workers the peak is 373 MiB
 and the excess is refused. Writing the benchmark also showed that a page of claims and a batch of verdicts had no size
 limit.
+
+## Congestion collapse
+
+Eviction first came after 250 ms without 64 KiB, which was harmless on loopback. On separate machines, a load just past the
+sender's link made goodput fall from 77 to 16 claims/s. Three things fed each other: a refused upload still sent its body,
+a slow upload was evicted for one just as slow, and the client's 3 s timeout included the upload.
+
+Large requests now wait for `100 Continue`, their timeout then grows with their size, and eviction needs 1 s without 16 KiB.
+I measured the three changes only together, once, with `TestCongestedLinkCarriesEachClaimAboutOnce`: 30 claims of 746 KB
+through a 4 MiB/s proxy.
+
+| | Acknowledged | Time | Times each claim crossed the link |
+|---|---|---|---|
+| Before | 0 of 30 | 63 s | 11.85 |
+| After | 30 of 30 | 5.4 s | 1.00 |
 
 ## Workers
 
@@ -33,6 +48,13 @@ The host was contended during the first run of each. Two workers cost about a te
 standard mix at 8,000 claims/s they lower the seal p99 from 392, 291, 313 ms to 230, 233, 166 ms, because an empty claim no longer
 waits behind three large ones. The same change halved the number of small claims admitted at once, which matters only at
 overload.
+
+In 20 s runs of the same workload the refutation p99 is 93, 148 and 220 ms, with the replicas at about 2.8 cores. The five
+replicas' body writes to one disk are the likely cause, but that was not profiled.
+
+**Spare scheduler slots failed.** Go polls the network only every 10 ms while all of `GOMAXPROCS` is busy, so I expected four
+more slots than processors (`49cf05c`) to shorten every hop. The p99 went from those figures to 149, 420 and 125 ms, and the
+standard mix used 5% more CPU. It is reverted.
 
 ## What counts as accepting refutations
 
