@@ -13,7 +13,7 @@ The cluster needs `--min-window 1s`, and the checker must reach every running re
 
 ## Promises listed
 
-`test/blackbox/report.go` has the 31 rules. A unit test makes each one fail on a tampered history.
+`test/blackbox/report.go` has the 32 rules. A unit test makes each one fail on a tampered history.
 
 | Promise | Checked consequences |
 |---|---|
