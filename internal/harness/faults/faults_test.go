@@ -49,8 +49,10 @@ func TestFaultsOnRunningCluster(t *testing.T) {
 	launcher, err := NewInjector(Config{MeanGapMs: 1}, 1, devnettest.BuildHarnessBinary(t))
 	require.NoError(t, err)
 	cluster := devnettest.Start(t, devnet.Config{WatcherCount: 1, SourceArgs: []string{"--blocks=100"}, EditCommand: launcher.EditCommand})
+	var seed uint64
 	runStep := func(t *testing.T, step Step) Record {
-		injector, err := NewInjector(Config{Steps: []Step{step}}, 1, "")
+		seed++ // Spreads the faults over the replicas.
+		injector, err := NewInjector(Config{Steps: []Step{step}}, seed, "")
 		require.NoError(t, err)
 		records, err := injector.Run(t.Context(), cluster, time.Minute)
 		require.NoError(t, err)
