@@ -27,7 +27,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Logger = config.Logger.With("replica", identity.ID)
 	parts := &node{config: config, identity: identity}
-	if err = parts.open(); err == nil {
+	if err = parts.open(ctx); err == nil {
 		err = parts.serve(ctx)
 	}
 	return errors.Join(err, parts.close())

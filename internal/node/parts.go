@@ -2,12 +2,15 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,7 +26,10 @@ import (
 	"github.com/wuyan-lending/bcr/internal/replica"
 	"github.com/wuyan-lending/bcr/internal/server"
 	"github.com/wuyan-lending/bcr/internal/transport"
+	"github.com/wuyan-lending/bcr/internal/wait"
 )
+
+const openRetryDelay = time.Second
 
 // node holds the parts of one replica.
 type node struct {
@@ -45,9 +51,11 @@ type node struct {
 }
 
 // open creates the parts in dependency order. The caller must call close, also after an error.
-func (n *node) open() error {
-	n.metrics = httpserver.NewMetrics()
-	for _, openPart := range []func() error{n.openListener, n.openState, n.openTransport, n.openBodies, n.openHeaders, n.openServer} {
+func (n *node) open(ctx context.Context) error {
+	if err := n.waitToOpenState(ctx); err != nil {
+		return err
+	}
+	for _, openPart := range []func() error{n.openListener, n.openTransport, n.openBodies, n.openHeaders, n.openServer} {
 		if err := openPart(); err != nil {
 			return err
 		}
@@ -88,6 +96,20 @@ func (n *node) openListener() error {
 	n.closers = append(n.closers, n.listener)
 	n.probe.address = n.listener.Addr().String()
 	return nil
+}
+
+// waitToOpenState retries while the disk is full or failing, because opening the state writes to it. The replica
+// does not listen yet, so clients fail over at once.
+func (n *node) waitToOpenState(ctx context.Context) error {
+	for {
+		n.metrics = httpserver.NewMetrics()
+		err := n.openState()
+		isDiskFailure := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO)
+		if !isDiskFailure || wait.Sleep(ctx, openRetryDelay) != nil {
+			return err
+		}
+		n.config.Logger.Error("the disk is full or failing; retrying", "error", err)
+	}
 }
 
 func (n *node) openState() (err error) {

@@ -73,6 +73,12 @@ func TestFaultsOnRunningCluster(t *testing.T) {
 		require.Len(t, refusals, 1)
 		require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(<-refusals))
 	})
+	t.Run("a replica that starts on a full disk resumes", func(t *testing.T) {
+		injector, err := NewInjector(Config{Steps: []Step{{Kind: FullDisk, Target: All, DurationMs: 1500}, {Kind: Kill, AtMs: 300}}}, 1, "")
+		require.NoError(t, err)
+		_, err = injector.Run(t.Context(), cluster, time.Minute)
+		require.NoError(t, err)
+	})
 	for _, kind := range ListKinds() {
 		t.Run("the cluster recovers from "+string(kind), func(t *testing.T) {
 			require.Equal(t, kind, runStep(t, Step{Kind: kind, DurationMs: 200}).Kind)
