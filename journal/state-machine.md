@@ -51,6 +51,7 @@ was applied, so a slow apply let them pile up ahead of refutations. It now waits
 |---|---|---|---|
 | Every 10 ms | 30 to 44 | 16 ms | 38 ms |
 | Every 10 ms | 108 to 175 | 29 and 58 ms | 1,377 and 1,942 ms |
+| After the previous one is applied | 19 to 42 | 11 and 29 ms | 23 and 68 ms |
 | After the previous one is applied | 115 to 208 | 44, 28 and 42 ms | 147, 104 and 127 ms |
 
 ## Assumptions about Pebble v2.1.7, read against its source
