@@ -77,7 +77,7 @@ cluster of five waited indefinitely, and correctly, with three empty disks, alth
 | 6222 | The first leader was elected while a voter of genesis had not yet finished its first start | Raft starts only once every initial log is complete |
 | 46470 | A learner was promoted before it had recovered. The driver's wait for bodies can also end that early, after a snapshot | The leader promotes only a learner that acknowledges its current log |
 
-After those fixes, seeds 1 to 100,000 passed at commit `9f49bff`: 13.3M entries, 681,706 elections, 378,887 old or empty
+After those fixes, seeds 1 to 100,000 passed at `9f49bff` and `783d77b`: 13.3M entries, 681,706 elections, 378,887 old or empty
 disks, 150,286 snapshots and 120,861 membership changes.
 
 ## Cost
