@@ -22,7 +22,7 @@ was not tried, because transfers connect every account.
 | 435 changed member sets in the first smoke run | The plan copied the members' digest before it was computed | Copy it after proving |
 | Porcupine timed out (10 s) on a claim with 300 refuters | 299 equal, concurrent lost refutations have 2^299 subsets | Keep the one that ended first. A settled claim stays settled, so this is exact. |
 | Seeds 1, 7 and 9 of the first 16: the clock gained 510 to 517 ms, limit 500 | At a load average of 200 the credit was late, and the clock then returned to its earlier lead. There was no outage in those intervals. | Below |
-| No refutation lost in `race-deadline` (893 of 893 won) | They were sent within 100 ms of a remaining window that was read before the window's start delay was known | Move the send time after each win or loss: 760 won and 130 lost |
+| No refutation lost in `race-deadline` (893 of 893 won) | They were sent within 100 ms of the reported end of the window, and the closing tick comes later | Move the send time after each win or loss: 760 won and 130 lost |
 
 The clock check now measures the same 500 ms from the best reading of a 2 s span. That has two blind spots: a gain within
 2 s after an equal loss, and a jump in the first 2 s of a run. So a check with no allowance was added: the clock may not
@@ -51,3 +51,4 @@ of P1 and the second with 1,067 of P2.
 
 `scripts/run-fault-seeds` on commit 10236fe, seeds 1 to 100, on a machine with a load average of 30 to 170: 849 faults of
 all 19 kinds, 277,890 sealed claims, 28,576 refutations, 25.6M conditions and no violation.
+Seeds 101 to 200 on a1653ae: 804 faults, 277,628 sealed claims and no violation.
