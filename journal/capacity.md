@@ -47,7 +47,7 @@ A watcher's check costs 3.2 µs in all. In a profile at 2,000 claims/s on the sm
 | Change | Without | With |
 |---|---|---|
 | Heap ballast in watcher hosts (56ef14f, removed); 2,000 claims/s, busy machine | 2.58, 2.61, 2.51 cores | 2.27, 2.43, 2.31 cores, and 1.1 GB more memory |
-| Four more Go threads than cores in a replica (49cf05c); detection p99 at 7,000/s | 483, 86, 95 ms | 152, 139, 114 ms |
+| Four more Go threads than cores in a replica (49cf05c, removed); detection p99 at 7,000/s | 483, 86, 95 ms | 152, 139, 114 ms |
 | The same; refutation p99 under bulk load | 93, 148, 220 ms | 149, 420, 125 ms |
 
 The runs with 483 ms and 420 ms were in rounds with host contention.

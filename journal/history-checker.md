@@ -52,3 +52,6 @@ of P1 and the second with 1,067 of P2.
 `scripts/run-fault-seeds` on commit 10236fe, seeds 1 to 100, on a machine with a load average of 30 to 170: 849 faults of
 all 19 kinds, 277,890 sealed claims, 28,576 refutations, 25.6M conditions and no violation.
 Seeds 101 to 200 on a1653ae: 804 faults, 277,628 sealed claims and no violation.
+
+That workload is too light to compact the log, so those seeds send no snapshot. `workloads/faults-snapshots.json` does; its
+runs are in [fault-injection.md](fault-injection.md).
