@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/clock"
 	"github.com/wuyan-lending/bcr/internal/devnet"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -37,11 +38,23 @@ func TestWindowDoesNotRunWithoutAQuorum(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t)
 			leader, followers := cluster.splitRoles()
+			sealTime := time.Now()
 			refutation := cluster.sealFalseClaim(windowMs)
 			cluster.waitForClock(1)
+			readTime := time.Now()
+			initialClockMs := cluster.getRegistry().GetClockMs()
 			pauseReplicas(t, outage, append(followers, leader)[:pausedCount]...)
 			cluster.waitForClock(1)
-			cluster.requireRefuted(refutation)
+
+			// The first reading lacks the credit that was pending: at most one interval and its reports.
+			const maxPendingCredit = 2*clock.MaxReportDelay + clock.TickInterval
+			credit := time.Duration(cluster.getRegistry().GetClockMs()-initialClockMs) * time.Millisecond
+			require.LessOrEqual(t, credit, time.Since(readTime)-outage+maxPendingCredit)
+			if _, err := cluster.client.Refute(t.Context(), refutation); err != nil {
+				requireReason(t, apierror.ClaimSettled, err)
+				require.GreaterOrEqual(t, time.Since(sealTime)-outage, windowMs*time.Millisecond+clock.MaxReportDelay,
+					"the claim is final, but a quorum was available for less than its start delay and window")
+			}
 		})
 	}
 }
@@ -103,6 +116,8 @@ func TestInvalidRefutationsReachNeitherTheLogNorTheClock(t *testing.T) {
 	invalid := listInvalidRefutations(refutation)
 	flooder := cluster.newHTTP2Client(cluster.GetReplica(1), nil)
 	var refusedCount atomic.Uint64
+	startTime := time.Now()
+	startIndex := cluster.getRegistry().GetCommitIndex()
 	repeatInBackground(t, 100, func(worker int) {
 		_, err := flooder.Refute(t.Context(), invalid[worker%len(invalid)])
 		assert.Error(t, err)
@@ -110,7 +125,9 @@ func TestInvalidRefutationsReachNeitherTheLogNorTheClock(t *testing.T) {
 	})
 	cluster.waitUntil(func() bool { return refusedCount.Load() > floodCount })
 	cluster.waitForClock(500)
-	require.Less(t, cluster.getRegistry().GetCommitIndex(), uint64(floodCount/len(invalid)))
+	entryCount := int(cluster.getRegistry().GetCommitIndex() - startIndex)
+	maxTickCount := int(time.Since(startTime) / clock.TickInterval)
+	require.Less(t, entryCount-maxTickCount, floodCount/len(invalid)/10)
 	cluster.requireRefuted(refutation)
 }
 
@@ -143,11 +160,13 @@ func TestSubscriberThatStopsReadingIsDisconnected(t *testing.T) {
 	const streamBytes = `bcr_admitted_bytes{class="streams"}`
 	cluster := startCluster(t)
 	subscriber := cluster.newHTTP2Client(cluster.GetReplica(1), &http.HTTP2Config{MaxReceiveBufferPerStream: 100})
-	_, err := subscriber.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{})
-	require.NoError(t, err)
-	_, err = subscriber.StreamDecisions(t.Context(), &bcrv1.StreamDecisionsRequest{})
-	require.NoError(t, err)
-	cluster.waitUntil(func() bool { return cluster.getMetric(streamBytes) > 0 })
+	cluster.waitUntil(func() bool { // A stream can be refused, or be disconnected before the metric is read.
+		_, err := subscriber.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{})
+		require.NoError(t, err)
+		_, err = subscriber.StreamDecisions(t.Context(), &bcrv1.StreamDecisionsRequest{})
+		require.NoError(t, err)
+		return cluster.getMetric(streamBytes) > 0
+	})
 	for range 5 {
 		cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
 	}

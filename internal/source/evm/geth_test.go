@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -58,6 +59,10 @@ func startGeth(t *testing.T, borrowers ...common.Address) (backend *gethsimulate
 		signed := types.MustSignNewTx(key, types.LatestSigner(params.AllDevChainProtocolChanges), call)
 		require.NoError(t, backend.Client().SendTransaction(t.Context(), signed))
 	}
+	require.Eventually(t, func() bool { // The pool promotes transactions in the background.
+		nonce, err := backend.Client().PendingNonceAt(t.Context(), crypto.PubkeyToAddress(key.PublicKey))
+		return err == nil && nonce == uint64(len(borrowers))
+	}, time.Minute, 10*time.Millisecond)
 	return backend, fmt.Sprintf("http://127.0.0.1:%d", port)
 }
 
