@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -50,7 +51,9 @@ func TestWindowDoesNotRunWithoutAQuorum(t *testing.T) {
 			const maxPendingCredit = 2*clock.MaxReportDelay + clock.TickInterval
 			credit := time.Duration(cluster.getRegistry().GetClockMs()-initialClockMs) * time.Millisecond
 			require.LessOrEqual(t, credit, time.Since(readTime)-outage+maxPendingCredit)
-			if _, err := cluster.client.Refute(t.Context(), refutation); err != nil {
+			if response, err := cluster.client.Refute(t.Context(), refutation); err == nil {
+				require.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED, response.GetSettlement().GetStatus())
+			} else {
 				requireReason(t, apierror.ClaimSettled, err)
 				require.GreaterOrEqual(t, time.Since(sealTime)-outage, windowMs*time.Millisecond+clock.MaxReportDelay,
 					"the claim is final, but a quorum was available for less than its start delay and window")
@@ -128,6 +131,8 @@ func TestInvalidRefutationsReachNeitherTheLogNorTheClock(t *testing.T) {
 	entryCount := int(cluster.getRegistry().GetCommitIndex() - startIndex)
 	maxTickCount := int(time.Since(startTime) / clock.TickInterval)
 	require.Less(t, entryCount-maxTickCount, floodCount/len(invalid)/10)
+	// With the flood's payee, its requests for the same event would count as retries of the winning refutation.
+	refutation.Payee = "0x" + strings.Repeat("42", common.AddressLength)
 	cluster.requireRefuted(refutation)
 }
 
