@@ -126,7 +126,12 @@ func (d *Driver) SendLoad(ctx context.Context) {
 		{d.workload.InvalidRefutationRate, d.submitInvalidRefutation},
 	}
 	RunConcurrently(len(streams), func(i int) {
-		schedule := Schedule{Start: d.history.Setup.StartTime, Rate: streams[i].rate, RequestCount: d.workload.CountRequests(streams[i].rate)}
+		schedule := Schedule{
+			Start:        d.history.Setup.StartTime,
+			Rate:         streams[i].rate,
+			RequestCount: d.workload.CountRequests(streams[i].rate),
+			MaxInFlight:  d.workload.MaxInFlight,
+		}
 		schedule.Run(ctx, func(index int, scheduled time.Duration) { streams[i].send(ctx, index, scheduled) })
 	})
 }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ type Schedule struct {
 	Start        time.Time
 	Rate         float64
 	RequestCount int
+	// MaxInFlight replaces maxWorkerCount, unless it is 0.
+	MaxInFlight int
 }
 
 // Run calls send for each request at its scheduled time, which it passes relative to Start. It returns when all
@@ -29,7 +32,7 @@ type Schedule struct {
 func (s Schedule) Run(ctx context.Context, send func(index int, scheduled time.Duration)) {
 	var startedCount atomic.Int64
 	var workers sync.WaitGroup
-	for range min(s.RequestCount, maxWorkerCount, max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds()))) {
+	for range min(s.RequestCount, cmp.Or(s.MaxInFlight, maxWorkerCount), max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds()))) {
 		workers.Go(func() {
 			for {
 				index := int(startedCount.Add(1)) - 1

@@ -35,6 +35,8 @@ type Workload struct {
 	Window Duration `json:"window"`
 	// RetryTimeout is the time after its scheduled send time during which a refused request is resent.
 	RetryTimeout Duration `json:"retry_timeout"`
+	// MaxInFlight, unless it is 0, bounds the concurrent requests of each kind.
+	MaxInFlight int `json:"max_in_flight"`
 
 	WalletCount int `json:"wallets"`
 	// WalletSkew is the Zipf exponent of the subjects of empty claims, below 1; 0 takes the wallets in turn.
@@ -120,6 +122,7 @@ func (w *Workload) Validate() error {
 		checkRange("rate times duration", w.CountRequests(w.Rate), 0, MaxClaimCount),
 		checkRange("window", w.Window.Duration, time.Second, time.Hour),
 		checkRange("retry_timeout", w.RetryTimeout.Duration, 0, time.Hour),
+		checkRange("max_in_flight", w.MaxInFlight, 0, maxCount),
 		checkRange("wallets", w.WalletCount, 100, 100_000_000),
 		checkRange("wallet_skew", w.WalletSkew, 0, 0.999),
 		checkRange("false_share", w.FalseShare, 0, 1),
