@@ -34,6 +34,14 @@ through a 4 MiB/s proxy.
 | Before | 0 of 30 | 63 s | 11.85 |
 | After | 30 of 30 | 5.4 s | 1.00 |
 
+That did not end it on separate machines. `full-day-large` from one generator host, with no violation in a completed run:
+
+| Code | Offered a second | Sealed of 50,000 | Note |
+|---|---|---|---|
+| Before | 80 | 10,632 | Collapsed after 38 s |
+| Before | 62.5 | stopped | We guessed that the rate was the cause. The timeouts began after 4 minutes. |
+| After | 62.5 | 45,666 | Healthy for 9 min 39 s. Then the generator's kernel was under TCP memory pressure, and dials timed out. |
+
 ## Workers
 
 I first guessed that leaving one of four processors free of verification would be enough for refutations. It was not:

@@ -55,3 +55,16 @@ Seeds 101 to 200 on a1653ae: 804 faults, 277,628 sealed claims and no violation.
 
 That workload is too light to compact the log, so those seeds send no snapshot. `workloads/faults-snapshots.json` does; its
 runs are in [fault-injection.md](fault-injection.md).
+
+## Three cluster tests that assumed a fast test process
+
+`go test -race ./...` starved the tests of `internal/node`, and three failed. A model that did not write the replacements reviewed
+them, and planted bugs against both versions.
+
+| Test | Cause | Replacement | Planted bug caught: old, new |
+|---|---|---|---|
+| `TestWindowDoesNotRunWithoutAQuorum` | The cluster ran 11 s before the pause, against a 3 s window. The log cannot show on which side of the pause the claim became final; the clock's code cannot credit such a gap. | Bounds the clock's gain by the elapsed time less the outage | Whole outage credited: 4 of 6, 5 of 6. 2.5 s credited: 0 of 4, 4 of 4. |
+| `TestInvalidRefutationsReachNeitherTheLogNorTheClock` | 42 s of ticks exceeded its bound on entries | Subtracts the ticks, and allows a tenth as many others | 0 of 1, 1 of 1 |
+| `TestSubscriberThatStopsReadingIsDisconnected` | It never saw its streams admitted; the log does not say why | Subscribes until it does | No timeout: 1 of 1, 1 of 1 |
+
+Neither version of the last test notices a write that is not aborted: both read only the metric.

@@ -41,6 +41,19 @@ deadline raced finality. At commit `783d77b`:
 These runs had no power loss, partition, disk error or membership change. The load does not use absence proofs,
 `BatchGetVerdicts`, `GetGaps`, `StreamSweep`, freezes or restores, and does not check a verdict's coverage or gaps.
 
+## On separate machines
+
+The product code of 97d60db, five replicas on their own machines, and the checker on a sixth. Neither run had a violation.
+
+| Sweep threshold | Load | Claims | Faults | Checks |
+|---|---|---|---|---|
+| 2, with watchers | 5 min | 9,110 | 23: power loss of one replica and of all, full and one-way partitions, pauses, slow disks | 1,085,508 |
+| 0, without watchers | 4 min | 7,264 | 24: power loss of one replica and of all, quorum loss, empty disks | 871,896 |
+
+The deployment guide was followed on five other machines, from the release archive, up to a claim that all three designated
+watchers passed. They do not boot with systemd, so `systemd-analyze verify` checked the units, and their `ExecStart` lines ran as the
+user `bcr`. The sandboxing options and `systemctl enable` are untested.
+
 ## Findings
 
 **Acknowledged evidence was lost (P5).** With the same seeds on earlier code, both runs with watchers failed: 197 of 865

@@ -64,3 +64,8 @@ The scenario "leader with a stalled disk" was expected to show no write gap, sin
 disk. It showed 333 ms. The leader appends only `UnappliedBytes` ahead of its own apply, and the simulation had shrunk
 that to 4 KiB. The scenario now uses the production value of 4 MiB and shows no gap. At a load that fills 4 MiB sooner
 than the 400 ms after which the leader resigns, writes do pause for the remainder.
+
+An independent review judged the replacement less strict, and this is unresolved. With production limits it measured gaps of 0,
+220 and 325 ms at 5, 20 and 40 MB/s of commands. Refutations and ticks bypass the window, so the cost is time, not an answer. The
+fix is to hand over sooner once the window is full, and to restore the 4 KiB scenario with its 100 ms limit. It has to be measured
+at full load first, where a shorter threshold could cause spurious elections.
