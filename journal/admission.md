@@ -41,6 +41,7 @@ That did not end it on separate machines. `full-day-large` from one generator ho
 | Before | 80 | 10,632 | Collapsed after 38 s |
 | Before | 62.5 | stopped | We guessed that the rate was the cause. The timeouts began after 4 minutes. |
 | After | 62.5 | 45,666 | Healthy for 9 min 39 s. Then the generator's kernel was under TCP memory pressure, and dials timed out. |
+| After, with 24 uploads in flight in place of 625 | 100 | 50,000 | No error, at 87 a second. This bounds the sender; a host that opens hundreds of uploads at once still loses goodput. |
 
 ## Workers
 
