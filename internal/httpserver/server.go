@@ -12,7 +12,6 @@ import (
 
 	"github.com/rs/cors"
 	"github.com/spf13/pflag"
-	"golang.org/x/net/netutil"
 )
 
 const (
@@ -21,6 +20,7 @@ const (
 	drainTimeout         = 3 * time.Second
 	writeByteTimeout     = 10 * time.Second
 	maxConnections       = 16_000
+	fairShareConnections = 64
 	receiveBufferBytes   = 4<<20 - 1
 	maxHeaderBytes       = 32 << 10
 	maxConcurrentStreams = 1000
@@ -50,11 +50,11 @@ func Listen(config Config) (net.Listener, error) {
 	if config.CertificateFile == "" && !address.IP.IsLoopback() {
 		return nil, fmt.Errorf("listen address %q is not loopback, so it needs TLS: set --tls-certificate and --tls-key", config.Address)
 	}
-	listener, err := net.Listen("tcp", address.String())
+	socket, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	listener = netutil.LimitListener(listener, maxConnections)
+	listener := newFairListener(socket, connectionLimits{total: maxConnections, fairShare: fairShareConnections})
 	if config.CertificateFile == "" {
 		return listener, nil
 	}
