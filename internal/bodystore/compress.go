@@ -1,43 +1,115 @@
 package bodystore
 
 import (
-	"fmt"
+	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// MaxBodyBytes is the size limit of a compressed body. The margin covers the framing of incompressible members.
-const MaxBodyBytes = claim.MaxMembersSize + 4096
+// A body encodes packed members field by field, which needs no search for matches. journal/body-compression.md
+// compares it with general compressors.
+//
+//	body:  bodyFormat | varint size of the packed members | events | trailing bytes too few for an event
+//	event: varint height minus the previous height | varint tx_index | varint log_index | fields
+//
+// The first field of an event is its contract, topic count and data length. The others are its 32-byte words, of
+// which the last may be shorter. A field starts with a tag byte:
+//
+//	0 to 32:            that many bytes follow, and the field is those bytes, left-padded with zeros
+//	repeatTag:          the field equals the bytes at the same offset from the start of the previous event
+//	copyTag and above:  with the next two bytes, the 23-bit offset of an earlier copy in the packed members
+const (
+	bodyFormat = 2
+	repeatTag  = common.HashLength + 1
+	copyTag    = 0x80
+	copyBytes  = 3
 
-// compressionWindowBytes bounds the memory of the encoder, which keeps one window for each core.
-const compressionWindowBytes = 128 << 10
-
-// The constructors fail only for invalid options.
-var (
-	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
-			zstd.WithWindowSize(compressionWindowBytes), zstd.WithEncoderCRC(false))
-		return encoder
-	})
-	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(claim.MaxMembersSize))
-		return decoder
-	})
+	positionBytes = 16
+	// maxEventGrowthBytes bounds by how much an encoded event exceeds the packed one: 4 for the varints, and 14 tags.
+	maxEventGrowthBytes = 18
+	maxBodyHeaderBytes  = 1 + binary.MaxVarintLen32
+	maxDictionaryBits   = 13
 )
 
-// Compress returns the body of packed members, in a new buffer.
-func Compress(members []byte) []byte {
-	return getEncoder().EncodeAll(members, make([]byte, 0, len(members)/3))
+// MaxBodyBytes is the size limit of a compressed body.
+const MaxBodyBytes = maxBodyHeaderBytes + claim.MaxMembersSize + claim.MaxMembers*maxEventGrowthBytes
+
+// compressor holds the state of one call of Compress.
+type compressor struct {
+	members, body []byte
+	// dictionary maps the top dictionaryBits of a field's hash to the offset of its last occurrence, or 0.
+	dictionary     [1 << maxDictionaryBits]uint32
+	dictionaryBits int
 }
 
-// Decompress returns the packed members in a body. It fails if they exceed claim.MaxMembersSize.
-func Decompress(body []byte) ([]byte, error) {
-	members, err := getDecoder().DecodeAll(body, nil)
-	if err != nil {
-		return nil, fmt.Errorf("decompress a body: %w", err)
+var compressors = sync.Pool{New: func() any { return new(compressor) }}
+
+// Compress returns the body of at most claim.MaxMembersSize bytes of packed members, in a new buffer.
+func Compress(members []byte) []byte {
+	c, _ := compressors.Get().(*compressor)
+	defer compressors.Put(c)
+	c.members, c.dictionaryBits = members, min(bits.Len(uint(len(members)/common.HashLength)), maxDictionaryBits)
+	clear(c.dictionary[:1<<c.dictionaryBits])
+	c.body = binary.AppendUvarint(append(c.body[:0], bodyFormat), uint64(len(members)))
+	var previousHeight uint64
+	start, previousSize := 0, 0
+	for len(members)-start >= ledger.MinPackedEventSize {
+		event := members[start:]
+		height, size := binary.BigEndian.Uint64(event), getEventSize(event)
+		c.body = binary.AppendUvarint(c.body, height-previousHeight)
+		c.body = binary.AppendUvarint(c.body, uint64(binary.BigEndian.Uint32(event[8:])))
+		c.body = binary.AppendUvarint(c.body, uint64(binary.BigEndian.Uint32(event[12:])))
+		for offset, end := positionBytes, ledger.MinPackedEventSize; offset < size; offset, end = end, min(end+common.HashLength, size) {
+			c.appendField(start+offset, start+end, previousSize)
+		}
+		start, previousSize, previousHeight = start+size, size, height
 	}
-	return members, nil
+	c.members, c.body = nil, append(c.body, members[start:]...)
+	return bytes.Clone(c.body)
+}
+
+// getEventSize returns the size that the fixed fields at the start of members imply, and at most len(members).
+func getEventSize(members []byte) int {
+	topicCount, dataBytes := int(members[ledger.MinPackedEventSize-5]), binary.BigEndian.Uint32(members[ledger.MinPackedEventSize-4:])
+	if dataBytes > ledger.DataPrefixSize {
+		dataBytes = ledger.DataPrefixSize + common.HashLength
+	}
+	return min(ledger.MinPackedEventSize+topicCount*common.HashLength+int(dataBytes), len(members))
+}
+
+// appendField encodes members[start:end]. previousSize is the size of the previous event, or 0.
+func (c *compressor) appendField(start, end, previousSize int) {
+	field := c.members[start:end]
+	if previousSize > 0 && bytes.Equal(field, c.members[start-previousSize:end-previousSize]) {
+		c.body = append(c.body, repeatTag)
+		return
+	}
+	literal := trimLeadingZeros(field)
+	if len(literal) >= 8 {
+		const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
+		hash := (binary.LittleEndian.Uint64(literal) + binary.BigEndian.Uint64(literal[len(literal)-8:])) * multiplier
+		entry := &c.dictionary[hash>>(64-c.dictionaryBits)]
+		earlier := int(*entry)
+		*entry = uint32(start)
+		if earlier > 0 && earlier+len(field) <= start && bytes.Equal(field, c.members[earlier:earlier+len(field)]) {
+			c.body = append(c.body, copyTag|byte(earlier>>16), byte(earlier>>8), byte(earlier))
+			return
+		}
+	}
+	c.body = append(append(c.body, byte(len(literal))), literal...)
+}
+
+func trimLeadingZeros(field []byte) []byte {
+	for ; len(field) >= 8; field = field[8:] {
+		if word := binary.BigEndian.Uint64(field); word != 0 {
+			return field[bits.LeadingZeros64(word)/8:]
+		}
+	}
+	return field
 }

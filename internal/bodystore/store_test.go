@@ -20,8 +20,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/wuyan-lending/bcr/claim"
 )
 
 const (
@@ -271,22 +269,6 @@ func TestRetriedWriteSurvivesConcurrentOrphanDeletion(t *testing.T) {
 func TestOpenFailsWhileDirectoryIsInUse(t *testing.T) {
 	_, err := Open(openStore(t, vfs.NewMem()).config)
 	require.ErrorContains(t, err, "lock the body store")
-}
-
-func TestDecompressRejectsOversizedContent(t *testing.T) {
-	_, err := Decompress(Compress(make([]byte, claim.MaxMembersSize+1)))
-	require.Error(t, err)
-}
-
-func FuzzDecompress(f *testing.F) {
-	f.Add(Compress(makeBody(1)))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		members, _ := Decompress(input)
-		require.LessOrEqual(t, len(members), claim.MaxMembersSize)
-		members, err := Decompress(Compress(input))
-		require.NoError(t, err)
-		require.True(t, bytes.Equal(input, members))
-	})
 }
 
 func FuzzScanRecords(f *testing.F) {

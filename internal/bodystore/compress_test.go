@@ -1,0 +1,109 @@
+package bodystore
+
+import (
+	"bytes"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// packTransfers returns the transfers of one token from one wallet to a third as many recipients.
+func packTransfers(memberCount int) (members []byte) {
+	source := rand.NewChaCha8([32]byte{})
+	random, addresses := rand.New(source), make([]common.Hash, 3+memberCount/3)
+	for i := range addresses {
+		_, _ = source.Read(addresses[i][common.HashLength-common.AddressLength:])
+	}
+	event := ledger.Event{Contract: common.BytesToAddress(addresses[0][:])}
+	for range memberCount {
+		event.Position = ledger.Position{Height: event.Height + 1 + random.Uint64N(100), TxIndex: random.Uint32N(50), LogIndex: random.Uint32N(150)}
+		event.Topics = []common.Hash{addresses[1], addresses[2], addresses[random.IntN(len(addresses))]}
+		event.SetData(common.BigToHash(big.NewInt(random.Int64())).Bytes())
+		members = event.AppendPacked(members)
+	}
+	return members
+}
+
+func requireDecompressed(t *testing.T, expectedMembers, body []byte) {
+	members, err := Decompress(body)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expectedMembers, members))
+}
+
+func TestCompressStoresRepeatedFieldsOnce(t *testing.T) {
+	members := packTransfers(claim.MaxMembers)
+	body := Compress(members)
+	requireDecompressed(t, members, body)
+	require.Less(t, len(body), len(members)/4)
+}
+
+func TestIncompressibleMembersFitMaxBodyBytes(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	event := ledger.Event{
+		Position: ledger.Position{TxIndex: math.MaxUint32, LogIndex: math.MaxUint32},
+		Topics:   make([]common.Hash, ledger.MaxTopics),
+	}
+	event.SetData(make([]byte, ledger.DataPrefixSize+1))
+	var members []byte
+	for range claim.MaxMembers {
+		event.Height--
+		_, _ = source.Read(event.Contract[:])
+		packed := event.AppendPacked(nil)
+		_, _ = source.Read(packed[ledger.MinPackedEventSize:])
+		members = append(members, packed...)
+	}
+	require.Len(t, members, claim.MaxMembersSize)
+	body := Compress(members)
+	requireDecompressed(t, members, body)
+	require.LessOrEqual(t, len(body), MaxBodyBytes)
+}
+
+func TestDecompressReadsZstdBodies(t *testing.T) {
+	encoder, err := zstd.NewWriter(nil)
+	require.NoError(t, err)
+	members := packTransfers(100)
+	requireDecompressed(t, members, encoder.EncodeAll(members, nil))
+}
+
+func TestDecompressRejectsOversizedContent(t *testing.T) {
+	_, err := Decompress(Compress(make([]byte, claim.MaxMembersSize+1)))
+	require.Error(t, err)
+}
+
+func TestDecompressRejectsWrongLength(t *testing.T) {
+	body := Compress(packTransfers(10))
+	for length := 1; length < len(body); length++ {
+		_, err := Decompress(body[:length])
+		require.ErrorIs(t, err, errMalformedBody, "length %d", length)
+	}
+	_, err := Decompress(append(body, 0))
+	require.ErrorIs(t, err, errMalformedBody)
+}
+
+func FuzzDecompress(f *testing.F) {
+	f.Add(packTransfers(10))
+	f.Add(Compress(packTransfers(10)))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		members, _ := Decompress(input)
+		require.LessOrEqual(t, len(members), claim.MaxMembersSize)
+		requireDecompressed(t, input, Compress(input))
+	})
+}
+
+func BenchmarkCompress(b *testing.B) {
+	members := packTransfers(claim.MaxMembers)
+	var body []byte
+	for b.Loop() {
+		body = Compress(members)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*claim.MaxMembers), "ns/member")
+	b.ReportMetric(float64(len(body))/claim.MaxMembers, "bytes/member")
+}
