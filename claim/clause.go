@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/maphash"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -87,21 +88,41 @@ func encodeClauses(clauses []Clause) []byte {
 	return slices.Clip(encoded)
 }
 
-// decodeClauses returns the complete clauses at the start of encoded.
-func decodeClauses(encoded []byte) []Clause {
-	var clauses []Clause
-	for len(encoded) >= clausePrefixSize {
-		clause := Clause{Topic0: common.Hash(encoded), Slots: SlotMask(binary.BigEndian.Uint16(encoded[32:]))}
-		size := clausePrefixSize + int(binary.BigEndian.Uint16(encoded[34:]))*common.AddressLength
-		if len(encoded) < size {
-			break
+// decodeGroups iterates over the term groups of the complete clauses at the start of encoded.
+func decodeGroups(encoded []byte) iter.Seq[TermGroup] {
+	return func(yield func(TermGroup) bool) {
+		for rest := encoded; len(rest) >= clausePrefixSize; {
+			group := TermGroup{Topic0: common.Hash(rest), Slots: SlotMask(binary.BigEndian.Uint16(rest[32:]))}
+			size := clausePrefixSize + int(binary.BigEndian.Uint16(rest[34:]))*common.AddressLength
+			if len(rest) < size {
+				return
+			}
+			for offset := clausePrefixSize; offset < size; offset += common.AddressLength {
+				if group.Contract = common.Address(rest[offset:]); !yield(group) {
+					return
+				}
+			}
+			rest = rest[size:]
 		}
-		for contract := range slices.Chunk(encoded[clausePrefixSize:size], common.AddressLength) {
-			clause.Contracts = append(clause.Contracts, common.Address(contract))
-		}
-		clauses, encoded = append(clauses, clause), encoded[size:]
 	}
-	return clauses
+}
+
+// FindSharedTerms iterates over the indexes in Terms of the terms that another filter has too. encoded is that
+// filter's Encode, which is far cheaper to scan than to decode.
+func (f *Filter) FindSharedTerms(encoded []byte) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for other := range decodeGroups(encoded) {
+			groupIndex, found := f.groupIndexes[groupKey{other.Contract, other.Topic0}]
+			if !found {
+				continue
+			}
+			for slot := range (other.Slots & f.groups[groupIndex].Slots).All() {
+				if !yield(f.getTermIndex(groupIndex, slot)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Nearly every request names one of a few filters, so decoded filters are cached by their encoding's hash.
@@ -120,7 +141,11 @@ func DecodeFilter(encoded []byte) (*Filter, error) {
 	if filter, found := filterCache.Get(key); found && bytes.Equal(filter.encoded, encoded) {
 		return filter, nil
 	}
-	filter, err := NewFilterFromClauses(decodeClauses(encoded))
+	var clauses []Clause
+	for group := range decodeGroups(encoded) {
+		clauses = append(clauses, Clause{Topic0: group.Topic0, Slots: group.Slots, Contracts: []common.Address{group.Contract}})
+	}
+	filter, err := NewFilterFromClauses(clauses)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package claim
 import (
 	"cmp"
 	"crypto/sha256"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -49,9 +50,11 @@ type Filter struct {
 	terms        []Term
 	groups       []TermGroup
 	groupIndexes map[groupKey]int
-	encoded      []byte
-	hash         common.Hash
-	getMessage   func() *bcrv1.Filter
+	// firstTermIndexes holds the index in terms of each group's first term.
+	firstTermIndexes []int
+	encoded          []byte
+	hash             common.Hash
+	getMessage       func() *bcrv1.Filter
 }
 
 // NewFilter returns the filter with the given terms, which may repeat and be in any order.
@@ -64,7 +67,7 @@ func NewFilter(terms []Term) (*Filter, error) {
 		return nil, newTermLimitError()
 	}
 	filter := &Filter{terms: slices.Clone(terms), groupIndexes: make(map[groupKey]int, len(terms))}
-	for _, term := range terms {
+	for termIndex, term := range terms {
 		if term.Slot > Data7 {
 			return nil, apierror.New(apierror.InvalidScope, "filter has the unknown slot %d", term.Slot)
 		}
@@ -75,6 +78,7 @@ func NewFilter(terms []Term) (*Filter, error) {
 		if _, exists := filter.groupIndexes[key]; !exists {
 			filter.groupIndexes[key] = len(filter.groups)
 			filter.groups = append(filter.groups, TermGroup{Contract: term.Contract, Topic0: term.Topic0})
+			filter.firstTermIndexes = append(filter.firstTermIndexes, termIndex)
 		}
 		filter.groups[len(filter.groups)-1].Slots |= term.Slot.Mask()
 	}
@@ -103,11 +107,6 @@ func (f *Filter) Hash() common.Hash { return f.hash }
 // HasSlots reports whether the filter is for scopes with a subject.
 func (f *Filter) HasSlots() bool { return f.terms[0].Slot != NoSlot }
 
-// FindTerm returns the index of term in Terms, and whether it is there.
-func (f *Filter) FindTerm(term Term) (int, bool) {
-	return slices.BinarySearchFunc(f.terms, term, Term.Compare)
-}
-
 // Matches reports whether event matches a term. subject is nil in a scope without one.
 func (f *Filter) Matches(event *ledger.Event, subject *common.Address) bool {
 	_, _, matches := f.matchEvent(event, subject)
@@ -120,12 +119,15 @@ func (f *Filter) AppendMatchingTerms(dst []int, event *ledger.Event, subject *co
 	if !matches {
 		return dst
 	}
-	group := &f.groups[groupIndex]
-	for slot := range (slots & group.Slots).All() {
-		index, _ := f.FindTerm(Term{group.Contract, group.Topic0, slot})
-		dst = append(dst, index)
+	for slot := range (slots & f.groups[groupIndex].Slots).All() {
+		dst = append(dst, f.getTermIndex(groupIndex, slot))
 	}
 	return dst
+}
+
+// getTermIndex returns the index in Terms of the group's term with slot, which the group must have.
+func (f *Filter) getTermIndex(groupIndex int, slot Slot) int {
+	return f.firstTermIndexes[groupIndex] + bits.OnesCount16(uint16(f.groups[groupIndex].Slots&(slot.Mask()-1)))
 }
 
 // matchEvent also returns the event's group, and every slot that holds subject, in the filter or not.

@@ -129,3 +129,25 @@ func FuzzFilterFromProto(f *testing.F) {
 		}
 	})
 }
+
+func TestFindSharedTermsReturnsTheIntersection(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	drawFilter := func() *claim.Filter {
+		terms := make([]claim.Term, 1+random.IntN(60))
+		for i := range terms {
+			terms[i].Contract[0], terms[i].Topic0[0] = byte(random.IntN(3)), byte(random.IntN(3))
+			terms[i].Slot = claim.Topic1 + claim.Slot(random.IntN(int(claim.Data7)))
+		}
+		return newFilter(t, terms...)
+	}
+	for range 200 {
+		filter, other := drawFilter(), drawFilter()
+		var expected []int
+		for index, term := range filter.Terms() {
+			if slices.Contains(other.Terms(), term) {
+				expected = append(expected, index)
+			}
+		}
+		require.Equal(t, expected, slices.Sorted(filter.FindSharedTerms(other.Encode())))
+	}
+}

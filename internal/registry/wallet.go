@@ -21,6 +21,7 @@ type WalletReader struct {
 	// isPositioned reports whether the iterator has sought into wallet.
 	isPositioned bool
 	target       []byte
+	filters      tableCursor
 }
 
 // NewWalletReader returns a reader of v.
@@ -29,11 +30,26 @@ func (v *View) NewWalletReader() (*WalletReader, error) {
 	if err != nil {
 		return nil, v.database.fail(err)
 	}
-	return &WalletReader{view: v, iterator: iterator, target: make([]byte, 0, matchKeySize)}, nil
+	filters := tableCursor{reader: &v.reader, table: filterTable}
+	return &WalletReader{view: v, iterator: iterator, target: make([]byte, 0, matchKeySize), filters: filters}, nil
 }
 
 // Close releases the reader. Errors have been returned by the reads.
-func (w *WalletReader) Close() { _ = w.iterator.Close() }
+func (w *WalletReader) Close() {
+	w.filters.close()
+	_ = w.iterator.Close()
+}
+
+// GetEncodedFilter returns the claim.Filter.Encode of a span's filter, which is valid until the next call.
+// Ascending ids are fastest.
+func (w *WalletReader) GetEncodedFilter(filterID uint64) ([]byte, error) {
+	target := filterTable.makeKey(filterID)
+	key, encoded, err := w.filters.seek(target)
+	if err == nil && !bytes.Equal(key, target) {
+		return nil, w.view.database.failCorrupt("filter %d is missing", filterID)
+	}
+	return encoded, err
+}
 
 // SelectWallet makes wallet the subject of the following reads.
 func (w *WalletReader) SelectWallet(wallet common.Address) { w.wallet, w.isPositioned = wallet, false }

@@ -40,7 +40,7 @@ func (e *evaluation) collectSpans(scan func(registry.SpanVisitor) error) error {
 		}
 		return e.addSpan(&current, next), nil
 	})
-	slices.SortFunc(e.spans, func(left, right span) int { return cmp.Compare(left.FromHeight, right.FromHeight) })
+	slices.SortFunc(e.spans, func(left, right *span) int { return cmp.Compare(left.FromHeight, right.FromHeight) })
 	return err
 }
 
@@ -52,7 +52,7 @@ func (e *evaluation) addSpan(current *filterScan, next registry.Span) bool {
 	if next.Bond < e.policy.MinBond || next.WindowMs < e.policy.MinWindowMs || next.FromHeight >= current.lowest {
 		return true
 	}
-	e.spans = append(e.spans, span{Span: next, terms: current.terms})
+	e.spans = append(e.spans, &span{Span: next, terms: current.terms})
 	if next.ThroughHeight+1 < current.lowest {
 		current.highest = next.ThroughHeight
 	}
@@ -65,24 +65,27 @@ func (e *evaluation) addSpan(current *filterScan, next registry.Span) bool {
 	return false
 }
 
-// walkChain visits a shortest sequence of spans that covers term without a gap from the policy's first height.
-// It stops at limitHeight or at the first gap, and returns the last span, or nil if the first height is uncovered.
-func (e *evaluation) walkChain(term int, limitHeight uint64, visit func(*span)) *span {
-	var last *span
-	for i, height := 0, e.policy.FirstHeight; height <= limitHeight; height = last.ThroughHeight + 1 {
-		var best *span
-		for ; i < len(e.spans) && e.spans[i].FromHeight <= height; i++ {
-			if candidate := &e.spans[i]; candidate.terms.hasTerm(term) && (best == nil || candidate.ThroughHeight > best.ThroughHeight) {
-				best = candidate
-			}
-		}
-		if best == nil || best.ThroughHeight < height {
-			break
-		}
-		last = best
-		visit(last)
+// chain is a shortest sequence of spans that covers one class of terms without a gap from the policy's first height.
+type chain []*span
+
+// extend returns the chain with next appended, or in place of the last span, if it then reaches higher. Spans
+// must arrive by ascending FromHeight.
+func (c chain) extend(next *span, firstHeight uint64) chain {
+	switch uncoveredHeight := c.getUncoveredHeight(firstHeight); {
+	case next.FromHeight > uncoveredHeight || next.ThroughHeight < uncoveredHeight:
+		return c
+	case len(c) > 0 && next.FromHeight <= c[:len(c)-1].getUncoveredHeight(firstHeight):
+		return append(c[:len(c)-1], next)
+	default:
+		return append(c, next)
 	}
-	return last
+}
+
+func (c chain) getUncoveredHeight(firstHeight uint64) uint64 {
+	if len(c) == 0 {
+		return firstHeight
+	}
+	return c[len(c)-1].ThroughHeight + 1
 }
 
 // findCoverage returns the longest range from the policy's first height that the spans cover for every term. It
@@ -92,31 +95,39 @@ func (e *evaluation) findCoverage() *bcrv1.Coverage {
 		return nil
 	}
 	classes := e.listTermClasses()
+	chains := make([]chain, len(classes))
+	for classIndex, next := range e.joinSpans(classes) {
+		chains[classIndex] = chains[classIndex].extend(next, e.policy.FirstHeight)
+	}
 	var shortest *span
-	for i := range classes {
-		last := e.walkChain(classes[i].representative, math.MaxUint64, func(*span) {})
-		if last == nil || !e.policy.isReachedBy(last) {
+	for _, spans := range chains {
+		if len(spans) == 0 || !e.policy.isReachedBy(spans[len(spans)-1]) {
 			return nil
 		}
-		if shortest == nil || last.ThroughHeight < shortest.ThroughHeight {
+		if last := spans[len(spans)-1]; shortest == nil || last.ThroughHeight < shortest.ThroughHeight {
 			shortest = last
 		}
 	}
+	return e.describeCoverage(chains, shortest)
+}
+
+// describeCoverage names the claims of chains up to the end of shortest.
+func (e *evaluation) describeCoverage(chains []chain, shortest *span) *bcrv1.Coverage {
 	coverage := &bcrv1.Coverage{
 		FromHeight:       e.policy.FirstHeight,
 		ThroughHeight:    shortest.ThroughHeight,
 		ThroughTimestamp: shortest.ThroughTimestamp,
 		BurnIfRefuted:    math.MaxUint64,
 	}
-	for i := range classes {
-		e.walkChain(classes[i].representative, shortest.ThroughHeight, func(used *span) {
-			if !used.isUsed {
+	for _, spans := range chains {
+		for i := 0; spans[:i].getUncoveredHeight(e.policy.FirstHeight) <= shortest.ThroughHeight; i++ {
+			if used := spans[i]; !used.isUsed {
 				used.isUsed = true
 				_, burned := claim.SplitBond(used.Bond)
 				coverage.BurnIfRefuted = min(coverage.BurnIfRefuted, burned)
 				coverage.ClaimIds = append(coverage.ClaimIds, used.ClaimID.Hex())
 			}
-		})
+		}
 	}
 	return coverage
 }

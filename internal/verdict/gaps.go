@@ -32,8 +32,8 @@ func (e *evaluation) findGapLimit() uint64 {
 	}
 	checkpoint, _ := e.view.LatestCheckpoint()
 	reachedHeight, unreachedHeight := uint64(math.MaxUint64), checkpoint.Height
-	for i := range e.spans {
-		if next := &e.spans[i]; e.policy.isReachedBy(next) {
+	for _, next := range e.spans {
+		if e.policy.isReachedBy(next) {
 			reachedHeight = min(reachedHeight, next.ThroughHeight)
 		} else {
 			unreachedHeight = max(unreachedHeight, next.ThroughHeight+1)
@@ -44,11 +44,9 @@ func (e *evaluation) findGapLimit() uint64 {
 
 // listGaps returns what the spans leave uncovered between the policy's first height and its target.
 func (e *evaluation) listGaps() []gap {
-	limit := e.findGapLimit()
 	var gaps []gap
 	classes := e.listTermClasses()
-	for _, class := range classes {
-		ranges := e.listUncoveredRanges(class.representative, limit, maxGapRanges/len(classes))
+	for classIndex, ranges := range e.listUncoveredRanges(classes, e.findGapLimit()) {
 		if len(ranges) == 0 {
 			continue
 		}
@@ -56,27 +54,30 @@ func (e *evaluation) listGaps() []gap {
 		if index < 0 {
 			index, gaps = len(gaps), append(gaps, gap{ranges: ranges})
 		}
-		for word, terms := range class.terms {
+		for word, terms := range classes[classIndex].terms {
 			gaps[index].terms[word] |= terms
 		}
 	}
 	return gaps
 }
 
-// listUncoveredRanges returns at most maxCount ranges. If there are more, the last one extends to limit.
-func (e *evaluation) listUncoveredRanges(term int, limit uint64, maxCount int) []heightRange {
-	var ranges []heightRange
-	height := e.policy.FirstHeight
-	for i := 0; i < len(e.spans) && e.spans[i].FromHeight <= limit && len(ranges) < maxCount-1; i++ {
-		if next := &e.spans[i]; next.terms.hasTerm(term) {
-			if next.FromHeight > height {
-				ranges = append(ranges, heightRange{height, next.FromHeight - 1})
+// listUncoveredRanges returns the uncovered ranges of each class, up to limit. If a class has more than its share
+// of maxGapRanges, its last range extends to limit.
+func (e *evaluation) listUncoveredRanges(classes []termClass, limit uint64) [][]heightRange {
+	ranges, maxCount := make([][]heightRange, len(classes)), maxGapRanges/len(classes)
+	heights := slices.Repeat([]uint64{e.policy.FirstHeight}, len(classes))
+	for i, next := range e.joinSpans(classes) {
+		if next.FromHeight <= limit && len(ranges[i]) < maxCount-1 {
+			if next.FromHeight > heights[i] {
+				ranges[i] = append(ranges[i], heightRange{heights[i], next.FromHeight - 1})
 			}
-			height = max(height, next.ThroughHeight+1)
+			heights[i] = max(heights[i], next.ThroughHeight+1)
 		}
 	}
-	if height <= limit {
-		ranges = append(ranges, heightRange{height, limit})
+	for i, height := range heights {
+		if height <= limit {
+			ranges[i] = append(ranges[i], heightRange{height, limit})
+		}
 	}
 	return ranges
 }

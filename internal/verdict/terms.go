@@ -1,6 +1,11 @@
 package verdict
 
-import "github.com/wuyan-lending/bcr/claim"
+import (
+	"iter"
+	"math/bits"
+
+	"github.com/wuyan-lending/bcr/claim"
+)
 
 // termSet is a set of indexes into the terms of a policy's filter.
 type termSet [claim.MaxTerms / 64]uint64
@@ -16,29 +21,6 @@ func newFullTermSet(termCount int) termSet {
 func (s *termSet) addTerm(index int) { s[index/64] |= 1 << (index % 64) }
 
 func (s *termSet) hasTerm(index int) bool { return s[index/64]&(1<<(index%64)) != 0 }
-
-// findOverlap returns the terms of the policy that the filter with filterID includes, or nil if there are none.
-func (e *evaluation) findOverlap(filterID uint64) (*termSet, error) {
-	key := overlapKey{policyFilter: e.policy.Filter.Hash(), filterID: filterID}
-	if overlap, isCached := e.overlaps.Get(key); isCached {
-		return overlap, nil
-	}
-	filter, err := e.view.GetFilter(filterID)
-	if err != nil {
-		return nil, err
-	}
-	overlap := new(termSet)
-	for _, term := range filter.Terms() {
-		if index, found := e.policy.Filter.FindTerm(term); found {
-			overlap.addTerm(index)
-		}
-	}
-	if *overlap == (termSet{}) {
-		overlap = nil
-	}
-	e.overlaps.Add(key, overlap)
-	return overlap, nil
-}
 
 // termClass is a set of terms of which each span covers all or none, so that one of them stands for the rest.
 type termClass struct {
@@ -73,6 +55,30 @@ func (e *evaluation) listTermClasses() []termClass {
 		classes = splitClasses(classes, covered)
 	}
 	return classes
+}
+
+// joinSpans iterates over the spans in order, each once for every class that it covers, with the class's index.
+// One pass thus serves all classes, and a span costs nothing for the classes that it lacks.
+func (e *evaluation) joinSpans(classes []termClass) iter.Seq2[int, *span] {
+	return func(yield func(int, *span) bool) {
+		var representatives termSet
+		var classIndexes [claim.MaxTerms]uint16
+		wordCount := 0
+		for i := range classes {
+			term := classes[i].representative
+			representatives.addTerm(term)
+			classIndexes[term], wordCount = uint16(i), max(wordCount, term/64+1)
+		}
+		for _, next := range e.spans {
+			for word, terms := range next.terms[:wordCount] {
+				for rest := terms & representatives[word]; rest != 0; rest &= rest - 1 {
+					if !yield(int(classIndexes[word*64+bits.TrailingZeros64(rest)]), next) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // splitClasses divides each class into its terms inside and outside covered.

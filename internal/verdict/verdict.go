@@ -15,10 +15,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-const (
-	queryCacheSize   = 256
-	overlapCacheSize = 1 << 16
-)
+const queryCacheSize = 256
 
 // Policy is what a lender requires of a wallet's claims.
 type Policy struct {
@@ -68,20 +65,13 @@ func (p *Policy) isReachedBy(last *span) bool {
 type Evaluator struct {
 	// queries is keyed by the hash of a policy's filter.
 	queries  *lru.Cache[common.Hash, registry.EventQuery]
-	overlaps *lru.Cache[overlapKey, *termSet]
-}
-
-// overlapKey identifies a policy's filter and a claim's filter.
-type overlapKey struct {
-	policyFilter common.Hash
-	filterID     uint64
+	overlaps overlapCache
 }
 
 // NewEvaluator returns an Evaluator with empty caches.
 func NewEvaluator() *Evaluator {
 	queries, _ := lru.New[common.Hash, registry.EventQuery](queryCacheSize) // Fails only for a size below 1.
-	overlaps, _ := lru.New[overlapKey, *termSet](overlapCacheSize)
-	return &Evaluator{queries: queries, overlaps: overlaps}
+	return &Evaluator{queries: queries}
 }
 
 // Evaluate returns the verdicts on wallets, in the same order.
@@ -139,7 +129,7 @@ type evaluation struct {
 	allTerms termSet
 
 	// spans holds the claims on the current wallet that can contribute to its coverage, by ascending FromHeight.
-	spans []span
+	spans []*span
 	// uncoveredHeight is a height such that spans cover every term from the policy's first height up to it.
 	uncoveredHeight uint64
 }
