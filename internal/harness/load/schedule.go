@@ -30,21 +30,61 @@ type Schedule struct {
 // Run calls send for each request at its scheduled time, which it passes relative to Start. It returns when all
 // calls have returned, and starts no call after ctx ends.
 func (s Schedule) Run(ctx context.Context, send func(index int, scheduled time.Duration)) {
-	var startedCount atomic.Int64
-	var workers sync.WaitGroup
-	for range min(s.RequestCount, cmp.Or(s.MaxInFlight, maxWorkerCount), max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds()))) {
-		workers.Go(func() {
-			for {
-				index := int(startedCount.Add(1)) - 1
-				scheduled := time.Duration(float64(index) / s.Rate * float64(time.Second))
-				if index >= s.RequestCount || wait.Sleep(ctx, scheduled-time.Since(s.Start)) != nil || ctx.Err() != nil {
-					return
-				}
-				send(index, scheduled)
-			}
-		})
+	getScheduledTime := func(index int) time.Duration { return time.Duration(float64(index) / s.Rate * float64(time.Second)) }
+	workers := workerPool{
+		send:    func(index int) { send(index, getScheduledTime(index)) },
+		indexes: make(chan int),
+		slots:   make(chan struct{}, min(cmp.Or(s.MaxInFlight, maxWorkerCount), max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds())))),
 	}
-	workers.Wait()
+	defer workers.close()
+	for index := range s.RequestCount {
+		if wait.Sleep(ctx, getScheduledTime(index)-time.Since(s.Start)) != nil {
+			return
+		}
+		workers.dispatchRequest(ctx, index)
+	}
+}
+
+// workerPool sends requests on reused goroutines, whose stacks have already grown and are still in the CPU's cache.
+// Its methods belong to one goroutine.
+type workerPool struct {
+	send func(index int)
+	// indexes is unbuffered, so a send on it succeeds only if a worker is idle. slots has one element for each worker.
+	indexes   chan int
+	slots     chan struct{}
+	idleCount atomic.Int32
+	finished  sync.WaitGroup
+}
+
+// dispatchRequest passes index to an idle worker, or else to a new one, or else to the first that becomes idle.
+func (p *workerPool) dispatchRequest(ctx context.Context, index int) {
+	select {
+	case p.indexes <- index:
+		return
+	default:
+	}
+	select {
+	case p.indexes <- index:
+	case p.slots <- struct{}{}:
+		p.finished.Go(func() { p.runWorker(index) })
+	case <-ctx.Done():
+	}
+}
+
+func (p *workerPool) runWorker(index int) {
+	defer func() { <-p.slots }()
+	for hasRequest := true; hasRequest; p.idleCount.Add(-1) {
+		p.send(index)
+		if hasRequest = p.idleCount.Add(1) <= minWorkerCount; hasRequest {
+			index, hasRequest = <-p.indexes
+		}
+	}
+}
+
+// close waits for the requests in flight.
+func (p *workerPool) close() {
+	close(p.indexes)
+	p.finished.Wait()
 }
 
 // RunConcurrently calls run from count goroutines, and returns when all calls have returned.
