@@ -1,9 +1,11 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/wuyan-lending/bcr/internal/harness/workload"
 )
@@ -14,9 +16,10 @@ const (
 	latencyLimitMs = 2000
 	// minSealedShare is the least sealed rate of a passing trial, relative to the offered rate.
 	minSealedShare = 0.98
-	// The search multiplies or divides the rate by searchStep until it has a passing and a failing rate, and then
-	// bisects until their ratio is at most searchPrecision.
-	searchStep      = 1.5
+	// The search multiplies or divides the rate by a step until it has a passing and a failing rate, and then bisects
+	// until their ratio is at most searchPrecision. The step starts at searchPrecision, so that a good first rate
+	// needs two trials, and is squared after each trial up to maxSearchStep.
+	maxSearchStep   = 2
 	searchPrecision = 1.06
 	minSearchRate   = 1
 )
@@ -45,7 +48,10 @@ func (h *Harness) FindCapacity(ctx context.Context, config workload.Workload, se
 		config.Rate = rate
 		report, err := h.Run(ctx, &config, seed)
 		if err == nil {
-			h.options.Logger.Info("finished a trial", "rate", rate, "sweep_threshold", config.SweepThreshold, "failure", findTrialFailure(report))
+			h.options.Logger.Info("finished a trial", "rate", rate, "sweep_threshold", config.SweepThreshold,
+				"result", cmp.Or(findTrialFailure(report), "passed"), "sealed_per_second", math.Round(report.ClaimsPerSecond),
+				"seal_ms", report.SealLatency, "verdict_ms", report.VerdictLatency, "detection_ms", report.DetectionLatency,
+				"clock_rate", report.ClockRate, "write_errors", report.WriteErrors, "cpu_cores", formatCores(report.Processes))
 		}
 		return report, err
 	})
@@ -53,9 +59,17 @@ func (h *Harness) FindCapacity(ctx context.Context, config workload.Workload, se
 	return capacity, err
 }
 
+func formatCores(processes []Usage) string {
+	var parts []string
+	for _, process := range processes {
+		parts = append(parts, fmt.Sprintf("%s %.2f", process.Name, process.CPUCores))
+	}
+	return strings.Join(parts, ", ")
+}
+
 func searchCapacity(rate float64, runTrial func(rate float64) (*Report, error)) (Capacity, error) {
 	var capacity Capacity
-	failingRate := math.Inf(1)
+	failingRate, step := math.Inf(1), searchPrecision
 	for rate >= minSearchRate && failingRate > capacity.ClaimsPerSecond*searchPrecision+1 && capacity.ViolationCount == 0 {
 		report, err := runTrial(rate)
 		if err != nil {
@@ -70,12 +84,13 @@ func searchCapacity(rate float64, runTrial func(rate float64) (*Report, error)) 
 		}
 		switch {
 		case math.IsInf(failingRate, 1):
-			rate = math.Ceil(rate * searchStep)
+			rate = math.Ceil(rate * step)
 		case capacity.ClaimsPerSecond == 0:
-			rate = math.Floor(rate / searchStep)
+			rate = min(rate-1, math.Ceil(rate/step))
 		default:
 			rate = math.Round((capacity.ClaimsPerSecond + failingRate) / 2)
 		}
+		step = min(step*step, maxSearchStep)
 	}
 	return capacity, nil
 }
