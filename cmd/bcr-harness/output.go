@@ -36,7 +36,7 @@ func printReport(output io.Writer, report *harness.Report) {
 	fmt.Fprintf(output, "claims\t%d offered, %d sealed, %d refuted, %d final, %d false and final\n",
 		report.OfferedCount, report.SealedCount, report.RefutedCount, report.FinalCount, report.FalseFinalCount)
 	fmt.Fprintf(output, "distinct\t%d scopes, %d member sets\n", report.DistinctScopeCount, report.DistinctMemberSetCount)
-	fmt.Fprintf(output, "throughput\t%.0f claims/s, %.0f members/s\n", report.ClaimsPerSecond, report.MembersPerSecond)
+	fmt.Fprintf(output, "throughput\t%.0f claims/s of %.0f sent, %.0f members/s\n", report.ClaimsPerSecond, report.SentClaimsPerSecond, report.MembersPerSecond)
 	fmt.Fprintf(output, "availability\t%d faults, %d term changes, longest write gap %.0f ms, clock at %.1f%% of available time\n",
 		report.FaultCount, report.TermChangeCount, report.MaxWriteGapMs, 100*report.ClockRate)
 	printLatency(output, "seal", report.SealLatency)
@@ -45,6 +45,7 @@ func printReport(output io.Writer, report *harness.Report) {
 	printLatency(output, "refutation", report.RefutationLatency)
 	printLatency(output, "invalid refutation", report.InvalidRefutationLatency)
 	printLatency(output, "no-quorum refusal", report.NoQuorumRefusalLatency)
+	printLatency(output, "overload refusal", report.OverloadRefusalLatency)
 	if benchmark := report.VerdictBenchmark; benchmark != nil {
 		fmt.Fprintf(output, "verdict benchmark\t%.0f reads/s, all wallets by batch in %.1f s\n", benchmark.ReadsPerSecond, benchmark.AllWalletsSeconds)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,6 +49,8 @@ func newRunCommand() *cobra.Command {
 	command.Flags().StringVar(&running.KeyPath, "key", "", "key `file` of a funded account of that cluster")
 	command.Flags().StringSliceVar(&running.ReplicaURLs, "registry", nil, "`URLs` of its replicas (default: those in genesis)")
 	command.Flags().StringVar(&running.SourceURL, "source", "", "`URL` of its source, for a workload with refuters")
+	command.Flags().TimeVar(&flags.options.StartTime, "start-time", time.Time{}, []string{time.RFC3339},
+		"RFC 3339 `time` at which the load starts, for several harnesses on one cluster (default: when prepared)")
 	command.MarkFlagsRequiredTogether("genesis", "key")
 	return command
 }

@@ -12,7 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +48,8 @@ type Options struct {
 	HistoryPath string
 	// ProfileDirectory receives CPU profiles of the processes.
 	ProfileDirectory string
+	// StartTime, unless it is zero, is when the load starts, so that several harnesses load one cluster together.
+	StartTime time.Time
 	// Running selects a running cluster instead of a new one, if its GenesisPath is set.
 	Running RunningCluster
 	Logger  *slog.Logger
@@ -133,13 +135,15 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 	if err := fundAccounts(ctx, target, planned.Accounts); err != nil {
 		return nil, fmt.Errorf("fund the accounts: %w", err)
 	}
-	debug.FreeOSMemory() // Otherwise the garbage of the preparation is collected during the timed part.
+	runtime.GC() // Otherwise the garbage of the preparation is collected during the timed part.
 	restoreAffinity, err := target.cores.PinCurrentProcess()
 	if err != nil {
 		return nil, err
 	}
 	report.ReplicaCount, report.DistinctMemberSetCount = len(target.replicaURLs), planned.MemberSetCount
 
+	h.waitForStartTime(ctx)
+	report.StartTime = time.Now()
 	h.options.Logger.Info("sending the load", "claim_count", len(planned.Claims), "duration", config.Duration)
 	driver := load.Start(ctx, target.Cluster, planned, config, h.options.Logger)
 	outages := h.sendLoad(ctx, target, driver, config, report)
@@ -164,6 +168,19 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 		recorded.QuorumOutages = append(recorded.QuorumOutages, recorded.InferOutages()...)
 	}
 	return recorded, err
+}
+
+func (h *Harness) waitForStartTime(ctx context.Context) {
+	if h.options.StartTime.IsZero() {
+		return
+	}
+	remaining := time.Until(h.options.StartTime)
+	if remaining < 0 {
+		h.options.Logger.Warn("the preparation ended after the start time", "delay", -remaining)
+		return
+	}
+	h.options.Logger.Info("waiting for the start time", "remaining", remaining)
+	_ = wait.Sleep(ctx, remaining) // Run returns the error of ctx.
 }
 
 // sendLoad runs the timed part: the load, the faults and the measurement of the processes.

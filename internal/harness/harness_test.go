@@ -76,3 +76,20 @@ func TestFalseClaimsAreViolationsOnARunningClusterWithoutWatchers(t *testing.T) 
 	require.Positive(t, report.FalseFinalCount)
 	require.Equal(t, report.FalseFinalCount, report.ViolationCount)
 }
+
+func TestConcurrentHarnessesShareARunningCluster(t *testing.T) {
+	running := devnettest.Start(t, devnet.Config{ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1})
+	options := Options{
+		Running:   RunningCluster{GenesisPath: running.Layout.GenesisPath(), KeyPath: running.Layout.FundedKeyPath()},
+		StartTime: time.Now().Add(4 * time.Second),
+	}
+	for _, name := range []string{"first", "second"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := runWorkload(t, loadShortWorkload(t, "smoke.json", time.Second), options)
+			require.False(t, report.StartTime.Before(options.StartTime))
+			require.Zero(t, report.ViolationCount, report.Checks)
+			require.Equal(t, report.OfferedCount, report.SealedCount)
+		})
+	}
+}

@@ -16,8 +16,9 @@ import (
 
 // Report is the result of a run. docs/harness.md defines each field.
 type Report struct {
-	Seed         uint64 `json:"seed"`
-	ReplicaCount int    `json:"replica_count"`
+	Seed         uint64    `json:"seed"`
+	ReplicaCount int       `json:"replica_count"`
+	StartTime    time.Time `json:"start_time"`
 
 	OfferedCount    int `json:"offered_count"`
 	SealedCount     int `json:"sealed_count"`
@@ -34,18 +35,21 @@ type Report struct {
 	WriteErrors            map[string]int `json:"write_errors"`
 
 	OfferedClaimsPerSecond float64 `json:"offered_claims_per_second"`
+	SentClaimsPerSecond    float64 `json:"sent_claims_per_second"`
 	ClaimsPerSecond        float64 `json:"claims_per_second"`
 	MembersPerSecond       float64 `json:"members_per_second"`
 	MaxWriteGapMs          float64 `json:"max_write_gap_ms"`
 	ClockRate              float64 `json:"clock_rate"`
 	TermChangeCount        uint64  `json:"term_change_count"`
 
+	SendDelay                Latency `json:"send_delay_ms"`
 	SealLatency              Latency `json:"seal_latency_ms"`
 	DetectionLatency         Latency `json:"detection_latency_ms"`
 	VerdictLatency           Latency `json:"verdict_latency_ms"`
 	RefutationLatency        Latency `json:"refutation_latency_ms,omitzero"`
 	InvalidRefutationLatency Latency `json:"invalid_refutation_latency_ms,omitzero"`
 	NoQuorumRefusalLatency   Latency `json:"no_quorum_refusal_latency_ms,omitzero"`
+	OverloadRefusalLatency   Latency `json:"overload_refusal_latency_ms,omitzero"`
 
 	VerdictBenchmark *load.VerdictBenchmark `json:"verdict_benchmark,omitempty"`
 	WatcherChecks    *WatcherChecks         `json:"watcher_checks,omitempty"`
@@ -93,6 +97,7 @@ func (r *Report) addAnalysis(analysis *checker.Analysis, loadDuration time.Durat
 	r.Checks = analysis.Check()
 	r.ViolationCount, r.FaultCount = r.Checks.CountViolations(), len(r.Faults)
 	r.addOutcomes(analysis)
+	r.addSends(analysis, loadDuration)
 	r.addSeals(analysis, loadDuration)
 	r.addWrites(analysis)
 	r.addReads(analysis, loadDuration)
@@ -124,6 +129,20 @@ func (r *Report) addOutcomes(analysis *checker.Analysis) {
 		}
 	}
 	r.DistinctScopeCount, r.DetectionLatency = len(scopes), SummarizeLatency(detectionLatencies)
+}
+
+// addSends measures how closely the first attempt of each claim followed the schedule.
+func (r *Report) addSends(analysis *checker.Analysis, loadDuration time.Duration) {
+	isSent := make([]bool, len(analysis.Claims))
+	var delays []time.Duration
+	elapsed := loadDuration
+	for _, write := range analysis.SealWrites {
+		if !isSent[write.Target] {
+			isSent[write.Target] = true
+			delays, elapsed = append(delays, write.Start-write.Scheduled), max(elapsed, write.Start)
+		}
+	}
+	r.SendDelay, r.SentClaimsPerSecond = SummarizeLatency(delays), float64(len(delays))/elapsed.Seconds()
 }
 
 func (r *Report) addSeals(analysis *checker.Analysis, loadDuration time.Duration) {
@@ -158,16 +177,15 @@ func findMaxGap(times []float64, start, end float64) (maxGap float64) {
 
 func (r *Report) addWrites(analysis *checker.Analysis) {
 	r.WriteErrors = map[string]int{}
-	var refusalLatencies []time.Duration
+	errorLatencies := map[apierror.Reason][]time.Duration{}
 	for write := range analysis.Writes {
 		if !write.IsSuccess() {
 			r.WriteErrors[strings.TrimPrefix(write.Reason.String(), "REASON_")]++
-		}
-		if write.Reason == apierror.NoQuorum {
-			refusalLatencies = append(refusalLatencies, write.End-write.Start)
+			errorLatencies[write.Reason] = append(errorLatencies[write.Reason], write.End-write.Start)
 		}
 	}
-	r.NoQuorumRefusalLatency = SummarizeLatency(refusalLatencies)
+	r.NoQuorumRefusalLatency = SummarizeLatency(errorLatencies[apierror.NoQuorum])
+	r.OverloadRefusalLatency = SummarizeLatency(errorLatencies[apierror.Overloaded])
 	r.RefutationLatency = summarizeWrites(analysis.RefutationWrites, (*history.Call).IsSuccess)
 	r.InvalidRefutationLatency = summarizeWrites(analysis.InvalidRefutationWrites, (*history.Call).IsRefusal)
 }
