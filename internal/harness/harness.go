@@ -154,7 +154,9 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 		driver.WaitForSettlement(ctx)
 	}
 	if config.VerdictBenchmark.Duration > 0 {
-		report.VerdictBenchmark = driver.BenchmarkVerdicts(ctx)
+		report.VerdictProcesses = h.observeProcesses(ctx, target, "verdicts-", config.VerdictBenchmark.Duration, func() {
+			report.VerdictBenchmark = driver.BenchmarkVerdicts(ctx)
+		})
 	}
 	report.WatcherChecks = target.countWatcherChecks(ctx)
 	err = restoreAffinity()
@@ -186,26 +188,33 @@ func (h *Harness) waitForStartTime(ctx context.Context) {
 // sendLoad runs the timed part: the load, the faults and the measurement of the processes.
 func (h *Harness) sendLoad(ctx context.Context, target *cluster, driver *load.Driver, config *workload.Workload, report *Report) (log faultLog) {
 	firstTerm := target.readTerm(ctx)
-	stopMeasuring := load.StartTask(ctx, func(ctx context.Context) { report.Processes = target.measureUsage(ctx) })
 	tasks := []func(){
 		func() {
-			driver.SendLoad(ctx)
-			stopMeasuring()
+			report.Processes = h.observeProcesses(ctx, target, "", config.Duration.Duration, func() { driver.SendLoad(ctx) })
 		},
 		func() {
 			var err error
 			log, err = target.injectFaults(ctx, config)
 			driver.RecordFailure("inject faults", err)
 		},
-		func() {
-			if err := target.saveProfiles(ctx, h.options.ProfileDirectory, config.Duration.Duration); err != nil {
-				h.options.Logger.Warn("a CPU profile is missing", "error", err)
-			}
-		},
 	}
 	load.RunConcurrently(len(tasks), func(i int) { tasks[i]() })
 	report.TermChangeCount = max(target.readTerm(ctx), firstTerm) - firstTerm
 	return log
+}
+
+// observeProcesses runs task, which takes about duration, and returns the resources that the processes used
+// meanwhile. The names of their CPU profiles start with profilePrefix.
+func (h *Harness) observeProcesses(ctx context.Context, target *cluster, profilePrefix string, duration time.Duration, task func()) (usages []Usage) {
+	defer load.StartTask(ctx, func(context.Context) {
+		if err := target.saveProfiles(ctx, h.options.ProfileDirectory, profilePrefix, duration); err != nil {
+			h.options.Logger.Warn("a CPU profile is missing", "error", err)
+		}
+	})()
+	stopMeasuring := load.StartTask(ctx, func(ctx context.Context) { usages = target.measureUsage(ctx) })
+	task()
+	stopMeasuring()
+	return usages
 }
 
 func (h *Harness) preparePlan(ctx context.Context, target *cluster, config *workload.Workload, seed uint64) (*plan.Plan, error) {

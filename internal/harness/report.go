@@ -54,9 +54,11 @@ type Report struct {
 	VerdictBenchmark *load.VerdictBenchmark `json:"verdict_benchmark,omitempty"`
 	WatcherChecks    *WatcherChecks         `json:"watcher_checks,omitempty"`
 	Processes        []Usage                `json:"processes"`
-	Faults           []Fault                `json:"faults,omitempty"`
-	Checks           checker.Results        `json:"checks"`
-	HistoryPath      string                 `json:"history_path,omitempty"`
+	// VerdictProcesses is the usage during the verdict benchmark.
+	VerdictProcesses []Usage         `json:"verdict_processes,omitempty"`
+	Faults           []Fault         `json:"faults,omitempty"`
+	Checks           checker.Results `json:"checks"`
+	HistoryPath      string          `json:"history_path,omitempty"`
 }
 
 // Fault is one injected fault. Its times count from the start of the load.

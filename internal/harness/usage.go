@@ -142,7 +142,7 @@ func (c *cluster) scrapeMetrics(ctx context.Context, process endpoint) metricVal
 
 // saveProfiles writes CPU profiles of the harness, the servers and one watcher process for the first third of the
 // load, unless outputDirectory is empty.
-func (c *cluster) saveProfiles(ctx context.Context, outputDirectory string, loadDuration time.Duration) error {
+func (c *cluster) saveProfiles(ctx context.Context, outputDirectory, prefix string, loadDuration time.Duration) error {
 	if outputDirectory == "" {
 		return nil
 	}
@@ -151,7 +151,7 @@ func (c *cluster) saveProfiles(ctx context.Context, outputDirectory string, load
 		return err
 	}
 	saveProfile := func(name string, profile []byte) error {
-		return os.WriteFile(filepath.Join(outputDirectory, name+".pprof"), profile, 0o644)
+		return os.WriteFile(filepath.Join(outputDirectory, prefix+name+".pprof"), profile, 0o644)
 	}
 	endpoints := c.listServers()
 	if len(c.watchers.processes) > 0 {
