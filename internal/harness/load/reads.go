@@ -52,7 +52,9 @@ func (d *Driver) readRecentVerdict(ctx context.Context, sequenceNumber int, sche
 }
 
 func (d *Driver) readVerdict(ctx context.Context, target *replica, scheduled time.Duration, question history.VerdictRead) history.Call {
-	request := &bcrv1.GetVerdictRequest{Wallet: ledger.FormatAddress(question.Policy.Subject), Policy: d.plan.BuildPolicy(&question)}
+	request := &bcrv1.GetVerdictRequest{
+		Wallet: ledger.FormatAddress(question.Policy.Subject), Policy: d.plan.BuildPolicy(&question), OmitFullGapTerms: true,
+	}
 	answer, attempt := call(ctx, d, target, scheduled, (*replica).GetVerdict, request)
 	record(d, &d.history.VerdictReads, completeVerdictRead(question, attempt, answer.GetVerdict()))
 	return attempt

@@ -2235,12 +2235,14 @@ func (x *GetSupplyResponse) GetBurned() uint64 {
 }
 
 type GetVerdictRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
-	Wallet        string                 `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
-	Policy        *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	Wallet      string                 `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Policy      *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	// A gap omits its terms if they are all the terms of the policy, as in BatchGetVerdicts.
+	OmitFullGapTerms bool `protobuf:"varint,4,opt,name=omit_full_gap_terms,json=omitFullGapTerms,proto3" json:"omit_full_gap_terms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetVerdictRequest) Reset() {
@@ -2292,6 +2294,13 @@ func (x *GetVerdictRequest) GetPolicy() *Policy {
 		return x.Policy
 	}
 	return nil
+}
+
+func (x *GetVerdictRequest) GetOmitFullGapTerms() bool {
+	if x != nil {
+		return x.OmitFullGapTerms
+	}
+	return false
 }
 
 type GetVerdictResponse struct {
@@ -3346,11 +3355,12 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x05total\x18\x02 \x01(\x04R\x05total\x12\x1c\n" +
 	"\tavailable\x18\x03 \x01(\x04R\tavailable\x12\x1a\n" +
 	"\bescrowed\x18\x04 \x01(\x04R\bescrowed\x12\x16\n" +
-	"\x06burned\x18\x05 \x01(\x04R\x06burned\"\x8a\x01\n" +
+	"\x06burned\x18\x05 \x01(\x04R\x06burned\"\xb9\x01\n" +
 	"\x11GetVerdictRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
-	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"b\n" +
+	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12-\n" +
+	"\x13omit_full_gap_terms\x18\x04 \x01(\bR\x10omitFullGapTerms\"b\n" +
 	"\x12GetVerdictResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12)\n" +
 	"\averdict\x18\x02 \x01(\v2\x0f.bcr.v1.VerdictR\averdict\"\x92\x01\n" +
