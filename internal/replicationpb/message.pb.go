@@ -150,7 +150,12 @@ type Message struct {
 	//	*Message_FetchReply
 	//	*Message_RetainLog
 	//	*Message_TransferLeadership
-	Body          isMessage_Body `protobuf_oneof:"body"`
+	Body isMessage_Body `protobuf_oneof:"body"`
+	// The size of the sender's committed entries that it has not applied. It accompanies raft, or no body at all.
+	ApplyBacklogBytes uint64 `protobuf:"varint,13,opt,name=apply_backlog_bytes,json=applyBacklogBytes,proto3" json:"apply_backlog_bytes,omitempty"`
+	// The time since the leader last committed an entry or last heard the receiver, whichever is longer. It
+	// accompanies a leader's raft.
+	ContactAgeMs  uint64 `protobuf:"varint,14,opt,name=contact_age_ms,json=contactAgeMs,proto3" json:"contact_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +303,20 @@ func (x *Message) GetTransferLeadership() *TransferLeadership {
 		}
 	}
 	return nil
+}
+
+func (x *Message) GetApplyBacklogBytes() uint64 {
+	if x != nil {
+		return x.ApplyBacklogBytes
+	}
+	return 0
+}
+
+func (x *Message) GetContactAgeMs() uint64 {
+	if x != nil {
+		return x.ContactAgeMs
+	}
+	return 0
 }
 
 type isMessage_Body interface {
@@ -1066,7 +1085,7 @@ var File_bcr_internal_replication_v1_message_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\n" +
-	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xe8\x06\n" +
+	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xbe\a\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12@\n" +
 	"\aforward\x18\x02 \x01(\v2$.bcr.internal.replication.v1.ForwardH\x00R\aforward\x12V\n" +
@@ -1084,7 +1103,9 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"fetchReply\x12G\n" +
 	"\n" +
 	"retain_log\x18\v \x01(\v2&.bcr.internal.replication.v1.RetainLogH\x00R\tretainLog\x12b\n" +
-	"\x13transfer_leadership\x18\f \x01(\v2/.bcr.internal.replication.v1.TransferLeadershipH\x00R\x12transferLeadershipB\x06\n" +
+	"\x13transfer_leadership\x18\f \x01(\v2/.bcr.internal.replication.v1.TransferLeadershipH\x00R\x12transferLeadership\x12.\n" +
+	"\x13apply_backlog_bytes\x18\r \x01(\x04R\x11applyBacklogBytes\x12$\n" +
+	"\x0econtact_age_ms\x18\x0e \x01(\x04R\fcontactAgeMsB\x06\n" +
 	"\x04body\"\x92\x01\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +

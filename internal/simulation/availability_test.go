@@ -45,8 +45,6 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, 5)
 			c.getLatency = scenario.getLatency
-			// As in production: followers commit this much past a stalled leader.
-			c.limits.UnappliedBytes, c.limits.ApplyBacklogBytes = 4<<20, 512<<10
 			gaps := make([]time.Duration, 11)
 			for i := range gaps {
 				c.startHosts()

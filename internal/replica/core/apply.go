@@ -19,8 +19,8 @@ type state struct {
 	hasBacklog bool
 	// committed holds Raft's MsgStorageApply messages that no job has taken yet.
 	committed []*raftpb.Message
-	// progressAt is the time of the last apply. Ticks renew it as long as a quorum and this replica work.
-	progressAt time.Duration
+	// reportedBacklogBytes is the last Message.ApplyBacklogBytes that was sent.
+	reportedBacklogBytes uint64
 	// isHealthy reports that the replica has accepted refutations ever since it applied the last tick.
 	isHealthy bool
 
@@ -170,7 +170,6 @@ func (b *batch) addEntry(inputs []statemachine.Entry, entry *raftpb.Entry) []sta
 func (c *Core) finishApply(work *batch) {
 	previousTerm := c.state.applied.Term
 	c.state.applied, c.state.hasBacklog = work.entries[len(work.entries)-1].id, work.hasBacklog
-	c.state.progressAt = c.environment.Now()
 	c.state.membership = work.membership
 	for _, entry := range work.entries {
 		if entry.payload.GetOriginId() == c.config.ID {
@@ -185,6 +184,7 @@ func (c *Core) finishApply(work *batch) {
 			c.reportHealth(entry.id.Term, tick)
 		}
 	}
+	c.reportDrainedBacklog()
 	c.releaseReads()
 }
 

@@ -58,7 +58,8 @@ type Environment interface {
 type Limits struct {
 	// PendingBytes bounds the unanswered proposals of one replica in each queue.
 	PendingBytes uint64
-	// UnappliedBytes bounds what a leader appends ahead of its applied index. It must cover a round trip at full load.
+	// UnappliedBytes bounds what a leader appends ahead of the applied index of a majority. It must cover a round trip
+	// at full load.
 	UnappliedBytes uint64
 	// ApplyBacklogBytes bounds the committed part of that while Apply is the bottleneck, and thus the work that
 	// precedes a refutation. One batch of normal commands has at most half of it.

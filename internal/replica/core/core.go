@@ -35,7 +35,11 @@ type Core struct {
 	// leadership is nil unless node is the leader.
 	leadership *leadership
 
+	// lastAcknowledgement is the last one sent, until a repetition of it has been dropped.
+	lastAcknowledgement acknowledgement
+
 	election   election
+	quorum     quorum
 	disk       disk
 	state      state
 	startup    startup
@@ -60,6 +64,7 @@ func New(config Config) (*Core, error) {
 		lastID:      random.Uint64() >> 1,
 		lastTimerAt: config.Environment.Now(),
 		log:         log,
+		quorum:      quorum{heardAt: map[uint64]time.Duration{}},
 		disk:        disk{writer: writer},
 		startup:     startup{fencedAt: map[uint64]time.Duration{}},
 		proposals:   proposals{byID: map[uint64]*proposal{}},
@@ -80,8 +85,11 @@ func (c *Core) Close() error {
 // HandleMessage processes a message from replica from.
 func (c *Core) HandleMessage(from uint64, message *pb.Message) {
 	switch body := message.GetBody().(type) {
+	case nil:
+		c.recordFollowerBacklog(from, message)
 	case *pb.Message_Raft:
-		c.handleRaftMessage(from, body.Raft)
+		c.recordFollowerBacklog(from, message)
+		c.handleRaftMessage(from, body.Raft, time.Duration(message.GetContactAgeMs())*time.Millisecond)
 	case *pb.Message_Forward:
 		c.handleForward(from, body.Forward)
 	case *pb.Message_ForwardReceipt:
@@ -119,14 +127,14 @@ func (c *Core) HandleTimer() (delay time.Duration) {
 		c.handleElectionTimer(now, elapsed)
 	}
 	c.logStartupProgress(now)
-	c.pingLeader(now)
 	c.sampleHealth(elapsed)
 	c.expireRequests(now)
 	c.requestLogRetention(now)
 	c.compactLog()
 
 	hasRecentLeader := c.election.leaderID != raft.None && c.election.leaderExpiresAt-now > c.config.ElectionTimeout/2
-	if (c.leadership != nil || hasRecentLeader) && !c.state.hasBacklog {
+	hasRecentQuorum := c.getQuorumDeadline()-now > steadyTimerInterval
+	if (c.leadership != nil || hasRecentLeader) && hasRecentQuorum && !c.state.hasBacklog {
 		return min(steadyTimerInterval, c.getHeartbeatInterval())
 	}
 	return TimerInterval

@@ -90,18 +90,21 @@ func (c *Core) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(c.random.Int64N(int64(limit)))
 }
 
-func (c *Core) stepPeerMessage(message *raftpb.Message) {
+func (c *Core) stepPeerMessage(message *raftpb.Message, contactAge time.Duration) {
+	now := c.environment.Now()
+	c.quorum.heardAt[message.GetFrom()] = now
 	if message.GetType() == raftpb.MsgAppResp {
 		c.raiseTerm(message.GetTerm()) // A fenced follower answers a leader of a lower term with this type.
-		if c.leadership != nil {
-			c.leadership.acknowledgedAt[message.GetFrom()] = c.environment.Now()
+		if c.leadership != nil && !message.GetReject() {
+			c.leadership.getFollower(message.GetFrom()).acknowledgedAt = now
 		}
 	}
 	c.step(message)
 	c.observeRole()
 	isFromLeader := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat
 	if isFromLeader && message.GetTerm() == c.election.term {
-		c.election.leaderExpiresAt = c.environment.Now() + c.config.ElectionTimeout
+		c.election.leaderExpiresAt = now + c.config.ElectionTimeout
+		c.quorum.contactAt = max(c.quorum.contactAt, now-contactAge)
 	}
 }
 
@@ -162,9 +165,8 @@ func (c *Core) observeRole() {
 		return
 	}
 	c.election.failedTermCount, c.election.hasYielded = 0, false
-	c.proposals.receiptAt = c.environment.Now()
 	c.config.Logger.Info("found the leader", "leader", status.Lead, "term", status.GetTerm())
 	if status.RaftState == raft.StateLeader {
-		c.leadership = &leadership{lastAppends: map[uint64]sentAppend{}, acknowledgedAt: map[uint64]time.Duration{}}
+		c.leadership = &leadership{followers: map[uint64]*follower{}}
 	}
 }

@@ -28,9 +28,23 @@ type leadership struct {
 	lastTickAt           time.Duration
 	unappliedTicks       []uint64 // indexes, ascending
 	isTickDue            bool
-	lastAppends          map[uint64]sentAppend    // by follower
-	acknowledgedAt       map[uint64]time.Duration // of each follower's last MsgAppResp
-	isChangePending      bool                     // a membership change is in the log but not applied
+	followers            map[uint64]*follower
+	isChangePending      bool // a membership change is in the log but not applied
+}
+
+// follower is what a leader knows of another replica, in addition to Raft's progress.
+type follower struct {
+	lastAppend sentAppend
+	// acknowledgedAt is the time of its last MsgAppResp that was no rejection.
+	acknowledgedAt    time.Duration
+	applyBacklogBytes uint64
+}
+
+func (l *leadership) getFollower(id uint64) *follower {
+	if l.followers[id] == nil {
+		l.followers[id] = &follower{}
+	}
+	return l.followers[id]
 }
 
 type payloadQueue struct {
@@ -85,7 +99,7 @@ func (c *Core) getFollowerProgress(followerID uint64) (matchIndex uint64, isCurr
 			matchIndex = progress.Match
 		}
 	})
-	isRecent := c.environment.Now()-c.leadership.acknowledgedAt[followerID] < c.config.ElectionTimeout
+	isRecent := c.environment.Now()-c.leadership.getFollower(followerID).acknowledgedAt < c.config.ElectionTimeout
 	return matchIndex, matchIndex > 0 && isRecent && c.log.GetSizeAfter(matchIndex) <= 2*c.config.Limits.UnappliedBytes
 }
 
@@ -96,13 +110,10 @@ func (c *Core) isTransferringLeadership() bool {
 func (c *Core) handleLeaderTimer(now time.Duration) {
 	leader := c.leadership
 	leader.unappliedTicks = slices.DeleteFunc(leader.unappliedTicks, func(index uint64) bool { return index <= c.state.applied.Index })
-	if now-leader.lastTickAt >= clock.TickInterval || c.isEarlyTickDue() {
+	if now-leader.lastTickAt >= clock.TickInterval-TimerInterval/2 || c.isEarlyTickDue() {
 		leader.isTickDue = true
 	}
-	// If the followers have committed what this disk is still writing, theirs are faster. When all disks stall
-	// together, an election would only add to the outage.
-	isSlowest := c.isDiskStalled() && c.log.CommitIndex > c.disk.record.GetLastIndex()
-	if isSlowest || c.disk.err != nil || c.isApplyStalled() {
+	if c.shouldResign() {
 		c.startTransfer(AnyVoter)
 	}
 	if now >= leader.heartbeatAt {
@@ -110,6 +121,14 @@ func (c *Core) handleLeaderTimer(now time.Duration) {
 		c.node.Tick()
 		c.observeRole()
 	}
+}
+
+// shouldResign reports whether the leader's own storage fails, stalls or falls far behind that of the majority.
+func (c *Core) shouldResign() bool {
+	// If the followers have committed what this disk is still writing, theirs are faster. When all disks stall
+	// together, an election would only add to the outage.
+	isSlowest := c.isDiskStalled() && c.log.CommitIndex > c.disk.record.GetLastIndex()
+	return isSlowest || c.disk.err != nil || c.isApplyStalled() || c.isApplyBacklogFull()
 }
 
 func (c *Core) handleForward(from uint64, forward *pb.Forward) {
@@ -152,12 +171,6 @@ func (c *Core) appendProposals() {
 	if len(entries) > 0 {
 		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
 	}
-}
-
-// canAppendNormalCommands keeps a backlog in the queue, where a refutation can pass it, rather than in the log.
-func (c *Core) canAppendNormalCommands() bool {
-	return c.log.GetSizeAfter(c.state.applied.Index) < c.config.Limits.UnappliedBytes &&
-		(!c.state.isBusy || c.log.GetSizeBetween(c.state.applied.Index, c.log.CommitIndex) < c.config.Limits.ApplyBacklogBytes)
 }
 
 // canChangeMembership implies Raft's own condition, under which it would replace the change by an empty entry.

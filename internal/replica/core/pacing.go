@@ -25,15 +25,46 @@ type sentAppend struct {
 	sentAt                 time.Duration
 }
 
-// recordAppend reports whether message is worth sending, and if so remembers it.
-func (l *leadership) recordAppend(now time.Duration, message *raftpb.Message) bool {
-	previous, entryCount := l.lastAppends[message.GetTo()], uint64(len(message.GetEntries()))
-	isRepeated := entryCount == 0 && message.GetIndex() == previous.lastIndex && message.GetCommit() == previous.commitIndex
-	if isRepeated && now-previous.sentAt < repeatedAppendInterval {
+// acknowledgement is the content of a MsgAppResp that is no rejection.
+type acknowledgement struct {
+	term, index uint64
+}
+
+// suppressMessage reports whether an outgoing message is redundant, and otherwise records it as sent. To Raft, a
+// suppressed message is a lost one.
+func (c *Core) suppressMessage(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		return c.leadership != nil && c.leadership.getFollower(message.GetTo()).suppressAppend(c.environment.Now(), message)
+	case raftpb.MsgAppResp:
+		return !message.GetReject() && c.suppressAcknowledgement(acknowledgement{term: message.GetTerm(), index: message.GetIndex()})
+	case raftpb.MsgHeartbeat:
+		// Ticks serve as heartbeats for as long as the follower acknowledges them. A context marks a read round.
+		return c.leadership != nil && len(message.GetContext()) == 0 &&
+			c.environment.Now()-c.leadership.getFollower(message.GetTo()).acknowledgedAt < c.config.ElectionTimeout/3
+	default:
 		return false
 	}
-	l.lastAppends[message.GetTo()] = sentAppend{lastIndex: message.GetIndex() + entryCount, commitIndex: message.GetCommit(), sentAt: now}
-	return true
+}
+
+func (f *follower) suppressAppend(now time.Duration, message *raftpb.Message) bool {
+	entryCount := uint64(len(message.GetEntries()))
+	isRepeated := entryCount == 0 && message.GetIndex() == f.lastAppend.lastIndex && message.GetCommit() == f.lastAppend.commitIndex
+	if isRepeated && now-f.lastAppend.sentAt < repeatedAppendInterval {
+		return true
+	}
+	f.lastAppend = sentAppend{lastIndex: message.GetIndex() + entryCount, commitIndex: message.GetCommit(), sentAt: now}
+	return false
+}
+
+// suppressAcknowledgement drops the first repetition, which usually answers an append that only announced a commit.
+// A leader that has missed the original asks again.
+func (c *Core) suppressAcknowledgement(next acknowledgement) bool {
+	isRepeated := next == c.lastAcknowledgement
+	if c.lastAcknowledgement = next; isRepeated {
+		c.lastAcknowledgement = acknowledgement{}
+	}
+	return isRepeated
 }
 
 // pacer spaces the batches of one kind.

@@ -12,10 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/transport"
 )
 
-const (
-	queueCount   = uint(pb.Queue_QUEUE_NORMAL) + 1
-	pingInterval = 250 * time.Millisecond
-)
+const queueCount = uint(pb.Queue_QUEUE_NORMAL) + 1
 
 // Priority selects the queue and the peer connection of a command.
 type Priority uint8
@@ -58,8 +55,6 @@ type proposals struct {
 	forwards pacer
 	// unconfirmed holds the forwards without a receipt, oldest first.
 	unconfirmed []*forward
-	// receiptAt is the last time that the leader was known to hear this replica.
-	receiptAt, pingAt time.Duration
 }
 
 // Propose replicates command and calls done once: with the result of this replica's Apply, with a definite refusal,
@@ -124,17 +119,7 @@ func (c *Core) forwardQueue(queue pb.Queue, lane transport.Lane) {
 	c.send(c.election.leaderID, lane, &pb.Message{Body: &pb.Message_Forward{Forward: message}})
 }
 
-// pingLeader sends an empty forward, so that an idle replica too notices when it hears the leader but is not heard.
-func (c *Core) pingLeader(now time.Duration) {
-	if c.election.leaderID != raft.None && now-max(c.proposals.receiptAt, c.proposals.pingAt) >= pingInterval {
-		c.proposals.pingAt = now
-		ping := &pb.Forward{Term: c.election.term}
-		c.send(c.election.leaderID, transport.LaneRefutation, &pb.Message{Body: &pb.Message_Forward{Forward: ping}})
-	}
-}
-
 func (c *Core) handleForwardReceipt(receipt *pb.ForwardReceipt) {
-	c.proposals.receiptAt = c.environment.Now()
 	c.proposals.unconfirmed = slices.DeleteFunc(c.proposals.unconfirmed, func(sent *forward) bool {
 		return sent.id == receipt.GetForwardId()
 	})

@@ -2,6 +2,7 @@ package core
 
 import (
 	"log/slog"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -40,7 +41,7 @@ func (c *Core) startRaft() {
 	}
 	c.node = node
 	c.connectToMembers()
-	c.state.progressAt = c.environment.Now()
+	c.quorum.committedAt, c.quorum.contactAt = c.environment.Now(), c.environment.Now()
 	c.election = election{term: c.log.Term}
 	if c.log.GetBase().Index > 0 && c.log.GetSizeAfter(0) < c.config.Limits.RetainedBytes/2 {
 		// The log starts at a recent snapshot. As the leader, this replica would have to send a snapshot even to a
@@ -58,7 +59,7 @@ func (c *Core) stopRaft() {
 	c.failRequests(c.getRefusal())
 }
 
-func (c *Core) handleRaftMessage(from uint64, encoded []byte) {
+func (c *Core) handleRaftMessage(from uint64, encoded []byte, contactAge time.Duration) {
 	if c.startup.recovery != nil {
 		c.startup.recovery.AddPeer(from)
 	}
@@ -78,8 +79,8 @@ func (c *Core) handleRaftMessage(from uint64, encoded []byte) {
 		}
 		return
 	case raftpb.MsgApp:
-		if c.log.GetSizeBetween(c.state.applied.Index, c.log.CommitIndex) > c.config.Limits.RetainedBytes {
-			return // Raft has no backpressure from Apply, so the log of a slow follower would grow without a bound.
+		if c.isApplyBacklogFull() {
+			return
 		}
 	case raftpb.MsgHeartbeat:
 		if isCurrent && message.GetCommit() > c.log.GetLast().Index {
@@ -93,7 +94,7 @@ func (c *Core) handleRaftMessage(from uint64, encoded []byte) {
 			return
 		}
 	}
-	c.stepPeerMessage(message)
+	c.stepPeerMessage(message, contactAge)
 }
 
 // step passes a message to Raft, which reports an error only for a message that it ignores.
@@ -111,7 +112,8 @@ func (c *Core) processReady(ready raft.Ready) {
 		case raftpb.MsgStorageAppend:
 			c.log.Append(message.GetEntries())
 			if message.Term != nil {
-				c.log.Term, c.log.Vote, c.log.CommitIndex = message.GetTerm(), message.GetVote(), message.GetCommit()
+				c.log.Term, c.log.Vote = message.GetTerm(), message.GetVote()
+				c.advanceCommitIndex(message.GetCommit())
 			}
 			c.deliverAfterSync(message.GetResponses())
 		case raftpb.MsgStorageApply:
@@ -152,18 +154,22 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 		}
 		return
 	}
+	if c.suppressMessage(message) {
+		return
+	}
 	lane := transport.LaneRaft
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		if c.leadership != nil && !c.leadership.recordAppend(c.environment.Now(), message) {
-			return
-		}
 		lane = transport.LaneLog
 	case raftpb.MsgSnap:
 		// The message only tells the follower to fetch a snapshot. The leader resumes probing meanwhile.
 		c.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 	}
-	c.send(message.GetTo(), lane, &pb.Message{Body: &pb.Message_Raft{Raft: mustMarshal(message)}})
+	envelope := &pb.Message{Body: &pb.Message_Raft{Raft: mustMarshal(message)}}
+	if c.leadership != nil {
+		envelope.ContactAgeMs = uint64(c.getContactAge(message.GetTo()).Milliseconds())
+	}
+	c.sendWithBacklog(message.GetTo(), lane, envelope)
 }
 
 // raftStorage presents a log as a raft.Storage.

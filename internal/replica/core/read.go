@@ -99,6 +99,9 @@ func (c *Core) releaseReads() {
 }
 
 func (c *Core) expireReads(now time.Duration) {
+	if c.reads.rounds.hasUnansweredRound(now - c.getProgressTimeout()) {
+		c.failReads(c.createNoQuorumError())
+	}
 	isExpired := func(pending *read) bool { return now-pending.createdAt >= requestTimeout }
 	if len(c.reads.pending) > 0 && isExpired(c.reads.pending[0]) {
 		c.finishReads(isExpired, c.createTimeoutError())

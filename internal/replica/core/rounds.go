@@ -25,6 +25,7 @@ type rounds[Reader any] struct {
 
 type round[Reader any] struct {
 	id      uint64
+	sentAt  time.Duration
 	readers []Reader
 }
 
@@ -40,8 +41,13 @@ func (r *rounds[Reader]) isRoundDue(now time.Duration) bool {
 	return now >= r.resendAt || (len(r.unsent) > 0 && now-r.lastSentAt >= maxBatchDelay)
 }
 
+// hasUnansweredRound reports whether a round that was sent before cutoff has no answer.
+func (r *rounds[Reader]) hasUnansweredRound(cutoff time.Duration) bool {
+	return len(r.sent) > 0 && r.sent[0].sentAt < cutoff
+}
+
 func (r *rounds[Reader]) startRound(now time.Duration, id uint64) {
-	r.sent, r.unsent = append(r.sent, round[Reader]{id: id, readers: r.unsent}), nil
+	r.sent, r.unsent = append(r.sent, round[Reader]{id: id, sentAt: now, readers: r.unsent}), nil
 	r.lastSentAt, r.resendAt = now, now+roundResendInterval
 }
 

@@ -12,8 +12,6 @@ import (
 const (
 	// requestTimeout bounds a proposal or read on a replica that makes progress, but too slowly.
 	requestTimeout = 5 * time.Second
-	// failoverAllowance is how long requests wait for a new leader after the election timeout.
-	failoverAllowance = 450 * time.Millisecond
 	// applyStallTimeout is the duration of one Apply after which a leader resigns.
 	applyStallTimeout = 2 * time.Second
 	// unresponsiveTimeout is the duration of one write or Apply after which the replica ignores Raft messages, so that
@@ -77,7 +75,7 @@ func (c *Core) getRole() bcrv1.ReplicaRole {
 
 // getRefusal returns why the replica takes no request, or nil.
 func (c *Core) getRefusal() error {
-	id := c.config.ID
+	id, hasQuorum := c.config.ID, c.environment.Now() < c.getQuorumDeadline()
 	switch {
 	case c.disk.err != nil:
 		return apierror.New(apierror.StorageFailure, "replica %d cannot %v", id, c.disk.err)
@@ -85,26 +83,15 @@ func (c *Core) getRefusal() error {
 		return apierror.New(apierror.StorageFailure, "replica %d cannot store its state: %v", id, c.state.err)
 	case c.node == nil || !c.startup.isRecovered:
 		return apierror.New(apierror.Recovering, "replica %d is recovering: %s", id, c.describeStartup())
-	case c.isMakingProgress():
+	case hasQuorum && c.getStallDuration() < c.getProgressTimeout():
 		return nil
-	case c.isDiskStalled():
+	case c.isDiskStalled() || c.isUnresponsive():
 		return apierror.New(apierror.StorageFailure, "the disk of replica %d is stalled", id)
-	case c.getApplyDuration() >= c.config.ElectionTimeout:
+	case hasQuorum:
 		return apierror.New(apierror.Overloaded, "replica %d is behind in applying the log", id)
 	default:
-		return apierror.New(apierror.NoQuorum, "replica %d has had no leader with a quorum for %v", id, c.getProgressTimeout())
+		return c.createNoQuorumError()
 	}
-}
-
-// isMakingProgress detects every failure between the replica and a working quorum, in either direction, with a
-// single timeout: ticks and receipts arrive several times a second even in an idle cluster.
-func (c *Core) isMakingProgress() bool {
-	cutoff := c.environment.Now() - c.getProgressTimeout()
-	return c.state.progressAt > cutoff && (c.election.leaderID == raft.None || c.proposals.receiptAt > cutoff)
-}
-
-func (c *Core) getProgressTimeout() time.Duration {
-	return c.config.ElectionTimeout + failoverAllowance
 }
 
 func (c *Core) getApplyDuration() time.Duration {
@@ -116,9 +103,12 @@ func (c *Core) getApplyDuration() time.Duration {
 
 func (c *Core) isApplyStalled() bool { return c.getApplyDuration() >= applyStallTimeout }
 
-func (c *Core) isUnresponsive() bool {
-	return max(c.getWriteDuration(), c.getApplyDuration()) >= unresponsiveTimeout
+// getStallDuration returns how long the current log write or Apply has taken, whichever is longer.
+func (c *Core) getStallDuration() time.Duration {
+	return max(c.getWriteDuration(), c.getApplyDuration())
 }
+
+func (c *Core) isUnresponsive() bool { return c.getStallDuration() >= unresponsiveTimeout }
 
 func (c *Core) createTimeoutError() error {
 	return apierror.New(apierror.Overloaded, "replica %d did not finish the request within %v", c.config.ID, requestTimeout)
