@@ -142,6 +142,54 @@ func TestReplicaWithoutQuorumAnswersWithinOneSecond(t *testing.T) {
 	}
 }
 
+func TestSlowApplyDoesNotDelayRefusalWithoutQuorum(t *testing.T) {
+	for _, applyDelay := range []time.Duration{600 * time.Millisecond, 2500 * time.Millisecond} {
+		c := startCluster(t, 5)
+		leader, followers := c.getRoles()
+		c.applyDelay = applyDelay
+		c.runFor(300 * time.Millisecond)
+		c.partition(leader, followers[0])
+		requests := []*request{c.proposeTransfer(leader), c.proposeTransfer(followers[0]), c.read(followers[0])}
+		c.runFor(800 * time.Millisecond)
+		for _, refused := range requests {
+			require.Error(t, refused.err)
+		}
+	}
+}
+
+func TestReadIsRefusedIfOnlyItsRepliesAreLost(t *testing.T) {
+	c := startCluster(t, 3)
+	_, followers := c.getRoles()
+	c.intercept = func(sent envelope) bool { return sent.message.GetReadReply() != nil }
+	read := c.read(followers[0])
+	c.runFor(time.Second)
+	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(read.err))
+}
+
+func TestStallOfAllDisksCausesNoElection(t *testing.T) {
+	c := startCluster(t, 5)
+	leader, followers := c.getRoles()
+	term := leader.getStatus().Term
+	for _, stalled := range c.hosts {
+		stalled.diskStalledUntil = c.now + time.Second
+	}
+	c.measureWriteGap(followers[0], 2*time.Second)
+	require.Equal(t, term, leader.getStatus().Term)
+}
+
+func TestIdleFollowerExchangesFourMessagesForEachTick(t *testing.T) {
+	c := startCluster(t, 5)
+	c.runFor(time.Second)
+	messageCount, startTickCount := 0, len(c.ticks)
+	c.intercept = func(envelope) bool {
+		messageCount++
+		return false
+	}
+	c.runFor(5 * time.Second)
+	followerCount := len(c.hosts) - 1
+	require.InDelta(t, 4, float64(messageCount)/float64(followerCount*(len(c.ticks)-startTickCount)), 0.1)
+}
+
 func TestFailingDiskRefusesUntilItWorks(t *testing.T) {
 	for _, operation := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData} {
 		c := startCluster(t, 3)
@@ -195,6 +243,28 @@ func TestClockKeepsPaceWithHealthyQuorum(t *testing.T) {
 		start := c.getClock()
 		c.runFor(20 * time.Second)
 		require.InDelta(t, 20*time.Second, c.getClock()-start, float64(200*time.Millisecond))
+		c.checkClock()
+	}
+}
+
+func TestClockKeepsPaceWhileApplyIsOverloaded(t *testing.T) {
+	for _, getLatency := range []func(direction) time.Duration{getLANLatency, getWANLatency} {
+		c := newCluster(t, 1, 3)
+		c.getLatency, c.diskLatency, c.entryApplyDelay = getLatency, 30*time.Millisecond, 3*time.Millisecond
+		// Applying UnappliedBytes of transfers takes about 0.5 s, which is longer than the clock tolerates.
+		c.limits.PendingBytes, c.limits.UnappliedBytes, c.limits.ApplyBacklogBytes = 128<<10, 64<<10, 8<<10
+		c.limits.BatchBytes, c.limits.RetainedBytes = 16<<10, 1<<20
+		c.startHosts()
+		c.repeat(func() time.Duration { return c.entryApplyDelay / 3 }, func() bool { return c.proposeTransfer(c.hosts[0]) != nil })
+		c.runFor(time.Second)
+
+		const duration = 10 * time.Second
+		startClock, startIndex := c.getClock(), c.getLastAppliedIndex()
+		c.runFor(duration)
+		applyTime := time.Duration(c.getLastAppliedIndex()-startIndex) * c.entryApplyDelay
+		t.Log("clock and apply time:", c.getClock()-startClock, applyTime)
+		require.Greater(t, c.getClock()-startClock, duration*95/100)
+		require.Greater(t, applyTime, duration/2)
 		c.checkClock()
 	}
 }

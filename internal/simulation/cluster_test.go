@@ -39,15 +39,16 @@ type cluster struct {
 	scheduler
 	network
 	history
-	t              *testing.T
-	logger         *slog.Logger
-	limits         core.Limits
-	diskLatency    time.Duration
-	applyDelay     time.Duration // added to each Apply
-	forcesBacklog  bool
-	initialMembers []core.Member
-	hosts          []*host // hosts[i] has id i+1
-	workload       workload
+	t               *testing.T
+	logger          *slog.Logger
+	limits          core.Limits
+	diskLatency     time.Duration
+	applyDelay      time.Duration // added to each Apply
+	entryApplyDelay time.Duration // added for each applied entry
+	forcesBacklog   bool
+	initialMembers  []core.Member
+	hosts           []*host // hosts[i] has id i+1
+	workload        workload
 }
 
 // newCluster returns a LAN cluster of voterCount replicas that have not started.

@@ -78,8 +78,10 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 	}
 	c.schedule(delay+c.drawDuration(duration), func() {
 		if p.isRunning() {
+			startIndex := p.store.GetApplied().Index
 			err := work()
-			c.schedule(c.drawDuration(duration), func() { p.post(func() { done(err) }) })
+			entryDelay := c.entryApplyDelay * time.Duration(p.store.GetApplied().Index-startIndex)
+			c.schedule(entryDelay+c.drawDuration(duration), func() { p.post(func() { done(err) }) })
 		}
 	})
 }

@@ -168,7 +168,7 @@ func (b *batch) addEntry(inputs []statemachine.Entry, entry *raftpb.Entry) []sta
 }
 
 func (c *Core) finishApply(work *batch) {
-	previousTerm := c.state.applied.Term
+	previous := c.state.applied
 	c.state.applied, c.state.hasBacklog = work.entries[len(work.entries)-1].id, work.hasBacklog
 	c.state.membership = work.membership
 	for _, entry := range work.entries {
@@ -176,7 +176,7 @@ func (c *Core) finishApply(work *batch) {
 			c.resolveProposal(c.proposals.byID[entry.payload.GetProposalId()], entry.result, nil)
 		}
 	}
-	if c.state.applied.Term != previousTerm {
+	if c.state.applied.Term != previous.Term {
 		c.requeueLostProposals()
 	}
 	for _, entry := range work.entries {
@@ -184,7 +184,7 @@ func (c *Core) finishApply(work *batch) {
 			c.reportHealth(entry.id.Term, tick)
 		}
 	}
-	c.reportDrainedBacklog()
+	c.releaseBackpressure(c.log.GetSizeBetween(previous.Index, c.state.applied.Index))
 	c.releaseReads()
 }
 

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"math"
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -8,10 +11,31 @@ import (
 	"github.com/wuyan-lending/bcr/internal/transport"
 )
 
+// decayingSum adds up values whose weight decays exponentially. At a steady rate it is that rate times period.
+type decayingSum struct {
+	period, updatedAt time.Duration
+	sum               float64
+}
+
+func (s *decayingSum) getSum(now time.Duration) float64 {
+	return s.sum * math.Exp(-float64(now-s.updatedAt)/float64(s.period))
+}
+
+func (s *decayingSum) addValue(now time.Duration, value float64) {
+	s.sum, s.updatedAt = s.getSum(now)+value, now
+}
+
+// getWindowBytes returns how much log may be unapplied: as much as the leader has recently applied in half an election
+// timeout. That bounds the delay of a tick or a refutation in time, whatever a byte costs to apply.
+func (c *Core) getWindowBytes() uint64 {
+	recentBytes := uint64(c.leadership.appliedBytes.getSum(c.environment.Now()))
+	return min(max(recentBytes, c.config.Limits.ApplyBacklogBytes), c.config.Limits.UnappliedBytes)
+}
+
 // canAppendNormalCommands keeps a backlog in the leader's queue, where a refutation can pass it, rather than in the
 // log. The fastest majority sets the rate, so a stalled disk blocks no write, even if it is the leader's.
 func (c *Core) canAppendNormalCommands() bool {
-	limits, commitIndex := c.config.Limits, c.log.CommitIndex
+	windowBytes, commitIndex := c.getWindowBytes(), c.log.CommitIndex
 	uncommittedBytes := c.log.GetSizeAfter(commitIndex)
 	voterCount, readyCount := 0, 0
 	c.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
@@ -23,7 +47,7 @@ func (c *Core) canAppendNormalCommands() bool {
 			backlogBytes = c.leadership.getFollower(id).applyBacklogBytes + c.log.GetSizeBetween(min(progress.Match, commitIndex), commitIndex)
 		}
 		voterCount++
-		if backlogBytes < limits.ApplyBacklogBytes && backlogBytes+uncommittedBytes < limits.UnappliedBytes {
+		if backlogBytes < c.config.Limits.ApplyBacklogBytes && backlogBytes+uncommittedBytes < windowBytes {
 			readyCount++
 		}
 	})
@@ -47,10 +71,13 @@ func (c *Core) sendWithBacklog(to uint64, lane transport.Lane, message *pb.Messa
 	c.send(to, lane, message)
 }
 
-// reportDrainedBacklog lets a leader that waits for this follower resume before their next Raft message.
-func (c *Core) reportDrainedBacklog() {
-	limit, isFollower := c.config.Limits.ApplyBacklogBytes, c.leadership == nil && c.election.leaderID != raft.None
-	if isFollower && c.state.reportedBacklogBytes >= limit && c.getApplyBacklogBytes() < limit {
+// releaseBackpressure runs after each Apply. A follower lets a leader that waits for it resume before their next
+// Raft message.
+func (c *Core) releaseBackpressure(appliedBytes uint64) {
+	switch limit := c.config.Limits.ApplyBacklogBytes; {
+	case c.leadership != nil:
+		c.leadership.appliedBytes.addValue(c.environment.Now(), float64(appliedBytes))
+	case c.election.leaderID != raft.None && c.state.reportedBacklogBytes >= limit && c.getApplyBacklogBytes() < limit:
 		c.sendWithBacklog(c.election.leaderID, transport.LaneRaft, &pb.Message{})
 	}
 }

@@ -167,6 +167,6 @@ func (c *Core) observeRole() {
 	c.election.failedTermCount, c.election.hasYielded = 0, false
 	c.config.Logger.Info("found the leader", "leader", status.Lead, "term", status.GetTerm())
 	if status.RaftState == raft.StateLeader {
-		c.leadership = &leadership{followers: map[uint64]*follower{}}
+		c.leadership = &leadership{followers: map[uint64]*follower{}, appliedBytes: decayingSum{period: c.config.ElectionTimeout / 2}}
 	}
 }

@@ -23,6 +23,7 @@ type leadership struct {
 	queues               [queueCount]payloadQueue
 	reads                rounds[remoteRead]
 	appends, readIndexes pacer
+	appliedBytes         decayingSum
 	meter                clock.Meter
 	heartbeatAt          time.Duration
 	lastTickAt           time.Duration
