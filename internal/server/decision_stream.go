@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// feedBatchInterval is the least time between the messages of a feed that has caught up.
-	feedBatchInterval = 20 * time.Millisecond
+	// decisionBatchInterval is the least time between the messages of a decision stream that has caught up.
+	decisionBatchInterval = 20 * time.Millisecond
 	// feedHeartbeatInterval is the longest wait for a new state before a feed sends a message anyway.
 	feedHeartbeatInterval = 200 * time.Millisecond
 )
@@ -47,7 +47,7 @@ func (s *Server) StreamDecisions(
 			return nil
 		}
 		if page.GetCommitIndex() >= appliedIndex {
-			waitForNextBatch(ctx, superseded)
+			waitForNextBatch(ctx, decisionBatchInterval, superseded)
 		}
 	}
 }
@@ -61,9 +61,9 @@ func (s *Server) checkStream(ctx context.Context) error {
 	return s.CheckReady()
 }
 
-// waitForNextBatch waits for feedBatchInterval, and then until superseded is closed or a heartbeat is due.
-func waitForNextBatch(ctx context.Context, superseded <-chan struct{}) {
-	time.Sleep(feedBatchInterval)
+// waitForNextBatch waits for interval, and then until superseded is closed or a heartbeat is due.
+func waitForNextBatch(ctx context.Context, interval time.Duration, superseded <-chan struct{}) {
+	time.Sleep(interval)
 	select {
 	case <-superseded:
 	case <-time.After(feedHeartbeatInterval):

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// A message of the sweep feed ends at the record that reaches either limit.
+// A batch ends at the record that reaches either limit, and a message at the batch that does.
 const (
 	maxSweepRecords     = 2048
 	maxSweepFilterBytes = 128 * kibibyte
@@ -20,9 +21,17 @@ const (
 // maxLiveBacklog is the most seals that the feed publishes at once. More appear when a snapshot is installed.
 const maxLiveBacklog = 32 * maxSweepRecords
 
-// sweepIdleInterval is the least time before a batch without seals or refutations. Sending one for each tick
-// would be a quarter of an idle replica's CPU time.
-const sweepIdleInterval = 250 * time.Millisecond
+const (
+	// sweepBatchInterval is the least time between two published batches.
+	sweepBatchInterval = 10 * time.Millisecond
+	// sweepIdleInterval is the least time before a batch without seals or refutations. Sending one for each tick
+	// would be a quarter of an idle replica's CPU time.
+	sweepIdleInterval = 250 * time.Millisecond
+	// The mean time between the messages to one subscriber is sendIntervalPerSubscriber for each subscriber of
+	// the replica, up to maxSendInterval. See journal/sweep-feed.md.
+	sendIntervalPerSubscriber = 2 * time.Millisecond
+	maxSendInterval           = 100 * time.Millisecond
+)
 
 // sweepBatch is the seals with sequences from firstSequence to nextSequence-1, and the state that they were
 // read in. It is immutable once published, except for its link to the next batch.
@@ -30,9 +39,11 @@ type sweepBatch struct {
 	commitIndex, registryEpoch, clockMs uint64
 	unfreezeEpoch                       uint64
 	firstSequence, nextSequence         uint64
-	records                             []byte
-	filters                             []*bcrv1.SweepFilter
-	refutedSequences                    []uint64
+	// firstCommitIndex is that of the first seal, or 0.
+	firstCommitIndex uint64
+	records          []byte
+	filters          []*bcrv1.SweepFilter
+	refutedSequences []uint64
 	// isPartial reports that the state had later seals.
 	isPartial bool
 
@@ -53,12 +64,37 @@ type sweepFeed struct {
 	// which refutations have been published.
 	latest         atomic.Pointer[sweepBatch]
 	announcedIndex uint64
+
+	subscriberCount atomic.Int64
+	// unassignedSequence is the lowest sequence above all those that were sent to a subscriber.
+	unassignedSequence atomic.Uint64
 }
 
 func newSweepFeed(state *registry.Store) *sweepFeed {
 	feed := &sweepFeed{state: state}
 	feed.latest.Store(&sweepBatch{err: apierror.New(apierror.Recovering, "the replica is starting"), superseded: make(chan struct{})})
 	return feed
+}
+
+// drawSendInterval returns the time until a subscriber's next message. The jitter spreads the subscribers
+// evenly, so that one of them is due soon after every batch, and each is assigned an equal share.
+func (f *sweepFeed) drawSendInterval() time.Duration {
+	mean := min(time.Duration(f.subscriberCount.Load())*sendIntervalPerSubscriber, maxSendInterval)
+	return mean*3/4 + rand.N(mean/2)
+}
+
+// assignClaims returns how many of the sequences from firstSequence to nextSequence-1, counted from the last,
+// no earlier call has covered.
+func (f *sweepFeed) assignClaims(firstSequence, nextSequence uint64) uint32 {
+	for {
+		unassigned := f.unassignedSequence.Load()
+		if unassigned >= nextSequence || firstSequence == nextSequence {
+			return 0
+		}
+		if f.unassignedSequence.CompareAndSwap(unassigned, nextSequence) {
+			return uint32(nextSequence - max(unassigned, firstSequence))
+		}
+	}
 }
 
 func (f *sweepFeed) run(ctx context.Context) {
@@ -76,7 +112,7 @@ func (f *sweepFeed) run(ctx context.Context) {
 			close(previous.superseded)
 		}
 		if !batch.isPartial {
-			waitForNextBatch(ctx, stateSuperseded)
+			waitForNextBatch(ctx, sweepBatchInterval, stateSuperseded)
 		}
 	}
 }
@@ -127,6 +163,9 @@ func readSweepBatch(view *registry.View, firstSequence, endSequence uint64) (*sw
 			records = records[:i+1]
 			break
 		}
+	}
+	if len(records) > 0 {
+		batch.firstCommitIndex = records[0].CommitIndex
 	}
 	batch.records = claim.AppendSweepRecords(nil, records)
 	batch.nextSequence = firstSequence + uint64(len(records))

@@ -10,15 +10,21 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/admission"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // sweepSubscriber is the state of one StreamSweep call.
 type sweepSubscriber struct {
-	stream       *connect.ServerStream[bcrv1.StreamSweepResponse]
+	send         func(*bcrv1.StreamSweepResponse) error
+	feed         *sweepFeed
 	nextSequence uint64
+	// announcedIndex is the commit index through which messages read from the state have listed refutations.
+	announcedIndex uint64
 	// sentFilters has one bit for each filter id, which are dense.
 	sentFilters big.Int
+	// records is the buffer of a message's records.
+	records []byte
 }
 
 // StreamSweep implements RegistryService.
@@ -29,12 +35,14 @@ func (s *Server) StreamSweep(
 	if err != nil {
 		return err
 	}
-	subscriber := &sweepSubscriber{stream: stream, nextSequence: firstSequence}
+	subscriber := &sweepSubscriber{send: stream.Send, feed: s.sweepFeed, nextSequence: firstSequence}
+	s.sweepFeed.subscriberCount.Add(1)
+	defer s.sweepFeed.subscriberCount.Add(-1)
 	for batch := s.sweepFeed.latest.Load(); ; {
 		if err := s.checkStream(ctx); err != nil {
 			return err
 		}
-		if subscriber.nextSequence < batch.nextSequence && subscriber.nextSequence != batch.firstSequence {
+		if subscriber.needsBacklog(batch) {
 			if err := s.sendBacklog(ctx, subscriber, batch.nextSequence); err != nil {
 				return err
 			}
@@ -65,52 +73,88 @@ func getFirstSequence(view *registry.View, request *bcrv1.StreamSweepRequest) (u
 func (s *Server) sendBacklog(ctx context.Context, subscriber *sweepSubscriber, endSequence uint64) error {
 	page, err := compute(ctx, s.config.Classes.streams, func() (*sweepBatch, error) {
 		return readLocal(s, func(view *registry.View) (*sweepBatch, error) {
-			return readSweepBatch(view, subscriber.nextSequence, endSequence)
+			return subscriber.readBacklog(view, endSequence)
 		})
 	})
 	if err != nil {
 		return err
 	}
-	return subscriber.sendBatch(page)
+	_, err = subscriber.sendBatches(page, page)
+	return err
 }
 
-// sendLive sends a published batch and returns the next one.
-func (s *sweepSubscriber) sendLive(ctx context.Context, batch *sweepBatch) (*sweepBatch, error) {
-	if batch.err != nil {
-		return nil, batch.err
+// needsBacklog reports whether the subscriber lacks seals through batch, and cannot continue with its records.
+func (s *sweepSubscriber) needsBacklog(batch *sweepBatch) bool {
+	return s.nextSequence < batch.nextSequence && s.nextSequence != batch.firstSequence
+}
+
+// readBacklog reads the subscriber's next seals before endSequence. Within maxLiveBacklog of the latest seal it
+// adds the refutations since them: otherwise every watcher that reconnects would read each false claim.
+func (s *sweepSubscriber) readBacklog(view *registry.View, endSequence uint64) (*sweepBatch, error) {
+	page, err := readSweepBatch(view, s.nextSequence, endSequence)
+	if err != nil || view.ClaimCount()-s.nextSequence > maxLiveBacklog {
+		return page, err
 	}
-	if err := s.sendBatch(batch); err != nil {
+	page.refutedSequences, err = view.ListRefutedSequences(max(s.announcedIndex, page.firstCommitIndex))
+	s.announcedIndex = view.CommitIndex()
+	return page, err
+}
+
+// sendLive sends one message of published batches from first. It returns the next batch when that is due.
+func (s *sweepSubscriber) sendLive(ctx context.Context, first *sweepBatch) (*sweepBatch, error) {
+	if first.err != nil {
+		return nil, first.err
+	}
+	latest, dueTime := s.feed.latest.Load(), time.Now().Add(s.feed.drawSendInterval())
+	last, err := s.sendBatches(first, latest)
+	if err != nil {
 		return nil, err
 	}
 	select {
 	case <-ctx.Done():
-		return batch, nil
-	case <-batch.superseded:
+		return last, nil
+	case <-last.superseded:
 	}
-	if lag := time.Since(batch.next.publishTime); lag > admission.StallTimeout {
+	if lag := time.Since(last.next.publishTime); lag > admission.StallTimeout {
 		return nil, apierror.New(apierror.Overloaded, "the subscriber is %v behind the feed", lag.Round(time.Millisecond))
 	}
-	return batch.next, nil
+	if last == latest {
+		_ = wait.Sleep(ctx, time.Until(dueTime)) // The caller checks ctx.
+	}
+	return last.next, nil
 }
 
-// sendBatch sends batch, without its records if the subscriber is already past them.
-func (s *sweepSubscriber) sendBatch(batch *sweepBatch) error {
-	response := &bcrv1.StreamSweepResponse{
-		CommitIndex:      batch.commitIndex,
-		RegistryEpoch:    batch.registryEpoch,
-		ClockMs:          batch.clockMs,
-		UnfreezeEpoch:    batch.unfreezeEpoch,
-		RefutedSequences: batch.refutedSequences,
-	}
-	if s.nextSequence == batch.firstSequence {
-		response.Records, s.nextSequence = batch.records, batch.nextSequence
-		for _, filter := range batch.filters {
-			if id := int(filter.GetFilterId()); s.sentFilters.Bit(id) == 0 {
-				s.sentFilters.SetBit(&s.sentFilters, id, 1)
-				response.Filters = append(response.Filters, filter)
-			}
+// sendBatches sends as many of the batches from first through limit as one message holds, and returns the last
+// of them. It leaves out the records that the subscriber is already past.
+func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatch, err error) {
+	response, firstSequence, filterBytes := &bcrv1.StreamSweepResponse{}, s.nextSequence, 0
+	s.records = s.records[:0]
+	for last = first; ; last = last.next {
+		response.RefutedSequences = append(response.RefutedSequences, last.refutedSequences...)
+		if s.nextSequence == last.firstSequence {
+			s.records, s.nextSequence = append(s.records, last.records...), last.nextSequence
+			filterBytes += s.addNewFilters(response, last.filters)
+		}
+		isFull := s.nextSequence-firstSequence >= maxSweepRecords || filterBytes >= maxSweepFilterBytes
+		if last == limit || isFull || last.next.err != nil || s.needsBacklog(last.next) {
+			break
 		}
 	}
-	response.NextSequence = s.nextSequence
-	return s.stream.Send(response)
+	response.CommitIndex, response.ClockMs = last.commitIndex, last.clockMs
+	response.RegistryEpoch, response.UnfreezeEpoch = last.registryEpoch, last.unfreezeEpoch
+	response.Records, response.NextSequence = s.records, s.nextSequence
+	response.AssignedCount = s.feed.assignClaims(firstSequence, s.nextSequence)
+	return last, s.send(response)
+}
+
+// addNewFilters adds to response the filters that the subscriber has not been sent, and returns their size.
+func (s *sweepSubscriber) addNewFilters(response *bcrv1.StreamSweepResponse, filters []*bcrv1.SweepFilter) (byteCount int) {
+	for _, filter := range filters {
+		if id := int(filter.GetFilterId()); s.sentFilters.Bit(id) == 0 {
+			s.sentFilters.SetBit(&s.sentFilters, id, 1)
+			response.Filters = append(response.Filters, filter)
+			byteCount += len(filter.GetEncoded())
+		}
+	}
+	return byteCount
 }

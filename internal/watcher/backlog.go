@@ -21,6 +21,10 @@ type task struct {
 	claims       []sealedClaim
 	priority     uint64
 	failureCount int
+	// isAssigned reports that the replica sent the claims to this watcher first.
+	isAssigned bool
+	// buffer, if not nil, holds claims. The backlog recycles it.
+	buffer *claimBuffer
 }
 
 // backlog holds every claim that was received and is not yet resolved.
@@ -35,7 +39,9 @@ type backlog struct {
 	tasks map[*task]int64 // The value is the capacity that the task holds.
 	queue *prque.Prque[int64, *task]
 	// settled holds the statuses of the claims that are known to be no longer open.
-	settled     map[uint64]bcrv1.ClaimStatus
+	settled map[uint64]bcrv1.ClaimStatus
+	// disputed holds, for each open claim that has its own task, the function to call when it is settled.
+	disputed    map[uint64]func()
 	received    cursor
 	commitIndex uint64
 	sealIndex   uint64
@@ -62,29 +68,31 @@ func newBacklog(start cursor) *backlog {
 		tasks:    map[*task]int64{},
 		queue:    prque.New[int64, *task](nil),
 		settled:  map[uint64]bcrv1.ClaimStatus{},
+		disputed: map[uint64]func(){},
 		received: start,
 	}
 }
 
-// receive records one response of the feed. It blocks while the backlog is full.
-func (b *backlog) receive(ctx context.Context, response *bcrv1.StreamSweepResponse, claims []sealedClaim, priority uint64) error {
-	if err := b.capacity.Acquire(ctx, int64(len(claims))); err != nil {
-		return err
+// receive records one response of the feed, whose claims are in batches. It blocks while the backlog is full.
+func (b *backlog) receive(ctx context.Context, response *bcrv1.StreamSweepResponse, batches []*task) error {
+	for _, batch := range batches {
+		if err := b.capacity.Acquire(ctx, int64(len(batch.claims))); err != nil {
+			return err
+		}
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(claims) > 0 {
-		batch := &task{claims: claims, priority: priority}
-		b.tasks[batch] = int64(len(claims))
+	for _, batch := range batches {
+		b.tasks[batch] = int64(len(batch.claims))
 		b.enqueue(batch)
-		b.sealIndex = max(b.sealIndex, claims[len(claims)-1].CommitIndex)
+		b.sealIndex = max(b.sealIndex, batch.claims[len(batch.claims)-1].CommitIndex)
 	}
 	if b.commitIndex == 0 {
 		// The claims before the starting cursor were resolved earlier, but may not have been reported.
 		b.sealIndex = max(b.sealIndex, response.GetCommitIndex())
 	}
 	for _, sequence := range response.GetRefutedSequences() {
-		b.settled[sequence] = statusRefuted
+		b.markSettled(sequence, statusRefuted)
 	}
 	b.received = cursor{RegistryEpoch: response.GetRegistryEpoch(), Sequence: response.GetNextSequence()}
 	b.commitIndex = max(b.commitIndex, response.GetCommitIndex())
@@ -109,10 +117,16 @@ func (b *backlog) takeNext(ctx context.Context) (*task, error) {
 	return nil, ctx.Err()
 }
 
-// split gives one claim of batch a task of its own, which is not queued.
-func (b *backlog) split(batch *task, sealed sealedClaim) *task {
+// split gives one claim of batch a task of its own, which is not queued. onSettled is called, with the mutex held,
+// once the claim is known to be settled.
+func (b *backlog) split(batch *task, sealed sealedClaim, onSettled func()) *task {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if _, isSettled := b.settled[sealed.Sequence]; isSettled {
+		onSettled()
+	} else {
+		b.disputed[sealed.Sequence] = onSettled
+	}
 	single := &task{claims: []sealedClaim{sealed}}
 	b.tasks[single] = 1
 	b.tasks[batch]--
@@ -129,6 +143,10 @@ func (b *backlog) requeue(current *task, remaining []sealedClaim) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.capacity.Release(b.tasks[current] - int64(len(remaining)))
+	if current.buffer != nil {
+		claimBufferPool.Put(current.buffer)
+		current.buffer = nil
+	}
 	if len(remaining) == 0 {
 		delete(b.tasks, current)
 		return
@@ -149,7 +167,15 @@ func (b *backlog) enqueue(batch *task) {
 func (b *backlog) setStatus(sequence uint64, status bcrv1.ClaimStatus) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.markSettled(sequence, status)
+}
+
+func (b *backlog) markSettled(sequence uint64, status bcrv1.ClaimStatus) {
 	b.settled[sequence] = status
+	if onSettled, ok := b.disputed[sequence]; ok {
+		delete(b.disputed, sequence)
+		onSettled()
+	}
 }
 
 // getStatus returns the last known status of an unresolved claim.
@@ -175,6 +201,12 @@ func (b *backlog) getProgress() progress {
 			}
 			result.watermark = min(result.watermark, sealed.CommitIndex-1)
 			result.remainingMs = min(result.remainingMs, float64(sealed.DeadlineClockMs)-float64(b.clockMs))
+		}
+	}
+	// A feed that is catching up announces refutations before their claims.
+	for sequence, status := range b.settled {
+		if sequence >= b.received.Sequence {
+			stillSettled[sequence] = status
 		}
 	}
 	b.settled = stillSettled

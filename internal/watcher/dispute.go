@@ -20,10 +20,8 @@ const (
 	statusRefuted = bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
 	statusVoid    = bcrv1.ClaimStatus_CLAIM_STATUS_VOID
 
-	// A watcher with an early rank for a claim is one of its primary refuters, and any other is a backup. Backups
-	// have few slots: when refutations are slow, all watchers reach their delay, and would slow them further.
-	maxPrimaryRefutations = 32
-	maxBackupRefutations  = 1
+	// maxAssignedRefutations bounds the concurrent refutations of assigned claims. stagger bounds the others.
+	maxAssignedRefutations = 32
 	// Retries have their own slots, so that disputes that cannot succeed do not starve new ones.
 	maxConcurrentRetries = 8
 	// evidenceDelayFactor stretches the stagger for evidence, which has no deadline.
@@ -39,53 +37,70 @@ type dispute struct {
 	isBackup bool
 }
 
-// resolve retries until the claim is settled and its omissions are stored. A surplus that cannot be proven is
-// never taken for a complete claim, since the source may be withholding the proof.
-func (d *dispute) resolve(ctx context.Context) error {
-	delay := d.stagger.getDelay(d.sealed.Sequence)
-	slots := d.primarySlots
-	if d.isBackup = delay > maxPrimaryDelay; d.isBackup {
-		slots = d.backupSlots
+// startDispute starts the goroutine that resolves one claim of batch, unless no work is left on it.
+func (w *watcher) startDispute(ctx context.Context, batch *task, sealed sealedClaim, surplus uint64) {
+	if status := w.backlog.getStatus(sealed.Sequence); status != statusOpen && !needsEvidence(sealed, status, surplus) {
+		return
 	}
-	if err := d.retry(ctx, delay, slots, d.refute); err != nil {
-		return err
-	}
-	if d.needsEvidence() {
-		if err := d.retry(ctx, evidenceDelayFactor*delay, d.evidenceSlot, d.submitEvidence); err != nil {
-			return err
-		}
-	}
-	d.backlog.finish(d.task)
-	return nil
+	openCtx, onSettled := context.WithCancel(ctx)
+	started := &dispute{watcher: w, sealed: sealed.clone(), surplus: surplus, isBackup: !batch.isAssigned}
+	started.task = w.backlog.split(batch, started.sealed, onSettled)
+	w.group.Go(func() error { return started.resolve(ctx, openCtx) })
 }
 
-// retry calls attempt, first after delay, until it succeeds or ctx ends. The first call holds one of slots.
-func (d *dispute) retry(ctx context.Context, delay time.Duration, slots *semaphore.Weighted, attempt func(context.Context) error) error {
-	for failureCount := 1; wait.Sleep(ctx, delay) == nil && slots.Acquire(ctx, 1) == nil; failureCount++ {
-		err := attempt(ctx)
-		slots.Release(1)
+// resolve retries until the claim is settled and its omissions are stored. A surplus that cannot be proven is
+// never taken for a complete claim, since the source may be withholding the proof.
+//
+// openCtx also ends when the claim is settled. It interrupts only waits: canceling a call closes its connection.
+func (d *dispute) resolve(ctx, openCtx context.Context) error {
+	refutation := schedule{slots: d.assignedSlots, slotCount: 1}
+	evidence := schedule{slots: d.evidenceSlot, slotCount: 1}
+	if d.isBackup {
+		delay, concurrency := d.stagger.getDelay(d.sealed.Sequence), d.stagger.getConcurrency()
+		refutation = schedule{delay / time.Duration(concurrency), d.backupSlots, maxBackupRefutations / concurrency}
+		evidence.delay = evidenceDelayFactor * delay
+	}
+	d.retry(openCtx, refutation, func() error { return d.refute(ctx, openCtx) })
+	if needsEvidence(d.sealed, d.backlog.getStatus(d.sealed.Sequence), d.surplus) {
+		d.retry(ctx, evidence, func() error { return d.submitEvidence(ctx) })
+	}
+	if ctx.Err() == nil {
+		d.backlog.finish(d.task)
+	}
+	return ctx.Err()
+}
+
+// schedule is when an attempt starts: after delay, once it holds slotCount of slots.
+type schedule struct {
+	delay     time.Duration
+	slots     *semaphore.Weighted
+	slotCount int64
+}
+
+// retry calls attempt until it succeeds or ctx ends. next is the schedule of the first call.
+func (d *dispute) retry(ctx context.Context, next schedule, attempt func() error) {
+	for failureCount := 1; wait.Sleep(ctx, next.delay) == nil && next.slots.Acquire(ctx, next.slotCount) == nil; failureCount++ {
+		err := attempt()
+		next.slots.Release(next.slotCount)
 		if err == nil || ctx.Err() != nil {
-			return err
+			return
 		}
 		if errors.Is(err, errUnprovenSurplus) {
 			d.metrics.indexFaults.Inc()
 		}
 		d.warn("a disputed claim is unresolved", fmt.Errorf("sequence %d: %w", d.sealed.Sequence, err))
-		delay, slots = getRetryDelay(failureCount), d.retrySlots
+		next = schedule{getRetryDelay(failureCount), d.retrySlots, 1}
 	}
-	return ctx.Err()
 }
 
 // refute returns nil once the backlog knows the claim as settled.
-func (d *dispute) refute(ctx context.Context) error {
-	if d.backlog.getStatus(d.sealed.Sequence) != statusOpen {
-		return nil
-	}
+func (d *dispute) refute(ctx, openCtx context.Context) error {
 	finder, err := d.newOmissionFinder(ctx, d.sealed)
 	if err != nil {
 		return err
 	}
 	if finder.status != statusOpen {
+		d.stagger.recordLoss()
 		d.backlog.setStatus(d.sealed.Sequence, finder.status)
 		return nil
 	}
@@ -96,20 +111,27 @@ func (d *dispute) refute(ctx context.Context) error {
 	_, err = d.Registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: finder.claimID, Payee: ledger.FormatAddress(d.Payee), Proof: proofs[0]})
 	if apierror.ReasonOf(err) == apierror.ClaimSettled {
 		d.metrics.lostRefutations.Inc()
-		return d.readSettledStatus(ctx)
+		d.stagger.recordLoss()
+		return d.waitForSettledStatus(ctx, openCtx)
 	}
 	if err != nil {
 		return err
 	}
 	d.backlog.setStatus(d.sealed.Sequence, statusRefuted)
-	d.stagger.recordWin(d.isBackup)
+	if d.isBackup {
+		d.stagger.recordWin()
+	}
 	d.metrics.wonRefutations.Inc()
 	d.Logger.Info("refuted a claim", "claim_id", finder.claimID, "omitted", ledger.PositionFromProto(proofs[0].GetEvent().GetPosition()))
 	return nil
 }
 
-// readSettledStatus finds out, with a linearizable read, how a claim that was just reported as settled ended.
-func (d *dispute) readSettledStatus(ctx context.Context) error {
+// waitForSettledStatus finds out how a claim that was just reported as settled ended: from the feed if that
+// announces a refutation soon, and otherwise with a linearizable read.
+func (d *dispute) waitForSettledStatus(ctx, openCtx context.Context) error {
+	if wait.Sleep(openCtx, minBackupDelay) != nil {
+		return ctx.Err()
+	}
 	response, err := d.Registry.GetClaim(ctx, &bcrv1.GetClaimRequest{Sequence: d.sealed.Sequence})
 	if err != nil {
 		return err
@@ -123,9 +145,8 @@ func (d *dispute) readSettledStatus(ctx context.Context) error {
 }
 
 // needsEvidence reports whether the settlement has left an omission unrecorded that can change a verdict.
-func (d *dispute) needsEvidence() bool {
-	status := d.backlog.getStatus(d.sealed.Sequence)
-	return status == statusFinal || (status == statusRefuted && d.surplus > 1 && d.sealed.HasSubject)
+func needsEvidence(sealed sealedClaim, status bcrv1.ClaimStatus, surplus uint64) bool {
+	return status == statusFinal || (status == statusRefuted && surplus > 1 && sealed.HasSubject)
 }
 
 // submitEvidence stores an omission, which ends a final claim's use as coverage, and the latest omission of

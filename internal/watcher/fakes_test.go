@@ -106,6 +106,8 @@ type fakeRegistry struct {
 	evidenceHeights []uint64
 	watermark       uint64
 	startSequence   uint64
+	// assignedCount is the number of claims that were sent to a subscriber.
+	assignedCount int
 }
 
 // readLocked returns the value of one of the registry's fields.
@@ -133,6 +135,8 @@ func (f *fakeRegistry) FollowSweep(ctx context.Context, request *bcrv1.StreamSwe
 		for _, sealed := range f.claims[next-1:] {
 			response.Records = claim.AppendSweepRecords(response.Records, []claim.SweepRecord{sealed.record})
 		}
+		response.AssignedCount = uint32(max(0, len(f.claims)-f.assignedCount))
+		f.assignedCount += int(response.GetAssignedCount())
 		next, refutedCount = response.GetNextSequence(), len(f.refuted)
 		f.mutex.Unlock()
 		if err := cmp.Or(handle(response), wait.Sleep(ctx, feedInterval)); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -89,7 +90,7 @@ func (r *checkResult) addCount(source *namedIndex, count index.CountResult, seal
 	}
 }
 
-// checker holds the buffers of one goroutine's checks.
+// checker holds the buffers for checking one batch.
 type checker struct {
 	indexes  []*namedIndex
 	sourceID common.Hash
@@ -100,8 +101,14 @@ type checker struct {
 	results   []checkResult
 }
 
-func (s *IndexSet) newChecker(sourceID common.Hash, isSigning bool) *checker {
-	return &checker{indexes: s.indexes, sourceID: sourceID, isSigning: isSigning}
+// checkerPool keeps the buffers per processor instead of per watcher, so that they stay in the CPU cache.
+var checkerPool = sync.Pool{New: func() any { return new(checker) }}
+
+// takeChecker returns a checker from checkerPool.
+func (s *IndexSet) takeChecker(sourceID common.Hash, isSigning bool) *checker {
+	taken := checkerPool.Get().(*checker)
+	taken.indexes, taken.sourceID, taken.isSigning = s.indexes, sourceID, isSigning
+	return taken
 }
 
 // checkClaims returns one result per claim, valid until the next call.

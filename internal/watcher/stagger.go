@@ -11,34 +11,31 @@ import (
 )
 
 const (
-	staggerStep = 15 * time.Millisecond
-	// maxPrimaryDelay is the delay of a watcher that expects eight others to rank earlier.
-	maxPrimaryDelay = 4 * staggerStep
-	// immediateWatcherCount is the expected number of watchers that refute a claim without a delay.
-	immediateWatcherCount = 2
-	// initialWatcherCount and maxWatcherCount are the first and the largest estimate of the number of watchers.
-	initialWatcherCount = 32
-	maxWatcherCount     = 256
-	// estimateWindow is the number of disputes after which the older ones lose half their weight.
-	estimateWindow = 1024
+	// minBackupDelay exceeds the longest time between two messages of a busy feed, so a backup first learns whether
+	// an assigned watcher has refuted the claim.
+	minBackupDelay = 150 * time.Millisecond
+	// The share of watchers that are past their delay doubles every staggerStep, staggerStepCount times.
+	staggerStep      = 75 * time.Millisecond
+	staggerStepCount = 8
+	// maxBackupRefutations is the largest concurrency of a watcher's backup refutations.
+	maxBackupRefutations = 32
 )
 
-// stagger delays a watcher's refutations so that, without coordination, few watchers build the same proof.
+// stagger paces a watcher's backup refutations: those of claims that its replica assigned to another subscriber.
 //
-// Rendezvous hashing gives each watcher a uniform rank per claim. The delay grows with the square of the
-// logarithm of the number of watchers expected to rank earlier, so each further step doubles the watchers
-// that try, ever more slowly. The longest delay is 735 ms. A watcher estimates their number from the share of
-// disputes that it wins.
+// Rendezvous hashing gives each watcher a uniform rank per claim, and the rank a delay of 150 to 750 ms. Backups
+// run one at a time, because when refutations are slow all watchers reach their delay, and would slow them
+// further. A backup wins only if the assigned watchers fail, so each win doubles the concurrency and halves the
+// delays, and each loss takes one step back.
 type stagger struct {
 	payee common.Address
 
-	mutex        sync.Mutex
-	disputeCount float64
-	winCount     float64
+	mutex       sync.Mutex
+	concurrency int64
 }
 
 func newStagger(payee common.Address) *stagger {
-	return &stagger{payee: payee}
+	return &stagger{payee: payee, concurrency: 1}
 }
 
 // getRank returns the watcher's rank for a claim, in [0, 1).
@@ -47,24 +44,28 @@ func (s *stagger) getRank(sequence uint64) float64 {
 	return float64(binary.BigEndian.Uint32(digest[:])) / (1 << 32)
 }
 
-// getDelay counts a dispute and returns how long to leave it to other watchers.
+// getDelay returns how long to leave a claim to other watchers at a concurrency of 1.
 func (s *stagger) getDelay(sequence uint64) time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	watcherCount := min((s.disputeCount+initialWatcherCount)/(s.winCount+1), maxWatcherCount)
-	if s.disputeCount++; s.disputeCount >= estimateWindow {
-		s.disputeCount, s.winCount = s.disputeCount/2, s.winCount/2
-	}
-	level := max(0, math.Log2(s.getRank(sequence)*watcherCount/immediateWatcherCount))
-	return time.Duration(level * level * float64(staggerStep))
+	stepCount := math.Log2(1 + s.getRank(sequence)*(1<<staggerStepCount-1))
+	return minBackupDelay + time.Duration(stepCount*float64(staggerStep))
 }
 
-// recordWin counts a win. A backup wins only if the earlier ranks are absent, so its win halves the estimate.
-func (s *stagger) recordWin(isBackup bool) {
+func (s *stagger) getConcurrency() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isBackup {
-		s.winCount = min(2*s.winCount, s.disputeCount)
-	}
-	s.winCount++
+	return s.concurrency
+}
+
+// recordWin counts a claim that the watcher refuted as a backup.
+func (s *stagger) recordWin() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.concurrency = min(2*s.concurrency, maxBackupRefutations)
+}
+
+// recordLoss counts an attempt that found its claim settled.
+func (s *stagger) recordLoss() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.concurrency = max(s.concurrency-1, 1)
 }

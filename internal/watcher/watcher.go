@@ -5,7 +5,6 @@ package watcher
 import (
 	"context"
 	"crypto/ecdsa"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -16,9 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -61,15 +58,15 @@ type Config struct {
 // the progress loops publish how far the others are.
 type watcher struct {
 	Config
-	backlog      *backlog
-	stagger      *stagger
-	metrics      watcherMetrics
-	group        *errgroup.Group
-	primarySlots *semaphore.Weighted
-	backupSlots  *semaphore.Weighted
-	retrySlots   *semaphore.Weighted
-	evidenceSlot *semaphore.Weighted
-	warnings     rate.Sometimes
+	backlog       *backlog
+	stagger       *stagger
+	metrics       watcherMetrics
+	group         *errgroup.Group
+	assignedSlots *semaphore.Weighted
+	backupSlots   *semaphore.Weighted
+	retrySlots    *semaphore.Weighted
+	evidenceSlot  *semaphore.Weighted
+	warnings      rate.Sometimes
 	// preferredSourceIndex is the source that gave the latest proof.
 	preferredSourceIndex atomic.Int64
 }
@@ -96,16 +93,16 @@ func Run(ctx context.Context, config Config) error {
 func runEpoch(ctx context.Context, config Config, start cursor) error {
 	group, ctx := errgroup.WithContext(ctx)
 	w := &watcher{
-		Config:       config,
-		backlog:      newBacklog(start),
-		stagger:      newStagger(config.Payee),
-		metrics:      config.Metrics.bindWatcher(config.Payee),
-		group:        group,
-		primarySlots: semaphore.NewWeighted(maxPrimaryRefutations),
-		backupSlots:  semaphore.NewWeighted(maxBackupRefutations),
-		retrySlots:   semaphore.NewWeighted(maxConcurrentRetries),
-		evidenceSlot: semaphore.NewWeighted(1),
-		warnings:     rate.Sometimes{Interval: warningInterval},
+		Config:        config,
+		backlog:       newBacklog(start),
+		stagger:       newStagger(config.Payee),
+		metrics:       config.Metrics.bindWatcher(config.Payee),
+		group:         group,
+		assignedSlots: semaphore.NewWeighted(maxAssignedRefutations),
+		backupSlots:   semaphore.NewWeighted(maxBackupRefutations),
+		retrySlots:    semaphore.NewWeighted(maxConcurrentRetries),
+		evidenceSlot:  semaphore.NewWeighted(1),
+		warnings:      rate.Sometimes{Interval: warningInterval},
 	}
 	group.Go(func() error { return w.followFeed(ctx) })
 	group.Go(func() error { return w.sweepBacklog(ctx) })
@@ -114,38 +111,6 @@ func runEpoch(ctx context.Context, config Config, start cursor) error {
 		group.Go(func() error { return w.reportWatermarks(ctx) })
 	}
 	return group.Wait()
-}
-
-// followFeed adds every sealed claim to the backlog.
-func (w *watcher) followFeed(ctx context.Context) error {
-	filters := map[uint64]*claim.Filter{}
-	for {
-		err := w.checkRegistryID(ctx)
-		if err == nil {
-			next := w.backlog.getProgress().received
-			request := &bcrv1.StreamSweepRequest{RegistryEpoch: next.RegistryEpoch, FromSequence: next.Sequence}
-			err = w.Registry.FollowSweep(ctx, request, func(response *bcrv1.StreamSweepResponse) error {
-				w.metrics.feedTime.SetToCurrentTime()
-				claims, err := decodeClaims(response, filters)
-				if err != nil {
-					return fmt.Errorf("decode the sweep feed: %w", err)
-				}
-				return w.backlog.receive(ctx, response, claims, w.getPriority(claims))
-			})
-		}
-		if !apierror.IsRetryable(err) || wait.Sleep(ctx, minRetryDelay) != nil {
-			return err
-		}
-		w.warn("the registry is unavailable", err)
-	}
-}
-
-func (w *watcher) checkRegistryID(ctx context.Context) error {
-	registry, err := w.readRegistry(ctx)
-	if expected := w.Genesis.RegistryID.Hex(); err == nil && registry.GetRegistryId() != expected {
-		return apierror.New(apierror.WrongRegistry, "the replica serves registry %s, but genesis names %s", registry.GetRegistryId(), expected)
-	}
-	return err
 }
 
 func (w *watcher) readRegistry(ctx context.Context) (*bcrv1.GetRegistryResponse, error) {

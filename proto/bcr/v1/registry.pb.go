@@ -3106,12 +3106,15 @@ type StreamSweepResponse struct {
 	// Packed sweep records with consecutive sequences, of which the last is next_sequence - 1.
 	Records      []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
 	NextSequence uint64 `protobuf:"varint,6,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	// Claims refuted since the previous response, so that watchers drop their own attempts. Omitted while
-	// the stream is catching up.
+	// Claims refuted since the previous response, so that watchers drop their own attempts. A stream that is
+	// catching up may omit them, repeat them, or list them before their records.
 	RefutedSequences []uint64 `protobuf:"varint,7,rep,packed,name=refuted_sequences,json=refutedSequences,proto3" json:"refuted_sequences,omitempty"`
 	// The attestor epoch that the latest unfreeze started, or 0. An index of an earlier epoch may hold a
 	// false chain.
 	UnfreezeEpoch uint64 `protobuf:"varint,8,opt,name=unfreeze_epoch,json=unfreezeEpoch,proto3" json:"unfreeze_epoch,omitempty"`
+	// The last assigned_count records have not been sent to another subscriber of this replica. A watcher
+	// refutes those at once, and the others only after a delay.
+	AssignedCount uint32 `protobuf:"varint,9,opt,name=assigned_count,json=assignedCount,proto3" json:"assigned_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3198,6 +3201,13 @@ func (x *StreamSweepResponse) GetRefutedSequences() []uint64 {
 func (x *StreamSweepResponse) GetUnfreezeEpoch() uint64 {
 	if x != nil {
 		return x.UnfreezeEpoch
+	}
+	return 0
+}
+
+func (x *StreamSweepResponse) GetAssignedCount() uint32 {
+	if x != nil {
+		return x.AssignedCount
 	}
 	return 0
 }
@@ -3415,7 +3425,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\"D\n" +
 	"\vSweepFilter\x12\x1b\n" +
 	"\tfilter_id\x18\x01 \x01(\x04R\bfilterId\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xbc\x02\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xe3\x02\n" +
 	"\x13StreamSweepResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12\x19\n" +
@@ -3424,7 +3434,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\fR\arecords\x12#\n" +
 	"\rnext_sequence\x18\x06 \x01(\x04R\fnextSequence\x12+\n" +
 	"\x11refuted_sequences\x18\a \x03(\x04R\x10refutedSequences\x12%\n" +
-	"\x0eunfreeze_epoch\x18\b \x01(\x04R\runfreezeEpoch*\xb2\x01\n" +
+	"\x0eunfreeze_epoch\x18\b \x01(\x04R\runfreezeEpoch\x12%\n" +
+	"\x0eassigned_count\x18\t \x01(\rR\rassignedCount*\xb2\x01\n" +
 	"\vReplicaRole\x12\x1c\n" +
 	"\x18REPLICA_ROLE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REPLICA_ROLE_RECOVERING\x10\x01\x12\x18\n" +
