@@ -23,38 +23,6 @@ const (
 
 var errQueueFull = errors.New("the send queue is full")
 
-// secureSocket is a TLS connection whose reads and writes fail after idleTimeout without progress.
-type secureSocket struct {
-	secure      net.Conn
-	plain       net.Conn
-	idleTimeout time.Duration
-}
-
-func (s *secureSocket) Read(buffer []byte) (int, error) {
-	// Some connections refuse a deadline once the peer has closed them, although TLS still holds unread data.
-	_ = s.plain.SetReadDeadline(time.Now().Add(s.idleTimeout))
-	return s.secure.Read(buffer)
-}
-
-// Write renews the deadline for each part, so that a large payload can cross a slow network.
-func (s *secureSocket) Write(buffer []byte) (int, error) {
-	writtenBytes := 0
-	for writtenBytes < len(buffer) {
-		if err := s.plain.SetWriteDeadline(time.Now().Add(s.idleTimeout)); err != nil {
-			return writtenBytes, err
-		}
-		count, err := s.secure.Write(buffer[writtenBytes:min(writtenBytes+bufferBytes, len(buffer))])
-		writtenBytes += count
-		if err != nil {
-			return writtenBytes, err
-		}
-	}
-	return writtenBytes, nil
-}
-
-// Close omits the TLS closure alert, because writing it blocks if the peer is unreachable.
-func (s *secureSocket) Close() error { return s.plain.Close() }
-
 // connection is one end of a lane. Any goroutine may queue frames. One goroutine writes them, as many for
 // each flush as are queued, and one reads.
 type connection struct {
@@ -105,9 +73,8 @@ func (c *connection) run(ctx context.Context, handle func(context.Context, frame
 }
 
 func (c *connection) readFrames(ctx context.Context, handle func(context.Context, frame) error) error {
-	reader := bufio.NewReaderSize(c.socket, bufferBytes)
 	for {
-		incoming, err := readFrame(reader)
+		incoming, err := readFrame(c.socket)
 		if err == nil && incoming.kind != frameHeartbeat {
 			err = handle(ctx, incoming)
 		}
@@ -119,13 +86,14 @@ func (c *connection) readFrames(ctx context.Context, handle func(context.Context
 
 func (c *connection) writeFrames(ctx context.Context) error {
 	writer := bufio.NewWriterSize(c.socket, bufferBytes)
-	heartbeats := time.Tick(heartbeatInterval)
+	heartbeats := time.NewTimer(getHeartbeatDelay())
 	var batch []frame
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-heartbeats:
+		case <-heartbeats.C:
+			heartbeats.Reset(getHeartbeatDelay())
 			batch = append(batch, frame{kind: frameHeartbeat})
 		case <-c.wake:
 			c.mutex.Lock()
@@ -143,6 +111,11 @@ func (c *connection) writeFrames(ctx context.Context) error {
 		clear(batch)
 		batch = batch[:0]
 	}
+}
+
+// getHeartbeatDelay aligns the heartbeats of all connections, so that an idle process wakes up once for them.
+func getHeartbeatDelay() time.Duration {
+	return heartbeatInterval - time.Duration(time.Now().UnixNano())%heartbeatInterval
 }
 
 // notify sets a signal channel of capacity 1 without blocking.

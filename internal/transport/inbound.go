@@ -95,13 +95,12 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) serveConnection(plain net.Conn) error {
 	defer plain.Close()
 	defer context.AfterFunc(t.ctx, func() { plain.Close() })()
-	secure := tls.Server(plain, t.serverTLS)
-	socket, err := completeHandshake(t.ctx, secure)
+	socket, err := completeHandshake(t.ctx, plain, tls.Server, t.serverTLS)
 	if err != nil {
 		t.metrics.failedHandshakes.Inc()
 		return err
 	}
-	from, err := pki.ParseReplicaID(secure.ConnectionState().PeerCertificates[0])
+	from, err := pki.ParseReplicaID(socket.secure.ConnectionState().PeerCertificates[0])
 	if err != nil {
 		return err
 	}
@@ -124,7 +123,7 @@ func (t *Transport) serveStream(from uint64, method string, socket *secureSocket
 	if err := writeFrame(socket, encodeResult(0, nil, refusal)); err != nil || refusal != nil {
 		return err
 	}
-	socket.idleTimeout = streamIdleTimeout
+	socket.plain.idleTimeout = streamIdleTimeout
 	if err := handler(t.ctx, from, socket); err != nil {
 		t.config.Logger.Warn("peer stream failed", "peer_id", from, "method", method, "error", err)
 	}

@@ -157,7 +157,7 @@ func (t *Transport) OpenStream(ctx context.Context, to uint64, method string) (i
 	if err != nil {
 		return nil, fmt.Errorf("open stream %s to replica %d: %w", method, to, err)
 	}
-	socket.idleTimeout = streamIdleTimeout
+	socket.plain.idleTimeout = streamIdleTimeout
 	return &stream{secureSocket: socket, detach: context.AfterFunc(ctx, func() { socket.Close() })}, nil
 }
 
@@ -184,7 +184,7 @@ func (t *Transport) connect(ctx context.Context, peerID uint64, address string, 
 	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	clientTLS := t.config.Identity.NewClientConfig(peerID)
 	clientTLS.NextProtos = []string{protocolName}
-	socket, err := completeHandshake(ctx, tls.Client(plain, clientTLS))
+	socket, err := completeHandshake(ctx, plain, tls.Client, clientTLS)
 	if _, isRejected := errors.AsType[*tls.CertificateVerificationError](err); isRejected {
 		t.config.Logger.Warn("peer certificate rejected", "peer_id", peerID, "address", address, "error", err)
 	}
@@ -196,15 +196,6 @@ func (t *Transport) connect(ctx context.Context, peerID uint64, address string, 
 		return nil, err
 	}
 	return socket, nil
-}
-
-func completeHandshake(ctx context.Context, secure *tls.Conn) (*secureSocket, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	if err := secure.HandshakeContext(ctx); err != nil {
-		return nil, err
-	}
-	return &secureSocket{secure: secure, plain: secure.NetConn(), idleTimeout: laneIdleTimeout}, nil
 }
 
 func exchangeOpening(socket *secureSocket, opening frame) error {
