@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"context"
+	"fmt"
+	"os/exec"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -85,13 +87,18 @@ func (c *testCluster) sealLargestFilters() {
 }
 
 // BenchmarkMemoryUnderFlood sends one replica far more of one kind of request than it admits, for 5 s an
-// iteration, and reports its peak resident memory. Run it with -benchtime 1x on Linux.
+// iteration, and reports its peak resident memory. The replica's writable memory has a hard limit, past which it
+// crashes and the benchmark fails. Run it with -benchtime 1x on Linux.
 func BenchmarkMemoryUnderFlood(b *testing.B) {
+	const hardLimitBytes = 2 << 30
 	b.Setenv("GOMAXPROCS", "4")
 	b.Setenv("GOMEMLIMIT", "1GiB")
 	for name, prepare := range floods {
 		b.Run(name, func(b *testing.B) {
 			cluster := startCluster(b)
+			output, err := exec.CommandContext(b.Context(), "prlimit",
+				fmt.Sprint("--pid=", cluster.GetReplica(1).PID()), fmt.Sprint("--data=", hardLimitBytes)).CombinedOutput()
+			require.NoError(b, err, string(output))
 			clientCount, send := prepare(cluster)
 			var peakBytes float64
 			var overloadedCount atomic.Int64
