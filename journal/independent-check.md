@@ -50,9 +50,11 @@ The product code of 97d60db, five replicas on their own machines, and the checke
 | 2, with watchers | 5 min | 9,110 | 23: power loss of one replica and of all, full and one-way partitions, pauses, slow disks | 1,085,508 |
 | 0, without watchers | 4 min | 7,264 | 24: power loss of one replica and of all, quorum loss, empty disks | 871,896 |
 
-The deployment guide was followed on five other machines, from the release archive, up to a claim that all three designated
-watchers passed. They do not boot with systemd, so `systemd-analyze verify` checked the units, and their `ExecStart` lines ran as the
-user `bcr`. The sandboxing options and `systemctl enable` are untested.
+The deployment guide was followed on five other machines, from the release archive of ec1b5b2. Each booted Debian 12 with
+systemd 252 in a container on the host's network, because the machines themselves have another init. All units started without
+a restart. Five clients then submitted 946 claims with `bcr claim submit` during `systemctl restart` of each replica in turn (137
+to 283 ms each) and one SIGKILL, and none failed. After a shutdown and boot of all five, the units came back by themselves and
+`bcr audit` found every claim.
 
 ## Findings
 
