@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"math/big"
+	"reflect"
 	"runtime/debug"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,7 +19,7 @@ import (
 const (
 	databaseCacheMiB    = 2048
 	databaseFileHandles = 4096
-	// buildGCPercent gives the indexer, which allocates 1.5 MB for each block, the large heap of a running node.
+	// buildGCPercent gives the indexer the large heap of a running node.
 	buildGCPercent = 1000
 )
 
@@ -41,9 +42,17 @@ func (g *gethIndex) build(_ context.Context, directory string) (err error) {
 	if g.maps, err = filtermaps.NewFilterMaps(g.database, view, 0, head, filtermaps.DefaultParams, filtermaps.Config{}); err != nil {
 		return err
 	}
+	disableSnapshots(g.maps)
 	g.maps.Start()
 	g.maps.WaitIdle()
 	return g.database.SyncKeyValue()
+}
+
+// disableSnapshots spares filtermaps a 1.5 MB copy for each block. A mainnet node skips that copy because it indexes
+// history backwards from a built-in checkpoint. Other chains have no checkpoint, and the switch is not exported.
+func disableSnapshots(maps *filtermaps.FilterMaps) {
+	field := reflect.ValueOf(maps).Elem().FieldByName("testDisableSnapshots")
+	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().SetBool(true)
 }
 
 // compactDatabase also reopens the database, which deletes its obsolete tables and logs.
