@@ -3,10 +3,11 @@ package index
 import (
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 )
 
-// loadSize is the number of bytes that a 64-bit load at an arbitrary bit position touches.
-const loadSize = 9
+// maxFieldWidth is the number of bits that one 64-bit load holds from any bit position.
+const maxFieldWidth = 56
 
 // bitBuffer is a zero-filled, little-endian bit string whose fields are written once, in any order.
 type bitBuffer []uint64
@@ -25,64 +26,52 @@ func (b bitBuffer) put(position, value uint64) {
 	b[word] |= value << shift
 }
 
-// loadWord returns the 64 bits of loaded from bit shift, which is below 8.
-func loadWord(loaded *[loadSize]byte, shift uint64) uint64 {
-	return binary.LittleEndian.Uint64(loaded[:])>>shift | uint64(loaded[8])<<1<<(63-shift)
-}
+// bitString is a little-endian bit string. Its loads are inlined, for the innermost loops.
+type bitString []byte
 
-// bitView is a verified part of a segment, from a byte boundary. Its loads are inlined, for the innermost loops.
-type bitView []byte
-
-// readWord returns the 64 bits at a bit position of the view, or zeros past its end.
-func (v bitView) readWord(position uint64) uint64 {
-	if position/8+loadSize > uint64(len(v)) {
+// loadBits returns a word whose low maxFieldWidth bits are those at position, or 0 if that word is out of range.
+func (s bitString) loadBits(position uint64) uint64 {
+	if position/8+8 > uint64(len(s)) {
 		return 0
 	}
-	return loadWord((*[loadSize]byte)(v[position/8:]), position%8)
+	// A slice expression would repeat the bounds check twice.
+	loaded := (*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(s)), position/8))
+	return binary.LittleEndian.Uint64(loaded[:]) >> (position % 8)
 }
 
-// segmentReader is the only way to read a segment's data, and returns no byte whose page checksum is unverified.
-// After a failure it sets err and returns zeros, so callers check err in unbounded loops and before they use a result.
-// It belongs to one goroutine.
+// segmentReader reads a segment's data. Every bit on which a result depends must pass verifyBits, which readBytes and
+// readBits call. A failure sets err and leaves arbitrary values, so callers check err in unbounded loops and before
+// they use a result. It belongs to one goroutine.
 type segmentReader struct {
 	*segment
 	err error
 }
 
-var zeroEntry [max(keySize, slotSize, partitionEntrySize, loadSize)]byte
+// verifyBits fails unless size bits at a bit position are in the data and their pages match their checksums.
+func (r *segmentReader) verifyBits(position, size uint64) {
+	if position >= r.DataSize*8 || size > r.DataSize*8-position {
+		r.fail("an offset is past the end of the data")
+	} else if position%pageBits+size > pageBits || !r.isVerified(position/pageBits) {
+		if err := r.verifyPages(position/pageBits, countPages((position+size+7)/8)); err != nil {
+			r.err = err
+		}
+	}
+}
+
+var zeroEntry [max(keySize, slotSize, partitionEntrySize)]byte
 
 // readBytes returns size bytes at offset, or zeroEntry after a failure.
 func (r *segmentReader) readBytes(offset, size uint64) []byte {
-	if offset >= r.DataSize || size > r.DataSize-offset {
-		r.fail("an offset is past the end of the data")
+	if r.verifyBits(min(offset, r.DataSize)*8, size*8); r.err != nil {
 		return zeroEntry[:]
-	}
-	if offset%pageSize+size > pageSize || !r.isVerified(offset/pageSize) {
-		if err := r.verifyPages(offset/pageSize, countPages(offset+size)); err != nil {
-			r.err = err
-			return zeroEntry[:]
-		}
 	}
 	return r.data[offset : offset+size]
 }
 
-// viewBits returns a view of size bits at a bit position, and the position in the view at which they start.
-func (r *segmentReader) viewBits(position, size uint64) (view bitView, start uint64) {
-	return r.readBytes(position/8, (position%8+size)/8+loadSize), position % 8
-}
-
-// readWord returns the 64 bits at a bit position.
-func (r *segmentReader) readWord(position uint64) uint64 {
-	offset := position / 8
-	if offset+loadSize <= r.DataSize && offset%pageSize <= pageSize-loadSize && r.isVerified(offset/pageSize) {
-		return loadWord((*[loadSize]byte)(r.data[offset:]), position%8)
-	}
-	return loadWord((*[loadSize]byte)(r.readBytes(offset, loadSize)), position%8)
-}
-
-// readBits returns the field of width bits at a bit position. width is below 64.
+// readBits returns the field of width bits at a bit position. width is at most maxFieldWidth.
 func (r *segmentReader) readBits(position, width uint64) uint64 {
-	return truncateBits(r.readWord(position), width)
+	r.verifyBits(position, width)
+	return truncateBits(r.data.loadBits(position), width)
 }
 
 // fail records that the segment is malformed, unless there already is an error.
@@ -102,13 +91,22 @@ func countBits(value uint64) uint64 { return uint64(bits.Len64(value)) }
 func maskIfLess(left, right uint64) uint64 { return uint64(int64(left-right) >> 63) }
 
 // selectBit returns the position of the set bit of word that has rank set bits below it. That bit must exist.
+// It compares rank with the prefix counts of all eight bytes at once.
 func selectBit(word, rank uint64) uint64 {
-	var position uint64
-	for width := uint64(32); width > 0; width /= 2 {
-		lowCount := uint64(bits.OnesCount64(truncateBits(word>>(position%64), width)))
-		upperMask := ^maskIfLess(rank, lowCount)
-		rank -= lowCount & upperMask
-		position += width & upperMask
-	}
-	return position
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	counts := word - word>>1&(0x55*lowBits)
+	counts = counts&(0x33*lowBits) + counts>>2&(0x33*lowBits)
+	prefixCounts := (counts + counts>>4) & (0x0f * lowBits) * lowBits
+	shift := (((rank*lowBits | highBits) - prefixCounts) & highBits >> 7 * lowBits >> 53) & 56
+	return shift + uint64(bitPositions[uint8(word>>shift)][(rank-prefixCounts<<8>>shift)%8])
 }
+
+// bitPositions has the positions of the set bits of each byte.
+var bitPositions = func() (positions [256][8]uint8) {
+	for value := range positions {
+		for rank, rest := 0, uint8(value); rest != 0; rank, rest = rank+1, rest&(rest-1) {
+			positions[value][rank] = uint8(bits.TrailingZeros8(rest))
+		}
+	}
+	return positions
+}()

@@ -3,7 +3,10 @@ package index
 import "math/bits"
 
 // sampleInterval is the number of buckets between two rank samples.
-const sampleInterval = 128
+const (
+	sampleInterval     = 1 << sampleIntervalLog2
+	sampleIntervalLog2 = 7
+)
 
 // postingList is the layout of an Elias-Fano coded, non-decreasing sequence of height offsets.
 //
@@ -67,51 +70,49 @@ func (r *segmentReader) countBelow(list *postingList, limit uint64) uint64 {
 	if limit >= r.heightCount {
 		return list.count
 	}
-	bucket, low := list.selectBucket(limit), truncateBits(limit, list.lowWidth)
-	position := r.findBucket(list, bucket)
-	first := position - list.bucketsStart - bucket
-	if low == 0 || first >= list.count {
-		return min(first, list.count)
-	}
-	end := min(first+r.countOnes(position), list.count)
-	for first < end {
-		if middle := (first + end) / 2; r.readBits(list.lowsStart+middle*list.lowWidth, list.lowWidth) < low {
-			first = middle + 1
-		} else {
-			end = middle
-		}
-	}
-	return first
+	bucket := list.selectBucket(limit)
+	first, end := r.findBucket(list, bucket, r.readSample(list, bucket))
+	return r.searchLows(list, first, end, limit)
 }
 
-// findBucket returns the position at which a bucket of list starts.
-func (r *segmentReader) findBucket(list *postingList, bucket uint64) uint64 {
-	position := list.bucketsStart + bucket - bucket%sampleInterval + r.readSample(list, bucket)
-	for remaining := bucket % sampleInterval; remaining > 0; position += 64 {
-		separators := ^r.readWord(position)
+// findBucket returns the half-open range of the indexes of the values in a bucket, given the result of readSample.
+func (r *segmentReader) findBucket(list *postingList, bucket, sample uint64) (first, end uint64) {
+	data, start := r.data, list.bucketsStart+bucket-bucket%sampleInterval+sample
+	position := start
+	for remaining := bucket % sampleInterval; remaining > 0; position += maxFieldWidth {
+		separators := truncateBits(^data.loadBits(position), maxFieldWidth)
 		separatorCount := uint64(bits.OnesCount64(separators))
 		if separatorCount >= remaining {
-			return position + selectBit(separators, remaining-1) + 1
+			position += selectBit(separators, remaining-1) + 1
+			break
 		}
 		remaining -= separatorCount
 	}
-	return position
+	first = position - list.bucketsStart - bucket
+	for length := uint64(maxFieldWidth); length == maxFieldWidth; position += length {
+		length = uint64(bits.TrailingZeros64(^data.loadBits(position) | 1<<maxFieldWidth))
+	}
+	r.verifyBits(start, position+1-start)
+	return min(first, list.count), min(position-list.bucketsStart-bucket, list.count)
 }
 
-// countOnes returns the length of the run of ones at position.
-func (r *segmentReader) countOnes(position uint64) uint64 {
-	for length := uint64(0); ; length += 64 {
-		if zeros := ^r.readWord(position + length); zeros != 0 {
-			return length + uint64(bits.TrailingZeros64(zeros))
-		}
+// searchLows returns the first index in [first, end) whose value is at least limit, or end. Those values are in the
+// bucket of limit.
+func (r *segmentReader) searchLows(list *postingList, first, end, limit uint64) uint64 {
+	low := truncateBits(limit, list.lowWidth)
+	for first < end {
+		middle := (first + end) / 2
+		isBelow := maskIfLess(r.readBits(list.lowsStart+middle*list.lowWidth, list.lowWidth), low)
+		first, end = first+(middle+1-first)&isBelow, middle+(end-middle)&isBelow
 	}
+	return first
 }
 
 // listCursor reads the values of a list in order.
 type listCursor struct {
 	postingList
 	index uint64
-	// word has the unread ones of the 64 bits at wordStart, which is relative to bucketsStart.
+	// word has the unread ones of the maxFieldWidth bits at wordStart, which is relative to bucketsStart.
 	word      uint64
 	wordStart uint64
 }
@@ -120,14 +121,14 @@ type listCursor struct {
 func (c *listCursor) seek(reader *segmentReader, from uint64) {
 	c.index = reader.countBelow(&c.postingList, from)
 	c.wordStart = c.selectBucket(from) + c.index
-	c.word = reader.readWord(c.bucketsStart + c.wordStart)
+	c.word = reader.readBits(c.bucketsStart+c.wordStart, maxFieldWidth)
 }
 
 // readValue returns the next value, which is below the height count. c.index must be below c.count.
 func (c *listCursor) readValue(reader *segmentReader) uint64 {
 	for c.word == 0 && reader.err == nil {
-		c.wordStart += 64
-		c.word = reader.readWord(c.bucketsStart + c.wordStart)
+		c.wordStart += maxFieldWidth
+		c.word = reader.readBits(c.bucketsStart+c.wordStart, maxFieldWidth)
 	}
 	value := c.wordStart + uint64(bits.TrailingZeros64(c.word)) - c.index
 	if c.lowWidth > 0 {

@@ -285,15 +285,25 @@ func (w *mergeWorker) mergeRecord(records []owned[inputRecord]) error {
 	return nil
 }
 
-func (w *mergeWorker) collectLists(record inputRecord) error {
-	reader, outputKeyIDs := &w.readers[record.inputIndex], w.outputKeyIDs[record.inputIndex]
-	var cursor recordCursor
+func (w *mergeWorker) collectLists(input inputRecord) error {
+	reader, outputKeyIDs := &w.readers[input.inputIndex], w.outputKeyIDs[input.inputIndex]
+	var layout record
 	var postingCount uint64
-	for cursor.open(reader, record.offset); cursor.advance(reader); {
-		start, count := cursor.locateList(reader)
-		w.listKeys = append(w.listKeys, newKeyedValue(outputKeyIDs[cursor.keyID], uint32(len(w.lists))))
-		w.lists = append(w.lists, inputList{record.inputIndex, start, count})
-		postingCount += count
+	layout.open(reader, input.offset)
+	for groupIndex := uint64(0); groupIndex < layout.groupCount && reader.err == nil; groupIndex++ {
+		keyID, groupOffset := reader.readTableEntry(layout.tableStart+groupIndex*(reader.keyWidth+layout.offsetWidth), layout.offsetWidth)
+		group := reader.openGroup(layout.groupsStart+groupOffset, layout.listCount-groupIndex*groupLength)
+		for i, start := uint64(0), group.locateLists(); i < group.length; i, keyID = i+1, keyID+1 {
+			keyID += group.readKeyGap(reader.data, i)
+			count := group.readCount(reader.data, i)
+			if keyID >= reader.KeyCount || count > reader.Summary.PostingCount {
+				reader.fail("a list's key id or count is out of range")
+				break
+			}
+			w.listKeys = append(w.listKeys, newKeyedValue(outputKeyIDs[keyID], uint32(len(w.lists))))
+			w.lists = append(w.lists, inputList{input.inputIndex, start, count})
+			start, postingCount = start+computeListSize(count, reader.heightCount), postingCount+count
+		}
 	}
 	if postingCount == 0 || postingCount > reader.Summary.PostingCount {
 		reader.fail("a record's posting count is out of range")

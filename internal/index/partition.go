@@ -94,9 +94,13 @@ func (p partition) locateRecord(occupied *slot) uint64 {
 	return p.offset + p.slotCount*slotSize + occupied.recordOffset()
 }
 
+func (s *segment) locatePartitionEntry(hash uint64) uint64 {
+	return s.PartitionsOffset + selectPartition(hash, s.partitionBits)*partitionEntrySize
+}
+
 // readPartition returns the partition of an address hash.
 func (r *segmentReader) readPartition(hash uint64) partition {
-	entry := r.readBytes(r.PartitionsOffset+selectPartition(hash, r.partitionBits)*partitionEntrySize, partitionEntrySize)
+	entry := r.readBytes(r.locatePartitionEntry(hash), partitionEntrySize)
 	return partition{
 		offset:        binary.LittleEndian.Uint64(entry),
 		homeSlotCount: uint64(binary.LittleEndian.Uint32(entry[8:])),

@@ -18,13 +18,37 @@ const (
 	planCacheWays = 4
 )
 
+const keySetBits = 8192
+
 // queryPlan is a filter resolved against the key table of one segment. It is immutable.
 type queryPlan struct {
 	filterHash common.Hash
-	// keys are the keys that a filter with slots selects, in ascending order of id.
-	keys []keyProbe
+	// keyIDs are the keys that a filter with slots selects, in ascending order, with their results of hashKey.
+	keyIDs, keyHashes, keyMasks []uint64
+	// keySet has a bit for the low bits of each of those ids.
+	keySet [keySetBits / 64]uint64
 	// lists are the lists that a filter without slots selects.
 	lists []selectedList
+}
+
+// newQueryPlan takes ownership of keyIDs.
+func newQueryPlan(keyIDs ...uint64) *queryPlan {
+	slices.Sort(keyIDs)
+	plan := &queryPlan{keyIDs: keyIDs, keyHashes: make([]uint64, len(keyIDs)), keyMasks: make([]uint64, len(keyIDs))}
+	for i, keyID := range keyIDs {
+		plan.keyHashes[i], plan.keyMasks[i] = hashKey(keyID)
+		plan.keySet[keyID%keySetBits/64] |= 1 << (keyID % 64)
+	}
+	return plan
+}
+
+func (p *queryPlan) mayHaveKey(keyID uint64) bool {
+	return p.keySet[keyID%keySetBits/64]>>(keyID%64)&1 != 0
+}
+
+func (p *queryPlan) hasKey(keyID uint64) bool {
+	_, isFound := slices.BinarySearch(p.keyIDs, keyID)
+	return isFound
 }
 
 // planCache is a lock-free, set-associative cache with random replacement. A hit writes no shared memory, so the
@@ -55,8 +79,9 @@ func (r *segmentReader) getPlan(filter *claim.Filter) *queryPlan {
 }
 
 func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
-	plan := &queryPlan{filterHash: filter.Hash()}
-	var contracts searcher
+	var keyIDs []uint64
+	contracts := searcherPool.Get().(*searcher)
+	defer searcherPool.Put(contracts)
 	contracts.begin(r.segment)
 	for _, group := range filter.Groups() {
 		prefix := newListKey(&group.Topic0, &group.Contract)
@@ -68,14 +93,14 @@ func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
 			switch {
 			case key.slots()&group.Slots == 0:
 			case filter.HasSlots():
-				plan.keys = append(plan.keys, newKeyProbe(keyID))
+				keyIDs = append(keyIDs, keyID)
 			default:
-				contracts.addLookup(0, newHashedAddress(key.contract()), []keyProbe{newKeyProbe(keyID)})
+				contracts.addLookup(0, key.contract(), newQueryPlan(keyID))
 			}
 		}
 	}
 	contracts.runLookups()
-	plan.lists, r.err = contracts.lists, cmp.Or(r.err, contracts.err)
-	slices.SortFunc(plan.keys, func(left, right keyProbe) int { return cmp.Compare(left.id, right.id) })
+	plan := newQueryPlan(keyIDs...)
+	plan.filterHash, plan.lists, r.err = filter.Hash(), slices.Clone(contracts.lists), cmp.Or(r.err, contracts.err)
 	return plan
 }

@@ -142,8 +142,10 @@ func (r *Reader) CountEvents(_ context.Context, scopes []claim.Scope, results []
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	for start := 0; start < len(scopes); start += stageLength {
-		r.countStage(scopes[start:min(start+stageLength, len(scopes))], results[start:])
+	for start := 0; start < len(scopes); {
+		end := start + computeStageLength(scopes[start:])
+		r.countStage(scopes[start:end], results[start:])
+		start = end
 	}
 	// Each failed scope is retried alone, so a corrupt page fails only the scopes that need it.
 	for i := range scopes {

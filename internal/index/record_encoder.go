@@ -59,8 +59,8 @@ func (e *recordEncoder) layOutRecord() error {
 	listCount := uint64(len(e.declared))
 	keyWidth, offsetWidth := e.keyWidth, countBits(e.groups[len(e.groups)-1].offset)
 	start := e.byteCount * 8
-	filterStart, filterSize := start+widthPairSize+countBits(listCount), computeFilterSize(uint64(len(e.groups)))
-	tableStart := filterStart + filterSize
+	filterStart, filterWordCount := start+widthPairSize+countBits(listCount), countFilterWords(uint64(len(e.groups)))
+	tableStart := filterStart + 64*filterWordCount
 	groupsStart := tableStart + uint64(len(e.groups))*(keyWidth+offsetWidth)
 	e.byteCount = (groupsStart + groupsSize + 7) / 8
 	if e.byteCount > maxPartitionSize {
@@ -73,9 +73,9 @@ func (e *recordEncoder) layOutRecord() error {
 		e.buffer.put(tableStart+uint64(i)*(keyWidth+offsetWidth), group.lists[0].keyID|group.offset<<keyWidth)
 		e.writeGroup(group, groupsStart+group.offset)
 	}
-	for i := 0; i < len(e.declared) && filterSize > 0; i++ {
-		probe := newKeyProbe(e.declared[i].keyID)
-		e.buffer.put(filterStart+probe.locateWord(filterSize), probe.mask)
+	for i := 0; i < len(e.declared) && filterWordCount > 0; i++ {
+		hash, mask := hashKey(e.declared[i].keyID)
+		e.buffer.put(filterStart+64*selectFilterWord(hash, filterWordCount), mask)
 	}
 	e.unwritten, e.declared = e.declared, e.declared[:0]
 	return nil

@@ -25,7 +25,9 @@ import (
 // Its bytes depend only on the source id, the shard and the blocks, not on how it was built or merged.
 const (
 	formatVersion = 2
-	pageSize      = 4096
+	pageSize      = pageBits / 8
+	pageBits      = 1 << pageBitsLog2
+	pageBitsLog2  = 15
 )
 
 var (
@@ -60,13 +62,14 @@ type footer struct {
 type segment struct {
 	footer
 	name     string
-	data     []byte
+	data     bitString
 	isMapped bool
 
 	heightCount   uint64
 	keyWidth      uint64
 	partitionBits uint64
 
+	// verifiedPages has a bit for each page of the file, and a spare word for unaligned vector loads.
 	verifiedPages []atomic.Uint64
 	isCorrupt     atomic.Bool
 	plans         planCache
@@ -132,7 +135,7 @@ func decodeSegment(name string, data []byte) (*segment, error) {
 	decoded.heightCount = decoded.Summary.countHeights()
 	decoded.keyWidth = countBits(decoded.KeyCount)
 	decoded.partitionBits = computePartitionBits(decoded.Summary.PostingCount)
-	decoded.verifiedPages = make([]atomic.Uint64, countPages(decoded.DataSize)/64+1)
+	decoded.verifiedPages = make([]atomic.Uint64, countPages(uint64(len(data)))/64+2)
 	return decoded, nil
 }
 

@@ -132,7 +132,9 @@ func FuzzSegment(f *testing.F) {
 			return
 		}
 		var search searcher
-		search.addCounts(patched, scopes, make([]CountResult, len(scopes)))
+		for range 2 { // The vector functions read only the pages that the first pass has verified.
+			search.addCounts(patched, scopes, make([]CountResult, len(scopes)))
+		}
 		for i := range scopes {
 			_, _ = search.appendHeights(nil, patched, &scopes[i], 1000)
 		}
