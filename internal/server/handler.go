@@ -69,6 +69,12 @@ func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *
 			return err
 		}
 	}
+	if target.class == s.config.Classes.claims && request.ContentLength > maxUnscheduledDecodeBytes {
+		// On a slow link the upload would delay the refusal by seconds.
+		if refusal := s.config.Replica.GetStatus().Refusal; refusal != nil {
+			return refusal
+		}
+	}
 	exchange, err := target.class.gate.Admit(writer, request)
 	if err != nil {
 		return err
