@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -37,7 +38,7 @@ type Config struct {
 	AttemptTimeout time.Duration
 	// RetryTimeout is the time after which a call starts no further attempt. Default 15 s.
 	RetryTimeout time.Duration
-	// Interceptors see every attempt.
+	// Interceptors see every attempt. With any, GetVerdict takes about twice the CPU time.
 	Interceptors []connect.Interceptor
 }
 
@@ -68,11 +69,15 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("replica %w", err)
 		}
 		replicas.urls = append(replicas.urls, parsed)
+		replicas.verdictClients = append(replicas.verdictClients, unary.NewClient(parsed, httpClient.Transport.(*http.Transport)))
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
 	client := &Client{config: config, replicas: replicas}
 	client.RegistryServiceClient = bcrv1connect.NewRegistryServiceClient(replicas, placeholderURL, client.withFailover(config.AttemptTimeout))
+	if len(config.Interceptors) == 0 {
+		client.RegistryServiceClient = verdictClient{client.RegistryServiceClient, client.newRetrier(config.AttemptTimeout)}
+	}
 	return client, nil
 }
 
@@ -84,6 +89,9 @@ func (c *Client) NewAdmin(token string) bcrv1connect.AdminServiceClient {
 // Close closes the idle connections.
 func (c *Client) Close() {
 	c.replicas.httpClient.CloseIdleConnections()
+	for _, verdicts := range c.replicas.verdictClients {
+		verdicts.CloseIdle()
+	}
 }
 
 // GetAttemptURL returns the URL of the replica that an attempt goes to. ctx must be the context that one of
@@ -92,11 +100,14 @@ func GetAttemptURL(ctx context.Context) string {
 	return ctx.Value(attemptURLKey{}).(*url.URL).String()
 }
 
+func (c *Client) newRetrier(attemptTimeout time.Duration) retrier {
+	return retrier{replicas: c.replicas, attemptTimeout: attemptTimeout, retryTimeout: c.config.RetryTimeout}
+}
+
 func (c *Client) withFailover(attemptTimeout time.Duration) connect.ClientOption {
-	retrier := retrier{replicas: c.replicas, attemptTimeout: attemptTimeout, retryTimeout: c.config.RetryTimeout}
 	return connect.WithClientOptions(
 		withoutCompression(),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(retrier.wrapUnary)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.newRetrier(attemptTimeout).wrapUnary)),
 		connect.WithInterceptors(c.config.Interceptors...),
 	)
 }

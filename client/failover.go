@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/internal/upload"
 	"github.com/wuyan-lending/bcr/internal/wait"
 )
@@ -28,9 +30,11 @@ type attemptURLKey struct{}
 // replicaSet is the HTTP client of the generated clients. It sends a request to the replica in the request's
 // context, or else to the current one.
 type replicaSet struct {
-	httpClient   *http.Client
-	urls         []*url.URL
-	currentIndex atomic.Int64
+	httpClient *http.Client
+	urls       []*url.URL
+	// verdictClients has one client for each of urls.
+	verdictClients []*unary.Client
+	currentIndex   atomic.Int64
 }
 
 func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
@@ -92,25 +96,37 @@ type retrier struct {
 }
 
 func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
-		retryDeadline := time.Now().Add(r.retryTimeout)
-		attemptTimeout := r.attemptTimeout
-		rotation := r.replicas.startRotation()
-		mayBeApplied := false
-		for {
-			response, wasSent, err := sendAttempt(rotation.bindContext(ctx), next, request, attemptTimeout)
-			if err == nil {
-				return response, nil
-			}
-			mayBeApplied = mayBeApplied || (isWrite && wasSent && !isRefusal(err))
-			if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
-				attemptTimeout += attemptTimeout / 2
-			}
-			failure := convertError(err, rotation.getURL().Host)
-			if !apierror.IsRetryable(failure) || !rotation.failOver(ctx) || time.Now().After(retryDeadline) {
-				return nil, getOutcome(failure, mayBeApplied)
-			}
+		err = r.retryCall(ctx, func(target *rotation, timeout time.Duration) (mayBeApplied bool, err error) {
+			var wasSent bool
+			response, wasSent, err = sendAttempt(target.bindContext(ctx), next, request, timeout)
+			return isWrite && wasSent && !isRefusal(err), err
+		})
+		return response, err
+	}
+}
+
+// attemptFunc makes one attempt of a call on the current replica of target.
+type attemptFunc func(target *rotation, timeout time.Duration) (mayBeApplied bool, err error)
+
+func (r retrier) retryCall(ctx context.Context, attempt attemptFunc) error {
+	retryDeadline := time.Now().Add(r.retryTimeout)
+	attemptTimeout := r.attemptTimeout
+	rotation := r.replicas.startRotation()
+	anyMayBeApplied := false
+	for {
+		mayBeApplied, err := attempt(&rotation, attemptTimeout)
+		if err == nil {
+			return nil
+		}
+		anyMayBeApplied = anyMayBeApplied || mayBeApplied
+		if connect.CodeOf(err) == connect.CodeDeadlineExceeded || os.IsTimeout(err) {
+			attemptTimeout += attemptTimeout / 2
+		}
+		failure := convertError(err, rotation.getURL().Host)
+		if !apierror.IsRetryable(failure) || !rotation.failOver(ctx) || time.Now().After(retryDeadline) {
+			return getOutcome(failure, anyMayBeApplied)
 		}
 	}
 }

@@ -32,6 +32,11 @@ func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, c
 // bytes. Call it when the server has admitted the request.
 func ExtendTimeout(ctx context.Context, byteCount int64) {
 	if extend, ok := ctx.Value(extenderKey{}).(func(time.Duration)); ok {
-		extend(time.Duration(byteCount) * time.Second / minBytesPerSecond)
+		extend(GetTransferTime(byteCount))
 	}
+}
+
+// GetTransferTime returns the time that a client allows for sending byteCount bytes.
+func GetTransferTime(byteCount int64) time.Duration {
+	return time.Duration(byteCount) * time.Second / minBytesPerSecond
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/wuyan-lending/bcr/internal/harness/history"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -28,17 +30,33 @@ type VerdictBenchmark struct {
 
 // BenchmarkVerdicts measures the throughput of verdict reads, and records each verdict for the checker.
 func (d *Driver) BenchmarkVerdicts(ctx context.Context) *VerdictBenchmark {
-	var answeredCount, startedBatchCount atomic.Int64
+	return &VerdictBenchmark{ReadsPerSecond: d.measureSingleReads(ctx), AllWalletsSeconds: d.measureBatchReads(ctx).Seconds()}
+}
+
+func (d *Driver) measureSingleReads(ctx context.Context) (readsPerSecond float64) {
+	// Each reader has its own context and list, so that the readers share no lock.
+	readsByReader := make([][]history.VerdictRead, BenchmarkReaderCount)
 	start := d.getElapsed()
 	RunConcurrently(BenchmarkReaderCount, func(readerIndex int) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var reads []history.VerdictRead
 		for now := start; now < start+d.workload.VerdictBenchmark.Duration && ctx.Err() == nil; now = d.getElapsed() {
 			question := d.plan.BuildWalletRead(rand.IntN(d.workload.WalletCount))
-			if attempt := d.readVerdict(ctx, d.chooseReplica(readerIndex), now, question); attempt.IsSuccess() {
-				answeredCount.Add(1)
-			}
+			reads = append(reads, d.readVerdict(ctx, d.chooseReplica(readerIndex), now, question))
 		}
+		readsByReader[readerIndex] = reads
 	})
-	batchStart := d.getElapsed()
+	elapsed := d.getElapsed() - start
+	reads := slices.Concat(readsByReader...)
+	record(d, &d.history.VerdictReads, reads...)
+	answered := slices.DeleteFunc(reads, func(read history.VerdictRead) bool { return !read.IsSuccess() })
+	return float64(len(answered)) / elapsed.Seconds()
+}
+
+func (d *Driver) measureBatchReads(ctx context.Context) time.Duration {
+	var startedBatchCount atomic.Int64
+	start := d.getElapsed()
 	RunConcurrently(batchReadersPerReplica*len(d.replicas), func(readerIndex int) {
 		for ctx.Err() == nil {
 			firstRank := int(startedBatchCount.Add(1)-1) * verdictBatchSize
@@ -48,10 +66,7 @@ func (d *Driver) BenchmarkVerdicts(ctx context.Context) *VerdictBenchmark {
 			d.readVerdictBatch(ctx, readerIndex, firstRank)
 		}
 	})
-	return &VerdictBenchmark{
-		ReadsPerSecond:    float64(answeredCount.Load()) / (batchStart - start).Seconds(),
-		AllWalletsSeconds: (d.getElapsed() - batchStart).Seconds(),
-	}
+	return d.getElapsed() - start
 }
 
 func (d *Driver) readVerdictBatch(ctx context.Context, replicaIndex, firstRank int) {
@@ -65,7 +80,7 @@ func (d *Driver) readVerdictBatch(ctx context.Context, replicaIndex, firstRank i
 	var answer *bcrv1.BatchGetVerdictsResponse
 	scheduled := d.getElapsed()
 	result := d.sendWithRetries(ctx, replicaIndex, scheduled, func(target *replica) (attempt history.Call) {
-		answer, attempt = call(ctx, d, target, scheduled, (*replica).BatchGetVerdicts, request)
+		answer, attempt = call[bcrv1.BatchGetVerdictsResponse](ctx, d, target, scheduled, request)
 		return attempt
 	})
 	if len(answer.GetVerdicts()) != len(reads) {

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/harness/history"
-	"github.com/wuyan-lending/bcr/internal/upload"
+	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/internal/wait"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -28,31 +31,38 @@ const (
 
 // replica sends each request once, to one replica.
 type replica struct {
-	bcrv1connect.RegistryServiceClient
-	// streams serves the streaming calls, which pool does not support.
+	calls   *unary.Client
 	streams bcrv1connect.RegistryServiceClient
-	pool    *connectionPool
 	index   int
 	url     string
 	// avoidedUntil is a time.Duration since the start of the run.
 	avoidedUntil atomic.Int64
 }
 
-// response is any response of the registry.
-type response interface{ GetCommitIndex() uint64 }
+// sendRequest calls the method that request is named after.
+func (r *replica) sendRequest(ctx context.Context, request, answer proto.Message) error {
+	method := strings.TrimSuffix(string(request.ProtoReflect().Descriptor().Name()), "Request")
+	return r.calls.Call(ctx, "/"+bcrv1connect.RegistryServiceName+"/"+method, attemptTimeout, request, answer)
+}
+
+// response is a pointer to any response of the registry.
+type response[Message any] interface {
+	*Message
+	proto.Message
+	GetCommitIndex() uint64
+}
 
 // attemptFunc makes and records one attempt.
 type attemptFunc func(*replica) history.Call
 
-// call sends request to target through method, and describes the attempt. The response is nil after an error.
-func call[Request any, Response response](ctx context.Context, driver *Driver, target *replica, scheduled time.Duration,
-	method func(*replica, context.Context, Request) (Response, error), request Request,
+// call sends request to target, and describes the attempt. The response is nil after an error.
+func call[Message any, Response response[Message]](
+	ctx context.Context, driver *Driver, target *replica, scheduled time.Duration, request proto.Message,
 ) (Response, history.Call) {
-	ctx, cancel := upload.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
+	answer := Response(new(Message))
 	attempt := history.Call{Scheduled: scheduled, ReplicaIndex: uint8(target.index)}
 	attempt.Start = driver.getElapsed()
-	answer, err := method(target, ctx, request)
+	err := target.sendRequest(ctx, request, answer)
 	attempt.End = driver.getElapsed()
 	if err == nil {
 		attempt.CommitIndex = answer.GetCommitIndex()
@@ -65,7 +75,7 @@ func call[Request any, Response response](ctx context.Context, driver *Driver, t
 	if _, isLogged := driver.loggedReasons.LoadOrStore(attempt.Reason, true); !isLogged && !errors.Is(err, context.Canceled) {
 		driver.logger.Info("first error with this reason", "reason", attempt.Reason, "elapsed", attempt.End, "replica", target.url, "error", err)
 	}
-	return answer, attempt
+	return nil, attempt
 }
 
 func classifyError(err error) (reason apierror.Reason, commitIndex uint64) {

@@ -13,9 +13,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/harness/history"
 	"github.com/wuyan-lending/bcr/internal/harness/plan"
 	"github.com/wuyan-lending/bcr/internal/harness/workload"
+	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -45,15 +47,15 @@ func Connect(replicaURLs []string, sourceURL, caCertificate string) (*Cluster, e
 		source:     bcrv1connect.NewSourceServiceClient(httpClient, sourceURL, client.WithDefaults()),
 	}
 	for index, url := range replicaURLs {
-		pool := &connectionPool{dialer: httpClient.Transport.(*http.Transport)}
-		uncompressed := connect.WithAcceptCompression("gzip", nil, nil)
+		parsed, err := genesis.ParseURL(url)
+		if err != nil {
+			return nil, err
+		}
 		cluster.replicas = append(cluster.replicas, &replica{
-			// The errors stay in their wire form, so that the history tells a refusal from a missing answer.
-			RegistryServiceClient: bcrv1connect.NewRegistryServiceClient(pool, url, uncompressed),
-			streams:               bcrv1connect.NewRegistryServiceClient(httpClient, url, uncompressed),
-			pool:                  pool,
-			index:                 index,
-			url:                   url,
+			calls:   unary.NewClient(parsed, httpClient.Transport.(*http.Transport)),
+			streams: bcrv1connect.NewRegistryServiceClient(httpClient, url, connect.WithAcceptCompression("gzip", nil, nil)),
+			index:   index,
+			url:     url,
 		})
 	}
 	return cluster, nil
@@ -64,7 +66,7 @@ func (c *Cluster) Close() {
 	c.Registry.Close()
 	c.HTTPClient.CloseIdleConnections()
 	for _, target := range c.replicas {
-		target.pool.closeIdle()
+		target.calls.CloseIdle()
 	}
 }
 

@@ -44,7 +44,7 @@ func (d *Driver) submitClaim(ctx context.Context, index int, scheduled time.Dura
 	}
 	RunConcurrently(copyCount, func(copyIndex int) {
 		result := d.sendWithRetries(ctx, index+copyIndex, scheduled, func(target *replica) history.Call {
-			_, attempt := call(ctx, d, target, scheduled, (*replica).uploadClaim, request)
+			_, attempt := call[bcrv1.SubmitClaimResponse](ctx, d, target, scheduled, request)
 			record(d, &d.history.SealWrites, history.Write{Call: attempt, Target: index})
 			return attempt
 		})
@@ -61,7 +61,7 @@ func (d *Driver) submitClaim(ctx context.Context, index int, scheduled time.Dura
 func (d *Driver) submitTransfer(ctx context.Context, index int, scheduled time.Duration) {
 	request := d.plan.BuildTransferRequest(index)
 	d.sendWithRetries(ctx, index, scheduled, func(target *replica) history.Call {
-		_, attempt := call(ctx, d, target, scheduled, (*replica).SubmitTransfer, request)
+		_, attempt := call[bcrv1.SubmitTransferResponse](ctx, d, target, scheduled, request)
 		record(d, &d.history.TransferWrites, history.Write{Call: attempt, Target: index})
 		return attempt
 	})
@@ -85,7 +85,7 @@ func (d *Driver) refuteClaim(ctx context.Context, index int) {
 		payee := DerivePayee("refuter", refuterNumber)
 		request := &bcrv1.RefuteRequest{ClaimId: d.plan.Claims[index].ID.Hex(), Payee: ledger.FormatAddress(payee), Proof: proof}
 		result := d.sendWithRetries(ctx, index+refuterNumber, scheduled, func(target *replica) history.Call {
-			_, attempt := call(ctx, d, target, scheduled, (*replica).Refute, request)
+			_, attempt := call[bcrv1.RefuteResponse](ctx, d, target, scheduled, request)
 			record(d, &d.history.RefutationWrites, history.Write{Call: attempt, Target: index, Payee: payee})
 			return attempt
 		})
@@ -121,6 +121,6 @@ func (d *Driver) submitInvalidRefutation(ctx context.Context, sequenceNumber int
 	index := int(d.lastSealedIndex.Load())
 	planned := &d.plan.Claims[index]
 	request := &bcrv1.RefuteRequest{ClaimId: planned.ID.Hex(), Payee: ledger.FormatAddress(planned.Account), Proof: d.plan.BuildInvalidProof(index)}
-	_, attempt := call(ctx, d, d.chooseReplica(sequenceNumber), scheduled, (*replica).Refute, request)
+	_, attempt := call[bcrv1.RefuteResponse](ctx, d, d.chooseReplica(sequenceNumber), scheduled, request)
 	record(d, &d.history.InvalidRefutationWrites, history.Write{Call: attempt, Target: index})
 }

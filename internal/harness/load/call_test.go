@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/upload"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -28,7 +29,7 @@ func startReplica(t *testing.T, handler http.Handler) (*replica, *httptest.Serve
 
 func requireReason(t *testing.T, expected apierror.Reason, target *replica, provenSize int) {
 	t.Helper()
-	_, err := target.uploadClaim(t.Context(), &bcrv1.SubmitClaimRequest{ProvenMembers: make([]byte, provenSize)})
+	err := target.sendRequest(t.Context(), &bcrv1.SubmitClaimRequest{ProvenMembers: make([]byte, provenSize)}, new(bcrv1.SubmitClaimResponse))
 	reason, _ := classifyError(err)
 	require.Equal(t, expected, reason, err)
 }
@@ -38,8 +39,9 @@ func TestUploadArrivesAsOneMessage(t *testing.T) {
 		func(_ context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
 			return &bcrv1.SubmitClaimResponse{ClaimId: request.GetSignature(), Sequence: uint64(len(request.GetProvenMembers()))}, nil
 		}))
-	for _, size := range []int{0, maxCopiedProofSize, maxCopiedProofSize + 1, 4 << 20, 1} {
-		response, err := target.uploadClaim(t.Context(), &bcrv1.SubmitClaimRequest{Signature: "0x01", ProvenMembers: make([]byte, size)})
+	for _, size := range []int{0, 32 << 10, upload.LargeBytes, 4 << 20, 1} {
+		response := new(bcrv1.SubmitClaimResponse)
+		err := target.sendRequest(t.Context(), &bcrv1.SubmitClaimRequest{Signature: "0x01", ProvenMembers: make([]byte, size)}, response)
 		require.NoError(t, err)
 		require.Equal(t, "0x01", response.GetClaimId())
 		require.EqualValues(t, size, response.GetSequence())
@@ -50,7 +52,7 @@ func TestRefusalBeforeTheUploadEndsIsNotAnUnknownOutcome(t *testing.T) {
 	target, _ := startReplica(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_ = connect.NewErrorWriter().Write(writer, request, apierror.ToConnect(apierror.New(apierror.Overloaded, "overloaded")))
 	}))
-	for _, size := range []int{8 << 20, 0, 8 << 20} {
+	for _, size := range []int{8 << 20, 0, 200 << 10, 8 << 20} {
 		requireReason(t, apierror.Overloaded, target, size)
 	}
 }

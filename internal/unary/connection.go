@@ -1,0 +1,87 @@
+package unary
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/internal/upload"
+)
+
+// maxIdleBufferBytes bounds each buffer that an idle connection keeps.
+const maxIdleBufferBytes = 64 << 10
+
+// connection carries one call at a time, and belongs to that call's goroutine.
+type connection struct {
+	net.Conn
+	client *Client
+	reader *bufio.Reader
+	// message and output hold the encoded request, without and with its HTTP header.
+	message, output []byte
+	// body is the body of the last response.
+	body      bytes.Buffer
+	idleSince time.Time
+}
+
+func newConnection(client *Client, socket net.Conn) *connection {
+	return &connection{Conn: socket, client: client, reader: bufio.NewReader(socket)}
+}
+
+func (c *connection) markIdle() {
+	c.idleSince = time.Now()
+	if max(cap(c.output), c.body.Cap()) > maxIdleBufferBytes {
+		c.message, c.output, c.body = nil, nil, bytes.Buffer{}
+	}
+}
+
+// exchange sends request and returns the response, whose body is in c.body.
+func (c *connection) exchange(procedure string, timeout time.Duration, request proto.Message) (_ *http.Response, err error) {
+	var suffix []byte
+	if c.message, suffix, err = encodeRequest(c.message[:0], request); err != nil {
+		return nil, err
+	}
+	byteCount := len(c.message) + len(suffix)
+	c.output = fmt.Appendf(c.output[:0], "POST %s%s HTTP/1.1\r\nHost: %s\r\nContent-Type: application/proto\r\nContent-Length: %d\r\n",
+		c.client.pathPrefix, procedure, c.client.host, byteCount)
+	if byteCount < upload.LargeBytes {
+		c.output = append(c.output, "\r\n"...)
+	} else {
+		c.output = append(c.output, "Expect: 100-continue\r\n\r\n"...)
+		if refusal, err := c.requestAdmission(); refusal != nil || err != nil {
+			return refusal, err
+		}
+		_ = c.SetDeadline(time.Now().Add(timeout + upload.GetTransferTime(int64(byteCount)))) // As in Call.
+		c.output = c.output[:0]
+	}
+	c.output = append(c.output, c.message...)
+	return c.roundTrip(suffix)
+}
+
+// requestAdmission sends the header in c.output, and returns the response unless it is "100 Continue".
+func (c *connection) requestAdmission() (*http.Response, error) {
+	response, err := c.roundTrip(nil)
+	if err != nil || response.StatusCode == http.StatusContinue {
+		return nil, err
+	}
+	response.Close = true // The announced body is never sent.
+	return response, nil
+}
+
+// roundTrip sends c.output and suffix, and reads a response.
+func (c *connection) roundTrip(suffix []byte) (*http.Response, error) {
+	// A server may answer and close before it has read everything, so only the read decides.
+	_, _ = (&net.Buffers{c.output, suffix}).WriteTo(c.Conn)
+	response, err := http.ReadResponse(c.reader, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	c.body.Reset()
+	_, err = c.body.ReadFrom(response.Body)
+	return response, err
+}
