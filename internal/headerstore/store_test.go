@@ -100,18 +100,24 @@ func startSingleStore(t *testing.T, sources ...*testSource) *Store {
 func requireChain(t *testing.T, store *Store, chain *ledgertest.Chain) {
 	t.Helper()
 	deadline := time.Now().Add(testTimeout)
+	var view *View
+	var heights []uint64
+	var expectedRoots []common.Hash
 	for height := uint64(firstHeight); height <= chain.Head(); height++ {
-		view, err := store.WaitForHeight(t.Context(), height)
+		var err error
+		view, err = store.WaitForHeight(t.Context(), height)
 		for err != nil && time.Now().Before(deadline) {
 			view, err = store.WaitForHeight(t.Context(), height)
 		}
 		require.NoError(t, err)
-		root, rootErr := view.GetEventsRoot(height)
-		timestamp, timestampErr := view.GetTimestamp(height)
-		require.NoError(t, errors.Join(rootErr, timestampErr))
-		require.Equal(t, chain.Header(height).EventsRoot, root)
+		timestamp, err := view.GetTimestamp(height)
+		require.NoError(t, err)
 		require.Equal(t, chain.Header(height).Timestamp, timestamp)
+		heights, expectedRoots = append(heights, height), append(expectedRoots, chain.Header(height).EventsRoot)
 	}
+	roots := make([]common.Hash, len(heights))
+	require.NoError(t, view.GetEventsRoots(heights, roots))
+	require.Equal(t, expectedRoots, roots)
 }
 
 func requireMissing(t *testing.T, store *Store, height uint64) {

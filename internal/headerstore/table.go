@@ -98,14 +98,17 @@ func openTable(directory string) (*table, error) {
 
 func (t *table) close() error { return errors.Join(t.mapping.Unmap(), t.file.Close()) }
 
-// readEntry returns an invalid entry if the page cannot be read, as after an I/O error or a truncation.
-func (t *table) readEntry(index uint64) (result entry) {
-	if index >= t.entryCount.Load() {
-		return result
-	}
+// gatherEntries copies the entry at index heights[i]-firstHeight to entries[i], in a loop short enough for its cache
+// misses to overlap. After an I/O error or a truncation, it leaves the remaining entries unchanged.
+func (t *table) gatherEntries(firstHeight uint64, heights []uint64, entries []entry) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }()
-	return entry(t.mapping[index*entryBytes:])
+	entryCount := t.entryCount.Load()
+	for i, height := range heights {
+		if index := height - firstHeight; index < entryCount {
+			copy(entries[i][:], t.mapping[index*entryBytes:][:entryBytes])
+		}
+	}
 }
 
 // readEntries fills buffer without adding its pages to the resident set. What cannot be read is zero.

@@ -9,6 +9,9 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
+// gatherCount is about the number of cache misses that a core can have outstanding.
+const gatherCount = 32
+
 // View reads the headers that one committed checkpoint attests. It is immutable and takes no locks. For a height
 // whose entry is absent or corrupt, its methods schedule a fetch and fail with apierror.HeadersMissing.
 type View struct {
@@ -23,6 +26,21 @@ func (v *View) GetEventsRoot(height uint64) (common.Hash, error) {
 	return found.eventsRoot(), err
 }
 
+// GetEventsRoots sets roots[i] to the events root of the block at heights[i].
+func (v *View) GetEventsRoots(heights []uint64, roots []common.Hash) error {
+	for chunk := range slices.Chunk(heights, gatherCount) {
+		var entries [gatherCount]entry
+		if err := v.getEntries(chunk, entries[:]); err != nil {
+			return err
+		}
+		for i := range chunk {
+			roots[i] = entries[i].eventsRoot()
+		}
+		roots = roots[len(chunk):]
+	}
+	return nil
+}
+
 // GetTimestamp returns the timestamp of the block at height.
 func (v *View) GetTimestamp(height uint64) (uint64, error) {
 	found, err := v.getEntry(height)
@@ -30,17 +48,28 @@ func (v *View) GetTimestamp(height uint64) (uint64, error) {
 }
 
 func (v *View) getEntry(height uint64) (entry, error) {
+	var found [1]entry
+	if err := v.getEntries([]uint64{height}, found[:]); err != nil {
+		return entry{}, err
+	}
+	return found[0], nil
+}
+
+// getEntries sets entries[i], which must be zero, to the entry of heights[i].
+func (v *View) getEntries(heights []uint64, entries []entry) error {
 	firstHeight := v.store.config.Source.FirstHeight
-	if height < firstHeight || height > v.Checkpoint.Height {
-		return entry{}, apierror.New(apierror.HeadersMissing,
-			"height %d is outside this replica's attested range, %d to %d", height, firstHeight, v.Checkpoint.Height)
+	v.store.table.gatherEntries(firstHeight, heights, entries)
+	for i, height := range heights {
+		if height < firstHeight || height > v.Checkpoint.Height {
+			return apierror.New(apierror.HeadersMissing,
+				"height %d is outside this replica's attested range, %d to %d", height, firstHeight, v.Checkpoint.Height)
+		}
+		if !entries[i].isValid(v.getTag(height)) {
+			v.store.requestHeight(height)
+			return apierror.New(apierror.HeadersMissing, "this replica has yet to fetch the header at height %d", height)
+		}
 	}
-	found := v.store.table.readEntry(height - firstHeight)
-	if !found.isValid(v.getTag(height)) {
-		v.store.requestHeight(height)
-		return entry{}, apierror.New(apierror.HeadersMissing, "this replica has yet to fetch the header at height %d", height)
-	}
-	return found, nil
+	return nil
 }
 
 func (v *View) getTag(height uint64) entryTag {
