@@ -62,6 +62,12 @@ func TestFeeds(t *testing.T) {
 			require.True(t, stream.Receive(), stream.Err())
 		}
 	})
+	t.Run("the sweep feed announces a refutation to a subscriber that catches up", func(t *testing.T) {
+		stream, err := replica.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{FromSequence: 1})
+		require.NoError(t, err)
+		require.True(t, stream.Receive(), stream.Err())
+		require.Contains(t, stream.Msg().GetRefutedSequences(), uint64(1))
+	})
 	t.Run("the sweep feed refuses a sequence of another epoch", func(t *testing.T) {
 		for _, epoch := range []uint64{0, 2} {
 			stream, err := replica.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{RegistryEpoch: epoch, FromSequence: 2})

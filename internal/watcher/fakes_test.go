@@ -38,6 +38,8 @@ type fakeIndex struct {
 	chain         *ledgertest.Chain
 	missingHeight uint64
 	headHeight    atomic.Uint64
+	// scopeLatency is the time to count one scope.
+	scopeLatency time.Duration
 }
 
 func (f *fakeIndex) scan(scope claim.Scope) []ledger.Position {
@@ -45,6 +47,7 @@ func (f *fakeIndex) scan(scope claim.Scope) []ledger.Position {
 }
 
 func (f *fakeIndex) CountEvents(_ context.Context, scopes []claim.Scope, results []index.CountResult) {
+	time.Sleep(f.scopeLatency * time.Duration(len(scopes)))
 	for i, scope := range scopes {
 		results[i] = index.CountResult{Count: uint64(len(f.scan(scope)))}
 		if scope.ThroughHeight > f.headHeight.Load() {
@@ -107,7 +110,8 @@ type fakeRegistry struct {
 	watermark       uint64
 	startSequence   uint64
 	// assignedCount is the number of claims that were sent to a subscriber.
-	assignedCount int
+	assignedCount  int
+	claimReadCount int
 }
 
 // readLocked returns the value of one of the registry's fields.
@@ -153,6 +157,7 @@ func (f *fakeRegistry) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (
 func (f *fakeRegistry) GetClaim(_ context.Context, request *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.claimReadCount++
 	sealed := f.claims[request.GetSequence()-1]
 	return &bcrv1.GetClaimResponse{
 		Claim:     &bcrv1.SealedClaim{ClaimId: strconv.FormatUint(request.GetSequence(), 10), Status: sealed.status, Checkpoint: f.checkpoint.ToProto()},

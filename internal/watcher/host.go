@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -45,8 +46,9 @@ type HostConfig struct {
 	Logger     *slog.Logger
 }
 
-// RunHost runs the watchers until ctx ends or one of them fails.
+// RunHost runs the watchers until ctx ends or one of them fails. It may lower GOMAXPROCS.
 func RunHost(ctx context.Context, host HostConfig) error {
+	limitProcessors(len(host.Identities))
 	httpClient, err := client.NewHTTPClient(host.Client.CACertificate)
 	if err != nil {
 		return err
@@ -80,6 +82,14 @@ func RunHost(ctx context.Context, host HostConfig) error {
 		group.Go(func() error { return host.runWatcher(ctx, shared, identity) })
 	}
 	return group.Wait()
+}
+
+// limitProcessors lowers GOMAXPROCS to watcherCount, unless the environment sets it. A watcher counts on one
+// goroutine, and each idle processor adds thread wakeups to every message of the feed.
+func limitProcessors(watcherCount int) {
+	if os.Getenv("GOMAXPROCS") == "" && watcherCount < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(watcherCount)
+	}
 }
 
 func (h HostConfig) runWatcher(ctx context.Context, config Config, identity Identity) error {

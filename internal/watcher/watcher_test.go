@@ -256,25 +256,3 @@ func TestAnotherRegistryIsAnError(t *testing.T) {
 		require.Equal(f, apierror.WrongRegistry, apierror.ReasonOf(watcher.Run(f.Context(), f.config)))
 	})
 }
-
-func TestFewOf300WatchersBuildEachProof(t *testing.T) {
-	const claimCount = 100
-	for _, commitLatency := range []time.Duration{10 * time.Millisecond, time.Second} {
-		runWithFixture(t, func(f *fixture) {
-			f.config.Key, f.registry.commitLatency = nil, commitLatency
-			for i := range 300 {
-				f.config.Payee = common.Address{byte(i), byte(i >> 8)}
-				f.startWatcher()
-			}
-			for range claimCount {
-				f.sealClaim(statusOpen, 2)
-				time.Sleep(5 * time.Millisecond)
-			}
-			time.Sleep(commitLatency + 200*time.Millisecond)
-			require.Len(f, readLocked(f.registry, &f.registry.refuted), claimCount)
-			proofsPerClaim := float64(f.source.requestCount.Load()) / claimCount
-			f.Logf("commit latency %v: %.1f proofs a claim", commitLatency, proofsPerClaim)
-			require.Less(f, proofsPerClaim, 60.0)
-		})
-	}
-}

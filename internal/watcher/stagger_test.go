@@ -1,0 +1,94 @@
+package watcher_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// startWatchers starts watchers without a key.
+func (f *fixture) startWatchers(watcherCount int) {
+	for i := range watcherCount {
+		f.config.Key, f.config.Payee = nil, common.Address{byte(i), byte(i >> 8)}
+		f.startWatcher()
+	}
+}
+
+// sealFalseClaims seals 200 claims a second.
+func (f *fixture) sealFalseClaims(claimCount int) {
+	for range claimCount {
+		f.sealClaim(statusOpen, 2)
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func TestFewOf300WatchersBuildEachProof(t *testing.T) {
+	const claimCount = 100
+	for _, commitLatency := range []time.Duration{10 * time.Millisecond, time.Second} {
+		runWithFixture(t, func(f *fixture) {
+			f.registry.commitLatency = commitLatency
+			f.startWatchers(300)
+			f.sealFalseClaims(claimCount)
+			time.Sleep(commitLatency + 200*time.Millisecond)
+			require.Len(f, readLocked(f.registry, &f.registry.refuted), claimCount)
+			proofsPerClaim := float64(f.source.requestCount.Load()) / claimCount
+			f.Logf("commit latency %v: %.1f proofs a claim", commitLatency, proofsPerClaim)
+			require.Less(f, proofsPerClaim, 10.0)
+		})
+	}
+}
+
+func TestTwoBackupsKeepUpWhenEveryAssignedWatcherFails(t *testing.T) {
+	const claimCount = 1000
+	runWithFixture(t, func(f *fixture) {
+		f.registry.commitLatency, f.registry.assignedCount = 50*time.Millisecond, math.MaxInt
+		f.startWatchers(2)
+		f.sealFalseClaims(claimCount)
+		time.Sleep(time.Second)
+		require.Len(f, readLocked(f.registry, &f.registry.refuted), claimCount)
+	})
+}
+
+func TestAssignedClaimIsCountedBeforeTheBacklog(t *testing.T) {
+	const backlogCount = 100
+	runWithFixture(t, func(f *fixture) {
+		f.index.scopeLatency, f.registry.assignedCount = 100*time.Millisecond, backlogCount
+		f.startWatchers(1)
+		for range backlogCount {
+			f.sealClaim(statusOpen, 1)
+			time.Sleep(feedInterval)
+		}
+		f.sealFalseClaims(1)
+		time.Sleep(4 * f.index.scopeLatency)
+		require.Len(f, readLocked(f.registry, &f.registry.refuted), 1)
+	})
+}
+
+func TestClaimThatTheFeedAnnouncesAsRefutedIsNotRead(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.sealClaim(bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED, 2)
+		f.registry.refuted = []uint64{1}
+		f.startWatcher()
+		f.requireOutcome(1, 1)
+		require.Zero(f, readLocked(f.registry, &f.registry.claimReadCount))
+	})
+}
+
+func TestClaimThatBecomesFinalDuringItsRefutationGetsEvidence(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.registry.commitLatency = time.Second
+		f.sealClaim(statusOpen, 2)
+		f.startWatcher()
+		time.Sleep(f.registry.commitLatency / 2)
+		f.registry.mutex.Lock()
+		f.registry.claims[0].status = bcrv1.ClaimStatus_CLAIM_STATUS_FINAL
+		f.registry.mutex.Unlock()
+		f.requireOutcome(1)
+		require.Equal(f, []uint64{2}, readLocked(f.registry, &f.registry.evidenceHeights))
+	})
+}
