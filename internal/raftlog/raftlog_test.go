@@ -167,7 +167,26 @@ func TestCompactionDeletesObsoleteSegments(t *testing.T) {
 	require.NoError(t, writer.Write(log.TakeRecord()))
 	names, err := disk.List("/log")
 	require.NoError(t, err)
-	require.Len(t, names, 3)
+	require.Len(t, names, 3+maxSpareCount)
+}
+
+func TestReusedSegmentHidesItsOldRecords(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	log, writer := writeRecords(t, disk, 30, 1000)
+	log.Compact(25, 0)
+	for range 12 {
+		log.Append(createEntries(log.GetLast().Index+1, 1, 1, 1000))
+		require.NoError(t, writer.Write(log.TakeRecord()))
+	}
+	names, err := disk.List("/log")
+	require.NoError(t, err)
+	records, err := readSegment(disk, disk.PathJoin("/log", slices.Max(names)))
+	require.NoError(t, err)
+	require.Len(t, records, 2)
+	require.NotContains(t, names, disk.PathBase(firstSegmentPath))
+
+	reopened, _ := openLog(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	require.Equal(t, copyContent(log), copyContent(reopened))
 }
 
 func TestGetEntriesLimitsSizeButReturnsAtLeastOne(t *testing.T) {

@@ -12,7 +12,12 @@ import (
 	pb "github.com/wuyan-lending/bcr/internal/replicationpb"
 )
 
-const segmentNameFormat = "%016d.log"
+const (
+	segmentNameFormat = "%016d.log"
+	// maxSpareCount bounds the obsolete segments that are kept for reuse. Overwriting a file needs no metadata write
+	// in each fsync, and deleting one can stall the disk. The measurements are in journal/replication-batching.md.
+	maxSpareCount = 4
+)
 
 type segment struct {
 	number   uint64
@@ -21,11 +26,13 @@ type segment struct {
 
 // Writer appends records to segment files. It belongs to one goroutine at a time.
 //
-// It never touches a segment again after a failed write or a restart: a kernel may mark pages clean although
+// It never appends to a segment again after a failed write or a restart: a kernel may mark pages clean although
 // their fsync failed, so a later fsync of the same file proves nothing.
 type Writer struct {
 	config   Config
 	segments []segment // oldest first; the last one is being written if file is not nil
+	// spareCount is the number of leading segments that the last durable record made obsolete.
+	spareCount int
 	// unconfirmed is the last record that Open read. It may have come from the page cache only.
 	unconfirmed *pb.Record
 
@@ -35,7 +42,7 @@ type Writer struct {
 	buffer     []byte
 }
 
-// Write makes record durable and deletes the segments that it makes obsolete. After an error, call it again with
+// Write makes record durable and releases the segments that it makes obsolete. After an error, call it again with
 // the same record.
 func (w *Writer) Write(record *pb.Record) error {
 	if w.unconfirmed != nil {
@@ -47,7 +54,15 @@ func (w *Writer) Write(record *pb.Record) error {
 	if err := w.appendRecord(record); err != nil {
 		return w.abandonSegment(err)
 	}
-	for len(w.segments) > 1 && w.segments[0].maxIndex <= record.GetBase().GetIndex() {
+	return w.releaseSegments(record.GetBase().GetIndex())
+}
+
+// releaseSegments turns the segments without an entry above baseIndex into spares, and deletes the surplus ones.
+func (w *Writer) releaseSegments(baseIndex uint64) error {
+	for w.spareCount < len(w.segments)-1 && w.segments[w.spareCount].maxIndex <= baseIndex {
+		w.spareCount++
+	}
+	for ; w.spareCount > maxSpareCount; w.spareCount-- {
 		if err := w.config.FS.Remove(w.getPath(w.segments[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("delete a Raft log segment: %w", err)
 		}
@@ -77,7 +92,7 @@ func (w *Writer) appendRecord(record *pb.Record) (err error) {
 	}
 	current := &w.segments[len(w.segments)-1]
 	current.maxIndex = max(current.maxIndex, record.GetLastIndex())
-	if err := w.writeDurably(w.buffer); err != nil {
+	if err := writeDurably(w.file, w.buffer); err != nil {
 		return err
 	}
 	w.frameBytes += len(w.buffer)
@@ -94,16 +109,43 @@ func (w *Writer) startSegment() error {
 	} else if err := w.createDirectory(); err != nil {
 		return err
 	}
+	rand.Read(w.marker[:])
+	openSegment := w.createSegment
+	if w.spareCount > 0 {
+		openSegment = w.reuseSegment
+	}
+	if err := openSegment(next); err != nil {
+		return err
+	}
+	return filesystem.SyncDirectory(w.config.FS.OpenDir, w.config.Directory)
+}
+
+func (w *Writer) createSegment(next segment) error {
 	file, err := w.config.FS.Create(w.getPath(next), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	w.file, w.frameBytes, w.segments = file, 0, append(w.segments, next)
-	rand.Read(w.marker[:])
-	if err := w.writeDurably(encodeHeader(w.marker)); err != nil {
+	return writeDurably(file, encodeHeader(w.marker))
+}
+
+// reuseSegment makes the oldest spare the segment next. The new marker hides the file's old frames, and is durable
+// before the file gets its new name.
+func (w *Writer) reuseSegment(next segment) error {
+	sparePath := w.getPath(w.segments[0])
+	file, err := w.config.FS.OpenReadWrite(sparePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
-	return filesystem.SyncDirectory(w.config.FS.OpenDir, w.config.Directory)
+	if err = writeDurably(file, encodeHeader(w.marker)); err == nil {
+		err = w.config.FS.Rename(sparePath, w.getPath(next))
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	w.file, w.frameBytes, w.segments = file, 0, append(w.segments[1:], next)
+	w.spareCount--
+	return nil
 }
 
 // abandonSegment closes the current segment after cause, and deletes it if it holds no durable record, so that
@@ -117,11 +159,11 @@ func (w *Writer) abandonSegment(cause error) error {
 	return fmt.Errorf("write the Raft log: %w", cause)
 }
 
-func (w *Writer) writeDurably(data []byte) error {
-	if _, err := w.file.Write(data); err != nil {
+func writeDurably(file vfs.File, data []byte) error {
+	if _, err := file.Write(data); err != nil {
 		return err
 	}
-	return w.file.SyncData()
+	return file.SyncData()
 }
 
 func (w *Writer) createDirectory() error {
