@@ -48,6 +48,30 @@ func BenchmarkOpenLoop(b *testing.B) {
 	}
 }
 
+// BenchmarkReadBarrier issues linearizable reads from 200 closed-loop readers on each of five replicas. Each reader
+// then works for readWork, as a handler would, so that the reads arrive one by one.
+func BenchmarkReadBarrier(b *testing.B) {
+	const replicaCount, readerCount, readWork = 5, 1000, 10 * time.Microsecond
+	cluster := startCluster(b, replicaCount, replicaCount)
+	b.Run("readers=1000", func(b *testing.B) {
+		var readers sync.WaitGroup
+		startCPU := getCPUTime(b)
+		for i := range readerCount {
+			readers.Go(func() {
+				for range b.N / readerCount {
+					_, err := cluster.replicas[uint64(i%replicaCount+1)].WaitLinearizable(b.Context())
+					assert.NoError(b, err)
+					for startTime := time.Now(); time.Since(startTime) < readWork; {
+						continue
+					}
+				}
+			})
+		}
+		readers.Wait()
+		b.ReportMetric(float64((getCPUTime(b)-startCPU)/time.Duration(b.N)-readWork), "cpu-ns/read")
+	})
+}
+
 func getCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))

@@ -92,7 +92,7 @@ type Replica struct {
 	events      chan func()
 	stopped     chan struct{} // closed when the event loop takes no more events
 	published   atomic.Pointer[publication]
-	// nextRead is the batch that linearizable reads join, until the event loop takes it.
+	// nextRead is the batch that linearizable reads join, until the core asks the leader for it.
 	nextRead atomic.Pointer[readBatch]
 }
 
@@ -172,6 +172,8 @@ func (r *Replica) runEventLoop(ctx context.Context) {
 		}
 		if delay := r.core.Flush(); delay != 0 {
 			flushTimer.Reset(delay)
+		} else {
+			flushTimer.Stop()
 		}
 		r.publish(r.core.GetStatus())
 	}

@@ -17,7 +17,7 @@ const (
 	PriorityRefutation = core.PriorityRefutation
 )
 
-// readBatch is the linearizable reads that arrived during one iteration of the event loop.
+// readBatch is the linearizable reads that share one request to the leader.
 type readBatch struct {
 	done         chan struct{} // closed once the other fields are set
 	appliedIndex uint64
@@ -53,7 +53,7 @@ func (r *Replica) Vouch(ctx context.Context) error {
 	return err
 }
 
-// joinReadBatch returns a batch that reaches the core after the call began.
+// joinReadBatch returns a batch whose request is sent after the call began.
 func (r *Replica) joinReadBatch() *readBatch {
 	for {
 		if batch := r.nextRead.Load(); batch != nil {
@@ -64,8 +64,9 @@ func (r *Replica) joinReadBatch() *readBatch {
 			continue
 		}
 		r.post(func() {
-			r.nextRead.Store(nil)
-			r.core.Read(func(appliedIndex uint64, err error) {
+			detachBatch := func() { r.nextRead.CompareAndSwap(batch, nil) }
+			r.core.Read(detachBatch, func(appliedIndex uint64, err error) {
+				detachBatch()
 				batch.appliedIndex, batch.err = appliedIndex, err
 				close(batch.done)
 			})

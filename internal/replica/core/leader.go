@@ -20,17 +20,17 @@ const AnyVoter = raft.None
 // leadership is the state of one term as the leader. Queued proposals are dropped with it: their origins propose
 // them again once they apply an entry of a later term.
 type leadership struct {
-	queues               [queueCount]payloadQueue
-	reads                rounds[remoteRead]
-	appends, readIndexes pacer
-	appliedBytes         decayingSum
-	meter                clock.Meter
-	heartbeatAt          time.Duration
-	lastTickAt           time.Duration
-	unappliedTicks       []uint64 // indexes, ascending
-	isTickDue            bool
-	followers            map[uint64]*follower
-	isChangePending      bool // a membership change is in the log but not applied
+	queues          [queueCount]payloadQueue
+	reads           rounds[remoteRead]
+	appends         pacer
+	appliedBytes    decayingSum
+	meter           clock.Meter
+	heartbeatAt     time.Duration
+	lastTickAt      time.Duration
+	unappliedTicks  []uint64 // indexes, ascending
+	isTickDue       bool
+	followers       map[uint64]*follower
+	isChangePending bool // a membership change is in the log but not applied
 }
 
 // follower is what a leader knows of another replica, in addition to Raft's progress.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -72,15 +73,23 @@ type pacer struct {
 	nextAt time.Duration
 }
 
-// startBatch reports whether a batch may start now. If not, the current Flush asks for another at the right time.
+// startBatch reports whether a batch may start now.
 func (c *Core) startBatch(batches *pacer, interval time.Duration) bool {
-	now := c.environment.Now()
-	if now >= batches.nextAt {
-		batches.nextAt = now + interval
-		return true
+	if !c.isDue(batches.nextAt) {
+		return false
 	}
-	if delay := batches.nextAt - now; c.flushDelay == 0 || delay < c.flushDelay {
+	batches.nextAt = c.environment.Now() + interval
+	return true
+}
+
+// never is later than any time.
+const never time.Duration = math.MaxInt64
+
+// isDue reports whether dueAt has been reached. If not, the current Flush asks for another at that time.
+func (c *Core) isDue(dueAt time.Duration) bool {
+	delay := dueAt - c.environment.Now()
+	if delay > 0 && delay < steadyTimerInterval && (c.flushDelay == 0 || delay < c.flushDelay) {
 		c.flushDelay = delay
 	}
-	return false
+	return delay <= 0
 }

@@ -25,6 +25,7 @@ type reads struct {
 type read struct {
 	createdAt time.Duration
 	index     uint64
+	started   func()
 	done      func(appliedIndex uint64, err error)
 }
 
@@ -33,27 +34,32 @@ type remoteRead struct {
 	from, roundID uint64
 }
 
-// Read calls done once the state reflects every write that completed on any replica before the call.
-func (c *Core) Read(done func(appliedIndex uint64, err error)) {
+// Read calls started just before it asks the leader, and done once the state reflects every write that completed on
+// any replica before that. Until started, more readers can thus share the read. A refusal may come without started.
+func (c *Core) Read(started func(), done func(appliedIndex uint64, err error)) {
 	if err := c.getRefusal(); err != nil {
 		done(0, err)
 		return
 	}
-	c.addRead(done)
+	c.addRead(started, done)
 }
 
-func (c *Core) addRead(done func(uint64, error)) {
-	added := &read{createdAt: c.environment.Now(), index: unknownIndex, done: done}
+func (c *Core) addRead(started func(), done func(uint64, error)) {
+	added := &read{createdAt: c.environment.Now(), index: unknownIndex, started: started, done: done}
 	c.reads.pending = append(c.reads.pending, added)
 	c.reads.rounds.addReader(added)
 }
 
 func (c *Core) requestReadIndex() {
-	if now := c.environment.Now(); c.election.leaderID != raft.None && c.reads.rounds.isRoundDue(now) {
-		request := &pb.ReadRequest{RoundId: c.createID()}
-		c.reads.rounds.startRound(now, request.GetRoundId())
-		c.send(c.election.leaderID, transport.LaneRaft, &pb.Message{Body: &pb.Message_ReadRequest{ReadRequest: request}})
+	if c.election.leaderID == raft.None || !c.isDue(c.reads.rounds.getNextRoundTime()) {
+		return
 	}
+	for _, unsent := range c.reads.rounds.unsent {
+		unsent.started()
+	}
+	request := &pb.ReadRequest{RoundId: c.createID()}
+	c.reads.rounds.startRound(c.environment.Now(), request.GetRoundId())
+	c.send(c.election.leaderID, transport.LaneRaft, &pb.Message{Body: &pb.Message_ReadRequest{ReadRequest: request}})
 }
 
 func (c *Core) handleReadRequest(from uint64, request *pb.ReadRequest) {
@@ -65,14 +71,11 @@ func (c *Core) handleReadRequest(from uint64, request *pb.ReadRequest) {
 // confirmReads starts a ReadIndex round, but not before the leader has committed an entry of its own term. Raft
 // would hold the request until then, even beyond the end of the term.
 func (c *Core) confirmReads() {
-	now := c.environment.Now()
-	if !c.leadership.reads.isRoundDue(now) {
-		return
-	}
+	rounds := &c.leadership.reads
 	committed, _ := c.log.GetEntryID(c.log.CommitIndex)
-	if committed.Term == c.election.term && c.startBatch(&c.leadership.readIndexes, readIndexInterval) {
+	if committed.Term == c.election.term && c.isDue(max(rounds.getNextRoundTime(), rounds.lastSentAt+readIndexInterval)) {
 		id := c.createID()
-		c.leadership.reads.startRound(now, id)
+		rounds.startRound(c.environment.Now(), id)
 		c.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, id))
 	}
 }

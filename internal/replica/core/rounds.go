@@ -34,11 +34,18 @@ func (r *rounds[Reader]) addReader(reader Reader) { r.unsent = append(r.unsent, 
 // resend makes a new round due if any is unanswered.
 func (r *rounds[Reader]) resend() { r.resendAt = 0 }
 
-func (r *rounds[Reader]) isRoundDue(now time.Duration) bool {
-	if len(r.sent) == 0 {
-		return len(r.unsent) > 0
+// getNextRoundTime returns when the next round is due, which may be in the past or never.
+func (r *rounds[Reader]) getNextRoundTime() time.Duration {
+	switch {
+	case len(r.sent) == 0 && len(r.unsent) == 0:
+		return never
+	case len(r.sent) == 0:
+		return 0
+	case len(r.unsent) == 0:
+		return r.resendAt
+	default:
+		return min(r.resendAt, r.lastSentAt+maxBatchDelay)
 	}
-	return now >= r.resendAt || (len(r.unsent) > 0 && now-r.lastSentAt >= maxBatchDelay)
 }
 
 // hasUnansweredRound reports whether a round that was sent before cutoff has no answer.

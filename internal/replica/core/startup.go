@@ -110,7 +110,7 @@ func (c *Core) catchUp() {
 		}
 	}
 	c.startup.isCatchingUp = true
-	c.addRead(func(_ uint64, err error) {
+	c.addRead(func() {}, func(_ uint64, err error) {
 		if err != nil {
 			finish(err)
 			return
