@@ -74,7 +74,7 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 	}
 	delay := max(p.host.diskStalledUntil-c.now, 0)
 	if worker == core.WorkerState {
-		delay += c.applyDelay
+		delay = max(delay, p.host.applyStalledUntil-c.now) + c.applyDelay
 	}
 	c.schedule(delay+c.drawDuration(duration), func() {
 		if p.isRunning() {

@@ -254,6 +254,38 @@ func TestDiskWithOldMembershipRecovers(t *testing.T) {
 	c.waitUntilReady(target)
 }
 
+func TestRecoveryCoversVotersThatLeaderHasNotReplacedYet(t *testing.T) {
+	c := startCluster(t, 5)
+	added := c.addHost()
+	added.start()
+	change := core.MembershipChange{Member: core.Member{ID: added.id, Learner: true}}
+	require.NoError(t, c.waitForAnswer(c.changeMembership(c.hosts[0], change)))
+	c.waitUntilReady(added)
+	c.runFor(time.Second)
+
+	// Every replica but the leader applies the promotion, so the leader still commits on three of the five.
+	leader, followers := c.getRoles()
+	target, holder := followers[0], followers[1]
+	leader.applyStalledUntil, change.Member.Learner = c.now+time.Second, false
+	require.NoError(t, c.waitForAnswer(c.changeMembership(holder, change)))
+	c.runFor(20 * time.Millisecond)
+	require.Len(t, added.getStatus().Membership.GetVoters(), 6)
+	backup := target.disk.copySynced()
+	c.partition(leader, target, holder)
+	index := c.requireWrite(holder)
+
+	// The other three cover the six voters, and would form a majority with the target, but none has the write.
+	c.healNetwork()
+	c.partition(leader, holder)
+	target.restartWithDisk(backup)
+	c.runFor(5 * time.Second)
+	require.ErrorContains(t, target.getStatus().Refusal, "[1 2 3 4 5]")
+
+	c.healNetwork()
+	c.waitUntilReady(c.hosts...)
+	require.Greater(t, c.requireWrite(target), index)
+}
+
 func TestLearnerIsNotPromotedBeforeItHasCaughtUp(t *testing.T) {
 	c := startCluster(t, 3)
 	absent := c.addHost()
