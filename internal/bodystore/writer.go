@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// maxGroupBytes bounds the time that one fsync occupies the disk, which the Raft log shares.
-	maxGroupBytes = 4 << 20
+	// maxGroupBytes bounds the time that one fsync occupies the disk, and so the wait of the Raft log, which shares it.
+	// journal/bulk-refutation.md has the trade-off with throughput.
+	maxGroupBytes = 256 << 10
 	// indexFlushInterval bounds how far the cursor reverts in a crash.
 	indexFlushInterval  = 10 * time.Second
 	indexHealthInterval = 500 * time.Millisecond
