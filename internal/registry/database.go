@@ -40,8 +40,9 @@ type database struct {
 	closed   chan struct{}
 	guard    *failstop.Guard
 
-	// writerCache belongs to the store's writer. The first transaction creates it.
+	// These belong to the store's writer. The first transaction creates them.
 	writerCache *writerCache
+	writeBuffer *writeBuffer
 	// Filter ids and sequences are permanent, so all views share these caches.
 	filtersByID     *lru.Cache[uint64, *claim.Filter]
 	sequencesByID   *lru.Cache[common.Hash, uint64]
@@ -73,7 +74,7 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	comparer.Name, comparer.Split = "bcr.registry.v1", splitKey
 	cacheBytes := cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	options := &pebble.Options{
-		FS:                          config.FS,
+		FS:                          bufferedFS{config.FS},
 		Comparer:                    &comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   cacheBytes,

@@ -50,12 +50,13 @@ func resultFromOutcome(outcome *registrypb.Outcome) Result {
 // sealed claim exactly if the result has a Sequence.
 func (r *reader) GetStoredResult(id common.Hash) (result Result, found bool, err error) {
 	// Most ids are new, and Pebble's Get ignores the bloom filters of the lowest level.
-	iterator, err := r.tables.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	key := outcomeTable.makeBytesKey(id[:])
+	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: key, UseL6Filters: true})
 	if err != nil {
 		return Result{}, false, r.database.fail(err)
 	}
 	defer iterator.Close()
-	if !iterator.SeekPrefixGE(outcomeTable.makeBytesKey(id[:])) {
+	if !iterator.SeekPrefixGE(key) {
 		return Result{}, false, r.database.fail(iterator.Error())
 	}
 	value, err := iterator.ValueAndErr()

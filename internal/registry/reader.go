@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -13,12 +14,19 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 )
 
+// tableReader is the part of pebble.Reader that reader uses.
+type tableReader interface {
+	Get(key []byte) ([]byte, io.Closer, error)
+	NewIter(options *pebble.IterOptions) (*pebble.Iterator, error)
+	Close() error
+}
+
 // reader reads one consistent state: that of a View, or that of a transaction with its own writes. An I/O error
 // or an undecodable value fails the database and is returned as a StorageFailure, never as an absent key.
 type reader struct {
 	state
 	database *database
-	tables   pebble.Reader
+	tables   tableReader
 }
 
 // getBytes returns a copy of the value of key, or nil if there is none.

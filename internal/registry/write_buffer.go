@@ -1,0 +1,139 @@
+package registry
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// write is one operation of a writeBuffer. Its key is content[keyStart:valueStart], and its value follows.
+type write struct {
+	// sortKey is the 8 bytes of the key after the table, which decide most comparisons.
+	sortKey                   uint64
+	keyStart, valueStart, end int
+	kind                      pebble.InternalKeyKind
+}
+
+// tableWrites is the part of a writeBuffer for one table.
+type tableWrites struct {
+	// writes is in program order until commit sorts it. Only the first can be a range deletion.
+	writes []write
+	// indexedCount is the length of the prefix of writes that is in writeBuffer.indexed.
+	indexedCount int
+}
+
+// writeBuffer holds the uncommitted writes of a transaction, and reads through them. It differs from an indexed
+// Pebble batch in two ways: it indexes the writes to a table only if that table is read, and it commits in key
+// order, because the memtable is a skip list that starts each search from the previous key. The store's writer owns it.
+type writeBuffer struct {
+	database *pebble.DB
+	content  []byte
+	tables   [walletTable + 1]tableWrites
+	// indexed is nil until a read needs it.
+	indexed *pebble.Batch
+}
+
+// add copies key and value. A range deletion must cover exactly one table.
+func (b *writeBuffer) add(kind pebble.InternalKeyKind, key, value []byte) {
+	target := &b.tables[key[0]]
+	if kind == pebble.InternalKeyKindRangeDelete {
+		target.writes, target.indexedCount = target.writes[:0], 0
+	}
+	var sortKey [numberSize]byte
+	copy(sortKey[:], key[1:])
+	keyStart := len(b.content)
+	b.content = append(append(b.content, key...), value...)
+	target.writes = append(target.writes, write{binary.BigEndian.Uint64(sortKey[:]), keyStart, keyStart + len(key), len(b.content), kind})
+}
+
+// Get implements tableReader.
+func (b *writeBuffer) Get(key []byte) ([]byte, io.Closer, error) {
+	source, err := b.prepareRead(table(key[0]))
+	if err != nil {
+		return nil, nil, err
+	}
+	return source.Get(key)
+}
+
+// NewIter implements tableReader. The caller must read only the table of options.LowerBound.
+func (b *writeBuffer) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	source, err := b.prepareRead(table(options.LowerBound[0]))
+	if err != nil {
+		return nil, err
+	}
+	return source.NewIter(options)
+}
+
+// prepareRead returns a reader that sees every write to target.
+func (b *writeBuffer) prepareRead(target table) (tableReader, error) {
+	pending := &b.tables[target]
+	if len(pending.writes) == 0 {
+		return b.database, nil
+	}
+	if b.indexed == nil {
+		b.indexed = b.database.NewIndexedBatch()
+	}
+	err := b.copyWrites(b.indexed, pending.writes[pending.indexedCount:])
+	pending.indexedCount = len(pending.writes)
+	return b.indexed, err
+}
+
+func (b *writeBuffer) copyWrites(batch *pebble.Batch, writes []write) (err error) {
+	for _, next := range writes {
+		switch key, value := b.getKey(next), b.content[next.valueStart:next.end]; next.kind {
+		case pebble.InternalKeyKindSet:
+			err = batch.Set(key, value, nil)
+		case pebble.InternalKeyKindSingleDelete:
+			err = batch.SingleDelete(key, nil)
+		case pebble.InternalKeyKindRangeDelete:
+			err = batch.DeleteRange(key, value, nil)
+		default:
+			err = batch.Delete(key, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *writeBuffer) getKey(buffered write) []byte {
+	return b.content[buffered.keyStart:buffered.valueStart]
+}
+
+// compareWrites orders by key, and writes to one key in program order.
+func (b *writeBuffer) compareWrites(left, right write) int {
+	if left.sortKey != right.sortKey {
+		return cmp.Compare(left.sortKey, right.sortKey)
+	}
+	return cmp.Or(bytes.Compare(b.getKey(left), b.getKey(right)), left.keyStart-right.keyStart)
+}
+
+// commit applies the writes atomically, without waiting for the disk. Only Close may follow it.
+func (b *writeBuffer) commit() error {
+	batch := b.database.NewBatch()
+	defer batch.Close()
+	for i := range b.tables {
+		slices.SortFunc(b.tables[i].writes, b.compareWrites)
+		if err := b.copyWrites(batch, b.tables[i].writes); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// Close empties b for the next transaction, and keeps its memory.
+func (b *writeBuffer) Close() (err error) {
+	if b.indexed != nil {
+		err = b.indexed.Close()
+	}
+	b.content, b.indexed = b.content[:0], nil
+	for i := range b.tables {
+		b.tables[i].writes, b.tables[i].indexedCount = b.tables[i].writes[:0], 0
+	}
+	return err
+}
