@@ -43,10 +43,14 @@ type Limits struct {
 // fairShareRequests is refused. Past three quarters, so is a host that holds more than one half. Large bodies
 // that are still arriving hold at most one half together, and a request whose client makes no progress loses
 // its share to the next request that needs it.
+//
+// If the caller reports latencies with RecordLatency, the gate also refuses requests while the admitted ones queue.
 type Gate struct {
 	limits Limits
 
 	mutex              sync.Mutex
+	requestCount       int
+	concurrency        concurrencyLimit
 	usedBytes          int
 	arrivingBytes      int
 	hostBytes          map[string]int
@@ -71,7 +75,7 @@ type ticket struct {
 
 // NewGate returns a Gate without admitted requests.
 func NewGate(limits Limits) *Gate {
-	return &Gate{limits: limits, hostBytes: map[string]int{}, connectionRequests: map[string]int{}}
+	return &Gate{limits: limits, concurrency: newConcurrencyLimit(), hostBytes: map[string]int{}, connectionRequests: map[string]int{}}
 }
 
 // GetUsedBytes returns the total charge of the admitted requests.
@@ -88,6 +92,17 @@ func (g *Gate) GetLastShedTime() time.Time {
 	return g.lastShed
 }
 
+// RecordLatency reports how long an admitted request took after its body had arrived. Report only requests that
+// pass through every stage, because a faster one hides the queue.
+func (g *Gate) RecordLatency(latency time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.concurrency.addSample(latency, g.countActiveRequests())
+}
+
+// countActiveRequests returns the number of admitted requests that do not wait for their client.
+func (g *Gate) countActiveRequests() int { return g.requestCount - g.blocked.Len() }
+
 // EvictStalled aborts the requests that have made no progress for StallTimeout. Call it periodically.
 func (g *Gate) EvictStalled() {
 	g.mutex.Lock()
@@ -99,10 +114,14 @@ func (g *Gate) EvictStalled() {
 func (g *Gate) admit(address string, bufferBytes int) (*ticket, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if !g.isBelowConcurrencyLimit(address) {
+		return nil, errQueueing
+	}
 	if err := g.reclaimCapacity(address, bufferBytes); err != nil {
 		return nil, err
 	}
 	admitted := &ticket{address: address}
+	g.requestCount++
 	g.connectionRequests[address]++
 	g.charge(admitted, g.limits.OverheadBytes, bufferBytes)
 	return admitted, nil
@@ -135,9 +154,20 @@ func (g *Gate) adjust(admitted *ticket, byteCount int) (hadCapacity bool) {
 }
 
 var (
-	errFull    = apierror.New(apierror.Overloaded, "the replica is at its admission limit for this kind of request")
-	errStalled = apierror.New(apierror.Overloaded, "the request body arrived too slowly")
+	errFull     = apierror.New(apierror.Overloaded, "the replica is at its admission limit for this kind of request")
+	errStalled  = apierror.New(apierror.Overloaded, "the request body arrived too slowly")
+	errQueueing = apierror.New(apierror.Overloaded, "the registry receives requests of this kind faster than it completes them")
 )
+
+// isBelowConcurrencyLimit allows a quarter more to hosts that hold at most half of the charge, so that the host
+// that causes an overload is refused first.
+func (g *Gate) isBelowConcurrencyLimit(address string) bool {
+	maxCount := g.concurrency.maxCount
+	if g.hostBytes[getHost(address)] <= g.usedBytes/2 {
+		maxCount += maxCount / 4
+	}
+	return g.countActiveRequests() < maxCount
+}
 
 func (g *Gate) reclaimCapacity(address string, bufferBytes int) error {
 	if g.evictUntil(contendedStallTimeout, func() bool { return g.hasCapacity(address, bufferBytes) }) {
@@ -235,6 +265,7 @@ func (g *Gate) release(admitted *ticket) {
 func (g *Gate) releaseLocked(admitted *ticket) {
 	g.unblockLocked(admitted)
 	admitted.released = true
+	g.requestCount--
 	g.usedBytes -= admitted.chargedBytes
 	subtractCount(g.hostBytes, getHost(admitted.address), admitted.chargedBytes)
 	subtractCount(g.connectionRequests, admitted.address, 1)

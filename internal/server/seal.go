@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
@@ -17,6 +18,7 @@ const maxSealAttempts = 3
 
 // SubmitClaim implements RegistryService.
 func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
+	startTime := time.Now()
 	statement, err := claim.FromProto(request.GetClaim())
 	if err != nil {
 		return nil, err
@@ -25,7 +27,16 @@ func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 		return nil, err
 	}
 	seal := &registry.Seal{ID: statement.ID(), Claim: &statement}
-	result, err := s.sealClaim(ctx, seal, getProvenMembers(ctx, request))
+	stored, err := checkWrite(ctx, s, func(view *registry.View) (*registry.Result, error) { return s.checkSeal(view, seal) })
+	if err != nil {
+		return nil, err
+	}
+	var result registry.Result
+	if stored != nil {
+		result, err = splitResult(*stored)
+	} else if result, err = s.sealClaim(ctx, seal, getProvenMembers(ctx, request)); err == nil {
+		s.config.Classes.claims.gate.RecordLatency(time.Since(startTime))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -35,25 +46,22 @@ func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 	}, nil
 }
 
-// sealClaim fills in seal stage by stage, cheapest first, and commits it.
+// checkSeal returns the stored result of the claim, if there is one. Otherwise it notes in seal what view holds, and
+// returns the result of checkClaim.
+func (s *Server) checkSeal(view *registry.View, seal *registry.Seal) (*registry.Result, error) {
+	stored, found, err := view.GetStoredResult(seal.ID)
+	if found || err != nil {
+		return &stored, err
+	}
+	seal.AbsentAtIndex = view.CommitIndex()
+	if seal.FilterKnown, err = view.HasFilter(seal.Claim.Filter); err != nil {
+		return nil, err
+	}
+	return nil, tagError(s.checkClaim(view, seal.Claim), view.CommitIndex())
+}
+
+// sealClaim verifies the members of seal, stores its body and commits it.
 func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven claim.ProvenMembers) (registry.Result, error) {
-	stored, err := checkWrite(ctx, s, func(view *registry.View) (*registry.Result, error) {
-		stored, found, err := view.GetStoredResult(seal.ID)
-		if found || err != nil {
-			return &stored, err
-		}
-		seal.AbsentAtIndex = view.CommitIndex()
-		if seal.FilterKnown, err = view.HasFilter(seal.Claim.Filter); err != nil {
-			return nil, err
-		}
-		return nil, tagError(s.checkClaim(view, seal.Claim), view.CommitIndex())
-	})
-	if err != nil {
-		return registry.Result{}, err
-	}
-	if stored != nil {
-		return splitResult(*stored)
-	}
 	body, err := s.verifyMembers(ctx, seal, proven)
 	if err != nil {
 		return registry.Result{}, err

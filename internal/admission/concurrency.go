@@ -1,0 +1,58 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	targetQueueDelay = 100 * time.Millisecond
+	// minConcurrency is about what a replica of 4 cores completes in targetQueueDelay.
+	minConcurrency = 256
+	// minAdjustmentInterval is the least time over which latencies are compared.
+	minAdjustmentInterval = 100 * time.Millisecond
+	// An adjustment multiplies the limit by a factor within these bounds.
+	minAdjustment, maxAdjustment = 0.7, 1.3
+	maxConcurrency               = math.MaxUint16
+)
+
+// concurrencyLimit adapts the number of requests in progress so that they queue for about targetQueueDelay,
+// wherever the queue is: Go's run queues, the disk, or another replica. The delay is the excess of an interval's
+// fastest request over the fastest ever, so it ignores both request size and round trips. See journal/admission.md.
+type concurrencyLimit struct {
+	maxCount int
+	// baseLatency is the latency without queueing.
+	baseLatency time.Duration
+
+	// These describe the current interval, which has no sample while minLatency is math.MaxInt64.
+	intervalStart time.Time
+	minLatency    time.Duration
+	peakCount     int
+}
+
+func newConcurrencyLimit() concurrencyLimit {
+	return concurrencyLimit{maxCount: maxConcurrency, baseLatency: math.MaxInt64, minLatency: math.MaxInt64}
+}
+
+// addSample records the latency of a request that ended as one of activeCount in progress.
+func (l *concurrencyLimit) addSample(latency time.Duration, activeCount int) {
+	l.minLatency, l.peakCount = min(l.minLatency, latency), max(l.peakCount, activeCount)
+	// An interval outlasts a request, so that it shows the effect of the previous adjustment.
+	if time.Since(l.intervalStart) >= max(minAdjustmentInterval, l.minLatency) {
+		l.adjustLimit()
+		l.intervalStart, l.minLatency, l.peakCount = time.Now(), math.MaxInt64, 0
+	}
+}
+
+func (l *concurrencyLimit) adjustLimit() {
+	// A delay that persists at the lowest limit is not a queue: the leader or the network has changed.
+	hasBaseRisen := l.maxCount == minConcurrency && l.minLatency-l.baseLatency > targetQueueDelay
+	if hasBaseRisen || l.minLatency < l.baseLatency {
+		l.baseLatency = l.minLatency
+	}
+	factor := min(max(float64(l.baseLatency+targetQueueDelay)/float64(l.minLatency), minAdjustment), maxAdjustment)
+	if factor < 1 {
+		l.maxCount = min(l.maxCount, l.peakCount)
+	}
+	l.maxCount = min(max(int(factor*float64(l.maxCount)), minConcurrency), maxConcurrency)
+}
