@@ -19,6 +19,9 @@ const blocksPerBatch = 128
 // RootLookup returns the attested events root at height.
 type RootLookup func(height uint64) (common.Hash, error)
 
+// BatchRootLookup sets roots[i] to the attested events root at heights[i].
+type BatchRootLookup func(heights []uint64, roots []common.Hash) error
+
 // VerifiedMembers is what a registry keeps of ProvenMembers. Members and LastMatches alias the input.
 type VerifiedMembers struct {
 	Members   Members
@@ -33,6 +36,18 @@ type VerifiedMembers struct {
 // in scope and under the events root of its block. c.Scope must be valid. lookup is called with ascending
 // heights of the scope, and its error is returned unchanged.
 func (c *Claim) VerifyMembers(proven ProvenMembers, lookup RootLookup) (VerifiedMembers, error) {
+	return c.VerifyMembersInBatches(proven, func(heights []uint64, roots []common.Hash) (err error) {
+		for i, height := range heights {
+			if roots[i], err = lookup(height); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// VerifyMembersInBatches is VerifyMembers with a lookup of many roots at once, whose cache misses can overlap.
+func (c *Claim) VerifyMembersInBatches(proven ProvenMembers, lookup BatchRootLookup) (VerifiedMembers, error) {
 	if err := c.checkProvenCount(proven); err != nil {
 		return VerifiedMembers{}, err
 	}
@@ -102,8 +117,9 @@ type memberVerifier struct {
 	batch       merkle.Batch
 	// firstMembers has the entries of blockStarts whose blocks are in batch.
 	firstMembers []int
-	// roots has the attested events root of each block in batch.
-	roots [blocksPerBatch]common.Hash
+	// heights and roots have the height and the attested events root of each block in batch.
+	heights [blocksPerBatch]uint64
+	roots   [blocksPerBatch]common.Hash
 }
 
 var memberVerifiers = sync.Pool{New: func() any { return new(memberVerifier) }}
@@ -158,7 +174,7 @@ func newOrderError(previous, next ledger.Position) *apierror.Error {
 }
 
 // verifyProofs checks that packed is exactly the event count and a valid multiproof of each block with a member.
-func (v *memberVerifier) verifyProofs(packed []byte, lookup RootLookup) error {
+func (v *memberVerifier) verifyProofs(packed []byte, lookup BatchRootLookup) error {
 	if len(packed) < len(v.blockStarts)*countSize {
 		return v.newProofError(v.blockStarts[len(packed)/countSize], "the proof is missing")
 	}
@@ -189,19 +205,19 @@ func (v *memberVerifier) verifyProofs(packed []byte, lookup RootLookup) error {
 
 // reportFirstFailure returns the error for a malformed multiproof, unless an earlier block fails too: a
 // proof of the wrong length misaligns all later ones.
-func (v *memberVerifier) reportFirstFailure(lookup RootLookup, memberIndex int, cause string) error {
+func (v *memberVerifier) reportFirstFailure(lookup BatchRootLookup, memberIndex int, cause string) error {
 	if err := v.verifyBatch(lookup); err != nil {
 		return err
 	}
 	return v.newProofError(memberIndex, cause)
 }
 
-func (v *memberVerifier) verifyBatch(lookup RootLookup) (err error) {
-	// The lookups have a loop of their own so that their cache misses overlap.
+func (v *memberVerifier) verifyBatch(lookup BatchRootLookup) error {
 	for i, memberIndex := range v.firstMembers {
-		if v.roots[i], err = lookup(v.positions[memberIndex].Height); err != nil {
-			return err
-		}
+		v.heights[i] = v.positions[memberIndex].Height
+	}
+	if err := lookup(v.heights[:len(v.firstMembers)], v.roots[:len(v.firstMembers)]); err != nil {
+		return err
 	}
 	for i, root := range v.batch.ComputeRoots() {
 		if root != v.roots[i] {

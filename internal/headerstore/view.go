@@ -20,12 +20,6 @@ type View struct {
 	lastGoodHeights []uint64
 }
 
-// GetEventsRoot returns the events root of the block at height.
-func (v *View) GetEventsRoot(height uint64) (common.Hash, error) {
-	found, err := v.getEntry(height)
-	return found.eventsRoot(), err
-}
-
 // GetEventsRoots sets roots[i] to the events root of the block at heights[i].
 func (v *View) GetEventsRoots(heights []uint64, roots []common.Hash) error {
 	for chunk := range slices.Chunk(heights, gatherCount) {

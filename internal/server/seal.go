@@ -110,11 +110,11 @@ func (s *Server) verifyMembers(ctx context.Context, seal *registry.Seal, proven 
 		return nil, err
 	}
 	if len(proven) == 0 {
-		seal.Members, err = seal.Claim.VerifyMembers(proven, headers.GetEventsRoot)
+		seal.Members, err = seal.Claim.VerifyMembersInBatches(proven, headers.GetEventsRoots)
 		return nil, err
 	}
 	err = s.config.Classes.runVerification(ctx, len(proven), func() (err error) {
-		if seal.Members, err = seal.Claim.VerifyMembers(proven, headers.GetEventsRoot); err != nil {
+		if seal.Members, err = seal.Claim.VerifyMembersInBatches(proven, headers.GetEventsRoots); err != nil {
 			return err
 		}
 		s.metrics.verifiedMembers.Add(float64(seal.Claim.MemberCount))
