@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -165,15 +167,24 @@ func TestSubscriberThatStopsReadingIsDisconnected(t *testing.T) {
 	const streamBytes = `bcr_admitted_bytes{class="streams"}`
 	cluster := startCluster(t)
 	subscriber := cluster.newHTTP2Client(cluster.GetReplica(1), &http.HTTP2Config{MaxReceiveBufferPerStream: 100})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var decisions *connect.ServerStreamForClient[bcrv1.StreamDecisionsResponse]
 	cluster.waitUntil(func() bool { // A stream can be refused, or be disconnected before the metric is read.
 		_, err := subscriber.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{})
 		require.NoError(t, err)
-		_, err = subscriber.StreamDecisions(t.Context(), &bcrv1.StreamDecisionsRequest{})
+		decisions, err = subscriber.StreamDecisions(ctx, &bcrv1.StreamDecisionsRequest{})
 		require.NoError(t, err)
-		return cluster.getMetric(streamBytes) > 0
+		return decisions.Receive() && cluster.getMetric(streamBytes) > 0
 	})
 	for range 5 {
 		cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
 	}
 	cluster.waitUntil(func() bool { return cluster.getMetric(streamBytes) == 0 })
+
+	defer time.AfterFunc(waitTimeout, cancel).Stop()
+	for decisions.Receive() { // A stream that is still connected resumes, and never ends.
+	}
+	require.NoError(t, ctx.Err(), "the replica released the stream's charge without disconnecting it")
+	require.Error(t, decisions.Err())
 }
