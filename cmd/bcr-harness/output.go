@@ -45,6 +45,7 @@ func printReport(output io.Writer, report *harness.Report) {
 	printLatency(output, "refutation", report.RefutationLatency)
 	printLatency(output, "invalid refutation", report.InvalidRefutationLatency)
 	printLatency(output, "no-quorum refusal", report.NoQuorumRefusalLatency)
+	printLatency(output, "no-quorum wait", report.NoQuorumWait)
 	printLatency(output, "overload refusal", report.OverloadRefusalLatency)
 	if benchmark := report.VerdictBenchmark; benchmark != nil {
 		fmt.Fprintf(output, "verdict benchmark\t%.0f reads/s, all wallets by batch in %.1f s\n", benchmark.ReadsPerSecond, benchmark.AllWalletsSeconds)

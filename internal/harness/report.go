@@ -49,6 +49,7 @@ type Report struct {
 	RefutationLatency        Latency `json:"refutation_latency_ms,omitzero"`
 	InvalidRefutationLatency Latency `json:"invalid_refutation_latency_ms,omitzero"`
 	NoQuorumRefusalLatency   Latency `json:"no_quorum_refusal_latency_ms,omitzero"`
+	NoQuorumWait             Latency `json:"no_quorum_wait_ms,omitzero"`
 	OverloadRefusalLatency   Latency `json:"overload_refusal_latency_ms,omitzero"`
 
 	VerdictBenchmark *load.VerdictBenchmark `json:"verdict_benchmark,omitempty"`
@@ -188,6 +189,7 @@ func (r *Report) addWrites(analysis *checker.Analysis) {
 	}
 	r.NoQuorumRefusalLatency = SummarizeLatency(errorLatencies[apierror.NoQuorum])
 	r.OverloadRefusalLatency = SummarizeLatency(errorLatencies[apierror.Overloaded])
+	r.NoQuorumWait = summarizeNoQuorumWaits(analysis, r.Faults)
 	r.RefutationLatency = summarizeWrites(analysis.RefutationWrites, (*history.Call).IsSuccess)
 	r.InvalidRefutationLatency = summarizeWrites(analysis.InvalidRefutationWrites, (*history.Call).IsRefusal)
 }
