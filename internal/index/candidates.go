@@ -64,7 +64,7 @@ func (b *candidateBatch) scanOnlyGroup(reader *segmentReader, lookup *recordLook
 }
 
 // findGroups bisects the skip tables in lockstep until each candidate has one group, and prefetches that group.
-func (b *candidateBatch) findGroups(target *segment) {
+func (b *candidateBatch) findGroups(target *segment, prefetches *prefetchQueue) {
 	if hasVectors {
 		findGroupsVector(b, target)
 		return
@@ -84,8 +84,9 @@ func (b *candidateBatch) findGroups(target *segment) {
 	for i, position := range b.positions[:b.length] {
 		firstKeyID, groupOffset := target.readTableEntry(position, b.offsetWidths[i])
 		b.firstKeyIDs[i], b.positions[i] = firstKeyID, b.groupsStarts[i]+groupOffset
-		target.prefetchBits(b.positions[i], cacheLineBits-1)
+		prefetches.addRange(b.positions[i], cacheLineBits-1)
 	}
+	prefetches.flush(target)
 }
 
 // flushCandidates appends to s.lists the list of each candidate that its record has, and empties the batch.
@@ -94,7 +95,8 @@ func (s *searcher) flushCandidates() {
 	if batch.length == 0 {
 		return
 	}
-	batch.findGroups(s.segment)
+	s.prefetches.flush(s.segment)
+	batch.findGroups(s.segment, &s.prefetches)
 	if hasVectors {
 		findListsVector(batch, s.segment)
 	}

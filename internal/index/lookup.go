@@ -8,8 +8,6 @@ import (
 
 // Sizes in bits of prefetches.
 const (
-	// prefetchedSlotsSize is the distance from its home slot within which most addresses are found.
-	prefetchedSlotsSize = 6 * slotSize * 8
 	// prefetchedRecordSize covers the entries of a record with one group, or a small key filter.
 	prefetchedRecordSize = cacheLineBits
 	// prefetchedTableSize, for each candidate, is the size up to which a skip table is prefetched whole.
@@ -30,15 +28,17 @@ func (s *searcher) addLookup(queryIndex int, owner *common.Address, plan *queryP
 	s.lookups = slices.Grow(s.lookups, 1)[:len(s.lookups)+1]
 	lookup := &s.lookups[len(s.lookups)-1]
 	lookup.queryIndex, lookup.owner, lookup.plan = queryIndex, newHashedAddress(owner), plan
-	s.prefetchBits(s.locatePartitionEntry(lookup.owner.hash)*8, partitionEntrySize*8-1)
+	s.prefetches.add(s.locatePartitionEntry(lookup.owner.hash) * 8)
 }
 
 // runLookups appends to s.lists every list that the lookups find. Each step prefetches what the next one reads.
 func (s *searcher) runLookups() {
-	s.readPartitions()
-	s.findRecords()
-	if s.openRecords(); s.err == nil {
-		s.findLists()
+	for _, runStep := range [...]func(*searcher){
+		(*searcher).readPartitions, (*searcher).findRecords, (*searcher).openRecords, (*searcher).findLists,
+	} {
+		if s.prefetches.flush(s.segment); s.err == nil {
+			runStep(s)
+		}
 	}
 }
 
@@ -47,7 +47,7 @@ func (s *searcher) readPartitions() {
 		lookup := &s.lookups[i]
 		lookup.table = s.readPartition(lookup.owner.hash)
 		homeSlot := selectHomeSlot(lookup.owner.hash, s.partitionBits, lookup.table.homeSlotCount)
-		s.prefetchBits((lookup.table.offset+homeSlot*slotSize)*8, prefetchedSlotsSize)
+		s.prefetches.addRange((lookup.table.offset+homeSlot*slotSize)*8, nearSlotCount*slotSize*8-1)
 	}
 }
 
@@ -57,7 +57,7 @@ func (s *searcher) findRecords() {
 	for i := range s.lookups {
 		lookup := &s.lookups[i]
 		if offset, ok := s.findRecord(lookup.table, lookup.owner); ok {
-			s.prefetchBits(offset*8, prefetchedRecordSize)
+			s.prefetches.addRange(offset*8, prefetchedRecordSize)
 			found := &s.lookups[foundCount]
 			found.queryIndex, found.plan, found.offset = lookup.queryIndex, lookup.plan, offset
 			foundCount++
@@ -79,12 +79,12 @@ func (s *searcher) openRecords() {
 func (s *searcher) prefetchFilter(lookup *recordLookup) {
 	switch hashes := lookup.plan.keyHashes; {
 	case 64*lookup.filterWordCount <= uint64(len(hashes))*cacheLineBits:
-		s.prefetchBits(lookup.filterStart, 64*lookup.filterWordCount)
+		s.prefetches.addRange(lookup.filterStart, 64*lookup.filterWordCount)
 	case hasVectors:
 		prefetchFilterVector(&s.data[lookup.filterStart/8], lookup.filterWordCount, hashes)
 	default:
 		for _, hash := range hashes {
-			s.prefetchBits(lookup.filterStart+64*selectFilterWord(hash, lookup.filterWordCount), 64)
+			s.prefetches.addRange(lookup.filterStart+64*selectFilterWord(hash, lookup.filterWordCount), 64)
 		}
 	}
 }
@@ -103,7 +103,7 @@ func (s *searcher) findLists() {
 			s.candidates.probeFilter(s.segment, lookup, firstKey, min(firstKey+maxProbedKeys, keyCount))
 			tableSize := lookup.groupsStart - lookup.tableStart
 			if tableSize <= uint64(s.candidates.length-previousLength)*prefetchedTableSize {
-				s.prefetchBits(lookup.tableStart, tableSize)
+				s.prefetches.addRange(lookup.tableStart, tableSize)
 			}
 		}
 	}

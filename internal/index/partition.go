@@ -20,7 +20,7 @@ const (
 	// slotSize covers an address and 32 bits for its record offset plus one. An empty slot is all zeros.
 	slotSize = 24
 	// nearSlotCount is the number of slots, from the home slot, that a lookup scans before it bisects.
-	nearSlotCount = 8
+	nearSlotCount = 13
 	// partitionEntrySize covers a 64-bit offset, a 32-bit home slot count and a 32-bit slot count.
 	partitionEntrySize = 16
 	// maxPartitionSize bounds the records of one partition, in bytes.
@@ -121,10 +121,14 @@ func (r *segmentReader) findRecord(table partition, owner hashedAddress) (offset
 	// Comparing the nearest slots for equality is cheaper than hashing them for their order.
 	home := min(selectHomeSlot(owner.hash, r.partitionBits, table.homeSlotCount), table.slotCount)
 	end := min(home+nearSlotCount, table.slotCount)
+	probed := (*slot)(zeroEntry[:])
 	for near := r.readBytes(table.offset+home*slotSize, (end-home)*slotSize); len(near) >= slotSize; near = near[slotSize:] {
-		if probed := (*slot)(near); probed.isEmpty() || probed.hasAddress(owner.address) {
+		if probed = (*slot)(near); probed.isEmpty() || probed.hasAddress(owner.address) {
 			return table.locateRecord(probed), !probed.isEmpty()
 		}
+	}
+	if hashAddress(probed.address()) > owner.hash {
+		return 0, false
 	}
 	found := r.readSlot(table, r.searchSlots(table, end, owner))
 	return table.locateRecord(found), !found.isEmpty() && found.hasAddress(owner.address)

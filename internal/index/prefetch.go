@@ -2,8 +2,26 @@ package index
 
 const cacheLineBits = 512
 
-// prefetchBits starts to load the cache lines of size bits at a bit position, which may be out of range. Nothing is
-// read, so the bits need no checksum.
-func (s *segment) prefetchBits(position, size uint64) {
-	prefetchLines(&s.data[0], position/8, (position+size)/8)
+// prefetchQueue collects bit positions of a segment, to prefetch them in one tight loop. A prefetch that misses the TLB
+// retires only after its page walk, so only prefetches that are a few instructions apart overlap.
+type prefetchQueue []uint64
+
+// add queues the cache line of a bit position, which may be out of range.
+func (q *prefetchQueue) add(position uint64) { *q = append(*q, position) }
+
+// addRange queues the cache lines of size bits at a bit position.
+func (q *prefetchQueue) addRange(position, size uint64) {
+	queue := *q
+	for distance := uint64(0); distance < size; distance += cacheLineBits {
+		queue = append(queue, position+distance)
+	}
+	*q = append(queue, position+size)
+}
+
+// flush starts to load the queued lines of target. Nothing is read, so they need no checksum.
+func (q *prefetchQueue) flush(target *segment) {
+	if len(*q) > 0 {
+		prefetchBits(target.data, *q)
+		*q = (*q)[:0]
+	}
 }

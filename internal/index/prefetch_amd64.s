@@ -2,15 +2,17 @@
 
 #include "textflag.h"
 
-// func prefetchLines(base *byte, first, last uint64)
-TEXT ·prefetchLines(SB), NOSPLIT, $0-24
-	MOVQ base+0(FP), SI
-	MOVQ first+8(FP), AX
-	ANDQ $-64, AX
+// func prefetchBits(data bitString, positions []uint64)
+TEXT ·prefetchBits(SB), NOSPLIT, $0-48
+	MOVQ data_base+0(FP), SI
+	MOVQ positions_base+24(FP), DI
+	MOVQ positions_len+32(FP), CX
 
 next:
+	MOVQ       (DI), AX
+	SHRQ       $3, AX
 	PREFETCHT0 (SI)(AX*1)
-	ADDQ       $64, AX
-	CMPQ       AX, last+16(FP)
-	JLS        next
+	ADDQ       $8, DI
+	DECQ       CX
+	JNZ        next
 	RET

@@ -1,5 +1,14 @@
-//go:build !(amd64 || arm64) || purego
+//go:build !amd64 || purego
 
 package index
 
-func prefetchLines(*byte, uint64, uint64) {}
+import "runtime"
+
+// prefetchBits uses independent loads, since Go has no prefetch instruction.
+func prefetchBits(data bitString, positions []uint64) {
+	var loaded uint64
+	for _, position := range positions {
+		loaded |= data.loadBits(position)
+	}
+	runtime.KeepAlive(loaded)
+}

@@ -24,8 +24,9 @@ type searcher struct {
 	_          [56]byte
 	ranks      rankBatch
 	segmentReader
-	lookups []recordLookup
-	lists   []selectedList
+	prefetches prefetchQueue
+	lookups    []recordLookup
+	lists      []selectedList
 	// limits has the half-open range of height offsets of query i at 2i and 2i+1. rankSums has the number of the
 	// query's events below each limit.
 	limits, rankSums [2 * maxStageScopes]uint64

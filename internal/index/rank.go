@@ -47,7 +47,7 @@ func (s *searcher) flushRanks() {
 	if hasVectors {
 		computeRanksVector(batch, s.segment)
 	} else {
-		batch.prefetchRanks(&s.segmentReader)
+		batch.prefetchRanks(&s.segmentReader, &s.prefetches)
 	}
 	for i, rank := range batch.ranks[:batch.length] {
 		if rank == unresolved {
@@ -60,18 +60,20 @@ func (s *searcher) flushRanks() {
 }
 
 // prefetchRanks prefetches the samples, and then the buckets and low bits. It leaves every rank unresolved.
-func (b *rankBatch) prefetchRanks(reader *segmentReader) {
+func (b *rankBatch) prefetchRanks(reader *segmentReader, prefetches *prefetchQueue) {
 	for i, limit := range b.limits[:b.length] {
 		list := layOutList(b.listStarts[i], b.listCounts[i], reader.heightCount)
-		reader.prefetchBits(list.locateSample(list.selectBucket(limit)), 64)
+		prefetches.addRange(list.locateSample(list.selectBucket(limit)), 64)
 		b.ranks[i] = unresolved
 	}
+	prefetches.flush(reader.segment)
 	for i, limit := range b.limits[:b.length] {
 		list := layOutList(b.listStarts[i], b.listCounts[i], reader.heightCount)
 		bucket := list.selectBucket(limit)
 		sample, distance := reader.readSample(&list, bucket), bucket%sampleInterval
 		// A bucket has a mean of at least half a value, and at most one unless the list has no low bits.
-		reader.prefetchBits(list.bucketsStart+bucket-distance+sample, 2*distance+64)
-		reader.prefetchBits(list.lowsStart+(sample+distance/2)*list.lowWidth, distance/2*list.lowWidth)
+		prefetches.addRange(list.bucketsStart+bucket-distance+sample, 2*distance+64)
+		prefetches.addRange(list.lowsStart+(sample+distance/2)*list.lowWidth, distance/2*list.lowWidth)
 	}
+	prefetches.flush(reader.segment)
 }
