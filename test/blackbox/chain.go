@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	blockHeaderSize   = 8 + 32 + 32 + 8 + 4
+	timestampOffset   = 8 + 32 + 32
+	blockHeaderSize   = timestampOffset + 8 + 4
 	eventHeaderSize   = 8 + 4 + 4 + 20 + 1 + 4
 	maxDataPrefixSize = 256
 	firstDataSlot     = 4
@@ -50,12 +52,21 @@ type chain struct {
 	blocks      [][]*event
 	events      []*event
 	byMatch     map[match][]*event
+	// timestamps is keyed by height.
+	timestamps map[uint64]uint64
+	// builtinTerms is the source's filter for builtinName.
+	builtinTerms []term
 }
+
+func newChain() *chain { return &chain{byMatch: map[match][]*event{}, timestamps: map[uint64]uint64{}} }
 
 // decodeChain decodes the blocks that operations fetched from the source.
 func decodeChain(operations []*operation) (*chain, error) {
-	c := &chain{byMatch: map[match][]*event{}}
+	c := newChain()
 	for _, op := range operations {
+		if prepared, ok := op.Response.Message.(*bcrv1.PrepareClaimResponse); ok {
+			c.builtinTerms = decodeFilter(encodeFilter(prepared.GetClaim().GetScope().GetFilter()))
+		}
 		response, _ := op.Response.Message.(*bcrv1.GetBlocksResponse)
 		for _, packed := range response.GetBlocks() {
 			if err := c.addBlock(packed); err != nil {
@@ -79,6 +90,7 @@ func (c *chain) addBlock(packed []byte) error {
 	if len(c.blocks) == 0 {
 		c.firstHeight = height
 	}
+	c.timestamps[height] = binary.BigEndian.Uint64(packed[timestampOffset:])
 	var block []*event
 	for rest := packed[blockHeaderSize:]; len(rest) > 0; {
 		decoded, err := decodeEvent(rest)
@@ -124,6 +136,11 @@ func decodeEvent(data []byte) (*event, error) {
 	return decoded, nil
 }
 
+func (e *event) comparePosition(position *bcrv1.Position) int {
+	return cmp.Or(cmp.Compare(e.height, position.GetHeight()), cmp.Compare(e.txIndex, position.GetTxIndex()),
+		cmp.Compare(e.logIndex, position.GetLogIndex()))
+}
+
 // canHoldSubject reports whether word is an address and, if slot is a data word, at least 2^96.
 func canHoldSubject(slot int, word []byte) bool {
 	bitCount := 8 * len(common.TrimLeftZeroes(word))
@@ -152,10 +169,16 @@ func (e *event) listMatches() []match {
 
 // selectEvents returns the events of a scope whose filter has clauses, in ascending order.
 func (c *chain) selectEvents(scope *bcrv1.Scope) []*event {
+	heights := heightRange{scope.GetFromHeight(), scope.GetThroughHeight()}
+	return c.selectMatches(scope.GetSubject(), listTerms(scope.GetFilter()), heights)
+}
+
+func (c *chain) selectMatches(subject string, terms []term, heights heightRange) []*event {
 	var selected []*event
-	for _, filterTerm := range listTerms(scope.GetFilter()) {
-		for _, candidate := range c.byMatch[match{filterTerm, common.HexToAddress(scope.GetSubject())}] {
-			if scope.GetFromHeight() <= candidate.height && candidate.height <= scope.GetThroughHeight() {
+	address := common.HexToAddress(subject)
+	for _, filterTerm := range terms {
+		for _, candidate := range c.byMatch[match{filterTerm, address}] {
+			if heights.from <= candidate.height && candidate.height <= heights.through {
 				selected = append(selected, candidate)
 			}
 		}

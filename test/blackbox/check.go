@@ -19,6 +19,8 @@ type checker struct {
 	replicaCount int
 	// requiresSweep means that the sweep threshold was positive in every reading.
 	requiresSweep bool
+	// attestedHeight is the highest checkpoint height in any reading.
+	attestedHeight uint64
 	// attempts has the attempts of each write, by getWriteKey.
 	attempts map[string][]*operation
 	// knownIndex is the highest commit index that any response had shown at each time.
@@ -46,6 +48,7 @@ func checkHistory(operations []*operation) (*report, error) {
 	c.checkErrors()
 	c.checkWrites()
 	c.checkReads()
+	c.checkSweeps()
 	c.checkClock()
 	return &c.report, nil
 }
@@ -54,6 +57,7 @@ func (c *checker) indexOperations() {
 	for i, op := range c.operations {
 		op.line = i + 1
 		c.coverage[describeOutcome(op)]++
+		c.coverage["protocol "+protocolNames[op.Protocol]]++
 		c.replicaCount = max(c.replicaCount, op.Replica+1)
 		if index := op.getCommitIndex(); index > c.knownIndex.getLast() {
 			c.knownIndex = c.knownIndex.appendValue(op.End, index)
@@ -61,8 +65,9 @@ func (c *checker) indexOperations() {
 		if key := getWriteKey(op); key != "" {
 			c.attempts[key] = append(c.attempts[key], op)
 		}
-		if response, ok := op.Response.Message.(*bcrv1.GetRegistryResponse); ok && response.GetSweepThreshold() == 0 {
-			c.requiresSweep = false
+		if response, ok := op.Response.Message.(*bcrv1.GetRegistryResponse); ok {
+			c.requiresSweep = c.requiresSweep && response.GetSweepThreshold() > 0
+			c.attestedHeight = max(c.attestedHeight, response.GetCheckpoint().GetHeight())
 		}
 	}
 }

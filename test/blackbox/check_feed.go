@@ -17,20 +17,22 @@ const (
 
 // state is the replay of the feed. Its timelines are keyed by commit index.
 type state struct {
-	claims          map[string]*claimState
-	claimsBySubject map[string][]*claimState
-	transfers       map[string]*bcrv1.Decision
-	balances        map[string]timeline[uint64, funds]
-	supply          timeline[uint64, funds]
-	genesisSupply   uint64
+	claims           map[string]*claimState
+	claimsBySubject  map[string][]*claimState
+	claimsBySequence map[uint64]*claimState
+	transfers        map[string]*bcrv1.Decision
+	balances         map[string]timeline[uint64, funds]
+	supply           timeline[uint64, funds]
+	genesisSupply    uint64
 }
 
 func newState() state {
 	return state{
-		claims:          map[string]*claimState{},
-		claimsBySubject: map[string][]*claimState{},
-		transfers:       map[string]*bcrv1.Decision{},
-		balances:        map[string]timeline[uint64, funds]{},
+		claims:           map[string]*claimState{},
+		claimsBySubject:  map[string][]*claimState{},
+		claimsBySequence: map[uint64]*claimState{},
+		transfers:        map[string]*bcrv1.Decision{},
+		balances:         map[string]timeline[uint64, funds]{},
 	}
 }
 
@@ -42,11 +44,13 @@ func (f funds) add(change funds) funds {
 }
 
 type claimState struct {
-	seal        *bcrv1.SealedClaim
-	sealClockMs uint64
-	settlement  *bcrv1.Settlement
-	// scope, members and omissions are set only for a claim of this run.
+	seal          *bcrv1.SealedClaim
+	sealClockMs   uint64
+	encodedFilter []byte
+	settlement    *bcrv1.Settlement
+	// scope, terms, members and omissions are set only for a claim of this run.
 	scope   *bcrv1.Scope
+	terms   []term
 	members []*event
 	// omissions has the first commit index at which each omitted event was proven.
 	omissions map[*event]uint64
@@ -175,6 +179,8 @@ func (c *checker) applySeal(index, clockMs uint64, seal *bcrv1.SealedClaim) {
 		computeClaimID(signed) == id && seal.GetSealIndex() == index && seal.GetSequence() == sequence,
 		"seal %d at commit index %d is %v", sequence, index, seal)
 	claim := &claimState{seal: seal, sealClockMs: clockMs, omissions: map[*event]uint64{}}
+	claim.encodedFilter = encodeFilter(signed.GetScope().GetFilter())
+	c.claimsBySequence[sequence] = claim
 	subject := signed.GetScope().GetSubject()
 	c.claims[id], c.claimsBySubject[subject] = claim, append(c.claimsBySubject[subject], claim)
 	c.debitAccount(index, signed.GetAuthorization().GetAccount(), signed.GetBond())
@@ -187,6 +193,7 @@ func (c *checker) applySeal(index, clockMs uint64, seal *bcrv1.SealedClaim) {
 	request := op.Request.Message.(*bcrv1.SubmitClaimRequest)
 	members, areOnChain := c.chain.decodeMembers(request.GetProvenMembers(), signed.GetMemberCount())
 	claim.scope, claim.members = request.GetClaim().GetScope(), members
+	claim.terms = listTerms(claim.scope.GetFilter())
 	c.expect(ruleMembersReal, op, areOnChain && isSubsequence(members, c.chain.selectEvents(claim.scope)),
 		"claim %s is sealed with an invalid member", id)
 }

@@ -1,10 +1,12 @@
 package main
 
 import (
-	"math"
+	"bytes"
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"google.golang.org/protobuf/proto"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -24,7 +26,7 @@ func (c *checker) checkReads() {
 			minIndex = max(minIndex, c.knownIndex.getAt(op.Start))
 		}
 		if !op.isSuccess() {
-			c.checkNotFound(op, max(minIndex, op.getCommitIndex()))
+			c.checkReadRefusal(op, max(minIndex, op.getCommitIndex()))
 			continue
 		}
 		c.expect(ruleReadCurrent, op, op.getCommitIndex() >= minIndex, "expected at least commit index %d", minIndex)
@@ -34,7 +36,12 @@ func (c *checker) checkReads() {
 	c.checkReadBack()
 }
 
-func (c *checker) checkNotFound(op *operation, index uint64) {
+func (c *checker) checkReadRefusal(op *operation, index uint64) {
+	if request, ok := op.Request.Message.(*bcrv1.GetAbsenceProofRequest); ok &&
+		op.getErrorDetail().GetReason() == bcrv1.Reason_REASON_EVENT_IS_MEMBER {
+		c.checkAbsenceProof(op, request, nil)
+		return
+	}
 	request, hasClaimID := op.Request.Message.(interface{ GetClaimId() string })
 	isNotFound := hasClaimID && op.getErrorDetail().GetReason() == bcrv1.Reason_REASON_NOT_FOUND
 	if c.expect(ruleValidAccepted, op, isNotFound, "%s", op.Error) {
@@ -47,13 +54,25 @@ func (c *checker) checkReadResponse(op *operation) {
 	index := op.getCommitIndex()
 	switch response := op.Response.Message.(type) {
 	case *bcrv1.GetClaimResponse:
-		c.checkClaim(op, op.Request.Message.(*bcrv1.GetClaimRequest).GetClaimId(), response.GetClaim())
+		request := op.Request.Message.(*bcrv1.GetClaimRequest)
+		c.checkClaim(op, request.GetClaimId(), response.GetClaim())
+		if claim := c.claims[request.GetClaimId()]; claim != nil && request.GetIncludePositions() {
+			c.expect(rulePositionsRead, op, bytes.Equal(response.GetPositions(), packPositions(claim.members)),
+				"the positions of claim %s differ", request.GetClaimId())
+		}
+	case *bcrv1.GetAbsenceProofResponse:
+		c.checkAbsenceProof(op, op.Request.Message.(*bcrv1.GetAbsenceProofRequest), response)
 	case *bcrv1.ListClaimsResponse:
 		c.checkClaimList(op, op.Request.Message.(*bcrv1.ListClaimsRequest), response)
 	case *bcrv1.ListMembersResponse:
 		c.checkMembers(op, op.Request.Message.(*bcrv1.ListMembersRequest), response)
 	case *bcrv1.GetVerdictResponse:
-		c.checkVerdict(op, op.Request.Message.(*bcrv1.GetVerdictRequest), response.GetVerdict())
+		request := op.Request.Message.(*bcrv1.GetVerdictRequest)
+		c.checkVerdict(op, request.GetWallet(), request.GetPolicy(), response.GetVerdict())
+	case *bcrv1.BatchGetVerdictsResponse:
+		c.checkBatch(op, op.Request.Message.(*bcrv1.BatchGetVerdictsRequest), response.GetVerdicts())
+	case *bcrv1.GetGapsResponse:
+		c.checkGapRanges(op, op.Request.Message.(*bcrv1.GetGapsRequest), response.GetRanges())
 	case *bcrv1.GetBalanceResponse:
 		expected := c.balances[op.Request.Message.(*bcrv1.GetBalanceRequest).GetAccount()].getAt(index)
 		c.expect(ruleBalanceRead, op, funds{response.GetAvailable(), response.GetEscrowed()} == expected,
@@ -118,6 +137,33 @@ func (c *checker) checkMembers(op *operation, request *bcrv1.ListMembersRequest,
 	c.expect(ruleMembersRead, op, isEqual, "the members of claim %s differ", request.GetClaimId())
 }
 
+// checkAbsenceProof compares response with the only valid proof. A nil response says that the position is a member.
+func (c *checker) checkAbsenceProof(
+	op *operation, request *bcrv1.GetAbsenceProofRequest, response *bcrv1.GetAbsenceProofResponse,
+) {
+	claim, proof := c.claims[request.GetClaimId()], response.GetProof()
+	if !c.expect(ruleAbsenceProof, op, claim != nil, "claim %s is not in the feed", request.GetClaimId()) {
+		return
+	}
+	provesMember := func(actual *bcrv1.MemberProof, index int) bool {
+		if index < 0 || index == len(claim.members) {
+			return actual == nil
+		}
+		path := slices.Collect(slices.Chunk(buildMultiproof(claim.members, []int{index}), common.HashLength))
+		return int(actual.GetIndex()) == index && c.chain.findEvent(actual.GetMember()) == claim.members[index] &&
+			slices.EqualFunc(actual.GetPath(), path, func(text string, hash []byte) bool { return text == hexutil.Encode(hash) })
+	}
+	successorIndex, isMember := slices.BinarySearchFunc(claim.members, request.GetPosition(), (*event).comparePosition)
+	isCorrect := isMember
+	if response != nil {
+		isCorrect = !isMember && claim.isSealedAt(op.getCommitIndex()) &&
+			response.GetMembersRoot() == claim.seal.GetClaim().GetMembersRoot() &&
+			int(proof.GetMemberCount()) == len(claim.members) &&
+			provesMember(proof.GetPredecessor(), successorIndex-1) && provesMember(proof.GetSuccessor(), successorIndex)
+	}
+	c.expect(ruleAbsenceProof, op, isCorrect, "got %v for %v; the position is a member: %t", response, request, isMember)
+}
+
 // checkReadBack checks that each acknowledged claim settled, and that every replica served it afterwards.
 func (c *checker) checkReadBack() {
 	type location struct {
@@ -148,71 +194,4 @@ func (c *checker) checkReadBack() {
 				"replica index %d did not serve claim %s", replica, id)
 		}
 	}
-}
-
-// checkVerdict expects EVENTS_FOUND for any proven match from the policy's first height on, even above its
-// through_height.
-func (c *checker) checkVerdict(op *operation, request *bcrv1.GetVerdictRequest, verdict *bcrv1.Verdict) {
-	index, policy, claims := op.getCommitIndex(), request.GetPolicy(), c.claimsBySubject[request.GetWallet()]
-	if slices.ContainsFunc(claims, func(claim *claimState) bool { return claim.scope == nil }) {
-		c.coverage["verdict skipped: another client has a claim about the wallet"]++
-		return
-	}
-	c.coverage["verdict "+verdict.GetKind().String()]++
-	scope := &bcrv1.Scope{
-		Subject: request.GetWallet(), Filter: policy.GetFilter(),
-		FromHeight: policy.GetFirstHeight(), ThroughHeight: math.MaxUint64,
-	}
-	matches, expected := c.chain.selectEvents(scope), bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
-	if verdict.GetKind() == expected {
-		found := c.chain.findEvent(verdict.GetEvent())
-		c.expect(ruleVerdictRead, op,
-			slices.Contains(matches, found) && c.claims[verdict.GetEventClaimId()].isProvenAt(found, index),
-			"the event is not a proven match: %v", verdict)
-		return
-	}
-	if !c.isAnyProvenAt(request.GetWallet(), matches, index) {
-		expected = judgeCoverage(claims, policy, index)
-	}
-	c.expect(ruleVerdictRead, op, verdict.GetKind() == expected, "got %v, expected %v", verdict.GetKind(), expected)
-}
-
-// judgeCoverage returns the verdict at index for a wallet with claims and no proven match.
-func judgeCoverage(claims []*claimState, policy *bcrv1.Policy, index uint64) bcrv1.VerdictKind {
-	var final, open []*bcrv1.Scope
-	for _, claim := range claims {
-		signed := claim.seal.GetClaim()
-		isCoverage := claim.isSealedAt(index) && !claim.hasOmissionAt(index) &&
-			signed.GetBond() >= policy.GetMinBond() && signed.GetWindowMs() >= policy.GetMinWindowMs()
-		if settlement := claim.getSettlementAt(index); isCoverage && settlement == nil {
-			open = append(open, claim.scope)
-		} else if isCoverage && settlement.GetStatus() == statusFinal {
-			final = append(final, claim.scope)
-		}
-	}
-	switch {
-	case isCovered(policy, final):
-		return bcrv1.VerdictKind_VERDICT_KIND_CLEAN
-	case isCovered(policy, append(final, open...)):
-		return bcrv1.VerdictKind_VERDICT_KIND_PENDING
-	default:
-		return bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
-	}
-}
-
-// isCovered reports whether each term and height of policy is in one of scopes.
-func isCovered(policy *bcrv1.Policy, scopes []*bcrv1.Scope) bool {
-	for _, requiredTerm := range listTerms(policy.GetFilter()) {
-		for height := policy.GetFirstHeight(); height <= policy.GetThroughHeight(); {
-			i := slices.IndexFunc(scopes, func(scope *bcrv1.Scope) bool {
-				return scope.GetFromHeight() <= height && height <= scope.GetThroughHeight() &&
-					slices.Contains(listTerms(scope.GetFilter()), requiredTerm)
-			})
-			if i < 0 {
-				return false
-			}
-			height = scopes[i].GetThroughHeight() + 1
-		}
-	}
-	return true
 }

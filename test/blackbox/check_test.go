@@ -69,6 +69,22 @@ func refuseResponses[Response proto.Message](reason bcrv1.Reason, isRetryable bo
 	}
 }
 
+func editCoverage(edit func(*bcrv1.Coverage)) tampering {
+	return editResponses(func(response *bcrv1.GetVerdictResponse) {
+		if coverage := response.GetVerdict().GetCoverage(); coverage != nil {
+			edit(coverage)
+		}
+	})
+}
+
+func editGaps(edit func(*bcrv1.Gap)) tampering {
+	return editResponses(func(response *bcrv1.GetVerdictResponse) {
+		for _, gap := range response.GetVerdict().GetGaps() {
+			edit(gap)
+		}
+	})
+}
+
 // insertOutage loses every response from 2 s to 5 s, while the recorded challenge clock keeps running.
 func insertOutage(op *operation) {
 	if 2*time.Second < op.End && op.End < 5*time.Second {
@@ -85,6 +101,8 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 		ruleSealDurable:    dropDecisions[*bcrv1.Decision_Seal](),
 		ruleClaimUnchanged: editResponses(func(response *bcrv1.GetClaimResponse) { response.Claim.Claim.Bond++ }),
 		ruleMembersRead:    editResponses(func(response *bcrv1.ListMembersResponse) { slices.Reverse(response.Members) }),
+		rulePositionsRead:  editResponses(func(response *bcrv1.GetClaimResponse) { slices.Reverse(response.Positions) }),
+		ruleAbsenceProof:   editResponses(func(response *bcrv1.GetAbsenceProofResponse) { response.Proof.Successor = nil }),
 		ruleReadEverywhere: func(op *operation) {
 			if op.Replica == 3 {
 				refuseResponses[*bcrv1.ListMembersResponse](bcrv1.Reason_REASON_UNAVAILABLE, true)(op)
@@ -123,18 +141,27 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 				dropDecisions[*bcrv1.Decision_Evidence]()(op)
 			}
 		},
-		ruleFeedComplete: editResponses(func(response *bcrv1.StreamDecisionsResponse) { response.CommitIndex-- }),
-		ruleStatusRead:   editResponses(func(response *bcrv1.GetClaimResponse) { response.Claim.Status = statusFinal }),
-		ruleListRead:     editResponses(func(response *bcrv1.ListClaimsResponse) { response.Claims = nil }),
+		ruleFeedComplete:  editResponses(func(response *bcrv1.StreamDecisionsResponse) { response.CommitIndex-- }),
+		ruleSweepRecords:  editResponses(func(response *bcrv1.StreamSweepResponse) { response.Records = nil }),
+		ruleSweepCurrent:  editResponses(func(response *bcrv1.StreamSweepResponse) { response.CommitIndex++ }),
+		ruleSweepStart:    editResponses(func(response *bcrv1.StreamSweepResponse) { response.NextSequence++ }),
+		ruleSweepRefuted:  editResponses(func(response *bcrv1.StreamSweepResponse) { response.RefutedSequences = []uint64{1} }),
+		ruleSweepComplete: refuseResponses[*bcrv1.StreamSweepResponse](bcrv1.Reason_REASON_UNAVAILABLE, true),
+		ruleStatusRead:    editResponses(func(response *bcrv1.GetClaimResponse) { response.Claim.Status = statusFinal }),
+		ruleListRead:      editResponses(func(response *bcrv1.ListClaimsResponse) { response.Claims = nil }),
 		ruleVerdictRead: editResponses(func(response *bcrv1.GetVerdictResponse) {
 			response.Verdict.Kind = bcrv1.VerdictKind_VERDICT_KIND_CLEAN
 		}),
-		ruleReadCurrent:    editResponses(func(response *bcrv1.GetRegistryResponse) { response.CommitIndex-- }),
-		ruleEvidenceStored: dropDecisions[*bcrv1.Decision_Evidence](),
-		ruleTransferStored: dropDecisions[*bcrv1.Decision_Transfer](),
-		ruleRefusalHolds:   refuseResponses[*bcrv1.SubmitTransferResponse](bcrv1.Reason_REASON_NO_QUORUM, true),
-		ruleValidAccepted:  refuseResponses[*bcrv1.RefuteResponse](bcrv1.Reason_REASON_INVALID_PROOF, false),
-		ruleErrorDetail:    refuseResponses[*bcrv1.GetSupplyResponse](bcrv1.Reason_REASON_INTERNAL, false),
+		ruleVerdictCoverage: editCoverage(func(coverage *bcrv1.Coverage) { coverage.ClaimIds = coverage.ClaimIds[1:] }),
+		ruleVerdictGaps:     editGaps(func(gap *bcrv1.Gap) { gap.Ranges[0].ThroughHeight++ }),
+		ruleBatchOrder:      editResponses(func(response *bcrv1.BatchGetVerdictsResponse) { slices.Reverse(response.Verdicts) }),
+		ruleGapsRead:        editResponses(func(response *bcrv1.GetGapsResponse) { response.Ranges = nil }),
+		ruleReadCurrent:     editResponses(func(response *bcrv1.GetRegistryResponse) { response.CommitIndex-- }),
+		ruleEvidenceStored:  dropDecisions[*bcrv1.Decision_Evidence](),
+		ruleTransferStored:  dropDecisions[*bcrv1.Decision_Transfer](),
+		ruleRefusalHolds:    refuseResponses[*bcrv1.SubmitTransferResponse](bcrv1.Reason_REASON_NO_QUORUM, true),
+		ruleValidAccepted:   refuseResponses[*bcrv1.RefuteResponse](bcrv1.Reason_REASON_INVALID_PROOF, false),
+		ruleErrorDetail:     refuseResponses[*bcrv1.GetSupplyResponse](bcrv1.Reason_REASON_INTERNAL, false),
 		ruleAlwaysAnswered: func(op *operation) {
 			if _, ok := op.Request.Message.(*bcrv1.SubmitTransferRequest); ok {
 				op.Response.Message, op.Error, op.End = nil, "timeout", op.Start+requestTimeout
@@ -149,10 +176,66 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 	}
 }
 
+func TestCompoundRulesDetectEachDefect(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		violated rule
+		tamper   tampering
+	}{
+		{"extra hash in a path", ruleAbsenceProof, editResponses(func(response *bcrv1.GetAbsenceProofResponse) {
+			if successor := response.GetProof().GetSuccessor(); successor != nil {
+				successor.Path = append(successor.Path, response.GetMembersRoot())
+			}
+		})},
+		{
+			"absent position called a member", ruleAbsenceProof,
+			refuseResponses[*bcrv1.GetAbsenceProofResponse](bcrv1.Reason_REASON_EVENT_IS_MEMBER, false),
+		},
+		{"undefined filter id", ruleSweepRecords, editResponses(func(response *bcrv1.StreamSweepResponse) {
+			response.Filters = nil
+		})},
+		{"altered sweep record", ruleSweepRecords, editResponses(func(response *bcrv1.StreamSweepResponse) {
+			if size := len(response.Records); size > 0 {
+				response.Records[size-1] ^= 1
+			}
+		})},
+		{"wrong verdict in a batch", ruleVerdictRead, editResponses(func(response *bcrv1.BatchGetVerdictsResponse) {
+			response.Verdicts[1].Kind = kindClean
+		})},
+		{"overstated burn", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.BurnIfRefuted++ })},
+		{"overstated range", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.FromHeight-- })},
+		{"later timestamp", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.ThroughTimestamp++ })},
+		{"gap without terms", ruleVerdictGaps, editGaps(func(gap *bcrv1.Gap) { gap.Terms = nil })},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			require.NotEmpty(t, checkTamperedHistory(t, test.tamper).violations[test.violated])
+		})
+	}
+}
+
+func FuzzDecodeFilter(f *testing.F) {
+	f.Add(encodeFilter(buildFilter([]term{{slot: 1}, {slot: firstDataSlot}})))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		terms := decodeFilter(encoded)
+		require.Subset(t, decodeFilter(encodeFilter(buildFilter(terms))), terms)
+	})
+}
+
+func FuzzDecodeSweepRecords(f *testing.F) {
+	const minRecordSize = 7
+	f.Add([]byte{2, 2, 2, 1, 0, 2, 2})
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		if records, isValid := decodeSweepRecords(packed, sweepRecord{}); isValid {
+			require.LessOrEqual(t, len(records)*minRecordSize, len(packed))
+		}
+	})
+}
+
 func FuzzAddBlock(f *testing.F) {
 	f.Add(make([]byte, blockHeaderSize+eventHeaderSize))
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		decoded := &chain{byMatch: map[match][]*event{}}
+		decoded := newChain()
 		if decoded.addBlock(packed) != nil {
 			return
 		}

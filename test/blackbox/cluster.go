@@ -27,6 +27,8 @@ const (
 	retryInterval  = 100 * time.Millisecond
 )
 
+var protocolNames = [...]string{"Connect protobuf", "gRPC", "JSON over HTTP/2", "JSON over HTTP/1.1"}
+
 type registry = bcrv1connect.RegistryServiceClient
 
 // method is a method expression of registry, such as registry.GetClaim.
@@ -34,11 +36,12 @@ type method[Request, Response proto.Message] func(registry, context.Context, Req
 
 // cluster holds the clients, and records their operations. It is safe for concurrent use.
 type cluster struct {
-	replicas  []registry
+	replicas  [][len(protocolNames)]registry
 	source    bcrv1connect.SourceServiceClient
 	startTime time.Time
-	// recentIndex is the commit index of the latest successful response.
-	recentIndex atomic.Uint64
+	// recentIndex is the commit index of the latest successful response, other than of StreamSweep.
+	recentIndex  atomic.Uint64
+	lastStreamID atomic.Uint64
 
 	mutex sync.Mutex
 	// operations is in ascending order of End.
@@ -63,30 +66,43 @@ func connectCluster(genesisPath, sourceURL string) (*cluster, error) {
 	if !roots.AppendCertsFromPEM([]byte(genesis.CACertificate)) || len(genesis.Replicas) == 0 {
 		return nil, fmt.Errorf("%s lacks ca_certificate or replicas", genesisPath)
 	}
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	client := &http.Client{Transport: &http.Transport{
-		Protocols:       &protocols,
-		TLSClientConfig: &tls.Config{RootCAs: roots},
-		// Pings detect the connections that a power loss leaves open.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 4 * time.Second},
-	}}
-	c := &cluster{source: bcrv1connect.NewSourceServiceClient(client, sourceURL), startTime: time.Now()}
+	http1, http2 := newHTTPClients(roots)
+	c := &cluster{source: bcrv1connect.NewSourceServiceClient(http2, sourceURL), startTime: time.Now()}
 	for _, replica := range genesis.Replicas {
-		c.replicas = append(c.replicas, bcrv1connect.NewRegistryServiceClient(client, replica.ClientURL))
+		c.replicas = append(c.replicas, [...]registry{
+			bcrv1connect.NewRegistryServiceClient(http2, replica.ClientURL),
+			bcrv1connect.NewRegistryServiceClient(http2, replica.ClientURL, connect.WithGRPC()),
+			bcrv1connect.NewRegistryServiceClient(http2, replica.ClientURL, connect.WithProtoJSON()),
+			bcrv1connect.NewRegistryServiceClient(http1, replica.ClientURL, connect.WithProtoJSON()),
+		})
 	}
 	return c, nil
 }
 
-func (c *cluster) beginOperation(replica int, request proto.Message) *operation {
-	return &operation{Replica: replica, Start: time.Since(c.startTime), Request: message{request}}
+// newHTTPClients returns clients that drop the connections that a power loss leaves open: HTTP/1.1 by an idle
+// timeout, and HTTP/2 by pings.
+func newHTTPClients(roots *x509.CertPool) (http1, http2 *http.Client) {
+	http1 = &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     &tls.Config{RootCAs: roots},
+		MaxIdleConnsPerHost: readBackConcurrency,
+		IdleConnTimeout:     probeTimeout / 2,
+	}}
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return http1, &http.Client{Transport: &http.Transport{
+		Protocols:       &protocols,
+		TLSClientConfig: &tls.Config{RootCAs: roots},
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 4 * time.Second},
+	}}
 }
 
 func (c *cluster) endOperation(op *operation, response proto.Message, err error) {
 	if err == nil {
 		op.Response.Message = response
-		c.recentIndex.Store(op.getCommitIndex())
+		if op.StreamID == 0 {
+			c.recentIndex.Store(op.getCommitIndex())
+		}
 	} else {
 		// A server may echo the expiry of the client's own deadline, which is not its error.
 		isDeadline := connect.CodeOf(err) == connect.CodeDeadlineExceeded
@@ -102,11 +118,21 @@ func (c *cluster) endOperation(op *operation, response proto.Message, err error)
 	c.operations = append(c.operations, op)
 }
 
-// endpoint addresses requests to one replica. Its forgery is copied to their operations.
+// endpoint addresses requests to one replica over one protocol. Its forgery is copied to their operations.
 type endpoint struct {
-	cluster *cluster
-	replica int
-	forgery string
+	cluster  *cluster
+	replica  int
+	protocol int
+	forgery  string
+}
+
+func (e endpoint) getClient() registry { return e.cluster.replicas[e.replica][e.protocol] }
+
+func (e endpoint) beginOperation(request proto.Message) *operation {
+	return &operation{
+		Replica: e.replica, Protocol: e.protocol, Forgery: e.forgery,
+		Start: time.Since(e.cluster.startTime), Request: message{request},
+	}
 }
 
 func (e endpoint) withForgery(forgery string) endpoint {
@@ -118,11 +144,10 @@ func (e endpoint) withForgery(forgery string) endpoint {
 func sendOnce[Request, Response proto.Message](
 	ctx context.Context, to endpoint, call method[Request, Response], request Request,
 ) (Response, *operation) {
-	op := to.cluster.beginOperation(to.replica, request)
-	op.Forgery = to.forgery
+	op := to.beginOperation(request)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := call(to.cluster.replicas[to.replica], ctx, request)
+	response, err := call(to.getClient(), ctx, request)
 	to.cluster.endOperation(op, response, err)
 	return response, op
 }
@@ -148,43 +173,6 @@ func (c *cluster) probeReplica(ctx context.Context, replica int) {
 		sendOnce(probeContext, to, registry.GetReplicaStatus, &bcrv1.GetReplicaStatusRequest{})
 		cancel()
 	}
-}
-
-// followFeed records the feed from genesis through throughIndex or, if that is 0, until ctx ends. After
-// streamDuration or an error, it resumes at the replica that is stride further.
-func (c *cluster) followFeed(ctx context.Context, replica, stride int, throughIndex uint64) {
-	const streamDuration = 7 * time.Second
-	request := &bcrv1.StreamDecisionsRequest{ThroughCommitIndex: throughIndex}
-	retryUntil(ctx, func() bool {
-		streamContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer time.AfterFunc(streamDuration, cancel).Stop()
-		var err error
-		request, err = c.recordStream(streamContext, replica, request)
-		replica = (replica + stride) % len(c.replicas)
-		return err == nil && throughIndex != 0
-	})
-}
-
-// recordStream records each message with the request that would resume the stream just before it, and
-// returns the request that resumes after the last one.
-func (c *cluster) recordStream(
-	ctx context.Context, replica int, request *bcrv1.StreamDecisionsRequest,
-) (*bcrv1.StreamDecisionsRequest, error) {
-	stream, err := c.replicas[replica].StreamDecisions(ctx, request)
-	if err != nil {
-		return request, err
-	}
-	defer stream.Close()
-	for stream.Receive() {
-		c.endOperation(c.beginOperation(replica, request), stream.Msg(), nil)
-		if decisions := stream.Msg().GetDecisions(); len(decisions) > 0 {
-			next := proto.CloneOf(decisions[len(decisions)-1].GetCursor())
-			next.Ordinal++
-			request = &bcrv1.StreamDecisionsRequest{From: next, ThroughCommitIndex: request.GetThroughCommitIndex()}
-		}
-	}
-	return request, stream.Err()
 }
 
 // sleepFor returns false if ctx ends before duration elapses.

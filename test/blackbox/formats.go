@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -76,6 +77,25 @@ func encodeFilter(filter *bcrv1.Filter) []byte {
 		}
 	}
 	return encoded
+}
+
+// decodeFilter returns the terms of an encoded filter. It ignores a truncated clause or contract.
+func decodeFilter(encoded []byte) []term {
+	const headerSize = common.HashLength + 2 + 2
+	var terms []term
+	for len(encoded) >= headerSize {
+		topic0, mask := common.Hash(encoded), binary.BigEndian.Uint16(encoded[common.HashLength:])
+		count := binary.BigEndian.Uint16(encoded[headerSize-2:])
+		for encoded = encoded[headerSize:]; count > 0 && len(encoded) >= common.AddressLength; count-- {
+			for slot := range slotNames {
+				if mask&(1<<slot) != 0 {
+					terms = append(terms, term{common.Address(encoded), topic0, slot})
+				}
+			}
+			encoded = encoded[common.AddressLength:]
+		}
+	}
+	return terms
 }
 
 func hashBytes(parts ...[]byte) []byte {
@@ -152,6 +172,66 @@ func (c *chain) packProvenMembers(members []*event) []byte {
 		proofs = append(proofs, buildMultiproof(c.getBlock(height), indexesByHeight[height])...)
 	}
 	return append(packed, proofs...)
+}
+
+// packPositions returns the positions encoding of members.
+func packPositions(members []*event) []byte {
+	const runLength = 64
+	if len(members) == 0 {
+		return nil
+	}
+	header := binary.AppendUvarint(nil, uint64(len(members)))
+	var runs []byte
+	for run := range slices.Chunk(members, runLength) {
+		if len(runs) > 0 {
+			header = binary.BigEndian.AppendUint32(header, uint32(len(runs)))
+		}
+		var previousHeight uint64
+		for _, member := range run {
+			for _, value := range []uint64{member.height - previousHeight, uint64(member.txIndex), uint64(member.logIndex)} {
+				runs = binary.AppendUvarint(runs, value)
+			}
+			previousHeight = member.height
+		}
+	}
+	return append(header, runs...)
+}
+
+type sweepRecord struct {
+	memberCount, sequence, sealIndex, filterID uint64
+	fromHeight, throughHeight, deadlineClockMs uint64
+	subject                                    string
+}
+
+// decodeSweepRecords decodes the records that follow previous. It reports false if packed is malformed.
+func decodeSweepRecords(packed []byte, previous sweepRecord) (records []sweepRecord, isValid bool) {
+	isValid = true
+	readVarint := func() uint64 {
+		value, size := binary.Uvarint(packed)
+		packed, isValid = packed[max(size, 0):], isValid && size > 0
+		return value
+	}
+	readDelta := func(base uint64) uint64 { return base + uint64(protowire.DecodeZigZag(readVarint())) }
+	for isValid && len(packed) > 0 {
+		header := readVarint()
+		startsBatch, hasSubject := header&2 != 0, header&1 != 0
+		if startsBatch {
+			previous = sweepRecord{}
+		}
+		record := sweepRecord{
+			memberCount: header / 4, sequence: readDelta(previous.sequence), sealIndex: readDelta(previous.sealIndex),
+			filterID: readVarint(), fromHeight: readVarint(), throughHeight: readDelta(previous.throughHeight),
+			deadlineClockMs: readDelta(previous.deadlineClockMs),
+		}
+		if hasSubject {
+			if len(packed) < common.AddressLength {
+				return nil, false
+			}
+			record.subject, packed = hexutil.Encode(packed[:common.AddressLength]), packed[common.AddressLength:]
+		}
+		records, previous = append(records, record), record
+	}
+	return records, isValid
 }
 
 // encodeWord returns value as a big-endian u256.

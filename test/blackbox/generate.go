@@ -42,7 +42,7 @@ func pickElement[Element any](random *rand.Rand, elements []Element) Element {
 }
 
 func (s *scenario) pickEndpoint() endpoint {
-	return endpoint{cluster: s.cluster, replica: s.random.IntN(len(s.replicas))}
+	return endpoint{cluster: s.cluster, replica: s.random.IntN(len(s.replicas)), protocol: s.random.IntN(len(protocolNames))}
 }
 
 func (s *scenario) pickConsistency() *bcrv1.Consistency {
@@ -108,14 +108,39 @@ func (s *scenario) splitScope(scope *bcrv1.Scope) []*bcrv1.Scope {
 	return []*bcrv1.Scope{lower, upper}
 }
 
-func (s *scenario) buildAuthorization(signer account) *bcrv1.Authorization {
+func (l *load) buildAuthorization(signer account) *bcrv1.Authorization {
 	return &bcrv1.Authorization{
 		Account:       signer.address,
-		RegistryId:    s.initial.GetRegistryId(),
-		RegistryEpoch: s.initial.GetRegistryEpoch(),
+		RegistryId:    l.initial.GetRegistryId(),
+		RegistryEpoch: l.initial.GetRegistryEpoch(),
 		Salt:          hexutil.Encode(generateUniqueBytes(common.HashLength)),
-		ExpiryClockMs: s.clockMs.Load() + authorizationLifetimeMs,
+		ExpiryClockMs: l.clockMs.Load() + authorizationLifetimeMs,
 	}
+}
+
+// pickPolicy returns a policy for the filter and heights of scope, which claim just meets or just fails.
+func (s *scenario) pickPolicy(claim *bcrv1.Claim, scope *bcrv1.Scope) *bcrv1.Policy {
+	policy := &bcrv1.Policy{
+		Filter:      scope.GetFilter(),
+		FirstHeight: scope.GetFromHeight(),
+		Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: scope.GetThroughHeight()},
+		MinBond:     pickElement(s.random, []uint64{0, 0, 0, claim.GetBond(), claim.GetBond() + 1}),
+		MinWindowMs: pickElement(s.random, []uint64{0, 0, 0, claim.GetWindowMs(), claim.GetWindowMs() + 1}),
+	}
+	if s.random.IntN(3) == 0 {
+		policy.Target = &bcrv1.Policy_ThroughTimestamp{ThroughTimestamp: s.chain.timestamps[scope.GetThroughHeight()]}
+	}
+	if slices.Equal(listTerms(scope.GetFilter()), s.chain.builtinTerms) {
+		policy.Builtin, policy.Filter = builtinName, nil
+	}
+	return policy
+}
+
+// pickPosition returns the position of an event in scope, of one next to it, or of any event.
+func (s *scenario) pickPosition(scope *bcrv1.Scope) *bcrv1.Position {
+	picked := pickElement(s.random, append(s.chain.selectEvents(scope), pickElement(s.random, s.chain.events)))
+	logIndex := max(picked.logIndex+s.random.Uint32N(3), 1) - 1
+	return &bcrv1.Position{Height: picked.height, TxIndex: picked.txIndex, LogIndex: logIndex}
 }
 
 func (s *scenario) pickBond() uint64 {

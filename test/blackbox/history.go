@@ -20,6 +20,10 @@ import (
 type operation struct {
 	// Replica is the index of the replica in genesis, or sourceIndex.
 	Replica int `json:"replica"`
+	// Protocol is an index of protocolNames.
+	Protocol int `json:"protocol,omitempty"`
+	// StreamID is shared by the messages of one StreamSweep call.
+	StreamID uint64 `json:"stream_id,omitempty"`
 	// Start and End are readings of one monotonic clock.
 	Start time.Duration `json:"start_ns"`
 	End   time.Duration `json:"end_ns"`

@@ -20,6 +20,7 @@ const (
 	maxConcurrentScenarios = 1000
 	largeClaimInterval     = 5 * time.Second
 	readBackConcurrency    = 32
+	builtinName            = "never-liquidated"
 )
 
 // load is the state that the scenarios of a run share.
@@ -52,14 +53,17 @@ func runLoad(ctx context.Context, cfg config) ([]*operation, error) {
 		observers.Go(func() { l.pollClock(observerContext, replica) })
 		// Every second subscriber moves between replicas.
 		observers.Go(func() { l.followFeed(observerContext, replica, replica%2, 0) })
+		observers.Go(func() { l.followSweep(observerContext, replica, replica%2, 0) })
 	}
+	observers.Go(func() { l.sampleSweeps(observerContext, rand.New(rand.NewPCG(cfg.seed, 0))) })
 	slog.Info("load started", "duration", cfg.duration, "source_events", len(l.chain.events))
 	l.runScenarios(ctx, cfg)
 	slog.Info("load ended; reading every claim from every replica", "claims", len(l.sealed))
 	l.readBackClaims(ctx)
 	stopObservers()
 	observers.Wait()
-	l.readBackFeeds(context.WithoutCancel(ctx), cfg.drainTimeout)
+	l.readBackFeeds(context.WithoutCancel(ctx), cfg.drainTimeout, l.followSweep)
+	l.readBackFeeds(context.WithoutCancel(ctx), cfg.drainTimeout, l.followFeed)
 	return l.operations, nil
 }
 
@@ -82,19 +86,34 @@ func prepareLoad(ctx context.Context, cfg config) (*load, error) {
 		return nil, errors.New("no replica reported a checkpoint within -drain-timeout")
 	}
 	l.clockMs.Store(l.initial.GetClockMs())
-	head := l.initial.GetCheckpoint().GetHeight()
-	for height := max(head-min(head, cfg.blockCount-1), l.initial.GetSource().GetFirstHeight()); height <= head; {
+	return l, l.fetchChain(ctx, cfg.blockCount)
+}
+
+// fetchChain records the source's latest blockCount attested blocks and its filter for builtinName, and sets l.chain.
+func (l *load) fetchChain(ctx context.Context, blockCount uint64) error {
+	source, head := endpoint{cluster: l.cluster, replica: sourceIndex}, l.initial.GetCheckpoint().GetHeight()
+	for height := max(head-min(head, blockCount-1), l.initial.GetSource().GetFirstHeight()); height <= head; {
 		request := &bcrv1.GetBlocksRequest{FromHeight: height, ThroughHeight: head}
-		op := l.beginOperation(sourceIndex, request)
+		op := source.beginOperation(request)
 		response, err := l.source.GetBlocks(ctx, request)
 		if err != nil {
-			return nil, fmt.Errorf("get block %d from -source: %w", height, err)
+			return fmt.Errorf("get block %d from -source: %w", height, err)
 		}
 		l.endOperation(op, response, nil)
 		height += uint64(len(response.GetBlocks()))
 	}
+	request := &bcrv1.PrepareClaimRequest{Builtin: builtinName, Claim: &bcrv1.Claim{
+		Authorization: l.buildAuthorization(l.funded),
+		Scope:         &bcrv1.Scope{Subject: l.funded.address, FromHeight: head, ThroughHeight: head},
+	}}
+	op := source.beginOperation(request)
+	response, err := l.source.PrepareClaim(ctx, request)
+	if err != nil {
+		return fmt.Errorf("get the filter %s from -source: %w", builtinName, err)
+	}
+	l.endOperation(op, response, nil)
 	l.chain, err = decodeChain(l.operations)
-	return l, err
+	return err
 }
 
 func (l *load) getRegistry(ctx context.Context) *bcrv1.GetRegistryResponse {
@@ -137,10 +156,10 @@ func (l *load) runScenarios(ctx context.Context, cfg config) {
 func (l *load) readBackClaims(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(readBackConcurrency)
-	for _, claim := range l.sealed {
+	for i, claim := range l.sealed {
 		claimID := computeClaimID(claim)
 		for replica := range l.replicas {
-			to := endpoint{cluster: l.cluster, replica: replica}
+			to := endpoint{cluster: l.cluster, replica: replica, protocol: (i + replica) % len(protocolNames)}
 			lastPage := &bcrv1.ListMembersRequest{ClaimId: claimID, Offset: max(claim.GetMemberCount(), pageSize) - pageSize}
 			group.Go(func() error {
 				retryUntil(ctx, func() bool {
@@ -159,13 +178,13 @@ func (l *load) readBackClaims(ctx context.Context) {
 }
 
 // readBackFeeds reads each replica's whole feed, through a commit index that no recorded response exceeds.
-func (l *load) readBackFeeds(ctx context.Context, timeout time.Duration) {
+func (l *load) readBackFeeds(ctx context.Context, timeout time.Duration, follow func(context.Context, int, int, uint64)) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	finalIndex := l.getRegistry(ctx).GetCommitIndex()
 	var group sync.WaitGroup
 	for replica := range l.replicas {
-		group.Go(func() { l.followFeed(ctx, replica, 0, finalIndex) })
+		group.Go(func() { follow(ctx, replica, 0, finalIndex) })
 	}
 	group.Wait()
 }

@@ -18,6 +18,8 @@ const (
 	ruleSealDurable    rule = "P1 an acknowledged seal is in the feed at its commit index"
 	ruleClaimUnchanged rule = "P1 a claim keeps its signed digest, sequence and checkpoint"
 	ruleMembersRead    rule = "P1 the members read are the members submitted"
+	rulePositionsRead  rule = "P1 the positions read are those of the members submitted"
+	ruleAbsenceProof   rule = "P1 an absence proof has the adjacent members, and a member has none"
 	ruleReadEverywhere rule = "P1 every replica serves each acknowledged claim and its members"
 
 	ruleRefutationWins rule = "P2 an acknowledged refutation is the settlement"
@@ -39,18 +41,27 @@ const (
 	ruleMembersReal    rule = "P4 sealed members are distinct source events in scope"
 	ruleOmissionReal   rule = "P4 an omission is a source event in scope and no member"
 
-	ruleFeedsAgree     rule = "P5 each feed message has exactly the decisions from its cursor"
-	ruleFeedComplete   rule = "P5 every replica serves the whole feed at the end"
-	ruleStatusRead     rule = "P5 a status equals the replay at its commit index"
-	ruleListRead       rule = "P5 a list of claims equals the replay at its commit index"
-	ruleVerdictRead    rule = "P5 a verdict equals the replay at its commit index"
-	ruleReadCurrent    rule = "P5 a read is as recent as its consistency level requires"
-	ruleTransferStored rule = "P5 an acknowledged transfer is in the feed at its commit index"
-	ruleEvidenceStored rule = "P5 acknowledged evidence is in the feed"
-	ruleRefusalHolds   rule = "P5 a write takes effect only through an attempt that is not refused"
-	ruleValidAccepted  rule = "P5 a valid request is not refused as invalid"
-	ruleErrorDetail    rule = "P5 an error has a reason other than INTERNAL"
-	ruleAlwaysAnswered rule = "P5 a responsive replica answers every request"
+	ruleFeedsAgree      rule = "P5 each feed message has exactly the decisions from its cursor"
+	ruleFeedComplete    rule = "P5 every replica serves the whole feed at the end"
+	ruleSweepRecords    rule = "P5 sweep records are consecutive and equal the seals"
+	ruleSweepCurrent    rule = "P5 a sweep stream has sent every seal through its commit index"
+	ruleSweepStart      rule = "P5 a sweep stream from sequence 0 skips no open claim"
+	ruleSweepRefuted    rule = "P5 a sweep stream lists only refuted claims as refuted"
+	ruleSweepComplete   rule = "P5 every replica's sweep feed reaches each acknowledged claim"
+	ruleStatusRead      rule = "P5 a status equals the replay at its commit index"
+	ruleListRead        rule = "P5 a list of claims equals the replay at its commit index"
+	ruleVerdictRead     rule = "P5 a verdict equals the replay at its commit index"
+	ruleVerdictCoverage rule = "P5 a verdict's coverage is backed by the claims that it names"
+	ruleVerdictGaps     rule = "P5 a verdict's gaps equal the replay at its commit index"
+	ruleBatchOrder      rule = "P5 a batch has one verdict for each wallet, in request order"
+	ruleGapsRead        rule = "P5 the ranges of GetGaps equal the replay at its commit index"
+	ruleReadCurrent     rule = "P5 a read is as recent as its consistency level requires"
+	ruleTransferStored  rule = "P5 an acknowledged transfer is in the feed at its commit index"
+	ruleEvidenceStored  rule = "P5 acknowledged evidence is in the feed"
+	ruleRefusalHolds    rule = "P5 a write takes effect only through an attempt that is not refused"
+	ruleValidAccepted   rule = "P5 a valid request is not refused as invalid"
+	ruleErrorDetail     rule = "P5 an error has a reason other than INTERNAL"
+	ruleAlwaysAnswered  rule = "P5 a responsive replica answers every request"
 )
 
 const maxPrintedViolations = 5
@@ -70,8 +81,9 @@ func (r *report) expect(checked rule, op *operation, holds bool, format string, 
 	}
 	text := fmt.Sprintf(format, arguments...)
 	if op != nil {
-		text = fmt.Sprintf("operation %d (%s, replica index %d, %v to %v, commit index %d): %s", op.line, describeOutcome(op),
-			op.Replica, op.Start.Round(time.Millisecond), op.End.Round(time.Millisecond), op.getCommitIndex(), text)
+		text = fmt.Sprintf("operation %d (%s, replica index %d, %s, %v to %v, commit index %d): %s",
+			op.line, describeOutcome(op), op.Replica, protocolNames[op.Protocol],
+			op.Start.Round(time.Millisecond), op.End.Round(time.Millisecond), op.getCommitIndex(), text)
 	}
 	r.violations[checked] = append(r.violations[checked], text)
 	return false

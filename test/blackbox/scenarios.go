@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +17,7 @@ import (
 const (
 	maxMemberCount = 10_000
 	pageSize       = 20
+	maxBatchSize   = 1000
 )
 
 // scenarioCycle is the order in which scenarios start.
@@ -22,7 +25,7 @@ var scenarioCycle = []func(*scenario, context.Context){
 	(*scenario).runHonestClaims, (*scenario).runFalseClaim, (*scenario).runReads,
 	(*scenario).runEmptyClaims, (*scenario).runForgedClaim, (*scenario).runReads,
 	(*scenario).runOverdraft, (*scenario).runFalseClaim, (*scenario).runReads,
-	(*scenario).runWritesWithoutRetry, (*scenario).runReads,
+	(*scenario).runWritesWithoutRetry, (*scenario).runBuiltinClaims, (*scenario).runReads,
 }
 
 // sendWithDuplicates is sendWithRetry with, for a third of the requests, two concurrent duplicates.
@@ -106,6 +109,22 @@ func (s *scenario) runEmptyClaims(ctx context.Context) {
 	}
 }
 
+// runBuiltinClaims claims a wallet's history under the built-in filter, in two parts. It repeats one verdict
+// request before and after each, which a stale cache would answer wrongly.
+func (s *scenario) runBuiltinClaims(ctx context.Context) {
+	wallet := generateAddress()
+	if subject := s.pickMatch().subject; s.random.IntN(2) == 0 && canHoldSubject(firstDataSlot, subject[:]) {
+		wallet = hexutil.Encode(subject[:])
+	}
+	whole := s.buildScope(wallet, s.chain.builtinTerms...)
+	policy := s.pickPolicy(nil, whole)
+	s.readVerdict(ctx, wallet, policy)
+	for _, scope := range s.splitScope(whole) {
+		s.sealClaim(ctx, scope, s.chain.selectEvents(scope))
+		s.readVerdict(ctx, wallet, policy)
+	}
+}
+
 // runLargeClaim claims up to maxMemberCount events of a scope without a subject, and reads them all.
 func (s *scenario) runLargeClaim(ctx context.Context) {
 	terms := make([]term, 50)
@@ -119,6 +138,8 @@ func (s *scenario) runLargeClaim(ctx context.Context) {
 	}
 	if sealed := s.sealClaim(ctx, scope, s.chain.selectEvents(scope)); sealed != nil {
 		sendWithRetry(ctx, s.pickEndpoint(), registry.ListMembers, &bcrv1.ListMembersRequest{ClaimId: sealed.GetClaimId()})
+		sendWithRetry(ctx, s.pickEndpoint(), registry.GetAbsenceProof,
+			&bcrv1.GetAbsenceProofRequest{ClaimId: sealed.GetClaimId(), Position: s.pickPosition(scope)})
 	}
 }
 
@@ -254,7 +275,9 @@ func (s *scenario) runReads(ctx context.Context) {
 	}
 	claimID, scope := computeClaimID(claim), claim.GetScope()
 	sendOnce(ctx, s.pickEndpoint(), registry.GetClaim,
-		&bcrv1.GetClaimRequest{Consistency: s.pickConsistency(), ClaimId: claimID})
+		&bcrv1.GetClaimRequest{Consistency: s.pickConsistency(), ClaimId: claimID, IncludePositions: true})
+	sendOnce(ctx, s.pickEndpoint(), registry.GetAbsenceProof,
+		&bcrv1.GetAbsenceProofRequest{Consistency: s.pickConsistency(), ClaimId: claimID, Position: s.pickPosition(scope)})
 	offset := s.random.Uint32N(max(claim.GetMemberCount(), 1))
 	sendOnce(ctx, s.pickEndpoint(), registry.ListMembers,
 		&bcrv1.ListMembersRequest{Consistency: s.pickConsistency(), ClaimId: claimID, Offset: offset, Limit: pageSize})
@@ -266,15 +289,41 @@ func (s *scenario) runReads(ctx context.Context) {
 	}
 	sendOnce(ctx, s.pickEndpoint(), registry.ListClaims,
 		&bcrv1.ListClaimsRequest{Consistency: s.pickConsistency(), Subject: scope.GetSubject(), PageSize: pageSize})
-	for _, heights := range []*bcrv1.Scope{scope, s.buildScope("")} {
-		policy := &bcrv1.Policy{
-			Filter:      scope.GetFilter(),
-			FirstHeight: heights.GetFromHeight(),
-			Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: heights.GetThroughHeight()},
-			MinBond:     pickElement(s.random, []uint64{0, 0, 0, claim.GetBond(), claim.GetBond() + 1}),
-			MinWindowMs: pickElement(s.random, []uint64{0, 0, 0, claim.GetWindowMs(), claim.GetWindowMs() + 1}),
-		}
-		sendOnce(ctx, s.pickEndpoint(), registry.GetVerdict,
-			&bcrv1.GetVerdictRequest{Consistency: s.pickConsistency(), Wallet: scope.GetSubject(), Policy: policy})
+	terms := listTerms(scope.GetFilter())
+	for _, required := range []*bcrv1.Scope{scope, s.buildScope(scope.GetSubject(), terms...)} {
+		s.readVerdict(ctx, scope.GetSubject(), s.pickPolicy(claim, required))
 	}
+	s.readBatch(ctx, claim)
+}
+
+func (s *scenario) readVerdict(ctx context.Context, wallet string, policy *bcrv1.Policy) {
+	sendOnce(ctx, s.pickEndpoint(), registry.GetVerdict, &bcrv1.GetVerdictRequest{
+		Consistency: s.pickConsistency(), Wallet: wallet, Policy: policy, OmitFullGapTerms: s.random.IntN(2) == 0,
+	})
+	sendOnce(ctx, s.pickEndpoint(), registry.GetGaps,
+		&bcrv1.GetGapsRequest{Consistency: s.pickConsistency(), Wallet: wallet, Policy: policy})
+}
+
+// readBatch reads the verdicts of claim's wallet, of other claimed wallets and of unknown ones, with repeats. The
+// policy has random heights, and half of the time the terms of every picked claim about the first wallet.
+func (s *scenario) readBatch(ctx context.Context, claim *bcrv1.Claim) {
+	wallet, terms := claim.GetScope().GetSubject(), listTerms(claim.GetScope().GetFilter())
+	wallets, mergesTerms := []string{wallet, generateAddress()}, s.random.IntN(2) == 0
+	// Most batches are small, and 1 in 50 has maxBatchSize wallets.
+	for range maxBatchSize / (1 + 10*s.random.IntN(50)) {
+		other := s.pickSealedClaim().GetScope()
+		wallets = append(wallets, cmp.Or(other.GetSubject(), generateAddress()))
+		if mergesTerms && other.GetSubject() == wallet {
+			isKnown := func(item term) bool { return slices.Contains(terms, item) }
+			terms = append(terms, slices.DeleteFunc(listTerms(other.GetFilter()), isKnown)...)
+		}
+	}
+	s.random.Shuffle(len(wallets), reflect.Swapper(wallets))
+	scope := s.buildScope(wallet, terms...)
+	scope.FromHeight += s.random.Uint64N(uint64(len(s.chain.blocks)))
+	scope.ThroughHeight -= s.random.Uint64N(scope.GetThroughHeight() - scope.GetFromHeight() + 1)
+	policy := s.pickPolicy(claim, scope)
+	sendOnce(ctx, s.pickEndpoint(), registry.BatchGetVerdicts,
+		&bcrv1.BatchGetVerdictsRequest{Consistency: s.pickConsistency(), Wallets: wallets, Policy: policy})
+	s.readVerdict(ctx, wallet, policy)
 }
