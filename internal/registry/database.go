@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -74,7 +75,7 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	comparer.Name, comparer.Split = "bcr.registry.v1", splitKey
 	cacheBytes := cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	options := &pebble.Options{
-		FS:                          bufferedFS{config.FS},
+		FS:                          config.FS,
 		Comparer:                    &comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   cacheBytes,
@@ -95,6 +96,7 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	}
 	options.Experimental.EnableColumnarBlocks = func() bool { return false } // Row blocks compact faster.
 	d.guard = failstop.NewGuard(options, d.logger.With("directory", d.directory))
+	options.FS = bufferedFS{options.FS}
 	options.EnsureDefaults()
 	return options
 }
@@ -139,7 +141,7 @@ func (d *database) close() {
 	defer close(d.closed)
 	err := d.pebble.Close()
 	if d.obsolete.Load() {
-		err = errors.Join(err, d.options.FS.Unwrap().RemoveAll(d.directory))
+		err = errors.Join(err, vfs.Root(d.options.FS).RemoveAll(d.directory))
 	}
 	if err != nil && d.guard.Err() == nil {
 		d.logger.Warn("closing state database failed", "directory", d.directory, "error", err)
