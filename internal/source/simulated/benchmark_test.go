@@ -1,13 +1,16 @@
 package simulated
 
 import (
+	"os"
 	"runtime"
+	"sort"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source/prover"
 	"github.com/wuyan-lending/bcr/internal/source/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -24,17 +27,38 @@ func BenchmarkReadBlock(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(eventCount), "ns/event")
 }
 
-// BenchmarkProver runs on the small chain, in a scope with about 0.9 events a block.
-func BenchmarkProver(b *testing.B) {
-	chain, err := Open(b.TempDir(), newPresetChain(b, "small").Config(), nil, 0)
+// openBenchmarkProver opens the data directory BCR_BENCH_SOURCE, which no source may be using. Without that variable
+// it builds the small chain.
+func openBenchmarkProver(b *testing.B) (*Chain, *prover.Prover) {
+	directory := os.Getenv("BCR_BENCH_SOURCE")
+	if directory == "" {
+		directory = b.TempDir()
+		chain, err := Open(directory, newPresetChain(b, "small").Config(), nil, 0)
+		require.NoError(b, err)
+		require.NoError(b, sourcetest.Build(b, directory, chain).Close())
+	}
+	chain, err := Load(directory)
 	require.NoError(b, err)
-	built := sourcetest.Build(b, b.TempDir(), chain)
+	opened, err := sourcetest.Open(b, directory, chain)
+	require.NoError(b, err)
 	workers := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
-	measured := &prover.Prover{Blocks: chain, Headers: built.Headers, Index: built.Index, Workers: workers}
+	return chain, &prover.Prover{Blocks: chain, Headers: opened.Headers, Index: opened.Index, Workers: workers}
+}
+
+// BenchmarkProver takes a wallet whose whole history has just over 10,000 payments in the busiest token, so that they
+// are spread over as many blocks as the chain allows.
+func BenchmarkProver(b *testing.B) {
+	chain, measured := openBenchmarkProver(b)
 	filter, err := claim.NewFilter([]claim.Term{{Contract: chain.Token(0), Topic0: TransferTopic, Slot: claim.Topic1}})
 	require.NoError(b, err)
-	head := built.GetCheckpoint()
-	scope := claim.Scope{SourceID: head.SourceID, ThroughHeight: head.Height, Subject: new(chain.Wallet(3)), Filter: filter}
+	scope := claim.Scope{SourceID: measured.Headers.Source().ID, ThroughHeight: measured.Headers.NextHeight() - 1, Filter: filter}
+	walletCount := sort.Search(chain.Config().WalletCount, func(rank int) bool {
+		scope.Subject = new(chain.Wallet(rank))
+		count, err := index.CountScope(b.Context(), measured.Index, scope)
+		require.NoError(b, err)
+		return count < claim.MaxMembers
+	})
+	scope.Subject = new(chain.Wallet(max(walletCount-1, 0)))
 
 	b.Run("10000 members", func(b *testing.B) {
 		for b.Loop() {
@@ -42,11 +66,12 @@ func BenchmarkProver(b *testing.B) {
 			_, err := measured.CompleteClaim(b.Context(), &statement)
 			require.NoError(b, err)
 			b.ReportMetric(float64(statement.MemberCount), "members")
+			b.ReportMetric(float64(statement.ThroughHeight), "through-height")
 		}
 	})
 	b.Run("omission", func(b *testing.B) {
 		for b.Loop() {
-			proofs, err := measured.FindOmissions(b.Context(), scope, head.Height, nil)
+			proofs, err := measured.FindOmissions(b.Context(), scope, scope.ThroughHeight, nil)
 			require.NoError(b, err)
 			require.Len(b, proofs, 1)
 		}
