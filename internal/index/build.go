@@ -75,6 +75,10 @@ func (w *Writer) Build(ctx context.Context, throughHeight uint64, scan ScanFunc,
 	for _, gap := range gaps {
 		scanner.progress.Done -= gap.countHeights()
 	}
+	if scanner.progress.Total-scanner.progress.Done >= defaultTuning.scanHeights {
+		// An idle process would keep gigabytes of the build's garbage for minutes.
+		defer debug.FreeOSMemory()
+	}
 	for _, gap := range gaps {
 		if err := scanner.fillGap(ctx, gap); err != nil {
 			return err
