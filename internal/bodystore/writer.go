@@ -18,6 +18,9 @@ const (
 	// maxGroupBytes bounds the time that one fsync occupies the disk, and so the wait of the Raft log, which shares it.
 	// journal/bulk-refutation.md has the trade-off with throughput.
 	maxGroupBytes = 256 << 10
+	// evictionIntervalBytes bounds the bodies in the page cache. Few are read again, they would displace the header
+	// table and the state, and a write into recently freed pages costs a third of the CPU.
+	evictionIntervalBytes = 2 << 20
 	// indexFlushInterval bounds how far the cursor reverts in a crash.
 	indexFlushInterval  = 10 * time.Second
 	indexHealthInterval = 500 * time.Millisecond
@@ -115,6 +118,9 @@ func (w *writer) appendGroup(group []*pendingWrite) error {
 	}
 	if err := w.file.SyncData(); err != nil {
 		return err
+	}
+	if w.progress.End.Offset%evictionIntervalBytes < int64(len(w.buffer)) {
+		evictPages(w.file, w.progress.End.Offset/evictionIntervalBytes*evictionIntervalBytes)
 	}
 	return w.publishRecords(updates)
 }

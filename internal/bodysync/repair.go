@@ -1,6 +1,7 @@
 package bodysync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,10 @@ import (
 const (
 	fetchTimeout = 10 * time.Second
 	// repairWriteTimeout bounds how long a stalled local disk delays a read that a peer has answered.
-	repairWriteTimeout  = 250 * time.Millisecond
+	repairWriteTimeout = 250 * time.Millisecond
+	// The scrub shares the disk with the Raft log, so a body counts as one read for each scrubReadBytes or part of it.
 	scrubReadsPerSecond = 100
+	scrubReadBytes      = 64 << 10
 )
 
 var (
@@ -116,7 +119,7 @@ func (s *Syncer) handleGet(_ context.Context, _ uint64, request []byte) ([]byte,
 
 // scrubBodies reads every sealed body once, slowly, so that corruption is repaired while good copies remain.
 func (s *Syncer) scrubBodies(ctx context.Context) error {
-	limiter := rate.NewLimiter(scrubReadsPerSecond, 1)
+	limiter := rate.NewLimiter(scrubReadsPerSecond, 1+bodystore.MaxBodyBytes/scrubReadBytes)
 	cursor, err := s.config.Store.GetCursor()
 	if err != nil {
 		return err
@@ -128,11 +131,10 @@ func (s *Syncer) scrubBodies(ctx context.Context) error {
 			return err
 		}
 		for _, reference := range references {
-			if err := limiter.Wait(ctx); err != nil {
+			body, err := s.getOrRepairBody(ctx, reference)
+			lastFailure = cmp.Or(err, lastFailure)
+			if err := limiter.WaitN(ctx, 1+len(body)/scrubReadBytes); err != nil {
 				return err
-			}
-			if _, err := s.getOrRepairBody(ctx, reference); err != nil {
-				lastFailure = err
 			}
 		}
 		sequence = lastSequence
