@@ -6,3 +6,8 @@ plugins:
   - local: [go, tool, protoc-gen-connect-go]
     out: .
     opt: [module=github.com/wuyan-lending/bcr, simple]
+  # Apply decodes these for every claim. See journal/state-machine.md.
+  - local: [go, tool, protoc-gen-go-vtproto]
+    out: .
+    opt: [module=github.com/wuyan-lending/bcr, features=unmarshal_unsafe]
+    types: [bcr.internal.registry.v1.Seal]

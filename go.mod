@@ -1,6 +1,6 @@
 module github.com/wuyan-lending/bcr
 
-go 1.26.0
+go 1.26.4
 
 require (
 	connectrpc.com/connect v1.21.1
@@ -13,6 +13,7 @@ require (
 	github.com/google/renameio/v2 v2.0.2
 	github.com/hashicorp/golang-lru/v2 v2.0.7
 	github.com/klauspost/compress v1.20.5
+	github.com/planetscale/vtprotobuf v0.6.1
 	github.com/prometheus/client_golang v1.25.0
 	github.com/prysmaticlabs/gohashtree v0.0.5-beta
 	github.com/rogpeppe/go-internal v1.16.0
@@ -124,5 +125,6 @@ require (
 
 tool (
 	connectrpc.com/connect/cmd/protoc-gen-connect-go
+	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto
 	google.golang.org/protobuf/cmd/protoc-gen-go
 )

@@ -1,6 +1,6 @@
 module github.com/wuyan-lending/bcr/bench/filtermaps
 
-go 1.26.0
+go 1.26.4
 
 require (
 	github.com/ethereum/go-ethereum v1.17.10

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -116,9 +117,22 @@ func (t *transaction) finishResult(result Result, err error) (Result, error) {
 	return result, nil
 }
 
+// decodeCommand returns a command that, if it is a seal, shares the memory of encoded.
+func decodeCommand(encoded []byte) (*registrypb.Command, error) {
+	const sealTag = 1<<3 | byte(protowire.BytesType)
+	if field, isSeal := bytes.CutPrefix(encoded, []byte{sealTag}); isSeal {
+		if content, size := protowire.ConsumeBytes(field); size == len(field) {
+			seal := new(registrypb.Seal)
+			return &registrypb.Command{Kind: &registrypb.Command_Seal{Seal: seal}}, seal.UnmarshalVTUnsafe(content)
+		}
+	}
+	command := new(registrypb.Command)
+	return command, proto.Unmarshal(encoded, command)
+}
+
 func (t *transaction) applyCommand(entry *statemachine.Entry) (Result, error) {
-	var command registrypb.Command
-	if err := proto.Unmarshal(entry.Command, &command); err != nil {
+	command, err := decodeCommand(entry.Command)
+	if err != nil {
 		return Result{}, apierror.New(apierror.InvalidArgument, "command of %d bytes is malformed", len(entry.Command))
 	}
 	switch kind := command.GetKind().(type) {

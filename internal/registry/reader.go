@@ -12,6 +12,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
 // tableReader is the part of pebble.Reader that reader uses.
@@ -60,8 +61,15 @@ func (r *reader) requireMessage(key []byte, message proto.Message) error {
 	return err
 }
 
-func (r *reader) decodeValue(key, value []byte, message proto.Message) error {
-	if err := proto.Unmarshal(value, message); err != nil {
+// decodeValue replaces the content of message. A Claim then shares the memory of value.
+func (r *reader) decodeValue(key, value []byte, message proto.Message) (err error) {
+	if record, isClaim := message.(*registrypb.Claim); isClaim {
+		*record = registrypb.Claim{}
+		err = record.UnmarshalVTUnsafe(value)
+	} else {
+		err = proto.Unmarshal(value, message)
+	}
+	if err != nil {
 		return r.database.failCorrupt("value of key %x: %v", key, err)
 	}
 	return nil
@@ -95,6 +103,8 @@ type tableCursor struct {
 	table       table
 	iterator    *pebble.Iterator
 	lookupCount int
+	// lastTarget is that of the previous seek. No key lies between it and the iterator.
+	lastTarget []byte
 }
 
 // seek returns the first key at or after target and its value, or nil. Both are valid until the next seek.
@@ -105,11 +115,25 @@ func (c *tableCursor) seek(target []byte) (key, value []byte, err error) {
 			return nil, nil, c.reader.database.fail(err)
 		}
 	}
-	if !c.iterator.SeekGE(target) {
+	if !c.moveIterator(target) {
 		return nil, nil, c.reader.database.fail(c.iterator.Error())
 	}
 	value, err = c.iterator.ValueAndErr()
 	return c.iterator.Key(), value, c.reader.database.fail(err)
+}
+
+// moveIterator is SeekGE, which searches every level, unless the result is the current key or the next.
+func (c *tableCursor) moveIterator(target []byte) (isValid bool) {
+	isAscending := c.lastTarget != nil && bytes.Compare(c.lastTarget, target) <= 0
+	c.lastTarget = append(c.lastTarget[:0], target...)
+	isBeforeTarget := func() bool { return c.iterator.Valid() && bytes.Compare(c.iterator.Key(), target) < 0 }
+	if isAscending && isBeforeTarget() {
+		c.iterator.Next()
+	}
+	if isAscending && !isBeforeTarget() {
+		return c.iterator.Valid()
+	}
+	return c.iterator.SeekGE(target)
 }
 
 // getMessage decodes the value that is keyed by number into message, and reports whether it exists.
@@ -123,7 +147,7 @@ func (c *tableCursor) getMessage(number uint64, message proto.Message) (bool, er
 	if err != nil || !bytes.Equal(key, target) {
 		return false, err
 	}
-	return true, c.reader.decodeValue(key, value, message)
+	return true, c.reader.decodeValue(key, bytes.Clone(value), message)
 }
 
 func (c *tableCursor) close() {
