@@ -66,19 +66,20 @@ func Listen(config Config) (net.Listener, error) {
 	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}), nil
 }
 
+// allowAllOrigins lets every origin call handler, because no request is authorized by a cookie.
+func allowAllOrigins(handler http.Handler) http.Handler {
+	options := cors.Options{AllowedHeaders: []string{"*"}, ExposedHeaders: []string{"*"}, MaxAge: int(preflightMaxAge.Seconds())}
+	return cors.New(options).Handler(handler)
+}
+
 // Serve serves HTTP/1.1 and HTTP/2 until ctx ends, and then gives active requests drainTimeout to finish.
-// Every origin may call the handler, because no request is authorized by a cookie.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: cors.New(cors.Options{
-			AllowedHeaders: []string{"*"},
-			ExposedHeaders: []string{"*"},
-			MaxAge:         int(preflightMaxAge.Seconds()),
-		}).Handler(handler),
+		Handler:   allowAllOrigins(handler),
 		Protocols: &protocols,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxConcurrentStreams,

@@ -11,6 +11,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/provision"
 	"github.com/wuyan-lending/bcr/internal/wait"
 	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // statePollInterval is the wait for a state that is being rebuilt.
@@ -50,7 +51,9 @@ func (n *node) serve(ctx context.Context) error {
 		background.Go(func() { run(backgroundCtx) })
 	}
 	var listener sync.WaitGroup
-	listener.Go(func() { failures <- httpserver.Serve(listenerCtx, n.listener, n.newHandler()) })
+	listener.Go(func() {
+		failures <- httpserver.ServeWithDirectPath(listenerCtx, n.listener, n.newHandler(), bcrv1connect.RegistryServiceGetVerdictProcedure)
+	})
 	n.config.Logger.Info("listening", "clients", n.listener.Addr().String(), "peers", n.identity.PeerAddress)
 
 	var err error
