@@ -215,6 +215,7 @@ func (s *Store) publishView(view *View) {
 	s.highestIndex.Store(max(s.highestIndex.Load(), view.CommitIndex()))
 	if previous != nil {
 		close(previous.superseded)
+		previous.discardIdleReaders() // They would pin obsolete files for as long as the view is pinned.
 	}
 	if s.database != nil {
 		previous.Release()

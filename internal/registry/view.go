@@ -14,14 +14,17 @@ type View struct {
 	reader
 	references atomic.Int64
 	superseded chan struct{}
+	// idleReaders holds closed readers for reuse, with their files still open.
+	idleReaders chan *WalletReader
 }
 
 // newView returns a view of what db has committed, with one reference. The caller is the writer.
 func newView(db *database, committed state) *View {
 	db.references.Add(1)
 	view := &View{
-		reader:     reader{state: committed, database: db, tables: db.pebble.NewSnapshot()},
-		superseded: make(chan struct{}),
+		reader:      reader{state: committed, database: db, tables: db.pebble.NewSnapshot()},
+		superseded:  make(chan struct{}),
+		idleReaders: make(chan *WalletReader, maxIdleReaders),
 	}
 	view.references.Store(1)
 	return view
@@ -40,6 +43,7 @@ func (v *View) tryAcquire() bool {
 // Release ends the caller's use of v. The methods that cannot return an error stay usable.
 func (v *View) Release() {
 	if v.references.Add(-1) == 0 {
+		v.discardIdleReaders()
 		_ = v.tables.Close() // Closing a snapshot cannot fail.
 		v.database.release()
 	}
