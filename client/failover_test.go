@@ -39,6 +39,13 @@ func (*fakeReplica) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bc
 	return &bcrv1.GetRegistryResponse{RegistryId: common.Hash{1}.Hex(), RegistryEpoch: 1}, nil
 }
 
+func (*fakeReplica) GetVerdict(_ context.Context, request *bcrv1.GetVerdictRequest) (*bcrv1.GetVerdictResponse, error) {
+	if request.GetWallet() == "" {
+		return nil, newError(apierror.InvalidArgument)
+	}
+	return &bcrv1.GetVerdictResponse{Verdict: &bcrv1.Verdict{Wallet: request.GetWallet()}}, nil
+}
+
 // StreamDecisions sends one of the three decisions of commit index 5, and fails.
 func (*fakeReplica) StreamDecisions(_ context.Context, request *bcrv1.StreamDecisionsRequest, stream *connect.ServerStream[bcrv1.StreamDecisionsResponse]) error {
 	cursor := &bcrv1.Cursor{CommitIndex: 5, Ordinal: request.GetFrom().GetOrdinal()}
@@ -128,6 +135,20 @@ func TestClientLeavesASilentReplica(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, []string{silentURL, healthyURL, healthyURL}, attemptURLs)
+}
+
+func TestVerdictReadLeavesASilentReplica(t *testing.T) {
+	silentURL := startServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+	registry := newClient(t, client.Config{ReplicaURLs: []string{silentURL, startReplica(t, &fakeReplica{})}, AttemptTimeout: 100 * time.Millisecond})
+	response, err := registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{Wallet: "0x01"})
+	require.NoError(t, err)
+	require.Equal(t, "0x01", response.GetVerdict().GetWallet())
+}
+
+func TestVerdictReadReturnsTheReasonOfARefusal(t *testing.T) {
+	registry := newClient(t, client.Config{ReplicaURLs: []string{startReplica(t, &fakeReplica{})}})
+	_, err := registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
+	require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
 }
 
 func TestAccountResendsOneRequestPastTheRetryTimeout(t *testing.T) {

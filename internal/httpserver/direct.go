@@ -81,6 +81,9 @@ func (c *directConnection) serveRequest(handler http.Handler, request *http.Requ
 	return c.output.Flush()
 }
 
+// SetReadDeadline ignores a handler's deadline for the body, which has been read.
+func (*directConnection) SetReadDeadline(time.Time) error { return nil }
+
 // Header implements http.ResponseWriter.
 func (c *directConnection) Header() http.Header { return c.header }
 

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"context"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
@@ -11,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/upload"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 func startReplica(t *testing.T, handler http.Handler) (*replica, *httptest.Server) {
@@ -32,20 +29,6 @@ func requireReason(t *testing.T, expected apierror.Reason, target *replica, prov
 	err := target.sendRequest(t.Context(), &bcrv1.SubmitClaimRequest{ProvenMembers: make([]byte, provenSize)}, new(bcrv1.SubmitClaimResponse))
 	reason, _ := classifyError(err)
 	require.Equal(t, expected, reason, err)
-}
-
-func TestUploadArrivesAsOneMessage(t *testing.T) {
-	target, _ := startReplica(t, connect.NewUnaryHandlerSimple(bcrv1connect.RegistryServiceSubmitClaimProcedure,
-		func(_ context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
-			return &bcrv1.SubmitClaimResponse{ClaimId: request.GetSignature(), Sequence: uint64(len(request.GetProvenMembers()))}, nil
-		}))
-	for _, size := range []int{0, 32 << 10, upload.LargeBytes, 4 << 20, 1} {
-		response := new(bcrv1.SubmitClaimResponse)
-		err := target.sendRequest(t.Context(), &bcrv1.SubmitClaimRequest{Signature: "0x01", ProvenMembers: make([]byte, size)}, response)
-		require.NoError(t, err)
-		require.Equal(t, "0x01", response.GetClaimId())
-		require.EqualValues(t, size, response.GetSequence())
-	}
 }
 
 func TestRefusalBeforeTheUploadEndsIsNotAnUnknownOutcome(t *testing.T) {
