@@ -35,13 +35,13 @@ func (b *candidateBatch) add(lookup *recordLookup, keyID uint64) {
 	b.length++
 }
 
-// probeFilter adds those of the keys [firstKey, endKey) of the plan of lookup that pass the record's key filter.
-func (b *candidateBatch) probeFilter(target *segment, lookup *recordLookup, firstKey, endKey int) {
+// probeFilter adds those of the keys [firstKey, endKey) of plan that pass the key filter of lookup.
+func (b *candidateBatch) probeFilter(target *segment, lookup *recordLookup, plan *queryPlan, firstKey, endKey int) {
 	if hasVectors {
-		probeFilterVector(b, target, lookup, firstKey, endKey)
+		probeFilterVector(b, target, lookup, plan, firstKey, endKey)
 		return
 	}
-	plan, filter, shift := lookup.plan, target.data[lookup.filterStart/8:], lookup.filterStart%8
+	filter, shift := target.data[lookup.filterStart/8:], lookup.filterStart%8
 	for i := firstKey; i < endKey; i++ {
 		position := 64 * selectFilterWord(plan.keyHashes[i], lookup.filterWordCount)
 		if plan.keyMasks[i]&^(filter.loadBits(position)>>shift|filter.loadBits(position+8)<<(8-shift)) == 0 {
@@ -50,9 +50,9 @@ func (b *candidateBatch) probeFilter(target *segment, lookup *recordLookup, firs
 	}
 }
 
-// scanOnlyGroup adds the keys of the plan of lookup that its record has. The record has one group.
-func (b *candidateBatch) scanOnlyGroup(reader *segmentReader, lookup *recordLookup) {
-	plan, data := lookup.plan, reader.data
+// scanOnlyGroup adds the keys of plan that the record of lookup has. The record has one group.
+func (b *candidateBatch) scanOnlyGroup(reader *segmentReader, lookup *recordLookup, plan *queryPlan) {
+	data := reader.data
 	keyID, _ := reader.readTableEntry(lookup.tableStart, 0)
 	group := reader.openGroup(lookup.groupsStart, lookup.listCount)
 	for i := range group.length {
@@ -84,9 +84,9 @@ func (b *candidateBatch) findGroups(target *segment, prefetches *prefetchQueue) 
 	for i, position := range b.positions[:b.length] {
 		firstKeyID, groupOffset := target.readTableEntry(position, b.offsetWidths[i])
 		b.firstKeyIDs[i], b.positions[i] = firstKeyID, b.groupsStarts[i]+groupOffset
-		prefetches.addRange(b.positions[i], cacheLineBits-1)
+		prefetches.add(b.positions[i])
 	}
-	prefetches.flush(target)
+	prefetches.flush(target, 2*cacheLineSize)
 }
 
 // flushCandidates appends to s.lists the list of each candidate that its record has, and empties the batch.
@@ -95,7 +95,7 @@ func (s *searcher) flushCandidates() {
 	if batch.length == 0 {
 		return
 	}
-	s.prefetches.flush(s.segment)
+	s.prefetches.flush(s.segment, 1)
 	batch.findGroups(s.segment, &s.prefetches)
 	if hasVectors {
 		findListsVector(batch, s.segment)

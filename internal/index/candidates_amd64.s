@@ -35,17 +35,17 @@ next:
 #define APPEND(z, array)             VMOVDQU64 z, array(DI)(CX*8)
 #define APPEND_FIELD(field, array)   VPBROADCASTQ field(DX), Z0; APPEND(Z0, array)
 
-// func probeFilterVector(batch *candidateBatch, target *segment, lookup *recordLookup, firstKey, endKey int)
-TEXT ·probeFilterVector(SB), NOSPLIT, $0-40
+// func probeFilterVector(batch *candidateBatch, target *segment, lookup *recordLookup, plan *queryPlan, firstKey, endKey int)
+TEXT ·probeFilterVector(SB), NOSPLIT, $0-48
 #define WORD_COUNT  Z16
 #define SHIFT       Z17
 #define UPPER_SHIFT Z18
 	MOVQ         batch+0(FP), DI
 	MOVQ         target+8(FP), SI
 	MOVQ         lookup+16(FP), DX
-	MOVQ         firstKey+24(FP), BX
+	MOVQ         firstKey+32(FP), BX
 	MOVQ         candidateBatch_length(DI), CX
-	MOVQ         recordLookup_plan(DX), AX
+	MOVQ         plan+24(FP), AX
 	MOVQ         queryPlan_keyIDs(AX), R8
 	MOVQ         queryPlan_keyHashes(AX), R9
 	MOVQ         queryPlan_keyMasks(AX), R10
@@ -65,7 +65,7 @@ TEXT ·probeFilterVector(SB), NOSPLIT, $0-40
 
 probe:
 	// Z31 = 8 * (hash * WORD_COUNT >> 64)
-	MASK_LANES(endKey+32(FP), K1)
+	MASK_LANES(endKey+40(FP), K1)
 	VMOVDQU64.Z (R9)(BX*8), K1, Z0
 	VPSRLQ      $32, Z0, Z1
 	VPMULUDQ    WORD_COUNT, Z0, Z0
@@ -103,7 +103,7 @@ probe:
 
 advance:
 	ADDQ $8, BX
-	CMPQ BX, endKey+32(FP)
+	CMPQ BX, endKey+40(FP)
 	JLT  probe
 	MOVQ CX, candidateBatch_length(DI)
 	VZEROUPPER

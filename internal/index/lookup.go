@@ -1,54 +1,55 @@
 package index
 
-import (
-	"slices"
+import "slices"
 
-	"github.com/ethereum/go-ethereum/common"
-)
-
-// Sizes in bits of prefetches.
+// Sizes in bytes of prefetches.
 const (
 	// prefetchedRecordSize covers the entries of a record with one group, or a small key filter.
-	prefetchedRecordSize = cacheLineBits
+	prefetchedRecordSize = 2 * cacheLineSize
 	// prefetchedTableSize, for each candidate, is the size up to which a skip table is prefetched whole.
-	prefetchedTableSize = 4 * cacheLineBits
+	prefetchedTableSize = 4 * cacheLineSize
 )
 
-// recordLookup is the search for the keys of plan in the record of owner.
+// recordLookup is the search for the keys of a query in the record of its owner.
 type recordLookup struct {
 	record
 	queryIndex int
-	owner      hashedAddress
-	plan       *queryPlan
 	table      partition
-	offset     uint64
+	homeSlot   uint64
+	// offset is the byte offset of the record.
+	offset uint64
 }
 
-func (s *searcher) addLookup(queryIndex int, owner *common.Address, plan *queryPlan) {
+func (s *searcher) addLookup(queryIndex int) {
 	s.lookups = slices.Grow(s.lookups, 1)[:len(s.lookups)+1]
-	lookup := &s.lookups[len(s.lookups)-1]
-	lookup.queryIndex, lookup.owner, lookup.plan = queryIndex, newHashedAddress(owner), plan
-	s.prefetches.add(s.locatePartitionEntry(lookup.owner.hash) * 8)
+	s.lookups[len(s.lookups)-1].queryIndex = queryIndex
+}
+
+func (s *searcher) getLookupPlan(lookup *recordLookup) *queryPlan {
+	return s.plans[s.queries[lookup.queryIndex].filterIndex]
 }
 
 // runLookups appends to s.lists every list that the lookups find. Each step prefetches what the next one reads.
 func (s *searcher) runLookups() {
 	for _, runStep := range [...]func(*searcher){
-		(*searcher).readPartitions, (*searcher).findRecords, (*searcher).openRecords, (*searcher).findLists,
+		(*searcher).findHomeSlots, (*searcher).findRecords, (*searcher).openRecords, (*searcher).findLists,
 	} {
-		if s.prefetches.flush(s.segment); s.err == nil {
+		if len(s.lookups) > 0 && s.err == nil {
 			runStep(s)
 		}
 	}
 }
 
-func (s *searcher) readPartitions() {
-	for i := range s.lookups {
+func (s *searcher) findHomeSlots() {
+	partitions := s.readPartitionTable()
+	for i := 0; i < len(s.lookups) && s.err == nil; i++ {
 		lookup := &s.lookups[i]
-		lookup.table = s.readPartition(lookup.owner.hash)
-		homeSlot := selectHomeSlot(lookup.owner.hash, s.partitionBits, lookup.table.homeSlotCount)
-		s.prefetches.addRange((lookup.table.offset+homeSlot*slotSize)*8, nearSlotCount*slotSize*8-1)
+		hash := s.queries[lookup.queryIndex].ownerHash
+		table := partitions.getEntry(selectPartition(hash, s.partitionBits))
+		lookup.table, lookup.homeSlot = table, min(selectHomeSlot(hash, s.partitionBits, table.homeSlotCount), table.slotCount)
+		s.prefetches.add((table.offset + lookup.homeSlot*slotSize) * 8)
 	}
+	s.prefetches.flush(s.segment, nearSlotCount*slotSize)
 }
 
 // findRecords drops the lookups whose owner has no record.
@@ -56,14 +57,15 @@ func (s *searcher) findRecords() {
 	foundCount := 0
 	for i := range s.lookups {
 		lookup := &s.lookups[i]
-		if offset, ok := s.findRecord(lookup.table, lookup.owner); ok {
-			s.prefetches.addRange(offset*8, prefetchedRecordSize)
-			found := &s.lookups[foundCount]
-			found.queryIndex, found.plan, found.offset = lookup.queryIndex, lookup.plan, offset
+		target := &s.queries[lookup.queryIndex]
+		if offset, ok := s.findRecord(lookup.table, lookup.homeSlot, hashedAddress{target.ownerHash, &target.owner}); ok {
+			s.prefetches.add(offset * 8)
+			s.lookups[foundCount].queryIndex, s.lookups[foundCount].offset = lookup.queryIndex, offset
 			foundCount++
 		}
 	}
 	s.lookups = s.lookups[:foundCount]
+	s.prefetches.flush(s.segment, prefetchedRecordSize)
 }
 
 func (s *searcher) openRecords() {
@@ -73,11 +75,12 @@ func (s *searcher) openRecords() {
 			s.prefetchFilter(lookup)
 		}
 	}
+	s.prefetches.flush(s.segment, 1)
 }
 
 // prefetchFilter prefetches the whole key filter or the word of each key, whichever is fewer cache lines.
 func (s *searcher) prefetchFilter(lookup *recordLookup) {
-	switch hashes := lookup.plan.keyHashes; {
+	switch hashes := s.getLookupPlan(lookup).keyHashes; {
 	case 64*lookup.filterWordCount <= uint64(len(hashes))*cacheLineBits:
 		s.prefetches.addRange(lookup.filterStart, 64*lookup.filterWordCount)
 	case hasVectors:
@@ -92,17 +95,18 @@ func (s *searcher) prefetchFilter(lookup *recordLookup) {
 func (s *searcher) findLists() {
 	for i := range s.lookups {
 		lookup := &s.lookups[i]
+		plan := s.getLookupPlan(lookup)
 		if lookup.filterWordCount == 0 {
 			s.reserveCandidates()
-			s.candidates.scanOnlyGroup(&s.segmentReader, lookup)
+			s.candidates.scanOnlyGroup(&s.segmentReader, lookup, plan)
 			continue
 		}
-		for firstKey, keyCount := 0, len(lookup.plan.keyIDs); firstKey < keyCount; firstKey += maxProbedKeys {
+		for firstKey, keyCount := 0, len(plan.keyIDs); firstKey < keyCount; firstKey += maxProbedKeys {
 			s.reserveCandidates()
 			previousLength := s.candidates.length
-			s.candidates.probeFilter(s.segment, lookup, firstKey, min(firstKey+maxProbedKeys, keyCount))
+			s.candidates.probeFilter(s.segment, lookup, plan, firstKey, min(firstKey+maxProbedKeys, keyCount))
 			tableSize := lookup.groupsStart - lookup.tableStart
-			if tableSize <= uint64(s.candidates.length-previousLength)*prefetchedTableSize {
+			if tableSize <= uint64(s.candidates.length-previousLength)*prefetchedTableSize*8 {
 				s.prefetches.addRange(lookup.tableStart, tableSize)
 			}
 		}

@@ -237,7 +237,11 @@ func (w *mergeWorker) mergePartition(partitionIndex uint64) error {
 func (w *mergeWorker) collectRecords(inputIndex int, partitionIndex uint64) error {
 	reader := &w.readers[inputIndex]
 	firstHash := partitionIndex << (64 - w.encoder.partitionBits)
-	table := reader.readPartition(firstHash)
+	partitions := reader.readPartitionTable()
+	if reader.err != nil {
+		return reader.err
+	}
+	table := partitions.getEntry(selectPartition(firstHash, reader.partitionBits))
 	slotIndex := selectHomeSlot(firstHash, reader.partitionBits, table.homeSlotCount)
 	for ; slotIndex < table.slotCount && reader.err == nil; slotIndex++ {
 		current := reader.readSlot(table, slotIndex)

@@ -70,9 +70,11 @@ func (s *slot) recordOffset() uint64 {
 }
 func (s *slot) isEmpty() bool { return s.recordOffset() == math.MaxUint64 }
 
-// hasAddress compares in two parts, because the compiler inlines only comparisons of up to 16 bytes.
+// hasAddress compares words, because the compiler copies arrays before it compares them.
 func (s *slot) hasAddress(address *common.Address) bool {
-	return [16]byte(s[4:]) == [16]byte(address[4:]) && [4]byte(s[:]) == [4]byte(address[:])
+	order := binary.LittleEndian
+	return order.Uint64(s[:]) == order.Uint64(address[:]) && order.Uint64(s[8:]) == order.Uint64(address[8:]) &&
+		order.Uint32(s[16:]) == order.Uint32(address[16:])
 }
 
 // partition is one entry of the partition table.
@@ -94,15 +96,18 @@ func (p partition) locateRecord(occupied *slot) uint64 {
 	return p.offset + p.slotCount*slotSize + occupied.recordOffset()
 }
 
-func (s *segment) locatePartitionEntry(hash uint64) uint64 {
-	return s.PartitionsOffset + selectPartition(hash, s.partitionBits)*partitionEntrySize
+// partitionTable is the verified partition table of a segment.
+type partitionTable []byte
+
+// readPartitionTable returns a table that is valid only if r.err is nil.
+func (r *segmentReader) readPartitionTable() partitionTable {
+	return r.readBytes(r.PartitionsOffset, partitionEntrySize<<r.partitionBits)
 }
 
-// readPartition returns the partition of an address hash.
-func (r *segmentReader) readPartition(hash uint64) partition {
-	entry := r.readBytes(r.locatePartitionEntry(hash), partitionEntrySize)
+func (t partitionTable) getEntry(partitionIndex uint64) partition {
+	entry := (*[partitionEntrySize]byte)(t[partitionIndex*partitionEntrySize:])
 	return partition{
-		offset:        binary.LittleEndian.Uint64(entry),
+		offset:        binary.LittleEndian.Uint64(entry[:]),
 		homeSlotCount: uint64(binary.LittleEndian.Uint32(entry[8:])),
 		slotCount:     uint64(binary.LittleEndian.Uint32(entry[12:])),
 	}
@@ -116,10 +121,10 @@ func (r *segmentReader) readSlot(table partition, slotIndex uint64) *slot {
 	return (*slot)(r.readBytes(table.offset+slotIndex*slotSize, slotSize))
 }
 
-// findRecord returns the byte offset of the record of owner in its partition, if it has one.
-func (r *segmentReader) findRecord(table partition, owner hashedAddress) (offset uint64, ok bool) {
+// findRecord returns the byte offset of the record of owner in its partition, if it has one. home is its home
+// slot, or table.slotCount if that is lower.
+func (r *segmentReader) findRecord(table partition, home uint64, owner hashedAddress) (offset uint64, ok bool) {
 	// Comparing the nearest slots for equality is cheaper than hashing them for their order.
-	home := min(selectHomeSlot(owner.hash, r.partitionBits, table.homeSlotCount), table.slotCount)
 	end := min(home+nearSlotCount, table.slotCount)
 	probed := (*slot)(zeroEntry[:])
 	for near := r.readBytes(table.offset+home*slotSize, (end-home)*slotSize); len(near) >= slotSize; near = near[slotSize:] {

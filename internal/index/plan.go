@@ -57,7 +57,7 @@ type planCache [planCacheSets][planCacheWays]atomic.Pointer[queryPlan]
 
 func (r *segmentReader) getPlan(filter *claim.Filter) *queryPlan {
 	filterHash := filter.Hash()
-	set := &r.plans[binary.LittleEndian.Uint64(filterHash[:])%planCacheSets]
+	set := &r.planCache[binary.LittleEndian.Uint64(filterHash[:])%planCacheSets]
 	way := 0
 	for ; way < planCacheWays; way++ {
 		plan := set[way].Load()
@@ -80,9 +80,9 @@ func (r *segmentReader) getPlan(filter *claim.Filter) *queryPlan {
 
 func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
 	var keyIDs []uint64
+	var lists []selectedList
 	contracts := searcherPool.Get().(*searcher)
 	defer searcherPool.Put(contracts)
-	contracts.begin(r.segment)
 	for _, group := range filter.Groups() {
 		prefix := newListKey(&group.Topic0, &group.Contract)
 		for keyID := r.searchKeys(&prefix); keyID < r.KeyCount; keyID++ {
@@ -95,12 +95,13 @@ func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
 			case filter.HasSlots():
 				keyIDs = append(keyIDs, keyID)
 			default:
-				contracts.addLookup(0, key.contract(), newQueryPlan(keyID))
+				var err error
+				lists, err = contracts.appendOwnList(lists, r.segment, key.contract(), keyID)
+				r.err = cmp.Or(r.err, err)
 			}
 		}
 	}
-	contracts.runLookups()
 	plan := newQueryPlan(keyIDs...)
-	plan.filterHash, plan.lists, r.err = filter.Hash(), slices.Clone(contracts.lists), cmp.Or(r.err, contracts.err)
+	plan.filterHash, plan.lists = filter.Hash(), lists
 	return plan
 }

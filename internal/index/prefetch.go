@@ -1,6 +1,9 @@
 package index
 
-const cacheLineBits = 512
+const (
+	cacheLineSize = 64
+	cacheLineBits = 8 * cacheLineSize
+)
 
 // prefetchQueue collects bit positions of a segment, to prefetch them in one tight loop. A prefetch that misses the TLB
 // retires only after its page walk, so only prefetches that are a few instructions apart overlap.
@@ -18,10 +21,11 @@ func (q *prefetchQueue) addRange(position, size uint64) {
 	*q = append(queue, position+size)
 }
 
-// flush starts to load the queued lines of target. Nothing is read, so they need no checksum.
-func (q *prefetchQueue) flush(target *segment) {
+// flush starts to load a line for every cacheLineSize of size bytes from each queued position. Nothing is read, so
+// the lines need no checksum.
+func (q *prefetchQueue) flush(target *segment, size uint64) {
 	if len(*q) > 0 {
-		prefetchBits(target.data, *q)
+		prefetchBits(target, *q, size)
 		*q = (*q)[:0]
 	}
 }

@@ -2,7 +2,8 @@
 
 package index
 
-// prefetchBits starts to load the cache line of each bit position of data. It needs at least one, and never faults.
+// prefetchBits implements prefetchQueue.flush for at least one position. It also prefetches their bits of
+// target.verifiedPages, and never faults.
 //
 //go:noescape
-func prefetchBits(data bitString, positions []uint64)
+func prefetchBits(target *segment, positions []uint64, size uint64)

@@ -1,18 +1,37 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
-// func prefetchBits(data bitString, positions []uint64)
-TEXT ·prefetchBits(SB), NOSPLIT, $0-48
-	MOVQ data_base+0(FP), SI
-	MOVQ positions_base+24(FP), DI
-	MOVQ positions_len+32(FP), CX
+// func prefetchBits(target *segment, positions []uint64, size uint64)
+TEXT ·prefetchBits(SB), NOSPLIT, $0-40
+	MOVQ target+0(FP), DX
+	MOVQ segment_data(DX), SI
+	MOVQ segment_verifiedPages(DX), R8
+	MOVQ positions_base+8(FP), DI
+	MOVQ positions_len+16(FP), CX
+	MOVQ size+32(FP), DX
 
-next:
-	MOVQ       (DI), AX
+nextLine:
+	XORL BX, BX
+
+prefetchData:
+	MOVQ       (DI)(BX*8), AX
 	SHRQ       $3, AX
 	PREFETCHT0 (SI)(AX*1)
-	ADDQ       $8, DI
-	DECQ       CX
-	JNZ        next
+	INCQ       BX
+	CMPQ       BX, CX
+	JLT        prefetchData
+	ADDQ       $const_cacheLineSize, SI
+	SUBQ       $const_cacheLineSize, DX
+	JGT        nextLine
+	XORL       BX, BX
+
+prefetchPageBit:
+	MOVQ       (DI)(BX*8), AX
+	SHRQ       $(const_pageBitsLog2+3), AX
+	PREFETCHT0 (R8)(AX*1)
+	INCQ       BX
+	CMPQ       BX, CX
+	JLT        prefetchPageBit
 	RET

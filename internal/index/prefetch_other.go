@@ -5,10 +5,12 @@ package index
 import "runtime"
 
 // prefetchBits uses independent loads, since Go has no prefetch instruction.
-func prefetchBits(data bitString, positions []uint64) {
+func prefetchBits(target *segment, positions []uint64, size uint64) {
 	var loaded uint64
 	for _, position := range positions {
-		loaded |= data.loadBits(position)
+		for distance := uint64(0); distance < size; distance += cacheLineSize {
+			loaded |= target.data.loadBits(position + 8*distance)
+		}
 	}
 	runtime.KeepAlive(loaded)
 }

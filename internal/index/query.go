@@ -1,9 +1,11 @@
 package index
 
 import (
+	"slices"
 	"sync"
 
-	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/claim"
 )
 
@@ -13,23 +15,35 @@ const (
 	maxStageTerms  = 2048
 )
 
-// searcher runs a few queries together on one segment at a time. It belongs to one goroutine.
+// searcher runs a stage of queries together, on one segment at a time. It belongs to one goroutine.
 //
 // A query is a chain of dependent loads, most of which miss the cache: slot, record header, key filter, skip table,
-// group, rank sample, buckets. So the searcher takes all its queries through one step before it starts the next, and
-// the misses of a step overlap.
+// group, rank sample, buckets, low bits. So the searcher takes all its queries through one step before it starts the
+// next, and the misses of a step overlap.
 type searcher struct {
-	// The batches come first, which aligns their arrays for vector loads.
+	// The batches come first and are padded, which aligns their arrays for vector loads.
 	candidates candidateBatch
-	_          [56]byte
+	_          [laneCount - 1]uint64
 	ranks      rankBatch
+
 	segmentReader
 	prefetches prefetchQueue
-	lookups    []recordLookup
-	lists      []selectedList
+	queries    [maxStageScopes]query
+	// filters has the distinct filters of the queries, and plans their plans in the segment, or nil until one is needed.
+	filters []*claim.Filter
+	plans   []*queryPlan
+	lookups []recordLookup
+	lists   []selectedList
 	// limits has the half-open range of height offsets of query i at 2i and 2i+1. rankSums has the number of the
 	// query's events below each limit.
 	limits, rankSums [2 * maxStageScopes]uint64
+}
+
+// query is the part of the search for a scope that is the same in every segment.
+type query struct {
+	owner       common.Address
+	ownerHash   uint64
+	filterIndex int
 }
 
 // selectedList is the position and the count of a list that a query selects.
@@ -40,46 +54,39 @@ type selectedList struct {
 
 var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
 
-func (s *segment) overlapsScope(scope *claim.Scope) bool {
-	return scope.FromHeight <= s.Summary.Through && scope.ThroughHeight >= s.Summary.From
-}
-
-// checkScope returns an error if scope belongs to another source or shard.
-func (s *segment) checkScope(scope *claim.Scope) error {
-	shard := s.Summary.Shard
-	if !shard.contains(scope.Subject) {
-		return apierror.New(apierror.FailedPrecondition, "the scope belongs to shard %s, but this index is shard %s",
-			Shard{selectShard(scope.Subject, shard.Count), shard.Count}, shard)
-	}
-	return s.checkIdentity(scope.SourceID, shard)
-}
-
-// addCounts adds the events in target of each scope to its result, unless that has an error. If the segment is
-// corrupt, every scope that overlaps it fails. There are at most maxStageScopes scopes.
-func (s *searcher) addCounts(target *segment, scopes []claim.Scope, results []CountResult) {
-	s.begin(target)
-	clear(s.rankSums[:2*len(scopes)])
-	for i := range scopes {
-		if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
-			s.addQuery(i, &scopes[i])
+// computeStageLength returns the length of the longest prefix of scopes that is one stage.
+func computeStageLength(scopes []claim.Scope) (length int) {
+	for termCount := 0; length < min(len(scopes), maxStageScopes) && termCount < maxStageTerms; length++ {
+		if filter := scopes[length].Filter; filter != nil {
+			termCount += len(filter.Terms())
 		}
 	}
-	s.runLookups()
-	s.sumRanks()
-	for i := range scopes {
-		if s.err == nil {
-			results[i].Count += s.rankSums[2*i+1] - s.rankSums[2*i]
-		} else if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
-			results[i] = CountResult{Err: s.err}
+	return length
+}
+
+// addCounts adds the events in segments of each scope of one stage to its result, unless that has an error. If a
+// segment is corrupt, every scope that overlaps it fails.
+func (s *searcher) addCounts(scopes []claim.Scope, results []CountResult, segments ...*segment) {
+	s.prepareQueries(scopes)
+	for _, target := range segments {
+		s.selectLists(target, scopes, results)
+		clear(s.rankSums[:2*len(scopes)])
+		s.sumRanks()
+		for i := range scopes {
+			if s.err == nil {
+				results[i].Count += s.rankSums[2*i+1] - s.rankSums[2*i]
+			} else if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
+				results[i] = CountResult{Err: s.err}
+			}
 		}
 	}
 }
 
 // appendHeights appends the height of each event of scope in target, list by list, but stops at maxLength.
 func (s *searcher) appendHeights(heights []uint64, target *segment, scope *claim.Scope, maxLength int) ([]uint64, error) {
-	s.begin(target)
-	s.addQuery(0, scope)
-	s.runLookups()
+	scopes := []claim.Scope{*scope}
+	s.prepareQueries(scopes)
+	s.selectLists(target, scopes, make([]CountResult, 1))
 	for _, list := range s.lists {
 		cursor := listCursor{postingList: layOutList(list.start, list.count, s.heightCount)}
 		endIndex := s.countBelow(&cursor.postingList, s.limits[1])
@@ -90,29 +97,57 @@ func (s *searcher) appendHeights(heights []uint64, target *segment, scope *claim
 	return heights, s.err
 }
 
-func (s *searcher) begin(target *segment) {
-	s.segmentReader, s.lookups, s.lists = segmentReader{segment: target}, s.lookups[:0], s.lists[:0]
-}
-
-// addQuery starts the query of a scope that overlaps the segment.
-func (s *searcher) addQuery(queryIndex int, scope *claim.Scope) {
-	first, last := s.Summary.From, s.Summary.Through
-	s.limits[2*queryIndex], s.limits[2*queryIndex+1] = max(scope.FromHeight, first)-first, min(scope.ThroughHeight, last)-first+1
-	plan := s.getPlan(scope.Filter)
-	for _, list := range plan.lists {
-		s.lists = append(s.lists, selectedList{list.start, list.count, queryIndex})
-	}
-	if len(plan.keyIDs) > 0 {
-		s.addLookup(queryIndex, scope.Subject, plan)
-	}
-}
-
-// computeStageLength returns the number of scopes that a searcher takes through each step together.
-func computeStageLength(scopes []claim.Scope) (length int) {
-	for termCount := 0; length < min(len(scopes), maxStageScopes) && termCount < maxStageTerms; length++ {
-		if filter := scopes[length].Filter; filter != nil {
-			termCount += len(filter.Terms())
+func (s *searcher) prepareQueries(scopes []claim.Scope) {
+	s.filters = s.filters[:0]
+	for i := range scopes {
+		scope, prepared := &scopes[i], &s.queries[i]
+		if scope.Subject != nil {
+			prepared.owner, prepared.ownerHash = *scope.Subject, hashAddress(scope.Subject)
+		}
+		if prepared.filterIndex = slices.Index(s.filters, scope.Filter); prepared.filterIndex < 0 {
+			prepared.filterIndex, s.filters = len(s.filters), append(s.filters, scope.Filter)
 		}
 	}
-	return length
+}
+
+func (s *searcher) begin(target *segment) {
+	s.segmentReader, s.plans, s.lookups, s.lists = segmentReader{segment: target}, s.plans[:0], s.lookups[:0], s.lists[:0]
+}
+
+// selectLists sets s.lists and s.limits for the prepared scopes that overlap target and whose results have no error.
+func (s *searcher) selectLists(target *segment, scopes []claim.Scope, results []CountResult) {
+	s.begin(target)
+	s.plans = append(s.plans, make([]*queryPlan, len(s.filters))...)
+	first, last := target.Summary.From, target.Summary.Through
+	for i := range scopes {
+		scope, filterIndex := &scopes[i], s.queries[i].filterIndex
+		if results[i].Err != nil || !target.overlapsScope(scope) {
+			continue
+		}
+		if s.plans[filterIndex] == nil {
+			s.plans[filterIndex] = s.getPlan(scope.Filter)
+		}
+		s.limits[2*i], s.limits[2*i+1] = max(scope.FromHeight, first)-first, min(scope.ThroughHeight, last)-first+1
+		plan := s.plans[filterIndex]
+		for _, list := range plan.lists {
+			s.lists = append(s.lists, selectedList{list.start, list.count, i})
+		}
+		if len(plan.keyIDs) > 0 {
+			s.addLookup(i)
+		}
+	}
+	s.runLookups()
+}
+
+// appendOwnList appends to lists the list of one key in the record of owner, if there is one.
+func (s *searcher) appendOwnList(lists []selectedList, target *segment, owner *common.Address, keyID uint64) ([]selectedList, error) {
+	s.begin(target)
+	s.queries[0], s.plans = query{*owner, hashAddress(owner), 0}, append(s.plans, newQueryPlan(keyID))
+	s.addLookup(0)
+	s.runLookups()
+	return append(lists, s.lists...), s.err
+}
+
+func (s *segment) overlapsScope(scope *claim.Scope) bool {
+	return scope.FromHeight <= s.Summary.Through && scope.ThroughHeight >= s.Summary.From
 }

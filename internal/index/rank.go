@@ -66,7 +66,7 @@ func (b *rankBatch) prefetchRanks(reader *segmentReader, prefetches *prefetchQue
 		prefetches.addRange(list.locateSample(list.selectBucket(limit)), 64)
 		b.ranks[i] = unresolved
 	}
-	prefetches.flush(reader.segment)
+	prefetches.flush(reader.segment, 1)
 	for i, limit := range b.limits[:b.length] {
 		list := layOutList(b.listStarts[i], b.listCounts[i], reader.heightCount)
 		bucket := list.selectBucket(limit)
@@ -75,5 +75,5 @@ func (b *rankBatch) prefetchRanks(reader *segmentReader, prefetches *prefetchQue
 		prefetches.addRange(list.bucketsStart+bucket-distance+sample, 2*distance+64)
 		prefetches.addRange(list.lowsStart+(sample+distance/2)*list.lowWidth, distance/2*list.lowWidth)
 	}
-	prefetches.flush(reader.segment)
+	prefetches.flush(reader.segment, 1)
 }

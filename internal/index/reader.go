@@ -36,6 +36,7 @@ type Reader struct {
 	// mutex is held for reading throughout a query, so that no segment is unmapped under it.
 	mutex         sync.RWMutex
 	segments      []*segment
+	spans         []segmentSpan
 	attestorEpoch uint64
 	// openErr is why some files are missing from segments.
 	openErr  error
@@ -107,7 +108,7 @@ func (r *Reader) replaceSegments(segments []*segment, epoch uint64, openErr erro
 		return nil
 	}
 	r.mutex.Lock()
-	r.segments, r.attestorEpoch, r.openErr = segments, epoch, openErr
+	r.segments, r.spans, r.attestorEpoch, r.openErr = segments, joinSegments(segments), epoch, openErr
 	r.mutex.Unlock()
 	return closeSegments(slices.DeleteFunc(previous, func(opened *segment) bool {
 		return slices.Contains(segments, opened)
@@ -177,9 +178,7 @@ func (r *Reader) countStage(scopes []claim.Scope, results []CountResult) {
 	}
 	search := searcherPool.Get().(*searcher)
 	defer searcherPool.Put(search)
-	for _, target := range r.segments {
-		search.addCounts(target, scopes, results)
-	}
+	search.addCounts(scopes, results, r.segments...)
 }
 
 func (r *Reader) countScope(scope claim.Scope) (uint64, error) {
@@ -194,21 +193,21 @@ func (r *Reader) checkCovered(scope *claim.Scope) error {
 		return err
 	}
 	missing := HeightRange{scope.FromHeight, scope.ThroughHeight}
-	for _, candidate := range r.segments {
-		if candidate.Summary.Through < missing.From {
+	for _, span := range r.spans {
+		if span.Through < missing.From {
 			continue
 		}
-		if err := candidate.checkScope(scope); err != nil {
+		if err := span.checkScope(scope); err != nil {
 			return err
 		}
-		if candidate.Summary.From > missing.From {
-			missing.Through = min(missing.Through, candidate.Summary.From-1)
+		if span.From > missing.From {
+			missing.Through = min(missing.Through, span.From-1)
 			break
 		}
-		if candidate.Summary.Through >= missing.Through {
+		if span.Through >= missing.Through {
 			return nil
 		}
-		missing.From = candidate.Summary.Through + 1
+		missing.From = span.Through + 1
 	}
 	if r.openErr != nil {
 		return apierror.From(fmt.Errorf("%w: %w", newGapError(missing), r.openErr))
@@ -252,7 +251,7 @@ func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint6
 		return nil, err
 	}
 	for _, target := range r.segments {
-		if err == nil && target.overlapsScope(&scope) {
+		if err == nil {
 			heights, err = search.appendHeights(heights, target, &scope, int(limit.EventCount)+ledger.MaxBlockEvents)
 		}
 	}

@@ -72,7 +72,7 @@ type segment struct {
 	// verifiedPages has a bit for each page of the file, and a spare word for unaligned vector loads.
 	verifiedPages []atomic.Uint64
 	isCorrupt     atomic.Bool
-	plans         planCache
+	planCache     planCache
 }
 
 func countPages(size uint64) uint64 { return (size + pageSize - 1) / pageSize }

@@ -25,7 +25,7 @@ func TestSegmentFormatIsStable(t *testing.T) {
 
 func countInSegment(target *segment, scope claim.Scope) (uint64, error) {
 	var results [1]CountResult
-	new(searcher).addCounts(target, []claim.Scope{scope}, results[:])
+	new(searcher).addCounts([]claim.Scope{scope}, results[:], target)
 	return results[0].Count, results[0].Err
 }
 
@@ -133,7 +133,7 @@ func FuzzSegment(f *testing.F) {
 		}
 		var search searcher
 		for range 2 { // The vector functions read only the pages that the first pass has verified.
-			search.addCounts(patched, scopes, make([]CountResult, len(scopes)))
+			search.addCounts(scopes, make([]CountResult, len(scopes)), patched)
 		}
 		for i := range scopes {
 			_, _ = search.appendHeights(nil, patched, &scopes[i], 1000)

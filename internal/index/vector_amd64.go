@@ -13,7 +13,7 @@ var hasVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512CD && cpu.X86.HasAVX512
 func prefetchFilterVector(filter *byte, wordCount uint64, hashes []uint64)
 
 //go:noescape
-func probeFilterVector(batch *candidateBatch, target *segment, lookup *recordLookup, firstKey, endKey int)
+func probeFilterVector(batch *candidateBatch, target *segment, lookup *recordLookup, plan *queryPlan, firstKey, endKey int)
 
 //go:noescape
 func findGroupsVector(batch *candidateBatch, target *segment)

@@ -124,7 +124,7 @@ func TestCountsAreExactInListsOfAnyDensity(t *testing.T) {
 		require.NoError(t, synthetic.verifyChecksums())
 		scopes, expected := synthetic.drawScopes(t)
 		results := make([]CountResult, len(scopes))
-		new(searcher).addCounts(synthetic.segment, scopes, results)
+		new(searcher).addCounts(scopes, results, synthetic.segment)
 		require.Equal(t, expected, results)
 	}))
 }
