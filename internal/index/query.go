@@ -118,7 +118,7 @@ func (s *searcher) begin(target *segment) {
 func (s *searcher) selectLists(target *segment, scopes []claim.Scope, results []CountResult) {
 	s.begin(target)
 	s.plans = append(s.plans, make([]*queryPlan, len(s.filters))...)
-	first, last := target.Summary.From, target.Summary.Through
+	first, last, owners := target.Summary.From, target.Summary.Through, target.getOwnerFilter()
 	for i := range scopes {
 		scope, filterIndex := &scopes[i], s.queries[i].filterIndex
 		if results[i].Err != nil || !target.overlapsScope(scope) {
@@ -132,7 +132,7 @@ func (s *searcher) selectLists(target *segment, scopes []claim.Scope, results []
 		for _, list := range plan.lists {
 			s.lists = append(s.lists, selectedList{list.start, list.count, i})
 		}
-		if len(plan.keyIDs) > 0 {
+		if len(plan.keyIDs) > 0 && owners.mayContain(s.queries[i].ownerHash) {
 			s.addLookup(i)
 		}
 	}

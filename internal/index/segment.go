@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/edsrzf/mmap-go"
@@ -70,9 +71,10 @@ type segment struct {
 	partitionBits uint64
 
 	// verifiedPages has a bit for each page of the file, and a spare word for unaligned vector loads.
-	verifiedPages []atomic.Uint64
-	isCorrupt     atomic.Bool
-	planCache     planCache
+	verifiedPages  []atomic.Uint64
+	isCorrupt      atomic.Bool
+	planCache      planCache
+	getOwnerFilter func() ownerFilter
 }
 
 func countPages(size uint64) uint64 { return (size + pageSize - 1) / pageSize }
@@ -136,6 +138,7 @@ func decodeSegment(name string, data []byte) (*segment, error) {
 	decoded.keyWidth = countBits(decoded.KeyCount)
 	decoded.partitionBits = computePartitionBits(decoded.Summary.PostingCount)
 	decoded.verifiedPages = make([]atomic.Uint64, countPages(uint64(len(data)))/64+2)
+	decoded.getOwnerFilter = sync.OnceValue(decoded.buildOwnerFilter)
 	return decoded, nil
 }
 
