@@ -16,11 +16,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/devnet"
 	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
+	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/provision"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/registrytest"
@@ -49,15 +51,18 @@ const (
 // fullRegistry is a cluster of five processes with the design's number of claims.
 type fullRegistry struct {
 	*devnet.Cluster
-	b *testing.B
+	b               *testing.B
+	sourceDirectory string
 }
 
 // BenchmarkFullRegistry builds the state with the state machine alone, which skips signatures and replication,
-// gives it to the replicas as a restore does, and measures the running cluster.
+// gives it to the replicas as a restore does, and measures the running cluster. The source is the data directory
+// BCR_BENCH_SOURCE, which no process may be using, or else a small chain.
 func BenchmarkFullRegistry(b *testing.B) {
 	directory := cmp.Or(*scaleDirectory, b.TempDir())
 	config := devnet.Config{Directory: directory, DesignatedCount: 1}
-	full := &fullRegistry{Cluster: devnettest.Start(b, config), b: b}
+	config.SourceDirectory = cmp.Or(os.Getenv("BCR_BENCH_SOURCE"), filepath.Join(directory, "source"))
+	full := &fullRegistry{Cluster: devnettest.Start(b, config), b: b, sourceDirectory: config.SourceDirectory}
 	checkpoint := full.waitForSource()
 	require.NoError(b, full.Close())
 	master := filepath.Join(directory, "master")
@@ -104,11 +109,11 @@ func (f *fullRegistry) getRegistry() *bcrv1.GetRegistryResponse {
 }
 
 // buildState seals, in this order: the retained claims with one wallet's renewals spread among them, the claims
-// that expire together, the open claims, and the false claims.
+// that expire together (each of its own account), the open claims, and the false claims.
 func (f *fullRegistry) buildState(directory string, checkpoint ledger.SignedCheckpoint) {
 	account, accountErr := provision.EnsureAccountKey(f.Layout.FundedKeyPath())
 	builtin, builtinErr := policy.GetBuiltin(policy.NeverLiquidated)
-	chain, chainErr := simulated.Load(filepath.Join(string(f.Layout), "source"))
+	chain, chainErr := simulated.Load(f.sourceDirectory)
 	require.NoError(f.b, cmp.Or(accountErr, builtinErr, chainErr))
 
 	state := registrytest.New(f.b, func(config *registry.Config) {
@@ -123,16 +128,19 @@ func (f *fullRegistry) buildState(directory string, checkpoint ledger.SignedChec
 			require.Nil(f.b, state.Replay(state.BuildSealEntries(template, min(count, 2000), edit))[0].Err)
 		}
 	}
-	drawWallet := func(statement *claim.Claim) {
-		statement.Subject = new(registrytest.DeriveWallet(random.IntN(scaleWalletCount)))
-	}
+	wallets := f.listWalletsWithoutEvents(chain, template.Scope)
+	drawWallet := func(statement *claim.Claim) { statement.Subject = &wallets[random.IntN(len(wallets))] }
 	for height := range uint64(renewalCount) {
 		sealClaims(*scaleRetainedCount/renewalCount-1, drawWallet)
 		sealClaims(1, func(statement *claim.Claim) { statement.FromHeight, statement.ThroughHeight = height, height })
 		state.AdvanceClock(windowMs)
 	}
 	template.WindowMs = expiringWindowMs
-	sealClaims(expiringCount, drawWallet)
+	borrowers := wallets[:expiringCount]
+	fundAccounts(state, account, borrowers)
+	sealClaims(expiringCount, func(statement *claim.Claim) {
+		statement.Account, statement.Subject, borrowers = borrowers[0], &borrowers[0], borrowers[1:]
+	})
 	template.WindowMs = f.Genesis.Limits.MaxWindowMs
 	sealClaims(*scaleOpenCount, drawWallet)
 	template.Subject = new(chain.Wallet(0))
@@ -143,6 +151,32 @@ func (f *fullRegistry) buildState(directory string, checkpoint ledger.SignedChec
 		require.NoError(f.b, os.Rename(state.Config.Directory, directory))
 		state.Config.FS = vfs.NewMem()
 	})
+}
+
+// listWalletsWithoutEvents returns the chain's wallets for which an empty claim over scope is true.
+func (f *fullRegistry) listWalletsWithoutEvents(chain *simulated.Chain, scope claim.Scope) (wallets []common.Address) {
+	reader, err := index.OpenReader(filepath.Join(f.sourceDirectory, "index"))
+	require.NoError(f.b, err)
+	defer reader.Close()
+	results := make([]index.CountResult, 1)
+	for rank := range scaleWalletCount {
+		scope.Subject = new(chain.Wallet(rank))
+		reader.CountEvents(f.b.Context(), []claim.Scope{scope}, results)
+		require.NoError(f.b, results[0].Err)
+		if results[0].Count == 0 {
+			wallets = append(wallets, *scope.Subject)
+		}
+	}
+	return wallets
+}
+
+// fundAccounts transfers one bond from sender to each recipient.
+func fundAccounts(state *registrytest.Registry, sender common.Address, recipients []common.Address) {
+	for _, recipient := range recipients {
+		transfer := claim.Transfer{Authorization: state.NewAuthorization(), Recipient: recipient, Amount: bond}
+		transfer.Account = sender
+		state.MustApply(registry.EncodeTransfer(&transfer))
+	}
 }
 
 // installState replaces each replica's data with the state in master, and returns its size. Table files are
