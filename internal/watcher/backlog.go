@@ -15,7 +15,7 @@ import (
 // maxBacklogClaims bounds a watcher's memory: with this many unresolved claims it stops reading the feed.
 const maxBacklogClaims = 1 << 18
 
-// task is unresolved claims in seal order: a batch to count, or one disputed claim. Whoever took it from the
+// task is unresolved claims in seal order: a batch to count, or disputed claims. Whoever took it from the
 // backlog owns it, and changes claims only through the backlog.
 type task struct {
 	claims       []sealedClaim
@@ -40,7 +40,7 @@ type backlog struct {
 	queue *prque.Prque[int64, *task]
 	// settled holds the statuses of the claims that are known to be no longer open.
 	settled map[uint64]bcrv1.ClaimStatus
-	// disputed holds, for each open claim that has its own task, the function to call when it is settled.
+	// disputed holds, for each open claim in dispute, the function to call when it is settled.
 	disputed    map[uint64]func()
 	received    cursor
 	commitIndex uint64
@@ -117,20 +117,14 @@ func (b *backlog) takeNext(ctx context.Context) (*task, error) {
 	return nil, ctx.Err()
 }
 
-// split gives one claim of batch a task of its own, which is not queued. onSettled is called, with the mutex held,
-// once the claim is known to be settled.
-func (b *backlog) split(batch *task, sealed sealedClaim, onSettled func()) *task {
+// split gives some claims of parent a task of their own, which is not queued.
+func (b *backlog) split(parent *task, claims ...sealedClaim) *task {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if _, isSettled := b.settled[sealed.Sequence]; isSettled {
-		onSettled()
-	} else {
-		b.disputed[sealed.Sequence] = onSettled
-	}
-	single := &task{claims: []sealedClaim{sealed}}
-	b.tasks[single] = 1
-	b.tasks[batch]--
-	return single
+	child := &task{claims: claims}
+	b.tasks[child] = int64(len(claims))
+	b.tasks[parent] -= int64(len(claims))
+	return child
 }
 
 // finish resolves every claim of a task.
@@ -175,6 +169,17 @@ func (b *backlog) markSettled(sequence uint64, status bcrv1.ClaimStatus) {
 	if onSettled, ok := b.disputed[sequence]; ok {
 		delete(b.disputed, sequence)
 		onSettled()
+	}
+}
+
+// notifyWhenSettled calls onSettled, with the mutex held, once the claim is known to be settled.
+func (b *backlog) notifyWhenSettled(sequence uint64, onSettled func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if _, isSettled := b.settled[sequence]; isSettled {
+		onSettled()
+	} else {
+		b.disputed[sequence] = onSettled
 	}
 }
 

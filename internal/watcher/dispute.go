@@ -37,28 +37,56 @@ type dispute struct {
 	isBackup bool
 }
 
-// startDispute starts the goroutine that resolves one claim of batch, unless no work is left on it.
-func (w *watcher) startDispute(ctx context.Context, batch *task, sealed sealedClaim, surplus uint64) {
-	if status := w.backlog.getStatus(sealed.Sequence); status != statusOpen && !needsEvidence(sealed, status, surplus) {
+// needsDispute reports whether any work is left on a claim with a surplus.
+func (w *watcher) needsDispute(sealed sealedClaim, surplus uint64) bool {
+	status := w.backlog.getStatus(sealed.Sequence)
+	return status == statusOpen || needsEvidence(sealed, status, surplus)
+}
+
+// scheduleDisputes takes the claims of disputes out of batch. Backups share one goroutine for the first part of
+// their delay, during which other watchers refute nearly all of their claims.
+func (w *watcher) scheduleDisputes(ctx context.Context, batch *task, disputes []*dispute) {
+	if batch.isAssigned || len(disputes) == 0 {
+		w.startDisputes(ctx, batch, disputes)
 		return
 	}
-	openCtx, onSettled := context.WithCancel(ctx)
-	started := &dispute{watcher: w, sealed: sealed.clone(), surplus: surplus, isBackup: !batch.isAssigned}
-	started.task = w.backlog.split(batch, started.sealed, onSettled)
-	w.group.Go(func() error { return started.resolve(ctx, openCtx) })
+	claims := make([]sealedClaim, len(disputes))
+	for i, disputed := range disputes {
+		claims[i] = disputed.sealed
+	}
+	delayed := w.backlog.split(batch, claims...)
+	w.group.Go(func() error {
+		if err := wait.Sleep(ctx, minBackupDelay/time.Duration(w.stagger.getConcurrency())); err != nil {
+			return err
+		}
+		w.startDisputes(ctx, delayed, disputes)
+		w.backlog.finish(delayed)
+		return nil
+	})
+}
+
+// startDisputes gives each dispute that is still needed a goroutine, and a task that it splits from parent.
+func (w *watcher) startDisputes(ctx context.Context, parent *task, disputes []*dispute) {
+	for _, disputed := range disputes {
+		if w.needsDispute(disputed.sealed, disputed.surplus) {
+			disputed.task = w.backlog.split(parent, disputed.sealed)
+			w.group.Go(func() error { return disputed.resolve(ctx) })
+		}
+	}
 }
 
 // resolve retries until the claim is settled and its omissions are stored. A surplus that cannot be proven is
 // never taken for a complete claim, since the source may be withholding the proof.
-//
-// openCtx also ends when the claim is settled. It interrupts only waits: canceling a call closes its connection.
-func (d *dispute) resolve(ctx, openCtx context.Context) error {
+func (d *dispute) resolve(ctx context.Context) error {
+	// openCtx also ends when the claim is settled. It interrupts only waits: canceling a call closes its connection.
+	openCtx, cancel := context.WithCancel(ctx)
+	d.backlog.notifyWhenSettled(d.sealed.Sequence, cancel)
 	refutation := schedule{slots: d.assignedSlots, slotCount: 1}
 	evidence := schedule{slots: d.evidenceSlot, slotCount: 1}
 	if d.isBackup {
 		delay, concurrency := d.stagger.getDelay(d.sealed.Sequence), d.stagger.getConcurrency()
 		refutation = schedule{delay / time.Duration(concurrency), d.backupSlots, maxBackupRefutations / concurrency}
-		evidence.delay = evidenceDelayFactor * delay
+		evidence.delay = evidenceDelayFactor * (minBackupDelay + delay)
 	}
 	d.retry(openCtx, refutation, func() error { return d.refute(ctx, openCtx) })
 	if needsEvidence(d.sealed, d.backlog.getStatus(d.sealed.Sequence), d.surplus) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,6 +21,7 @@ const (
 	// unassignedOffsetMs is added to the deadlines of claims that are assigned to other watchers. It is finite so
 	// that assigned claims cannot starve them.
 	unassignedOffsetMs = 5000
+	typicalRecordBytes = 30
 )
 
 // sealedClaim is a sweep record with its filter.
@@ -53,6 +55,11 @@ type claimBuffer struct {
 
 var claimBufferPool = sync.Pool{New: func() any { return new(claimBuffer) }}
 
+// resizeBuffer returns length elements with unspecified values, in the memory of buffer if they fit.
+func resizeBuffer[Element any](buffer []Element, length int) []Element {
+	return slices.Grow(buffer[:0], length)[:length]
+}
+
 // decodeClaims adds the response's filters to filters, and replaces the buffer's claims with those of response.
 func (b *claimBuffer) decodeClaims(response *bcrv1.StreamSweepResponse, filters map[uint64]*claim.Filter) (err error) {
 	for _, definition := range response.GetFilters() {
@@ -60,20 +67,21 @@ func (b *claimBuffer) decodeClaims(response *bcrv1.StreamSweepResponse, filters 
 			return err
 		}
 	}
-	if b.records, err = claim.DecodeSweepRecords(b.records[:0], response.GetRecords()); err != nil {
+	packed := response.GetRecords()
+	if b.records, err = claim.DecodeSweepRecords(slices.Grow(b.records[:0], len(packed)/typicalRecordBytes), packed); err != nil {
 		return err
 	}
 	if int(response.GetAssignedCount()) > len(b.records) {
 		return fmt.Errorf("assigned_count %d exceeds the record count %d", response.GetAssignedCount(), len(b.records))
 	}
-	b.claims = b.claims[:0]
+	b.claims = resizeBuffer(b.claims, len(b.records))
 	for i := range b.records {
 		record := &b.records[i]
 		filter := filters[record.FilterID]
 		if filter == nil {
 			return fmt.Errorf("claim %d has the undefined filter_id %d", record.Sequence, record.FilterID)
 		}
-		b.claims = append(b.claims, sealedClaim{record, filter, response.GetUnfreezeEpoch()})
+		b.claims[i] = sealedClaim{record, filter, response.GetUnfreezeEpoch()}
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -113,11 +112,12 @@ func (s *IndexSet) takeChecker(sourceID common.Hash, isSigning bool) *checker {
 
 // checkClaims returns one result per claim, valid until the next call.
 func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []checkResult {
-	c.scopes, c.results = c.scopes[:0], c.results[:0]
-	for _, sealed := range claims {
-		c.scopes, c.results = append(c.scopes, sealed.getScope(c.sourceID)), append(c.results, checkResult{})
+	c.scopes, c.counts = resizeBuffer(c.scopes, len(claims)), resizeBuffer(c.counts, len(claims))
+	c.results = resizeBuffer(c.results, len(claims))
+	clear(c.results)
+	for i, sealed := range claims {
+		c.scopes[i] = sealed.getScope(c.sourceID)
 	}
-	c.counts = slices.Grow(c.counts[:0], len(claims))[:len(claims)]
 	for position, source := range c.indexes {
 		if source.isPaused.Load() {
 			continue

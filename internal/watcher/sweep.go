@@ -26,14 +26,18 @@ func (w *watcher) sweepBatch(ctx context.Context, batch *task) {
 	defer checkerPool.Put(checker)
 	var unchecked []sealedClaim
 	var failures []checkResult
+	var disputes []*dispute
 	for i, result := range checker.checkClaims(ctx, batch.claims) {
 		switch {
 		case result.surplus > 0:
-			w.startDispute(ctx, batch, batch.claims[i], result.surplus)
+			if sealed := batch.claims[i]; w.needsDispute(sealed, result.surplus) {
+				disputes = append(disputes, &dispute{watcher: w, sealed: sealed.clone(), surplus: result.surplus, isBackup: !batch.isAssigned})
+			}
 		case !result.isComplete || result.undercountingIndex != nil:
 			unchecked, failures = append(unchecked, batch.claims[i].clone()), append(failures, result)
 		}
 	}
+	w.scheduleDisputes(ctx, batch, disputes)
 	w.metrics.checkedClaims.Add(float64(len(batch.claims) - len(unchecked)))
 	if len(unchecked) == 0 {
 		w.backlog.finish(batch)
