@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -17,8 +18,6 @@ type state struct {
 	applied    raftlog.EntryID
 	membership Membership
 	hasBacklog bool
-	// committed holds Raft's MsgStorageApply messages that no job has taken yet.
-	committed []*raftpb.Message
 	// reportedBacklogBytes is the last Message.ApplyBacklogBytes that was sent.
 	reportedBacklogBytes uint64
 	// isHealthy reports that the replica has accepted refutations ever since it applied the last tick.
@@ -111,31 +110,32 @@ func (c *Core) startStateJob(work func() error, done func(error)) {
 	})
 }
 
+// applyCommitted takes the entries from the log rather than from Raft's MsgStorageApply, which would wait for this
+// replica's own fsync although a majority has them. If a crash leaves the state ahead, loadApplied aligns the log.
 func (c *Core) applyCommitted() {
-	if c.state.isBusy || len(c.state.committed) == 0 {
+	if c.node == nil || c.state.isBusy || c.disk.err != nil || c.state.applied.Index == c.log.CommitIndex {
 		return
 	}
-	messages, work := c.state.committed, &batch{membership: c.state.membership}
-	c.state.committed = nil
-	c.startStateJob(func() error { return work.apply(c.config.StateMachine, messages) }, func(err error) {
+	entries := c.log.GetEntries(c.state.applied.Index, c.log.CommitIndex, c.config.Limits.BatchBytes)
+	work := &batch{membership: c.state.membership}
+	c.startStateJob(func() error { return work.apply(c.config.StateMachine, entries) }, func(err error) {
 		if err != nil {
 			c.handleStateFailure(err)
 			return
 		}
 		c.finishApply(work)
-		// Raft starts only while no job runs, so a node that exists now is the one that sent the messages.
+		// Raft starts only while no job runs, so a node that exists now is the one that committed the entries.
 		if c.node != nil {
-			c.acknowledgeApply(work, messages)
+			c.acknowledgeApply(work, entries)
 		}
 	})
 }
 
-func (b *batch) apply(machine statemachine.StateMachine, messages []*raftpb.Message) error {
-	var inputs []statemachine.Entry
-	for _, message := range messages {
-		for _, entry := range message.GetEntries() {
-			inputs = b.addEntry(inputs, entry)
-		}
+func (b *batch) apply(machine statemachine.StateMachine, entries []*raftpb.Entry) error {
+	inputs := make([]statemachine.Entry, 0, len(entries))
+	b.entries = make([]appliedEntry, 0, len(entries))
+	for _, entry := range entries {
+		inputs = b.addEntry(inputs, entry)
 	}
 	firstIndex, last := b.entries[0].id.Index, b.entries[len(b.entries)-1].id
 	metadata := mustMarshal(&pb.AppliedMetadata{Term: last.Term, Membership: b.membership.toProto()})
@@ -188,7 +188,7 @@ func (c *Core) finishApply(work *batch) {
 	c.releaseReads()
 }
 
-func (c *Core) acknowledgeApply(work *batch, messages []*raftpb.Message) {
+func (c *Core) acknowledgeApply(work *batch, entries []*raftpb.Entry) {
 	for _, entry := range work.entries {
 		if entry.confChange != nil {
 			applied := c.node.ApplyConfChange(entry.confChange)
@@ -200,10 +200,6 @@ func (c *Core) acknowledgeApply(work *batch, messages []*raftpb.Message) {
 			}
 		}
 	}
-	for _, message := range messages {
-		for _, response := range message.GetResponses() {
-			c.step(response)
-		}
-	}
+	c.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
 	c.observeRole()
 }

@@ -54,7 +54,7 @@ func (c *Core) startRaft() {
 // stopRaft discards the RawNode. The log keeps everything that the replica has promised, so Raft can start again
 // without recovery. The caller has recorded the reason, which outstanding requests receive.
 func (c *Core) stopRaft() {
-	c.node, c.leadership, c.loopback, c.state.committed = nil, nil, nil, nil
+	c.node, c.leadership, c.loopback = nil, nil, nil
 	c.election = election{}
 	c.failRequests(c.getRefusal())
 }
@@ -116,8 +116,7 @@ func (c *Core) processReady(ready raft.Ready) {
 				c.advanceCommitIndex(message.GetCommit())
 			}
 			c.deliverAfterSync(message.GetResponses())
-		case raftpb.MsgStorageApply:
-			c.state.committed = append(c.state.committed, message)
+		case raftpb.MsgStorageApply: // applyCommitted reads the log instead.
 		case raftpb.MsgVote:
 			voteRequests = append(voteRequests, message)
 		default:
