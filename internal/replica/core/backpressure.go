@@ -11,6 +11,9 @@ import (
 	"github.com/wuyan-lending/bcr/internal/transport"
 )
 
+// pacingGain is the append rate in windows for each period. It exceeds 1 so that the window can grow.
+const pacingGain = 1.5
+
 // decayingSum adds up values whose weight decays exponentially. At a steady rate it is that rate times period.
 type decayingSum struct {
 	period, updatedAt time.Duration
@@ -25,17 +28,32 @@ func (s *decayingSum) addValue(now time.Duration, value float64) {
 	s.sum, s.updatedAt = s.getSum(now)+value, now
 }
 
-// getWindowBytes returns how much log may be unapplied: as much as the leader has recently applied in half an election
-// timeout. That bounds the delay of a tick or a refutation in time, whatever a byte costs to apply.
+// getWindowBytes returns how much log may be unapplied: as much as the leader has recently applied in one period of
+// leadership.appliedBytes. That bounds the delay of a tick or a refutation in time, whatever a byte costs to apply.
 func (c *Core) getWindowBytes() uint64 {
-	recentBytes := uint64(c.leadership.appliedBytes.getSum(c.environment.Now()))
-	return min(max(recentBytes, c.config.Limits.ApplyBacklogBytes), c.config.Limits.UnappliedBytes)
+	return max(uint64(c.leadership.appliedBytes.getSum(c.environment.Now())), c.config.Limits.ApplyBacklogBytes)
 }
+
+// getNextAppendTime returns when the successor of a batch of batchBytes is due. A large window is spread over its
+// period: appended at once, it would also commit at once, and Apply would alternate between idling and lagging.
+func (c *Core) getNextAppendTime(batchBytes uint64) time.Duration {
+	leader, now := c.leadership, c.environment.Now()
+	if c.log.GetSizeAfter(c.log.CommitIndex) < c.config.Limits.ApplyBacklogBytes {
+		return now + appendInterval
+	}
+	windowShare := min(float64(batchBytes)/float64(c.getWindowBytes()), 1)
+	delay := time.Duration(float64(leader.appliedBytes.period) * windowShare / pacingGain)
+	startAt := max(leader.nextAppendAt, now-appendInterval) // A slightly late timer must not lower the rate.
+	return max(now+appendInterval, startAt+delay)
+}
+
+// getMaxBacklogBytes allows for one batch in Apply and for another that waits, so that Apply does not idle.
+func (c *Core) getMaxBacklogBytes() uint64 { return 2 * c.config.Limits.ApplyBacklogBytes }
 
 // canAppendNormalCommands keeps a backlog in the leader's queue, where a refutation can pass it, rather than in the
 // log. The fastest majority sets the rate, so a stalled disk blocks no write, even if it is the leader's.
 func (c *Core) canAppendNormalCommands() bool {
-	windowBytes, commitIndex := c.getWindowBytes(), c.log.CommitIndex
+	windowBytes, commitIndex := min(c.getWindowBytes(), c.config.Limits.UnappliedBytes), c.log.CommitIndex
 	uncommittedBytes := c.log.GetSizeAfter(commitIndex)
 	voterCount, readyCount := 0, 0
 	c.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
@@ -47,7 +65,7 @@ func (c *Core) canAppendNormalCommands() bool {
 			backlogBytes = c.leadership.getFollower(id).applyBacklogBytes + c.log.GetSizeBetween(min(progress.Match, commitIndex), commitIndex)
 		}
 		voterCount++
-		if backlogBytes < c.config.Limits.ApplyBacklogBytes && backlogBytes+uncommittedBytes < windowBytes {
+		if backlogBytes < c.getMaxBacklogBytes() && backlogBytes+uncommittedBytes < windowBytes {
 			readyCount++
 		}
 	})
@@ -74,10 +92,10 @@ func (c *Core) sendWithBacklog(to uint64, lane transport.Lane, message *pb.Messa
 // releaseBackpressure runs after each Apply. A follower lets a leader that waits for it resume before their next
 // Raft message.
 func (c *Core) releaseBackpressure(appliedBytes uint64) {
-	switch limit := c.config.Limits.ApplyBacklogBytes; {
+	switch {
 	case c.leadership != nil:
 		c.leadership.appliedBytes.addValue(c.environment.Now(), float64(appliedBytes))
-	case c.election.leaderID != raft.None && c.state.reportedBacklogBytes >= limit && c.getApplyBacklogBytes() < limit:
+	case c.election.leaderID != raft.None && c.state.reportedBacklogBytes >= c.config.Limits.ApplyBacklogBytes:
 		c.sendWithBacklog(c.election.leaderID, transport.LaneRaft, &pb.Message{})
 	}
 }

@@ -61,8 +61,8 @@ type Limits struct {
 	// UnappliedBytes bounds what a leader appends ahead of the applied index of a majority. It must cover a round trip
 	// at full load.
 	UnappliedBytes uint64
-	// ApplyBacklogBytes bounds the committed part of that while Apply is the bottleneck, and thus the work that
-	// precedes a refutation. One batch of normal commands has at most half of it.
+	// ApplyBacklogBytes is the least that it may append ahead, however slow Apply is. Twice as much bounds the
+	// committed part, and thus the work that precedes a refutation. Half as much bounds a batch of normal commands.
 	ApplyBacklogBytes uint64
 	// BatchBytes bounds one append message and one call of Apply.
 	BatchBytes uint64

@@ -22,7 +22,7 @@ const AnyVoter = raft.None
 type leadership struct {
 	queues          [queueCount]payloadQueue
 	reads           rounds[remoteRead]
-	appends         pacer
+	nextAppendAt    time.Duration // of normal commands
 	appliedBytes    decayingSum
 	meter           clock.Meter
 	heartbeatAt     time.Duration
@@ -163,15 +163,29 @@ func (c *Core) appendProposals() {
 		entries = append(entries, c.createTickEntry())
 		leader.unappliedTicks = append(leader.unappliedTicks, c.log.GetLast().Index+uint64(len(entries)))
 	}
-	queue := &leader.queues[pb.Queue_QUEUE_NORMAL]
-	if queue.bytes > 0 && c.canAppendNormalCommands() && (len(entries) > 0 || c.startBatch(&leader.appends, appendInterval)) {
-		for initialBytes := queue.bytes; queue.bytes > 0 && initialBytes-queue.bytes < c.config.Limits.ApplyBacklogBytes/2; {
-			entries = append(entries, &raftpb.Entry{Data: queue.pop()})
-		}
-	}
+	entries = append(entries, c.takeNormalCommands(len(entries) > 0)...)
 	if len(entries) > 0 {
 		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
 	}
+}
+
+// takeNormalCommands returns the next batch of normal commands, if one is due. A batch that shares the append of
+// other entries costs no fsync, so it may be early by one appendInterval.
+func (c *Core) takeNormalCommands(sharesAppend bool) (entries []*raftpb.Entry) {
+	leader := c.leadership
+	queue, dueAt := &leader.queues[pb.Queue_QUEUE_NORMAL], leader.nextAppendAt
+	if sharesAppend {
+		dueAt -= appendInterval
+	}
+	if queue.bytes == 0 || !c.isDue(dueAt) || !c.canAppendNormalCommands() {
+		return nil
+	}
+	initialBytes := queue.bytes
+	for queue.bytes > 0 && initialBytes-queue.bytes < c.config.Limits.ApplyBacklogBytes/2 {
+		entries = append(entries, &raftpb.Entry{Data: queue.pop()})
+	}
+	leader.nextAppendAt = c.getNextAppendTime(initialBytes - queue.bytes)
+	return entries
 }
 
 // canChangeMembership implies Raft's own condition, under which it would replace the change by an empty entry.

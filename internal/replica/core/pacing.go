@@ -68,20 +68,6 @@ func (c *Core) suppressAcknowledgement(next acknowledgement) bool {
 	return isRepeated
 }
 
-// pacer spaces the batches of one kind.
-type pacer struct {
-	nextAt time.Duration
-}
-
-// startBatch reports whether a batch may start now.
-func (c *Core) startBatch(batches *pacer, interval time.Duration) bool {
-	if !c.isDue(batches.nextAt) {
-		return false
-	}
-	batches.nextAt = c.environment.Now() + interval
-	return true
-}
-
 // never is later than any time.
 const never time.Duration = math.MaxInt64
 

@@ -49,10 +49,10 @@ type forward struct {
 type proposals struct {
 	byID map[uint64]*proposal
 	// ordered is in order of creation. It and unsent may still hold resolved proposals.
-	ordered  []*proposal
-	unsent   [queueCount][]*proposal
-	bytes    [queueCount]uint64
-	forwards pacer
+	ordered       []*proposal
+	unsent        [queueCount][]*proposal
+	bytes         [queueCount]uint64
+	nextForwardAt time.Duration // of normal commands
 	// unconfirmed holds the forwards without a receipt, oldest first.
 	unconfirmed []*forward
 }
@@ -99,7 +99,8 @@ func (c *Core) forwardProposals() {
 	c.forwardQueue(pb.Queue_QUEUE_REFUTATION, transport.LaneRefutation)
 	c.forwardQueue(pb.Queue_QUEUE_MEMBERSHIP, transport.LaneRaft)
 	isLocal := c.leadership != nil
-	if len(c.proposals.unsent[pb.Queue_QUEUE_NORMAL]) > 0 && (isLocal || c.startBatch(&c.proposals.forwards, forwardInterval)) {
+	if len(c.proposals.unsent[pb.Queue_QUEUE_NORMAL]) > 0 && (isLocal || c.isDue(c.proposals.nextForwardAt)) {
+		c.proposals.nextForwardAt = c.environment.Now() + forwardInterval
 		c.forwardQueue(pb.Queue_QUEUE_NORMAL, transport.LaneForward)
 	}
 }
