@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/replica/core"
@@ -19,7 +20,8 @@ const (
 
 // readBatch is the linearizable reads that share one request to the leader.
 type readBatch struct {
-	done         chan struct{} // closed once the other fields are set
+	readerCount  atomic.Int32
+	done         chan struct{} // closed once the fields below are set
 	appliedIndex uint64
 	err          error
 }
@@ -37,6 +39,7 @@ func (r *Replica) Propose(ctx context.Context, priority Priority, command []byte
 // WaitLinearizable returns once the state reflects every write that completed on any replica before the call.
 func (r *Replica) WaitLinearizable(ctx context.Context) (appliedIndex uint64, err error) {
 	batch := r.joinReadBatch()
+	batch.readerCount.Add(1)
 	select {
 	case <-batch.done:
 		return batch.appliedIndex, batch.err
@@ -64,7 +67,10 @@ func (r *Replica) joinReadBatch() *readBatch {
 			continue
 		}
 		r.post(func() {
-			detachBatch := func() { r.nextRead.CompareAndSwap(batch, nil) }
+			detachBatch := func() (readerCount int) {
+				r.nextRead.CompareAndSwap(batch, nil)
+				return int(batch.readerCount.Load())
+			}
 			r.core.Read(detachBatch, func(appliedIndex uint64, err error) {
 				detachBatch()
 				batch.appliedIndex, batch.err = appliedIndex, err

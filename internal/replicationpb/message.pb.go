@@ -150,6 +150,8 @@ type Message struct {
 	//	*Message_FetchReply
 	//	*Message_RetainLog
 	//	*Message_TransferLeadership
+	//	*Message_TermRequest
+	//	*Message_TermReply
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// The size of the sender's committed entries that it has not applied. It accompanies raft, or no body at all.
 	ApplyBacklogBytes uint64 `protobuf:"varint,13,opt,name=apply_backlog_bytes,json=applyBacklogBytes,proto3" json:"apply_backlog_bytes,omitempty"`
@@ -305,6 +307,24 @@ func (x *Message) GetTransferLeadership() *TransferLeadership {
 	return nil
 }
 
+func (x *Message) GetTermRequest() *TermRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_TermRequest); ok {
+			return x.TermRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetTermReply() *TermReply {
+	if x != nil {
+		if x, ok := x.Body.(*Message_TermReply); ok {
+			return x.TermReply
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetApplyBacklogBytes() uint64 {
 	if x != nil {
 		return x.ApplyBacklogBytes
@@ -372,6 +392,14 @@ type Message_TransferLeadership struct {
 	TransferLeadership *TransferLeadership `protobuf:"bytes,12,opt,name=transfer_leadership,json=transferLeadership,proto3,oneof"`
 }
 
+type Message_TermRequest struct {
+	TermRequest *TermRequest `protobuf:"bytes,15,opt,name=term_request,json=termRequest,proto3,oneof"`
+}
+
+type Message_TermReply struct {
+	TermReply *TermReply `protobuf:"bytes,16,opt,name=term_reply,json=termReply,proto3,oneof"`
+}
+
 func (*Message_Raft) isMessage_Body() {}
 
 func (*Message_Forward) isMessage_Body() {}
@@ -395,6 +423,10 @@ func (*Message_FetchReply) isMessage_Body() {}
 func (*Message_RetainLog) isMessage_Body() {}
 
 func (*Message_TransferLeadership) isMessage_Body() {}
+
+func (*Message_TermRequest) isMessage_Body() {}
+
+func (*Message_TermReply) isMessage_Body() {}
 
 // Forward carries proposals to the leader, which appends them in the given term or never.
 type Forward struct {
@@ -608,6 +640,120 @@ func (x *ReadReply) GetIndex() uint64 {
 	return 0
 }
 
+// TermRequest asks a voter for its current term, to confirm a read index.
+type TermRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoundId       uint64                 `protobuf:"fixed64,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermRequest) Reset() {
+	*x = TermRequest{}
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermRequest) ProtoMessage() {}
+
+func (x *TermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermRequest.ProtoReflect.Descriptor instead.
+func (*TermRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TermRequest) GetRoundId() uint64 {
+	if x != nil {
+		return x.RoundId
+	}
+	return 0
+}
+
+type TermReply struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RoundId uint64                 `protobuf:"fixed64,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// These two are set by a leader that has committed an entry of its term.
+	CommitIndex   uint64   `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	VoterIds      []uint64 `protobuf:"varint,4,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermReply) Reset() {
+	*x = TermReply{}
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermReply) ProtoMessage() {}
+
+func (x *TermReply) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermReply.ProtoReflect.Descriptor instead.
+func (*TermReply) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TermReply) GetRoundId() uint64 {
+	if x != nil {
+		return x.RoundId
+	}
+	return 0
+}
+
+func (x *TermReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermReply) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *TermReply) GetVoterIds() []uint64 {
+	if x != nil {
+		return x.VoterIds
+	}
+	return nil
+}
+
 // HealthReport states that the sender applied a tick and has accepted refutations since the previous one.
 type HealthReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -619,7 +765,7 @@ type HealthReport struct {
 
 func (x *HealthReport) Reset() {
 	*x = HealthReport{}
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[5]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +777,7 @@ func (x *HealthReport) String() string {
 func (*HealthReport) ProtoMessage() {}
 
 func (x *HealthReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[5]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +790,7 @@ func (x *HealthReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthReport.ProtoReflect.Descriptor instead.
 func (*HealthReport) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HealthReport) GetTerm() uint64 {
@@ -673,7 +819,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[6]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +831,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[6]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +844,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -735,7 +881,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[7]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +893,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[7]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +906,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeReply) GetProbe() *Probe {
@@ -835,7 +981,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[8]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +993,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[8]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1006,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VoterSet) GetIds() []uint64 {
@@ -882,7 +1028,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[9]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1040,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[9]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1053,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fetch) GetNonce() uint64 {
@@ -943,7 +1089,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[10]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1101,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[10]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1114,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchReply) GetNonce() uint64 {
@@ -1008,7 +1154,7 @@ type RetainLog struct {
 
 func (x *RetainLog) Reset() {
 	*x = RetainLog{}
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[11]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1166,7 @@ func (x *RetainLog) String() string {
 func (*RetainLog) ProtoMessage() {}
 
 func (x *RetainLog) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[11]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1179,7 @@ func (x *RetainLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainLog.ProtoReflect.Descriptor instead.
 func (*RetainLog) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{13}
 }
 
 // TransferLeadership asks the leader to hand over to a voter.
@@ -1046,7 +1192,7 @@ type TransferLeadership struct {
 
 func (x *TransferLeadership) Reset() {
 	*x = TransferLeadership{}
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[12]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1204,7 @@ func (x *TransferLeadership) String() string {
 func (*TransferLeadership) ProtoMessage() {}
 
 func (x *TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[12]
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1217,7 @@ func (x *TransferLeadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadership.ProtoReflect.Descriptor instead.
 func (*TransferLeadership) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{12}
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferLeadership) GetReplicaId() uint64 {
@@ -1085,7 +1231,7 @@ var File_bcr_internal_replication_v1_message_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\n" +
-	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xbe\a\n" +
+	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xd6\b\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12@\n" +
 	"\aforward\x18\x02 \x01(\v2$.bcr.internal.replication.v1.ForwardH\x00R\aforward\x12V\n" +
@@ -1103,7 +1249,10 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"fetchReply\x12G\n" +
 	"\n" +
 	"retain_log\x18\v \x01(\v2&.bcr.internal.replication.v1.RetainLogH\x00R\tretainLog\x12b\n" +
-	"\x13transfer_leadership\x18\f \x01(\v2/.bcr.internal.replication.v1.TransferLeadershipH\x00R\x12transferLeadership\x12.\n" +
+	"\x13transfer_leadership\x18\f \x01(\v2/.bcr.internal.replication.v1.TransferLeadershipH\x00R\x12transferLeadership\x12M\n" +
+	"\fterm_request\x18\x0f \x01(\v2(.bcr.internal.replication.v1.TermRequestH\x00R\vtermRequest\x12G\n" +
+	"\n" +
+	"term_reply\x18\x10 \x01(\v2&.bcr.internal.replication.v1.TermReplyH\x00R\ttermReply\x12.\n" +
 	"\x13apply_backlog_bytes\x18\r \x01(\x04R\x11applyBacklogBytes\x12$\n" +
 	"\x0econtact_age_ms\x18\x0e \x01(\x04R\fcontactAgeMsB\x06\n" +
 	"\x04body\"\x92\x01\n" +
@@ -1120,7 +1269,14 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\bround_id\x18\x01 \x01(\x06R\aroundId\"<\n" +
 	"\tReadReply\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x06R\aroundId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"G\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"(\n" +
+	"\vTermRequest\x12\x19\n" +
+	"\bround_id\x18\x01 \x01(\x06R\aroundId\"z\n" +
+	"\tTermReply\x12\x19\n" +
+	"\bround_id\x18\x01 \x01(\x06R\aroundId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12\x1b\n" +
+	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\"G\n" +
 	"\fHealthReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12#\n" +
 	"\rtick_sequence\x18\x02 \x01(\x04R\ftickSequence\"<\n" +
@@ -1181,7 +1337,7 @@ func file_bcr_internal_replication_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_internal_replication_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bcr_internal_replication_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_bcr_internal_replication_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_bcr_internal_replication_v1_message_proto_goTypes = []any{
 	(Queue)(0),                 // 0: bcr.internal.replication.v1.Queue
 	(FetchStatus)(0),           // 1: bcr.internal.replication.v1.FetchStatus
@@ -1190,43 +1346,47 @@ var file_bcr_internal_replication_v1_message_proto_goTypes = []any{
 	(*ForwardReceipt)(nil),     // 4: bcr.internal.replication.v1.ForwardReceipt
 	(*ReadRequest)(nil),        // 5: bcr.internal.replication.v1.ReadRequest
 	(*ReadReply)(nil),          // 6: bcr.internal.replication.v1.ReadReply
-	(*HealthReport)(nil),       // 7: bcr.internal.replication.v1.HealthReport
-	(*Probe)(nil),              // 8: bcr.internal.replication.v1.Probe
-	(*ProbeReply)(nil),         // 9: bcr.internal.replication.v1.ProbeReply
-	(*VoterSet)(nil),           // 10: bcr.internal.replication.v1.VoterSet
-	(*Fetch)(nil),              // 11: bcr.internal.replication.v1.Fetch
-	(*FetchReply)(nil),         // 12: bcr.internal.replication.v1.FetchReply
-	(*RetainLog)(nil),          // 13: bcr.internal.replication.v1.RetainLog
-	(*TransferLeadership)(nil), // 14: bcr.internal.replication.v1.TransferLeadership
-	(*EntryID)(nil),            // 15: bcr.internal.replication.v1.EntryID
-	(*Member)(nil),             // 16: bcr.internal.replication.v1.Member
-	(*Entry)(nil),              // 17: bcr.internal.replication.v1.Entry
+	(*TermRequest)(nil),        // 7: bcr.internal.replication.v1.TermRequest
+	(*TermReply)(nil),          // 8: bcr.internal.replication.v1.TermReply
+	(*HealthReport)(nil),       // 9: bcr.internal.replication.v1.HealthReport
+	(*Probe)(nil),              // 10: bcr.internal.replication.v1.Probe
+	(*ProbeReply)(nil),         // 11: bcr.internal.replication.v1.ProbeReply
+	(*VoterSet)(nil),           // 12: bcr.internal.replication.v1.VoterSet
+	(*Fetch)(nil),              // 13: bcr.internal.replication.v1.Fetch
+	(*FetchReply)(nil),         // 14: bcr.internal.replication.v1.FetchReply
+	(*RetainLog)(nil),          // 15: bcr.internal.replication.v1.RetainLog
+	(*TransferLeadership)(nil), // 16: bcr.internal.replication.v1.TransferLeadership
+	(*EntryID)(nil),            // 17: bcr.internal.replication.v1.EntryID
+	(*Member)(nil),             // 18: bcr.internal.replication.v1.Member
+	(*Entry)(nil),              // 19: bcr.internal.replication.v1.Entry
 }
 var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	3,  // 0: bcr.internal.replication.v1.Message.forward:type_name -> bcr.internal.replication.v1.Forward
 	4,  // 1: bcr.internal.replication.v1.Message.forward_receipt:type_name -> bcr.internal.replication.v1.ForwardReceipt
 	5,  // 2: bcr.internal.replication.v1.Message.read_request:type_name -> bcr.internal.replication.v1.ReadRequest
 	6,  // 3: bcr.internal.replication.v1.Message.read_reply:type_name -> bcr.internal.replication.v1.ReadReply
-	7,  // 4: bcr.internal.replication.v1.Message.health_report:type_name -> bcr.internal.replication.v1.HealthReport
-	8,  // 5: bcr.internal.replication.v1.Message.probe:type_name -> bcr.internal.replication.v1.Probe
-	9,  // 6: bcr.internal.replication.v1.Message.probe_reply:type_name -> bcr.internal.replication.v1.ProbeReply
-	11, // 7: bcr.internal.replication.v1.Message.fetch:type_name -> bcr.internal.replication.v1.Fetch
-	12, // 8: bcr.internal.replication.v1.Message.fetch_reply:type_name -> bcr.internal.replication.v1.FetchReply
-	13, // 9: bcr.internal.replication.v1.Message.retain_log:type_name -> bcr.internal.replication.v1.RetainLog
-	14, // 10: bcr.internal.replication.v1.Message.transfer_leadership:type_name -> bcr.internal.replication.v1.TransferLeadership
-	0,  // 11: bcr.internal.replication.v1.Forward.queue:type_name -> bcr.internal.replication.v1.Queue
-	8,  // 12: bcr.internal.replication.v1.ProbeReply.probe:type_name -> bcr.internal.replication.v1.Probe
-	15, // 13: bcr.internal.replication.v1.ProbeReply.last:type_name -> bcr.internal.replication.v1.EntryID
-	10, // 14: bcr.internal.replication.v1.ProbeReply.voter_sets:type_name -> bcr.internal.replication.v1.VoterSet
-	16, // 15: bcr.internal.replication.v1.ProbeReply.members:type_name -> bcr.internal.replication.v1.Member
-	15, // 16: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
-	1,  // 17: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
-	17, // 18: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 4: bcr.internal.replication.v1.Message.health_report:type_name -> bcr.internal.replication.v1.HealthReport
+	10, // 5: bcr.internal.replication.v1.Message.probe:type_name -> bcr.internal.replication.v1.Probe
+	11, // 6: bcr.internal.replication.v1.Message.probe_reply:type_name -> bcr.internal.replication.v1.ProbeReply
+	13, // 7: bcr.internal.replication.v1.Message.fetch:type_name -> bcr.internal.replication.v1.Fetch
+	14, // 8: bcr.internal.replication.v1.Message.fetch_reply:type_name -> bcr.internal.replication.v1.FetchReply
+	15, // 9: bcr.internal.replication.v1.Message.retain_log:type_name -> bcr.internal.replication.v1.RetainLog
+	16, // 10: bcr.internal.replication.v1.Message.transfer_leadership:type_name -> bcr.internal.replication.v1.TransferLeadership
+	7,  // 11: bcr.internal.replication.v1.Message.term_request:type_name -> bcr.internal.replication.v1.TermRequest
+	8,  // 12: bcr.internal.replication.v1.Message.term_reply:type_name -> bcr.internal.replication.v1.TermReply
+	0,  // 13: bcr.internal.replication.v1.Forward.queue:type_name -> bcr.internal.replication.v1.Queue
+	10, // 14: bcr.internal.replication.v1.ProbeReply.probe:type_name -> bcr.internal.replication.v1.Probe
+	17, // 15: bcr.internal.replication.v1.ProbeReply.last:type_name -> bcr.internal.replication.v1.EntryID
+	12, // 16: bcr.internal.replication.v1.ProbeReply.voter_sets:type_name -> bcr.internal.replication.v1.VoterSet
+	18, // 17: bcr.internal.replication.v1.ProbeReply.members:type_name -> bcr.internal.replication.v1.Member
+	17, // 18: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
+	1,  // 19: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
+	19, // 20: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_replication_v1_message_proto_init() }
@@ -1248,6 +1408,8 @@ func file_bcr_internal_replication_v1_message_proto_init() {
 		(*Message_FetchReply)(nil),
 		(*Message_RetainLog)(nil),
 		(*Message_TransferLeadership)(nil),
+		(*Message_TermRequest)(nil),
+		(*Message_TermReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1255,7 +1417,7 @@ func file_bcr_internal_replication_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_replication_v1_message_proto_rawDesc), len(file_bcr_internal_replication_v1_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

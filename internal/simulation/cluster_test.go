@@ -45,6 +45,7 @@ type cluster struct {
 	diskLatency     time.Duration
 	applyDelay      time.Duration // added to each Apply
 	entryApplyDelay time.Duration // added for each applied entry
+	readerCount     int           // of each read
 	forcesBacklog   bool
 	initialMembers  []core.Member
 	hosts           []*host // hosts[i] has id i+1
@@ -60,6 +61,7 @@ func newCluster(t *testing.T, seed uint64, voterCount int) *cluster {
 		t:           t,
 		logger:      slog.New(slog.DiscardHandler),
 		limits:      smallLimits,
+		readerCount: 1,
 		diskLatency: time.Millisecond,
 	}
 	if *traceEvents {

@@ -36,13 +36,14 @@ func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-				finished := runRandomFaults(t, seed)
+				finished := runRandomFaults(t, seed, 1)
 				entryCount.Add(int64(len(finished.entries)))
 				termCount.Add(int64(len(finished.leaders)))
 				snapshotCount.Add(int64(finished.snapshotCount))
 				replacedDiskCount.Add(int64(finished.replacedDiskCount))
 				changeCount.Add(int64(finished.countMembershipChanges()))
 			})
+			t.Run(fmt.Sprint("seed ", seed, " with term polls"), func(t *testing.T) { runRandomFaults(t, seed, core.ReadersPerPoll) })
 			return nil
 		})
 	}
@@ -52,7 +53,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedDeterminesHistory(t *testing.T) {
-	require.Equal(t, runRandomFaults(t, 7).history, runRandomFaults(t, 7).history)
+	require.Equal(t, runRandomFaults(t, 7, 1).history, runRandomFaults(t, 7, 1).history)
 }
 
 // faultInjector draws faults within the limits of the recovery protocol: at any time either one disk is old, or
@@ -68,13 +69,14 @@ type faultInjector struct {
 	removals []core.MembershipChange
 }
 
-func runRandomFaults(t *testing.T, seed uint64) *faultInjector {
+func runRandomFaults(t *testing.T, seed uint64, readerCount int) *faultInjector {
 	defer func() {
 		if cause := recover(); cause != nil {
 			t.Fatalf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
 	c := newCluster(t, seed, []int{3, 5, 5, 7}[seed%4])
+	c.readerCount = readerCount
 	c.getLatency = drawElement(&c.scheduler, getLANLatency, getLANLatency, getWANLatency)
 	c.diskLatency = drawElement(&c.scheduler, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond)
 	faults := &faultInjector{cluster: c, backups: map[*host]disk{}}

@@ -128,8 +128,12 @@ func (c *cluster) proposeTransfer(target *host) *request {
 
 func (c *cluster) read(target *host) *request {
 	requiredIndex := c.getLastAppliedIndex()
+	started := func() int {
+		requiredIndex = c.getLastAppliedIndex()
+		return c.readerCount
+	}
 	return c.startRequest(target, func(replica *core.Core, answer func(any, error)) {
-		replica.Read(func() { requiredIndex = c.getLastAppliedIndex() }, func(appliedIndex uint64, err error) {
+		replica.Read(started, func(appliedIndex uint64, err error) {
 			if visibleIndex := min(appliedIndex, target.process.store.GetApplied().Index); err == nil && visibleIndex < requiredIndex {
 				c.fail("linearizability: replica %d read index %d after index %d was applied", target.id, visibleIndex, requiredIndex)
 			}

@@ -98,6 +98,10 @@ func (c *Core) HandleMessage(from uint64, message *pb.Message) {
 		c.handleReadRequest(from, body.ReadRequest)
 	case *pb.Message_ReadReply:
 		c.handleReadReply(body.ReadReply)
+	case *pb.Message_TermRequest:
+		c.handleTermRequest(from, body.TermRequest)
+	case *pb.Message_TermReply:
+		c.handleTermReply(from, body.TermReply)
 	case *pb.Message_HealthReport:
 		c.handleHealthReport(from, body.HealthReport)
 	case *pb.Message_Probe:

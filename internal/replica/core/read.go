@@ -20,12 +20,13 @@ const unknownIndex = math.MaxUint64
 type reads struct {
 	pending []*read // in order of creation, and therefore of index
 	rounds  rounds[*read]
+	poll    termPoll
 }
 
 type read struct {
 	createdAt time.Duration
 	index     uint64
-	started   func()
+	started   func() (readerCount int)
 	done      func(appliedIndex uint64, err error)
 }
 
@@ -35,8 +36,9 @@ type remoteRead struct {
 }
 
 // Read calls started just before it asks the leader, and done once the state reflects every write that completed on
-// any replica before that. Until started, more readers can thus share the read. A refusal may come without started.
-func (c *Core) Read(started func(), done func(appliedIndex uint64, err error)) {
+// any replica before that. Until started, more readers can thus share the read; it returns their number. A refusal
+// may come without started.
+func (c *Core) Read(started func() (readerCount int), done func(appliedIndex uint64, err error)) {
 	if err := c.getRefusal(); err != nil {
 		done(0, err)
 		return
@@ -44,7 +46,7 @@ func (c *Core) Read(started func(), done func(appliedIndex uint64, err error)) {
 	c.addRead(started, done)
 }
 
-func (c *Core) addRead(started func(), done func(uint64, error)) {
+func (c *Core) addRead(started func() int, done func(uint64, error)) {
 	added := &read{createdAt: c.environment.Now(), index: unknownIndex, started: started, done: done}
 	c.reads.pending = append(c.reads.pending, added)
 	c.reads.rounds.addReader(added)
@@ -55,11 +57,13 @@ func (c *Core) requestReadIndex() {
 		return
 	}
 	for _, unsent := range c.reads.rounds.unsent {
-		unsent.started()
+		c.reads.poll.addCredit(unsent.started())
 	}
 	request := &pb.ReadRequest{RoundId: c.createID()}
 	c.reads.rounds.startRound(c.environment.Now(), request.GetRoundId())
-	c.send(c.election.leaderID, transport.LaneRaft, &pb.Message{Body: &pb.Message_ReadRequest{ReadRequest: request}})
+	if !c.startPoll(request.GetRoundId()) {
+		c.send(c.election.leaderID, transport.LaneRaft, &pb.Message{Body: &pb.Message_ReadRequest{ReadRequest: request}})
+	}
 }
 
 func (c *Core) handleReadRequest(from uint64, request *pb.ReadRequest) {

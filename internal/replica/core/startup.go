@@ -110,7 +110,7 @@ func (c *Core) catchUp() {
 		}
 	}
 	c.startup.isCatchingUp = true
-	c.addRead(func() {}, func(_ uint64, err error) {
+	c.addRead(func() int { return 0 }, func(_ uint64, err error) {
 		if err != nil {
 			finish(err)
 			return
