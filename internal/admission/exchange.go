@@ -95,6 +95,9 @@ func (e *Exchange) doubleBuffer() error {
 	return nil
 }
 
+// GetAddress returns the client's host:port.
+func (e *Exchange) GetAddress() string { return e.ticket.address }
+
 // AcquireWorker waits for a worker of scheduler, for work that cannot be passed to Scheduler.Run because it
 // happens inside an RPC framework. The request holds the worker until ReleaseWorker, its first output or Close.
 func (e *Exchange) AcquireWorker(scheduler *Scheduler) {

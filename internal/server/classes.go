@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/admission"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -45,8 +43,7 @@ type class struct {
 
 // run calls task on a worker, unless the client has gone by then.
 func (c *class) run(ctx context.Context, task func() error) error {
-	call, _ := connect.CallInfoForHandlerContext(ctx)
-	return c.workers.Run(call.Peer().Addr, func() error {
+	return c.workers.Run(getExchange(ctx).GetAddress(), func() error {
 		if err := ctx.Err(); err != nil {
 			return apierror.New(apierror.Overloaded, "the request ended while it was queued: %v", err)
 		}

@@ -57,7 +57,7 @@ type route struct {
 	next       http.Handler
 }
 
-// serveRoute admits the request and passes it to Connect, or returns its refusal without having written anything.
+// serveRoute admits the request and serves it, or returns an error without having written anything.
 func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *http.Request) error {
 	s.handlers.RLock()
 	defer s.handlers.RUnlock()
@@ -82,6 +82,9 @@ func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *
 	defer exchange.Close()
 
 	ctx, body := context.WithValue(request.Context(), exchangeKey{}, exchange), exchange.Body
+	if target.procedure == bcrv1connect.RegistryServiceGetVerdictProcedure && isPlainBinaryRequest(request, body) {
+		return s.serveBinaryVerdict(ctx, exchange)
+	}
 	if target.procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure {
 		if ctx, body, err = detachProvenMembers(ctx, request.Header.Get("Content-Type"), body); err != nil {
 			return err

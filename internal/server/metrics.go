@@ -49,10 +49,14 @@ func (m *metrics) observeUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		start, procedure := time.Now(), request.Spec().Procedure
 		response, err := next(ctx, request)
-		m.durations.WithLabelValues(path.Base(procedure)).Observe(time.Since(start).Seconds())
+		m.observeDuration(procedure, start)
 		m.countRequest(procedure, err)
 		return response, err
 	}
+}
+
+func (m *metrics) observeDuration(procedure string, start time.Time) {
+	m.durations.WithLabelValues(path.Base(procedure)).Observe(time.Since(start).Seconds())
 }
 
 func (m *metrics) countRequest(procedure string, err error) {

@@ -46,6 +46,7 @@ type Server struct {
 	config    Config
 	metrics   *metrics
 	verdicts  *verdict.Evaluator
+	stability stabilityTracker
 	sweepFeed *sweepFeed
 	// proposals maps the key of each coalesced command in flight to a channel that is closed when it ends.
 	proposals sync.Map

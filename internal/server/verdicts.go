@@ -28,7 +28,7 @@ func (s *Server) GetVerdict(ctx context.Context, request *bcrv1.GetVerdictReques
 		return nil, err
 	}
 	policy.OmitFullGapTerms = request.GetOmitFullGapTerms()
-	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetVerdictResponse, error) {
+	return readSpeculatively(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetVerdictResponse, error) {
 		verdicts, err := compute(ctx, s.config.Classes.reads, func() ([]*bcrv1.Verdict, error) {
 			return s.verdicts.Evaluate(view, policy, wallet)
 		})
