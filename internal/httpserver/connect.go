@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"math"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -29,8 +30,13 @@ type strictJSONCodec string
 
 func (c strictJSONCodec) Name() string { return string(c) }
 
-func (strictJSONCodec) Marshal(message any) ([]byte, error) {
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+func (c strictJSONCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect supply a pooled buffer. Growing a buffer of megabytes step by step would take a third
+// of the time, and the JSON of hex strings is about 1.4 times their binary size.
+func (strictJSONCodec) MarshalAppend(dst []byte, message any) ([]byte, error) {
+	dst = slices.Grow(dst, proto.Size(message.(proto.Message))*3/2)
+	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(dst, message.(proto.Message))
 }
 
 func (strictJSONCodec) Unmarshal(content []byte, message any) error {

@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -67,6 +69,45 @@ func TestVerdictsFollowSettlementAndEvidence(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, single.GetVerdict().GetKind())
 		require.Equal(t, expected, batch.GetVerdicts()[i].GetKind())
+	}
+}
+
+// newVerdictRequest asks whether the wallet of subject has no event at height 0.
+func newVerdictRequest(subject history) *bcrv1.GetVerdictRequest {
+	return &bcrv1.GetVerdictRequest{
+		Wallet: subject.wallet.Hex(), Policy: &bcrv1.Policy{Filter: testFilter.ToProto(), Target: &bcrv1.Policy_ThroughHeight{}},
+	}
+}
+
+func TestVerdictOmitsFullGapTermsOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	cluster, request := startCluster(t), newVerdictRequest(emptyHistory)
+	for _, request.OmitFullGapTerms = range []bool{false, true} {
+		response, err := cluster.client.GetVerdict(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, request.GetOmitFullGapTerms(), response.GetVerdict().GetGaps()[0].GetTerms() == nil)
+	}
+}
+
+// The state of a paused replica looks stable, so on resuming it evaluates the queued request before it catches up.
+func TestVerdictOfAResumedReplicaReflectsWhatItMissed(t *testing.T) {
+	t.Parallel()
+	cluster, request := startCluster(t), newVerdictRequest(emptyHistory)
+	_, followers := cluster.splitRoles()
+	paused := followers[0]
+	for range 5 {
+		reader := cluster.newClientFrom(slices.Index(cluster.ListReplicas(), paused))
+		writer := cluster.newClientFrom(slices.Index(cluster.ListReplicas(), followers[1]))
+		_, err := reader.GetVerdict(t.Context(), request)
+		require.NoError(t, err)
+		require.NoError(t, paused.Pause())
+		submission, _ := cluster.draftClaim(emptyHistory).sign()
+		sealed, err := writer.SubmitClaim(t.Context(), submission)
+		require.NoError(t, err)
+		time.AfterFunc(50*time.Millisecond, func() { _ = paused.Resume() }) // It fails only if the process has exited.
+		response, err := reader.GetVerdict(t.Context(), request)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, response.GetCommitIndex(), sealed.GetCommitIndex())
 	}
 }
 

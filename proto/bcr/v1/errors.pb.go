@@ -179,7 +179,7 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_bcr_v1_errors_proto_rawDescGZIP(), []int{0}
 }
 
-// ErrorDetail is attached to every error that a service returns.
+// ErrorDetail is attached to every error, unless the request cannot be decoded.
 type ErrorDetail struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reason    Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=bcr.v1.Reason" json:"reason,omitempty"`

@@ -200,6 +200,7 @@ type Policy_ThroughHeight struct {
 }
 
 type Policy_ThroughTimestamp struct {
+	// Unix seconds. If no claim reaches it, the last gap extends to the attested head.
 	ThroughTimestamp uint64 `protobuf:"varint,7,opt,name=through_timestamp,json=throughTimestamp,proto3,oneof"`
 }
 
