@@ -53,13 +53,14 @@ func (c *testConnection) sendText(text string) {
 	require.NoError(c.t, err)
 }
 
-func (c *testConnection) requireBody(expected string) *http.Response {
+func (c *testConnection) requireBody(expected string) (status int, header http.Header) {
 	response, err := http.ReadResponse(c.reader, nil)
 	require.NoError(c.t, err)
+	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	require.NoError(c.t, err)
 	require.Equal(c.t, expected, string(body))
-	return response
+	return response.StatusCode, response.Header
 }
 
 func (c *testConnection) requireClosed() {
@@ -113,9 +114,9 @@ func TestDirectResponseKeepsStatusHeadersAndALargeBody(t *testing.T) {
 		fmt.Fprint(writer, large)
 	})
 	connection.sendText(formatRequest(testDirectPath, "Origin: http://localhost\r\n", ""))
-	response := connection.requireBody(large)
-	require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
-	require.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"))
+	status, header := connection.requireBody(large)
+	require.Equal(t, http.StatusTooManyRequests, status)
+	require.Equal(t, "*", header.Get("Access-Control-Allow-Origin"))
 }
 
 func TestShutdownLetsADirectRequestFinish(t *testing.T) {
