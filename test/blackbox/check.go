@@ -46,6 +46,7 @@ func checkHistory(operations []*operation) (*report, error) {
 		c.applyDecision(decision)
 	}
 	c.checkErrors()
+	c.checkTransportErrors()
 	c.checkWrites()
 	c.checkReads()
 	c.checkSweeps()

@@ -162,6 +162,11 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 		ruleRefusalHolds:    refuseResponses[*bcrv1.SubmitTransferResponse](bcrv1.Reason_REASON_NO_QUORUM, true),
 		ruleValidAccepted:   refuseResponses[*bcrv1.RefuteResponse](bcrv1.Reason_REASON_INVALID_PROOF, false),
 		ruleErrorDetail:     refuseResponses[*bcrv1.GetSupplyResponse](bcrv1.Reason_REASON_INTERNAL, false),
+		ruleTransportError: func(op *operation) {
+			if protocolNames[op.Protocol] == "gRPC" {
+				op.Response.Message, op.Error, op.IsServerError = nil, "protocol error: no Grpc-Status trailer", false
+			}
+		},
 		ruleAlwaysAnswered: func(op *operation) {
 			if _, ok := op.Request.Message.(*bcrv1.SubmitTransferRequest); ok {
 				op.Response.Message, op.Error, op.End = nil, "timeout", op.Start+requestTimeout

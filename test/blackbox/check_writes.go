@@ -1,7 +1,10 @@
 package main
 
 import (
+	"context"
 	"slices"
+	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,6 +43,26 @@ func (c *checker) checkErrors() {
 		isConcurrent := func(probe *operation) bool { return probe.Start <= op.End && op.Start <= probe.End }
 		c.expect(ruleAlwaysAnswered, op, !isTimeout || slices.ContainsFunc(failedProbes[op.Replica], isConcurrent),
 			"%s", op.Error)
+	}
+}
+
+// checkTransportErrors finds the resets and undecodable responses that no fault explains. Without it, a defect in
+// one protocol would only look like lost requests.
+func (c *checker) checkTransportErrors() {
+	const margin = time.Second
+	unreadyProbes := map[int][]*operation{}
+	for _, op := range c.operations {
+		if status, _ := op.Response.Message.(*bcrv1.GetReplicaStatusResponse); isProbe(op) && !status.GetReady() {
+			unreadyProbes[op.Replica] = append(unreadyProbes[op.Replica], op)
+		}
+	}
+	for _, op := range c.operations {
+		// The checker cancels its own polls at the end of the load.
+		if op.isSuccess() || op.IsServerError || strings.HasSuffix(op.Error, context.Canceled.Error()) {
+			continue
+		}
+		isNear := func(probe *operation) bool { return probe.Start <= op.End+margin && op.Start <= probe.End+margin }
+		c.expect(ruleTransportError, op, slices.ContainsFunc(unreadyProbes[op.Replica], isNear), "%s", op.Error)
 	}
 }
 

@@ -61,6 +61,7 @@ const (
 	ruleRefusalHolds    rule = "P5 a write takes effect only through an attempt that is not refused"
 	ruleValidAccepted   rule = "P5 a valid request is not refused as invalid"
 	ruleErrorDetail     rule = "P5 an error has a reason other than INTERNAL"
+	ruleTransportError  rule = "P5 a transport error occurs only within 1 s of a replica not being ready"
 	ruleAlwaysAnswered  rule = "P5 a responsive replica answers every request"
 )
 

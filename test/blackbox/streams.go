@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -27,10 +26,10 @@ func (c *cluster) repeatStream(ctx context.Context, replica, stride int, record 
 	})
 }
 
-// recordStreamError records the error that ended a stream, if the server sent it.
-func (e endpoint) recordStreamError(request proto.Message, err error) {
-	if connect.IsWireError(err) {
-		e.cluster.endOperation(e.beginOperation(request), nil, err)
+// recordStreamError ends call, which began before its stream, unless the checker itself canceled the stream.
+func (c *cluster) recordStreamError(ctx context.Context, call *operation, err error) {
+	if err != nil && ctx.Err() == nil {
+		c.endOperation(call, nil, err)
 	}
 }
 
@@ -39,6 +38,7 @@ func (e endpoint) recordStreamError(request proto.Message, err error) {
 func (c *cluster) followFeed(ctx context.Context, replica, stride int, throughIndex uint64) {
 	request := &bcrv1.StreamDecisionsRequest{ThroughCommitIndex: throughIndex}
 	c.repeatStream(ctx, replica, stride, func(ctx context.Context, to endpoint) bool {
+		call := to.beginOperation(request)
 		stream, err := to.getClient().StreamDecisions(ctx, request)
 		if err != nil {
 			return false
@@ -52,7 +52,7 @@ func (c *cluster) followFeed(ctx context.Context, replica, stride int, throughIn
 				request = &bcrv1.StreamDecisionsRequest{From: next, ThroughCommitIndex: throughIndex}
 			}
 		}
-		to.recordStreamError(request, stream.Err())
+		c.recordStreamError(ctx, call, stream.Err())
 		return stream.Err() == nil && throughIndex != 0
 	})
 }
@@ -90,6 +90,7 @@ func (l *load) recordSweep(
 	if sequence > 1 {
 		request.RegistryEpoch = l.initial.GetRegistryEpoch()
 	}
+	call := to.beginOperation(request)
 	stream, err := to.getClient().StreamSweep(ctx, request)
 	if err != nil {
 		return false
@@ -103,6 +104,6 @@ func (l *load) recordSweep(
 			return true
 		}
 	}
-	to.recordStreamError(request, stream.Err())
+	l.recordStreamError(ctx, call, stream.Err())
 	return false
 }
