@@ -41,6 +41,11 @@ func (s *searcher) runLookups() {
 }
 
 func (s *searcher) findHomeSlots() {
+	for i := range s.lookups {
+		partitionIndex := selectPartition(s.queries[s.lookups[i].queryIndex].ownerHash, s.partitionBits)
+		s.prefetches.add((s.PartitionsOffset + partitionIndex*partitionEntrySize) * 8)
+	}
+	s.prefetches.flush(s.segment, 1)
 	partitions := s.readPartitionTable()
 	for i := 0; i < len(s.lookups) && s.err == nil; i++ {
 		lookup := &s.lookups[i]

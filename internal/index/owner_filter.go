@@ -1,5 +1,10 @@
 package index
 
+import (
+	"math"
+	"math/bits"
+)
+
 const (
 	// maxOwnerFilterPostings selects the segments whose owner filter takes milliseconds to build and fits the cache.
 	maxOwnerFilterPostings = 1 << 20
@@ -43,10 +48,16 @@ func (f ownerFilter) locateBits(hash uint64) (word *uint64, mask uint64) {
 	return &f[selectFilterWord(hash, uint64(len(f)))], 1<<(hash>>20%64) | 1<<(hash>>26%64) | 1<<(hash>>32%64)
 }
 
-func (f ownerFilter) mayContain(hash uint64) bool {
+// probeOwners sets bit i of its result if the owner of queries[i] may have a record. It does not branch on what it
+// loads, so its cache misses overlap.
+func (f ownerFilter) probeOwners(queries []query) (passed uint64) {
 	if f == nil {
-		return true
+		return math.MaxUint64
 	}
-	word, mask := f.locateBits(hash)
-	return mask&^*word == 0
+	for i := range queries {
+		word, mask := f.locateBits(queries[i].ownerHash)
+		_, isPassed := bits.Sub64(mask&^*word, 1, 0)
+		passed |= isPassed << (i % 64)
+	}
+	return passed
 }

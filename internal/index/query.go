@@ -11,7 +11,7 @@ import (
 
 // A stage is long enough to hide the latency of memory, and short enough for its lines to stay in the cache.
 const (
-	maxStageScopes = 64
+	maxStageScopes = 64 // probeOwners returns a bit for each.
 	maxStageTerms  = 2048
 )
 
@@ -118,7 +118,8 @@ func (s *searcher) begin(target *segment) {
 func (s *searcher) selectLists(target *segment, scopes []claim.Scope, results []CountResult) {
 	s.begin(target)
 	s.plans = append(s.plans, make([]*queryPlan, len(s.filters))...)
-	first, last, owners := target.Summary.From, target.Summary.Through, target.getOwnerFilter()
+	first, last := target.Summary.From, target.Summary.Through
+	passedOwners := target.getOwnerFilter().probeOwners(s.queries[:len(scopes)])
 	for i := range scopes {
 		scope, filterIndex := &scopes[i], s.queries[i].filterIndex
 		if results[i].Err != nil || !target.overlapsScope(scope) {
@@ -132,7 +133,7 @@ func (s *searcher) selectLists(target *segment, scopes []claim.Scope, results []
 		for _, list := range plan.lists {
 			s.lists = append(s.lists, selectedList{list.start, list.count, i})
 		}
-		if len(plan.keyIDs) > 0 && owners.mayContain(s.queries[i].ownerHash) {
+		if len(plan.keyIDs) > 0 && passedOwners>>i&1 != 0 {
 			s.addLookup(i)
 		}
 	}
