@@ -61,10 +61,14 @@ func verifySegment(ctx context.Context, directory string, original *segment, sca
 			return err
 		}
 	}
-	if rebuilt := writer.segments[0]; !bytes.Equal(rebuilt.data, original.data) {
-		return apierror.New(apierror.StorageFailure,
-			"index segment %s differs from the attested blocks of %s: it has %d postings, and their index has %d",
-			original.name, summary.HeightRange, summary.PostingCount, rebuilt.Summary.PostingCount)
+	rebuilt := writer.segments[0]
+	if bytes.Equal(rebuilt.data, original.data) {
+		return nil
 	}
-	return nil
+	var detail string
+	if expectedCount := rebuilt.Summary.PostingCount; summary.PostingCount != expectedCount {
+		detail = fmt.Sprintf(": it has %d postings, expected %d", summary.PostingCount, expectedCount)
+	}
+	return apierror.New(apierror.StorageFailure, "index segment %s differs from the attested blocks of %s%s",
+		original.name, summary.HeightRange, detail)
 }

@@ -110,9 +110,12 @@ func lockDirectory(directory string, logger *slog.Logger) (*flock.Flock, error) 
 
 func removeIncompleteFiles(directory string, logger *slog.Logger) error {
 	// Glob fails only for a malformed pattern.
-	names, _ := fs.Glob(os.DirFS(directory), temporaryPrefix+"*")
+	names, _ := fs.Glob(os.DirFS(directory), temporaryPrefix+"[0-9]*")
 	tailNames, _ := fs.Glob(os.DirFS(directory), "*"+tailExtension)
 	for _, name := range tailNames {
+		if _, ok := parseSegmentName(name); !ok {
+			continue
+		}
 		tail, err := openSegment(directory, name)
 		if err == nil {
 			err = errors.Join(tail.verifyChecksums(), tail.close())

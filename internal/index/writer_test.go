@@ -160,12 +160,21 @@ func TestOpenWriterDiscardsADamagedTail(t *testing.T) {
 func TestOpenWriterRemovesTheFilesOfAnInterruptedMerge(t *testing.T) {
 	chain, directory := newRandomChain(8, defaultShape), t.TempDir()
 	paths := chain.writeSegments(t, directory, HeightRange{1000, 1199}, HeightRange{1000, 1099}, HeightRange{1100, 1199})
-	require.NoError(t, os.WriteFile(filepath.Join(directory, temporaryPrefix+"output"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, temporaryPrefix+filepath.Base(paths[0])), nil, 0o600))
 	chain.requireAnswers(t, openTestReader(t, directory))
 	openTestWriter(t, directory, Shard{})
 	remaining, err := filepath.Glob(filepath.Join(directory, "*"))
 	require.NoError(t, err)
 	require.Equal(t, []string{paths[0], filepath.Join(directory, lockName)}, remaining)
+}
+
+func TestOpenWriterKeepsUnrelatedFiles(t *testing.T) {
+	for _, name := range []string{"log.tail", "video.segment", "temporary-notes"} {
+		path := filepath.Join(t.TempDir(), name)
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		openTestWriter(t, filepath.Dir(path), Shard{})
+		require.FileExists(t, path)
+	}
 }
 
 func TestOpenWriterRefusesASecondWriter(t *testing.T) {
