@@ -69,8 +69,8 @@ func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *
 			return err
 		}
 	}
-	if target.class == s.config.Classes.claims && request.ContentLength > maxUnscheduledDecodeBytes {
-		// On a slow link the upload would delay the refusal by seconds.
+	if target.class == s.config.Classes.claims {
+		// An upload, the worker queue or a state read on a slow disk could delay the refusal by seconds.
 		if refusal := s.config.Replica.GetStatus().Refusal; refusal != nil {
 			return refusal
 		}
