@@ -33,11 +33,10 @@ type task struct {
 // watermark and the cursor are derived from that alone.
 type backlog struct {
 	capacity *semaphore.Weighted
-	wakeup   chan struct{}
 
-	mutex sync.Mutex
-	tasks map[*task]int64 // The value is the capacity that the task holds.
-	queue *prque.Prque[int64, *task]
+	mutex                sync.Mutex
+	tasks                map[*task]int64 // The value is the capacity that the task holds.
+	assigned, unassigned *batchQueue
 	// settled holds the statuses of the claims that are known to be no longer open.
 	settled map[uint64]bcrv1.ClaimStatus
 	// disputed holds, for each open claim in dispute, the function to call when it is settled.
@@ -46,6 +45,16 @@ type backlog struct {
 	commitIndex uint64
 	sealIndex   uint64
 	clockMs     uint64
+}
+
+// batchQueue is the batches that wait for one counting goroutine. The backlog's mutex guards batches.
+type batchQueue struct {
+	batches *prque.Prque[int64, *task]
+	wakeup  chan struct{}
+}
+
+func newBatchQueue() *batchQueue {
+	return &batchQueue{batches: prque.New[int64, *task](nil), wakeup: make(chan struct{}, 1)}
 }
 
 // progress is a snapshot of a backlog.
@@ -63,13 +72,13 @@ type progress struct {
 
 func newBacklog(start cursor) *backlog {
 	return &backlog{
-		capacity: semaphore.NewWeighted(maxBacklogClaims),
-		wakeup:   make(chan struct{}, 1),
-		tasks:    map[*task]int64{},
-		queue:    prque.New[int64, *task](nil),
-		settled:  map[uint64]bcrv1.ClaimStatus{},
-		disputed: map[uint64]func(){},
-		received: start,
+		capacity:   semaphore.NewWeighted(maxBacklogClaims),
+		tasks:      map[*task]int64{},
+		assigned:   newBatchQueue(),
+		unassigned: newBatchQueue(),
+		settled:    map[uint64]bcrv1.ClaimStatus{},
+		disputed:   map[uint64]func(){},
+		received:   start,
 	}
 }
 
@@ -100,17 +109,17 @@ func (b *backlog) receive(ctx context.Context, response *bcrv1.StreamSweepRespon
 	return nil
 }
 
-// takeNext blocks until a batch is queued, and returns the one with the lowest priority value.
-func (b *backlog) takeNext(ctx context.Context) (*task, error) {
+// takeNext blocks until queue has a batch, and returns the one with the lowest priority value.
+func (b *backlog) takeNext(ctx context.Context, queue *batchQueue) (*task, error) {
 	for ctx.Err() == nil {
 		b.mutex.Lock()
-		if !b.queue.Empty() {
+		if !queue.batches.Empty() {
 			defer b.mutex.Unlock()
-			return b.queue.PopItem(), nil
+			return queue.batches.PopItem(), nil
 		}
 		b.mutex.Unlock()
 		select {
-		case <-b.wakeup:
+		case <-queue.wakeup:
 		case <-ctx.Done():
 		}
 	}
@@ -150,9 +159,13 @@ func (b *backlog) requeue(current *task, remaining []sealedClaim) {
 }
 
 func (b *backlog) enqueue(batch *task) {
-	b.queue.Push(batch, -int64(batch.priority))
+	queue := b.unassigned
+	if batch.isAssigned {
+		queue = b.assigned
+	}
+	queue.batches.Push(batch, -int64(batch.priority))
 	select {
-	case b.wakeup <- struct{}{}:
+	case queue.wakeup <- struct{}{}:
 	default:
 	}
 }

@@ -17,10 +17,7 @@ import (
 
 const (
 	// deadlineSpreadMs is how far rendezvous hashing may reorder the deadlines of a backlog.
-	deadlineSpreadMs = 1000
-	// unassignedOffsetMs is added to the deadlines of claims that are assigned to other watchers. It is finite so
-	// that assigned claims cannot starve them.
-	unassignedOffsetMs = 5000
+	deadlineSpreadMs   = 1000
 	typicalRecordBytes = 30
 )
 
@@ -140,9 +137,9 @@ func (w *watcher) createBatches(buffer *claimBuffer, assignedCount int) (batches
 	return batches
 }
 
-// getPriority orders the backlog, lowest first. A watcher that can sign works in seal order, so that its
-// watermark advances. The others take the earliest deadline first, offset by assignment and by their rendezvous
-// rank, so that they cover different claims first.
+// getPriority orders a queue of the backlog, lowest first. A watcher that can sign works in seal order, so that its
+// watermark advances. The others take the earliest deadline first, offset by their rendezvous rank, so that
+// they cover different claims first.
 func (w *watcher) getPriority(batch *task) uint64 {
 	if w.Key != nil {
 		return batch.claims[0].Sequence
@@ -151,8 +148,5 @@ func (w *watcher) getPriority(batch *task) uint64 {
 	for _, sealed := range batch.claims {
 		deadline = min(deadline, sealed.DeadlineClockMs)
 	}
-	if batch.isAssigned {
-		return deadline
-	}
-	return deadline + unassignedOffsetMs + uint64(w.stagger.getRank(batch.claims[0].Sequence)*deadlineSpreadMs)
+	return deadline + uint64(w.stagger.getRank(batch.claims[0].Sequence)*deadlineSpreadMs)
 }

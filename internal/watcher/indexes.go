@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,11 +35,19 @@ type namedIndex struct {
 	// refutation proves itself, but it no longer shows a claim complete.
 	isFaulty atomic.Bool
 	isPaused atomic.Bool
+	// backgroundSlots bounds the counts that neither a refutation nor a watermark waits for. It is nil for a remote
+	// index, whose counts do not occupy a processor.
+	backgroundSlots chan struct{}
 }
 
 // Add adds an index. name identifies it in errors.
 func (s *IndexSet) Add(name string, added index.Index) {
-	s.indexes = append(s.indexes, &namedIndex{Index: added, name: name})
+	named := &namedIndex{Index: added, name: name}
+	if _, isLocal := added.(*index.Reader); isLocal {
+		// Without idle processors, each step of a dispute waits in the run queue behind every watcher's batch.
+		named.backgroundSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	}
+	s.indexes = append(s.indexes, named)
 }
 
 // CheckTrusted returns an error if an index has proven faulty.
@@ -94,19 +103,20 @@ type checker struct {
 	indexes  []*namedIndex
 	sourceID common.Hash
 	// isSigning restricts passing claims to the first index, so that a watermark never rests on a foreign one.
-	isSigning bool
-	scopes    []claim.Scope
-	counts    []index.CountResult
-	results   []checkResult
+	isSigning  bool
+	isAssigned bool
+	scopes     []claim.Scope
+	counts     []index.CountResult
+	results    []checkResult
 }
 
 // checkerPool keeps the buffers per processor instead of per watcher, so that they stay in the CPU cache.
 var checkerPool = sync.Pool{New: func() any { return new(checker) }}
 
 // takeChecker returns a checker from checkerPool.
-func (s *IndexSet) takeChecker(sourceID common.Hash, isSigning bool) *checker {
+func (s *IndexSet) takeChecker(sourceID common.Hash, isSigning, isAssigned bool) *checker {
 	taken := checkerPool.Get().(*checker)
-	taken.indexes, taken.sourceID, taken.isSigning = s.indexes, sourceID, isSigning
+	taken.indexes, taken.sourceID, taken.isSigning, taken.isAssigned = s.indexes, sourceID, isSigning, isAssigned
 	return taken
 }
 
@@ -131,6 +141,10 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []check
 }
 
 func (c *checker) countEvents(ctx context.Context, source *namedIndex) {
+	if source.backgroundSlots != nil && !c.isAssigned && !c.isSigning {
+		source.backgroundSlots <- struct{}{}
+		defer func() { <-source.backgroundSlots }()
+	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	source.CountEvents(ctx, c.scopes, c.counts)

@@ -47,7 +47,7 @@ func (s *stagger) getRank(sequence uint64) float64 {
 // getDelay returns how long after minBackupDelay to leave a claim to other watchers, at a concurrency of 1.
 func (s *stagger) getDelay(sequence uint64) time.Duration {
 	stepCount := math.Log2(1 + s.getRank(sequence)*(1<<staggerStepCount-1))
-	return time.Duration(stepCount*float64(staggerStep))
+	return time.Duration(stepCount * float64(staggerStep))
 }
 
 func (s *stagger) getConcurrency() int64 {

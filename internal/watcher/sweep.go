@@ -8,10 +8,10 @@ import (
 	"github.com/wuyan-lending/bcr/internal/wait"
 )
 
-// sweepBacklog counts the backlog's batches, one at a time.
-func (w *watcher) sweepBacklog(ctx context.Context) error {
+// sweepBacklog counts the batches of queue, one at a time.
+func (w *watcher) sweepBacklog(ctx context.Context, queue *batchQueue) error {
 	for {
-		batch, err := w.backlog.takeNext(ctx)
+		batch, err := w.backlog.takeNext(ctx, queue)
 		if err != nil {
 			return err
 		}
@@ -22,7 +22,7 @@ func (w *watcher) sweepBacklog(ctx context.Context) error {
 // sweepBatch counts the claims of batch. A claim with a surplus becomes a dispute, and the claims that could not
 // be checked are queued again.
 func (w *watcher) sweepBatch(ctx context.Context, batch *task) {
-	checker := w.Indexes.takeChecker(w.Genesis.Source.ID, w.Key != nil)
+	checker := w.Indexes.takeChecker(w.Genesis.Source.ID, w.Key != nil, batch.isAssigned)
 	defer checkerPool.Put(checker)
 	var unchecked []sealedClaim
 	var failures []checkResult

@@ -105,7 +105,8 @@ func runEpoch(ctx context.Context, config Config, start cursor) error {
 		warnings:      rate.Sometimes{Interval: warningInterval},
 	}
 	group.Go(func() error { return w.followFeed(ctx) })
-	group.Go(func() error { return w.sweepBacklog(ctx) })
+	group.Go(func() error { return w.sweepBacklog(ctx, w.backlog.assigned) })
+	group.Go(func() error { return w.sweepBacklog(ctx, w.backlog.unassigned) })
 	group.Go(func() error { return w.publishProgress(ctx, start) })
 	if config.Key != nil {
 		group.Go(func() error { return w.reportWatermarks(ctx) })
