@@ -26,6 +26,10 @@ const (
 // IndexSet is the indexes in which every claim is counted. Add them all before the first watcher starts.
 type IndexSet struct {
 	indexes []*namedIndex
+	// backgroundSlots bounds the counts that neither an assigned refutation nor a watermark waits for. Without idle
+	// processors, each step of a dispute would wait in the run queue behind every watcher's batch. It is nil unless
+	// every index is one local directory, since a remote count does not occupy a processor.
+	backgroundSlots chan struct{}
 }
 
 type namedIndex struct {
@@ -35,19 +39,16 @@ type namedIndex struct {
 	// refutation proves itself, but it no longer shows a claim complete.
 	isFaulty atomic.Bool
 	isPaused atomic.Bool
-	// backgroundSlots bounds the counts that neither a refutation nor a watermark waits for. It is nil for a remote
-	// index, whose counts do not occupy a processor.
-	backgroundSlots chan struct{}
 }
 
 // Add adds an index. name identifies it in errors.
 func (s *IndexSet) Add(name string, added index.Index) {
-	named := &namedIndex{Index: added, name: name}
-	if _, isLocal := added.(*index.Reader); isLocal {
-		// Without idle processors, each step of a dispute waits in the run queue behind every watcher's batch.
-		named.backgroundSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	s.indexes = append(s.indexes, &namedIndex{Index: added, name: name})
+	if _, isLocal := added.(*index.Reader); !isLocal {
+		s.backgroundSlots = nil
+	} else if len(s.indexes) == 1 {
+		s.backgroundSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	}
-	s.indexes = append(s.indexes, named)
 }
 
 // CheckTrusted returns an error if an index has proven faulty.
@@ -104,7 +105,6 @@ type checker struct {
 	sourceID common.Hash
 	// isSigning restricts passing claims to the first index, so that a watermark never rests on a foreign one.
 	isSigning  bool
-	isAssigned bool
 	scopes     []claim.Scope
 	counts     []index.CountResult
 	results    []checkResult
@@ -114,9 +114,9 @@ type checker struct {
 var checkerPool = sync.Pool{New: func() any { return new(checker) }}
 
 // takeChecker returns a checker from checkerPool.
-func (s *IndexSet) takeChecker(sourceID common.Hash, isSigning, isAssigned bool) *checker {
+func (s *IndexSet) takeChecker(sourceID common.Hash, isSigning bool) *checker {
 	taken := checkerPool.Get().(*checker)
-	taken.indexes, taken.sourceID, taken.isSigning, taken.isAssigned = s.indexes, sourceID, isSigning, isAssigned
+	taken.indexes, taken.sourceID, taken.isSigning = s.indexes, sourceID, isSigning
 	return taken
 }
 
@@ -141,10 +141,6 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []check
 }
 
 func (c *checker) countEvents(ctx context.Context, source *namedIndex) {
-	if source.backgroundSlots != nil && !c.isAssigned && !c.isSigning {
-		source.backgroundSlots <- struct{}{}
-		defer func() { <-source.backgroundSlots }()
-	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	source.CountEvents(ctx, c.scopes, c.counts)

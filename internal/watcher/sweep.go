@@ -22,7 +22,11 @@ func (w *watcher) sweepBacklog(ctx context.Context, queue *batchQueue) error {
 // sweepBatch counts the claims of batch. A claim with a surplus becomes a dispute, and the claims that could not
 // be checked are queued again.
 func (w *watcher) sweepBatch(ctx context.Context, batch *task) {
-	checker := w.Indexes.takeChecker(w.Genesis.Source.ID, w.Key != nil, batch.isAssigned)
+	if slots := w.Indexes.backgroundSlots; slots != nil && !batch.isAssigned && w.Key == nil {
+		slots <- struct{}{}
+		defer func() { <-slots }()
+	}
+	checker := w.Indexes.takeChecker(w.Genesis.Source.ID, w.Key != nil)
 	defer checkerPool.Put(checker)
 	var unchecked []sealedClaim
 	var failures []checkResult
