@@ -12,6 +12,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/bodystore"
+	"github.com/wuyan-lending/bcr/internal/transport"
+	"github.com/wuyan-lending/bcr/internal/wait"
 )
 
 const (
@@ -19,6 +21,7 @@ const (
 	// 10,000 claims a second.
 	retentionEntryCount = 1 << 18
 	putTimeout          = 5 * time.Second
+	quorumCheckInterval = 100 * time.Millisecond
 	putHeaderBytes      = common.HashLength + 8
 )
 
@@ -27,17 +30,42 @@ const (
 func (s *Syncer) Replicate(ctx context.Context, claimID common.Hash, body []byte, voters []uint64) (keepUntilIndex uint64, err error) {
 	keepUntilIndex = s.config.State.GetAppliedIndex() + retentionEntryCount
 	request := slices.Concat(claimID[:], binary.BigEndian.AppendUint64(nil, keepUntilIndex), body)
+	ctx, cancel := s.cancelWithoutQuorum(ctx, voters)
+	defer cancel()
 	err = callQuorum(ctx, voters, len(voters)/2+1, func(voter uint64) error {
 		// The slower voters' writes outlive the request, which saves each of them a fetch and a verification.
 		putCtx, cancel := context.WithTimeout(context.Background(), putTimeout)
 		defer cancel()
-		return s.callReplica(putCtx, voter, methodPut, s.handlePut, request)
+		err := s.callReplica(putCtx, voter, methodPut, s.handlePut, request)
+		if err != nil && putCtx.Err() != nil {
+			return apierror.New(apierror.Overloaded, "replica %d did not store the body within %v", voter, putTimeout)
+		}
+		return err
 	})
 	if err != nil {
 		reason := cmp.Or(apierror.ReasonOf(err), apierror.NoQuorum)
 		return 0, apierror.New(reason, "the body is not durable on a majority of the voters: %v", err)
 	}
 	return keepUntilIndex, nil
+}
+
+// cancelWithoutQuorum returns a context that ends once no majority of voters is responsive. Raft does not notice
+// that in a partial partition, where this replica still reaches the leader.
+func (s *Syncer) cancelWithoutQuorum(ctx context.Context, voters []uint64) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for wait.Sleep(ctx, quorumCheckInterval) == nil {
+			unresponsive := slices.DeleteFunc(slices.Clone(voters), s.isResponsive)
+			if 2*len(unresponsive) >= len(voters) {
+				cancel(apierror.New(apierror.NoQuorum, "voters %v of %v are unresponsive", unresponsive, voters))
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+func (s *Syncer) isResponsive(replicaID uint64) bool {
+	return replicaID == s.config.Transport.ID() || s.config.Transport.IsResponsive(replicaID, transport.LaneBody)
 }
 
 func (s *Syncer) handlePut(ctx context.Context, _ uint64, request []byte) ([]byte, error) {

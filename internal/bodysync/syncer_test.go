@@ -3,6 +3,7 @@ package bodysync
 import (
 	"context"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,8 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/bodystore"
+	"github.com/wuyan-lending/bcr/internal/pki"
+	"github.com/wuyan-lending/bcr/internal/transport"
 	"github.com/wuyan-lending/bcr/internal/transport/transporttest"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -127,6 +130,41 @@ func TestReplicateNeedsReachableMajority(t *testing.T) {
 	require.NoError(t, cluster.replicateBody())
 	require.NoError(t, cluster.replicas[3].config.Transport.Close())
 	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(cluster.replicateBody()))
+}
+
+// pausableConnection withholds what it has read while isPaused is set.
+type pausableConnection struct {
+	net.Conn
+	isPaused *atomic.Bool
+}
+
+func (c pausableConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	for c.isPaused.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return count, err
+}
+
+func TestReplicateNeedsResponsiveMajority(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	var isPaused atomic.Bool
+	senderConfig, peerConfig := transporttest.NewConfig(t, authority, 1), transporttest.NewConfig(t, authority, 2)
+	senderConfig.Dial = func(ctx context.Context, peerID uint64, address string) (net.Conn, error) {
+		connection, err := transport.DialTCP(ctx, peerID, address)
+		return pausableConnection{connection, &isPaused}, err
+	}
+	sender := transporttest.Start(t, senderConfig)
+	transporttest.Start(t, peerConfig)
+	sender.AddPeer(2, peerConfig.Address)
+	transporttest.WaitUntilConnected(t, sender, 2)
+
+	isPaused.Store(true)
+	defer isPaused.Store(false)
+	_, err = New(Config{Transport: sender, State: new(sharedState)}).Replicate(t.Context(), common.Hash{}, []byte("body"), []uint64{2})
+	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(err))
+	require.ErrorContains(t, err, "unresponsive")
 }
 
 func TestGetMembersReadsThroughWithFullDisk(t *testing.T) {

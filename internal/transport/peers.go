@@ -50,6 +50,13 @@ func (t *Transport) IsConnected(peerID uint64, lane Lane) bool {
 	return t.findConnection(peerID, lane) != nil
 }
 
+// IsResponsive reports whether the lane to a peer is connected and no heartbeat is overdue. It detects a silent
+// partition sooner than IsConnected.
+func (t *Transport) IsResponsive(peerID uint64, lane Lane) bool {
+	established := t.findConnection(peerID, lane)
+	return established != nil && established.socket.plain.getIdleTime() < heartbeatTimeout
+}
+
 func (t *Transport) findLink(peerID uint64, lane Lane) *link {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,7 +22,7 @@ type secureSocket struct {
 func completeHandshake(ctx context.Context, dialed net.Conn, startTLS func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*secureSocket, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	plain := &plainSocket{Conn: dialed, reader: bufio.NewReaderSize(dialed, bufferBytes), idleTimeout: handshakeTimeout}
+	plain := &plainSocket{Conn: dialed, reader: bufio.NewReaderSize(dialed, bufferBytes), idleTimeout: handshakeTimeout, openTime: time.Now()}
 	secure := startTLS(plain, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, err
@@ -54,6 +55,9 @@ type plainSocket struct {
 	net.Conn
 	reader      *bufio.Reader
 	idleTimeout time.Duration
+	openTime    time.Time
+	// lastReadOffset is the time.Duration from openTime to the last read that returned data.
+	lastReadOffset atomic.Int64
 
 	// writeMutex guards the remaining fields. TLS also writes during a read, to send an alert or a key update.
 	writeMutex sync.Mutex
@@ -62,10 +66,20 @@ type plainSocket struct {
 }
 
 func (s *plainSocket) Read(buffer []byte) (int, error) {
-	if s.reader.Buffered() == 0 {
-		_ = s.SetReadDeadline(time.Now().Add(s.idleTimeout)) // It fails on a closed connection, as does the read.
+	if s.reader.Buffered() > 0 {
+		return s.reader.Read(buffer)
 	}
-	return s.reader.Read(buffer)
+	_ = s.SetReadDeadline(time.Now().Add(s.idleTimeout)) // It fails on a closed connection, as does the read.
+	count, err := s.reader.Read(buffer)
+	if count > 0 {
+		s.lastReadOffset.Store(int64(time.Since(s.openTime)))
+	}
+	return count, err
+}
+
+// getIdleTime returns the time since data last arrived. Any goroutine may call it.
+func (s *plainSocket) getIdleTime() time.Duration {
+	return time.Since(s.openTime) - time.Duration(s.lastReadOffset.Load())
 }
 
 func (s *plainSocket) Write(records []byte) (int, error) {
