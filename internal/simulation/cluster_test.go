@@ -45,7 +45,7 @@ type cluster struct {
 	diskLatency     time.Duration
 	applyDelay      time.Duration // added to each Apply
 	entryApplyDelay time.Duration // added for each applied entry
-	readerCount     int           // of each read
+	readerCount     int           // of each read; with 0, every read goes through the leader
 	forcesBacklog   bool
 	initialMembers  []core.Member
 	hosts           []*host // hosts[i] has id i+1
@@ -61,7 +61,6 @@ func newCluster(t *testing.T, seed uint64, voterCount int) *cluster {
 		t:           t,
 		logger:      slog.New(slog.DiscardHandler),
 		limits:      smallLimits,
-		readerCount: 1,
 		diskLatency: time.Millisecond,
 	}
 	if *traceEvents {

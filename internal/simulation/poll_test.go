@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,13 @@ func TestPollAnswersAReadWithoutTheLeadersRound(t *testing.T) {
 	c, leader, followers := startPollingCluster(t)
 	c.intercept = isReadRequest
 	c.requireWrite(leader)
+	require.NoError(t, c.waitForAnswer(c.read(followers[0])))
+}
+
+func TestSparseReaderPolls(t *testing.T) {
+	c, _, followers := startPollingCluster(t)
+	c.readerCount, c.intercept = 1, isReadRequest
+	c.runFor(time.Second)
 	require.NoError(t, c.waitForAnswer(c.read(followers[0])))
 }
 

@@ -36,7 +36,7 @@ func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-				finished := runRandomFaults(t, seed, 1)
+				finished := runRandomFaults(t, seed, 0)
 				entryCount.Add(int64(len(finished.entries)))
 				termCount.Add(int64(len(finished.leaders)))
 				snapshotCount.Add(int64(finished.snapshotCount))
@@ -53,7 +53,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedDeterminesHistory(t *testing.T) {
-	require.Equal(t, runRandomFaults(t, 7, 1).history, runRandomFaults(t, 7, 1).history)
+	require.Equal(t, runRandomFaults(t, 7, 0).history, runRandomFaults(t, 7, 0).history)
 }
 
 // faultInjector draws faults within the limits of the recovery protocol: at any time either one disk is old, or

@@ -57,7 +57,7 @@ func (c *Core) requestReadIndex() {
 		return
 	}
 	for _, unsent := range c.reads.rounds.unsent {
-		c.reads.poll.addCredit(unsent.started())
+		c.reads.poll.addCredit(unsent.started(), c.environment.Now()-c.reads.rounds.lastSentAt)
 	}
 	request := &pb.ReadRequest{RoundId: c.createID()}
 	c.reads.rounds.startRound(c.environment.Now(), request.GetRoundId())

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -14,6 +15,9 @@ const (
 	// neither paced nor shared between replicas, so this bounds their messages.
 	ReadersPerPoll = 16
 	maxPollCredit  = 64 * ReadersPerPoll
+	// sparseRoundInterval is the time since the last round from which one reader pays for a poll. The leader's round
+	// would then serve few other replicas, and a poll needs fewer messages.
+	sparseRoundInterval = 10 * time.Millisecond
 )
 
 // termPoll obtains a read index in one round trip instead of two. The replica asks the leader for its commit index
@@ -33,7 +37,12 @@ type termPoll struct {
 	missCount uint64
 }
 
-func (p *termPoll) addCredit(readerCount int) { p.credit = min(p.credit+readerCount, maxPollCredit) }
+func (p *termPoll) addCredit(readerCount int, sinceLastRound time.Duration) {
+	if sinceLastRound >= sparseRoundInterval {
+		readerCount *= ReadersPerPoll
+	}
+	p.credit = min(p.credit+readerCount, maxPollCredit)
+}
 
 // startPoll polls for the round that has just started, unless that is not worthwhile.
 func (c *Core) startPoll(roundID uint64) (hasStarted bool) {
