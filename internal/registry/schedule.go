@@ -18,8 +18,11 @@ import (
 // Each stage does bounded work per tick, so that a refutation never waits long behind one. A tick that reaches a
 // bound sets HasBacklog, and the leader proposes the next one early.
 const (
-	maxQueuedPerTick  = 1024
-	maxSettledPerTick = 512
+	maxQueuedPerTick = 1024
+	// A tick finalizes up to baseSettledPerTick claims, plus one for each window that it starts. Finalization thus
+	// keeps up with any rate of seals, while a mass expiry leaves apply mostly idle, even on a slow follower.
+	baseSettledPerTick = 128
+	maxSettledPerTick  = 512
 	// maxSkippedPerTick bounds the advance of SettledCount.
 	maxSkippedPerTick = 4096
 )
@@ -41,7 +44,8 @@ func (t *transaction) applyTick(tick *statemachine.Tick) error {
 		return nil
 	}
 	t.counters.advanceClock(tick)
-	if t.counters.StartedCount < t.counters.ClaimCount {
+	startingCount := t.counters.ClaimCount - t.counters.StartedCount
+	if startingCount > 0 {
 		t.counters.StartedCount = t.counters.ClaimCount
 		t.putBytes(windowStartTable.makeKey(t.counters.StartedCount), appendNumbers(nil, t.counters.ClockMs+tick.StartDelayMs))
 	}
@@ -52,7 +56,7 @@ func (t *transaction) applyTick(tick *statemachine.Tick) error {
 	if err := t.queueSweptClaims(); err != nil {
 		return err
 	}
-	if err := t.finalizeDueClaims(); err != nil {
+	if err := t.finalizeDueClaims(min(baseSettledPerTick+startingCount, maxSettledPerTick)); err != nil {
 		return err
 	}
 	return t.skipSettledClaims()
@@ -102,7 +106,7 @@ func (t *transaction) queueSweptClaims() error {
 	return nil
 }
 
-func (t *transaction) finalizeDueClaims() error {
+func (t *transaction) finalizeDueClaims(maxCount uint64) error {
 	head := t.counters.QueueHead
 	if head.DueMs > t.counters.ClockMs {
 		return nil
@@ -111,10 +115,10 @@ func (t *transaction) finalizeDueClaims() error {
 	defer loader.close()
 	t.counters.QueueHead = emptyQueueHead
 	var finalized []uint64
-	dequeuedCount := 0
+	var dequeuedCount uint64
 	err := t.scanRange(head.makeKey(), deadlineTable.makeUpperBound(), func(key, value []byte) (bool, error) {
 		position := queuePosition{DueMs: readNumber(key[1:], 0), Sequence: readNumber(key[1:], 1)}
-		if isDue := position.DueMs <= t.counters.ClockMs; !isDue || dequeuedCount == maxSettledPerTick {
+		if isDue := position.DueMs <= t.counters.ClockMs; !isDue || dequeuedCount == maxCount {
 			t.counters.QueueHead = position
 			t.counters.HasBacklog = t.counters.HasBacklog || isDue
 			return false, nil

@@ -78,6 +78,16 @@ func TestMassExpiryIsSpreadOverTicks(t *testing.T) {
 	require.Equal(t, supply-bond, state.GetBalance(borrower).GetAvailable())
 }
 
+func TestFinalizationKeepsUpWithSeals(t *testing.T) {
+	const sealsPerTick = 400
+	state := newRegistry(t)
+	for range 3 {
+		sealEmptyClaims(state, sealsPerTick)
+		state.Tick(windowMs)
+		require.EqualValues(t, sealsPerTick, state.View().GetRegistry().GetOpenClaimCount())
+	}
+}
+
 func TestClaimAwaitsTheSweepQuorum(t *testing.T) {
 	state := newRegistry(t, enableSweepQuorum)
 	reportSweep(state, 0, 1, 2)
