@@ -15,6 +15,14 @@ import (
 // maxHeaderCount bounds what a checkpoint can make every replica allocate for its header table.
 const maxHeaderCount = 1 << 30
 
+type checkpointID struct{ attestorEpoch, height uint64 }
+
+// cachedCheckpoint is a checkpoint that every state from commitIndex on contains.
+type cachedCheckpoint struct {
+	checkpoint  ledger.Checkpoint
+	commitIndex uint64
+}
+
 // verifyCheckpoint decodes message and checks that the current attestor set signed it.
 func (s *settings) verifyCheckpoint(message *bcrv1.SignedCheckpoint) (ledger.SignedCheckpoint, error) {
 	signed, err := ledger.SignedCheckpointFromProto(message)
@@ -163,6 +171,10 @@ func (r *reader) loadCheckpoint(attestorEpoch, height uint64) (ledger.Checkpoint
 	if latest := r.settings.checkpoint; latest != nil && latest.AttestorEpoch == attestorEpoch && latest.Height == height {
 		return *latest, nil
 	}
+	id := checkpointID{attestorEpoch, height}
+	if cached, ok := r.database.checkpointsByID.Get(id); ok && cached.commitIndex <= r.counters.CommitIndex {
+		return cached.checkpoint, nil
+	}
 	signed, err := r.loadSignedCheckpoint(attestorEpoch, height)
 	if err != nil {
 		return ledger.Checkpoint{}, err
@@ -171,6 +183,7 @@ func (r *reader) loadCheckpoint(attestorEpoch, height uint64) (ledger.Checkpoint
 	if err != nil {
 		return ledger.Checkpoint{}, r.database.failCorrupt("checkpoint at height %d: %v", height, err)
 	}
+	r.database.checkpointsByID.Add(id, cachedCheckpoint{checkpoint, r.counters.CommitIndex})
 	return checkpoint, nil
 }
 

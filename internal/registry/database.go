@@ -44,10 +44,11 @@ type database struct {
 	// These belong to the store's writer. The first transaction creates them.
 	writerCache *writerCache
 	writeBuffer *writeBuffer
-	// Filter ids and sequences are permanent, so all views share these caches.
+	// Filter ids, sequences and checkpoints are permanent, so all views share these caches.
 	filtersByID     *lru.Cache[uint64, *claim.Filter]
 	sequencesByID   *lru.Cache[common.Hash, uint64]
 	filterIDsByHash *lru.Cache[common.Hash, uint64]
+	checkpointsByID *lru.Cache[checkpointID, cachedCheckpoint]
 }
 
 // openDatabase opens or creates the database in directory, with one reference.
@@ -56,6 +57,7 @@ func openDatabase(config Config, directory string) (*database, error) {
 	d.filtersByID, _ = lru.New[uint64, *claim.Filter](lookupCacheSize) // Fails only for a size below 1.
 	d.filterIDsByHash, _ = lru.New[common.Hash, uint64](lookupCacheSize)
 	d.sequencesByID, _ = lru.New[common.Hash, uint64](lookupCacheSize)
+	d.checkpointsByID, _ = lru.New[checkpointID, cachedCheckpoint](lookupCacheSize)
 	d.options = d.buildOptions(config)
 	var err error
 	if d.pebble, err = pebble.Open(directory, d.options); err != nil {

@@ -115,7 +115,7 @@ func (b *writeBuffer) compareWrites(left, right write) int {
 
 // commit applies the writes atomically, without waiting for the disk. Only Close may follow it.
 func (b *writeBuffer) commit() error {
-	batch := b.database.NewBatch()
+	batch := b.database.NewBatchWithSize(len(b.content) * 9 / 8) // The margin is for the record headers.
 	defer batch.Close()
 	for i := range b.tables {
 		slices.SortFunc(b.tables[i].writes, b.compareWrites)
