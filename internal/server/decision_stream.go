@@ -14,8 +14,8 @@ import (
 const (
 	// decisionBatchInterval is the least time between the messages of a decision stream that has caught up.
 	decisionBatchInterval = 20 * time.Millisecond
-	// feedHeartbeatInterval is the longest wait for a new state before a feed sends a message anyway.
-	feedHeartbeatInterval = 200 * time.Millisecond
+	// decisionHeartbeatInterval is the longest wait for a new state before a decision stream sends a message anyway.
+	decisionHeartbeatInterval = 200 * time.Millisecond
 )
 
 // StreamDecisions implements RegistryService. Each subscriber reads its own pages from the state, and holds no
@@ -47,7 +47,7 @@ func (s *Server) StreamDecisions(
 			return nil
 		}
 		if page.GetCommitIndex() >= appliedIndex {
-			waitForNextBatch(ctx, decisionBatchInterval, superseded)
+			waitForNextBatch(ctx, decisionBatchInterval, decisionHeartbeatInterval, superseded)
 		}
 	}
 }
@@ -61,12 +61,12 @@ func (s *Server) checkStream(ctx context.Context) error {
 	return s.CheckReady()
 }
 
-// waitForNextBatch waits for interval, and then until superseded is closed or a heartbeat is due.
-func waitForNextBatch(ctx context.Context, interval time.Duration, superseded <-chan struct{}) {
+// waitForNextBatch waits for interval, and then until superseded is closed or timeout has passed.
+func waitForNextBatch(ctx context.Context, interval, timeout time.Duration, superseded <-chan struct{}) {
 	time.Sleep(interval)
 	select {
 	case <-superseded:
-	case <-time.After(feedHeartbeatInterval):
+	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
 }

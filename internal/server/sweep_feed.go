@@ -24,9 +24,9 @@ const maxLiveBacklog = 32 * maxSweepRecords
 const (
 	// sweepBatchInterval is the least time between two published batches.
 	sweepBatchInterval = 10 * time.Millisecond
-	// sweepIdleInterval is the least time before a batch without seals or refutations. Sending one for each tick
-	// would be a quarter of an idle replica's CPU time.
-	sweepIdleInterval = 250 * time.Millisecond
+	// sweepIdleInterval is the time before a batch without seals or refutations. These are the largest part of an
+	// idle follower's CPU time, and the API promises a message every 500 ms.
+	sweepIdleInterval = 450 * time.Millisecond
 	// The mean time between the messages to one subscriber is sendIntervalPerSubscriber for each subscriber of
 	// the replica, up to maxSendInterval. See journal/sweep-feed.md.
 	sendIntervalPerSubscriber = 2 * time.Millisecond
@@ -112,7 +112,7 @@ func (f *sweepFeed) run(ctx context.Context) {
 			close(previous.superseded)
 		}
 		if !batch.isPartial {
-			waitForNextBatch(ctx, sweepBatchInterval, stateSuperseded)
+			waitForNextBatch(ctx, sweepBatchInterval, sweepIdleInterval-time.Since(f.latest.Load().publishTime), stateSuperseded)
 		}
 	}
 }

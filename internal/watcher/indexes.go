@@ -104,10 +104,10 @@ type checker struct {
 	indexes  []*namedIndex
 	sourceID common.Hash
 	// isSigning restricts passing claims to the first index, so that a watermark never rests on a foreign one.
-	isSigning  bool
-	scopes     []claim.Scope
-	counts     []index.CountResult
-	results    []checkResult
+	isSigning bool
+	scopes    []claim.Scope
+	counts    []index.CountResult
+	results   []checkResult
 }
 
 // checkerPool keeps the buffers per processor instead of per watcher, so that they stay in the CPU cache.
