@@ -29,10 +29,23 @@ type Exchange struct {
 
 // Admit charges the request by its Content-Length, and only then reads its body. A body of unknown length is
 // charged as it arrives. An error is a refusal. The caller must close the Exchange before its handler returns.
-func (g *Gate) Admit(writer http.ResponseWriter, request *http.Request) (*Exchange, error) {
+func (g *Gate) Admit(writer http.ResponseWriter, request *http.Request) (exchange *Exchange, err error) {
 	if err := g.checkLength(request.ContentLength); err != nil {
 		return nil, err
 	}
+	// A client that does not wait for "100 Continue" is already sending. On HTTP/2 its unread body would block the
+	// connection's other streams.
+	if request.ContentLength <= largeBytes || request.Header.Get("Expect") == "" {
+		return g.receiveRequest(writer, request)
+	}
+	err = g.uploads.runUpload(request.Context(), getHost(request.RemoteAddr), request.ContentLength, func() (err error) {
+		exchange, err = g.receiveRequest(writer, request)
+		return err
+	})
+	return exchange, err
+}
+
+func (g *Gate) receiveRequest(writer http.ResponseWriter, request *http.Request) (*Exchange, error) {
 	// The spare byte lets the last read report io.EOF without a larger buffer.
 	bufferBytes := roundBufferSize(int(request.ContentLength) + 1)
 	admitted, err := g.admit(request.RemoteAddr, bufferBytes)

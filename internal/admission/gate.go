@@ -36,8 +36,8 @@ type Limits struct {
 	MaxRequestBytes int
 }
 
-// Gate admits one class of requests against a memory budget. It never queues: a request is admitted or
-// refused at once.
+// Gate admits one class of requests against a memory budget. A request is admitted or refused at once, unless
+// it waits in uploadQueues for earlier uploads of its host.
 //
 // The budget is tiered so that no client can take all of it. Past one half, a connection that exceeds
 // fairShareRequests is refused. Past three quarters, so is a host that holds more than one half. Large bodies
@@ -46,7 +46,8 @@ type Limits struct {
 //
 // If the caller reports latencies with RecordLatency, the gate also refuses requests while the admitted ones queue.
 type Gate struct {
-	limits Limits
+	limits  Limits
+	uploads uploadQueues
 
 	mutex              sync.Mutex
 	requestCount       int
@@ -75,7 +76,13 @@ type ticket struct {
 
 // NewGate returns a Gate without admitted requests.
 func NewGate(limits Limits) *Gate {
-	return &Gate{limits: limits, concurrency: newConcurrencyLimit(), hostBytes: map[string]int{}, connectionRequests: map[string]int{}}
+	return &Gate{
+		limits:             limits,
+		uploads:            uploadQueues{hosts: map[string]*uploadQueue{}},
+		concurrency:        newConcurrencyLimit(),
+		hostBytes:          map[string]int{},
+		connectionRequests: map[string]int{},
+	}
 }
 
 // GetUsedBytes returns the total charge of the admitted requests.
