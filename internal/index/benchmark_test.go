@@ -86,17 +86,17 @@ func newScopeGenerator(b *testing.B) *scopeGenerator {
 	coverage, err := generator.reader.GetCoverage(b.Context())
 	require.NoError(b, err)
 	generator.history = claim.Scope{SourceID: coverage.SourceID, ThroughHeight: coverage.Segments[len(coverage.Segments)-1].Through}
-	generator.oneToken = generator.newTransferFilter(1, claim.Topic1)
-	generator.manyTokens = generator.newTransferFilter(256, claim.Topic1)
-	generator.manyContracts = generator.newTransferFilter(256, claim.NoSlot)
+	generator.oneToken = generator.newTransferFilter(0, 1, claim.Topic1)
+	generator.manyTokens = generator.newTransferFilter(0, 256, claim.Topic1)
+	generator.manyContracts = generator.newTransferFilter(0, 256, claim.NoSlot)
 	generator.lending = generator.newLendingFilter(256)
 	return generator
 }
 
-func (g *scopeGenerator) newTransferFilter(tokenCount int, slot claim.Slot) *claim.Filter {
+func (g *scopeGenerator) newTransferFilter(firstRank, tokenCount int, slot claim.Slot) *claim.Filter {
 	terms := make([]claim.Term, tokenCount)
-	for rank := range terms {
-		terms[rank] = claim.Term{Contract: g.chain.Token(rank), Topic0: simulated.TransferTopic, Slot: slot}
+	for i := range terms {
+		terms[i] = claim.Term{Contract: g.chain.Token(firstRank + i), Topic0: simulated.TransferTopic, Slot: slot}
 	}
 	filter, err := claim.NewFilter(terms)
 	require.NoError(g.b, err)
@@ -251,6 +251,17 @@ func BenchmarkWarmCheck(b *testing.B) {
 			checkScopes(b, generator.reader, scopes)
 			measureChecks(b, len(scopes), func() { checkScopes(b, generator.reader, scopes) })
 		})
+	}
+}
+
+// BenchmarkNewFilter times the check that resolves a filter of 256 random tokens against the key tables.
+func BenchmarkNewFilter(b *testing.B) {
+	generator := newScopeGenerator(b)
+	for b.Loop() {
+		b.StopTimer()
+		scope := generator.newScope(generator.drawZipfWallet(), generator.newTransferFilter(generator.random.IntN(100_000), 256, claim.Topic1))
+		b.StartTimer()
+		generator.countEvents(scope)
 	}
 }
 

@@ -63,7 +63,7 @@ func (b *candidateBatch) scanOnlyGroup(reader *segmentReader, lookup *recordLook
 	}
 }
 
-// findGroups bisects the skip tables in lockstep until each candidate has one group, and prefetches that group.
+// findGroups bisects the skip tables in lockstep until each candidate has one group.
 func (b *candidateBatch) findGroups(target *segment, prefetches *prefetchQueue) {
 	if hasVectors {
 		findGroupsVector(b, target)

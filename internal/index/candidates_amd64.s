@@ -110,7 +110,7 @@ advance:
 	RET
 
 // func findGroupsVector(batch *candidateBatch, target *segment)
-TEXT ·findGroupsVector(SB), NOSPLIT, $64-16
+TEXT ·findGroupsVector(SB), NOSPLIT, $0-16
 #define KEY_WIDTH    Z16
 #define KEY_MASK     Z17
 #define HALF         Z0
@@ -174,7 +174,6 @@ readEntry:
 	VPANDQ    Z4, Z3, Z3
 	VPADDQ    LANES(candidateBatch_groupsStarts), Z3, Z3
 	VMOVDQU64 Z3, LANES(candidateBatch_positions)
-	PREFETCH(Z3, K1, 64)
 	ADDQ      $8, BX
 	CMPQ      BX, CX
 	JLT       readEntry
@@ -199,6 +198,8 @@ readEntry:
 // With these limits a field fits a lane at any bit offset, and the total size of a group's lists is below 2^32.
 #define MAX_FIELD_WIDTH  24
 #define MAX_HEIGHT_COUNT 0x7fffffff
+
+#define PREFETCH_DISTANCE 48
 
 #define BROADCAST_32(value, z) MOVL value, AX; VPBROADCASTD AX, z
 
@@ -228,7 +229,7 @@ readEntry:
 	JCC  advance
 
 // func findListsVector(batch *candidateBatch, target *segment)
-TEXT ·findListsVector(SB), NOSPLIT, $0-16
+TEXT ·findListsVector(SB), NOSPLIT, $64-16
 #define POSITION    R8
 #define GAP_WIDTH   R9
 #define COUNT_WIDTH R10
@@ -253,6 +254,19 @@ TEXT ·findListsVector(SB), NOSPLIT, $0-16
 	BROADCAST_32(segment_heightCount(DX), HEIGHT_COUNT)
 	VPLZCNTD HEIGHT_COUNT, HEIGHT_ZEROS
 	VPSUBD   ONE, HEIGHT_COUNT, LAST_HEIGHT
+
+	// The groups of eight candidates are prefetched together, PREFETCH_DISTANCE candidates ahead.
+	MOVQ $-PREFETCH_DISTANCE, BX
+
+prefetchGroups:
+	MOVQ  candidateBatch_length(DI), CX
+	SUBQ  $PREFETCH_DISTANCE, CX
+	MASK_LANES(CX, K1)
+	PREFETCH(LANES((candidateBatch_positions+8*PREFETCH_DISTANCE)), K1, 64)
+	TESTQ BX, BX
+	JGE   readHeader
+	ADDQ  $8, BX
+	JMP   prefetchGroups
 
 readHeader:
 	MOVQ    $-1, LANES(candidateBatch_listCounts)
@@ -343,8 +357,13 @@ readHeader:
 	MOVQ        AX, LANES(candidateBatch_listCounts)
 
 advance:
-	INCQ BX
-	CMPQ BX, candidateBatch_length(DI)
-	JLT  readHeader
+	INCQ  BX
+	CMPQ  BX, candidateBatch_length(DI)
+	JGE   done
+	TESTQ $7, BX
+	JNZ   readHeader
+	JMP   prefetchGroups
+
+done:
 	VZEROUPPER
 	RET

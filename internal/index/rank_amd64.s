@@ -101,6 +101,15 @@
 	VPSLLQ   $widthLog2, ONE, Z0;              \
 	VPADDQ   Z0, POSITION, K2, POSITION
 
+// COMPARE_LOW adds 1 to RANK where the low bits in Z1, under the mask Z2, are below Z3. K2 has the unfinished lanes.
+#define COMPARE_LOW \
+	VPANDQ   Z2, Z1, Z0;                    \
+	VPCMPUQ  BELOW, Z3, Z0, K2, K3;         \
+	VPADDQ   ONE, RANK, K3, RANK;           \
+	VPADDQ   LOW_WIDTH, POSITION, POSITION; \
+	VPSUBQ   ONE, REMAINING, REMAINING;     \
+	VPTESTMQ REMAINING, REMAINING, K2, K2
+
 // func computeRanksVector(batch *rankBatch, target *segment)
 TEXT ·computeRanksVector(SB), NOSPLIT, $64-16
 	MOVQ         batch+0(FP), DI
@@ -247,21 +256,20 @@ searchLows:
 	VPADDQ    POSITION, Z2, Z2
 	VPSUBQ    ONE, Z2, Z2
 	REQUIRE_IN_RANGE(Z2)
+	VPADDQ    LOW_WIDTH, LOW_WIDTH, Z0
+	VPCMPUQ   AT_MOST, MAX_RUN, Z0, K1, K1 // One load must hold the low bits of two values.
 	VPTESTMQ  REMAINING, REMAINING, K1, K2
 	REQUIRE_VERIFIED(POSITION, Z2, K2)
 	LOW_MASK(LOW_WIDTH, Z2)
 	VPANDQ    LANES(rankBatch_limits), Z2, Z3
 
-compareLow:
+compareLows:
 	LOAD_BITS(SI, POSITION, K2, Z1)
-	VPANDQ    Z2, Z1, Z1
-	VPCMPUQ   BELOW, Z3, Z1, K2, K3
-	VPADDQ    ONE, RANK, K3, RANK
-	VPADDQ    LOW_WIDTH, POSITION, POSITION
-	VPSUBQ    ONE, REMAINING, REMAINING
-	VPTESTMQ  REMAINING, REMAINING, K2, K2
+	COMPARE_LOW
+	VPSRLVQ   LOW_WIDTH, Z1, Z1
+	COMPARE_LOW
 	KTESTB    K2, K2
-	JNZ       compareLow
+	JNZ       compareLows
 	VPBLENDMQ RANK, ALL_ONES, K1, RANK
 	VMOVDQU64 RANK, LANES(rankBatch_ranks)
 	NEXT_LANES(searchLows)

@@ -24,8 +24,8 @@ func findGroupsVector(batch *candidateBatch, target *segment)
 //go:noescape
 func findListsVector(batch *candidateBatch, target *segment)
 
-// computeRanksVector leaves a rank unresolved if it depends on an unverified page or on a bucket with maxFieldWidth
-// values or more.
+// computeRanksVector leaves a rank unresolved if it depends on an unverified page, on a bucket with maxFieldWidth
+// values or more, or on low bits wider than half of maxFieldWidth.
 //
 //go:noescape
 func computeRanksVector(batch *rankBatch, target *segment)
