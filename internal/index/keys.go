@@ -3,7 +3,6 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
-	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -43,7 +42,22 @@ func (r *segmentReader) readKey(keyID uint64) *listKey {
 	return (*listKey)(r.readBytes(r.KeysOffset+keyID*keySize, keySize))
 }
 
-// searchKeys returns the id of the first key that is not below target, or the key count.
-func (r *segmentReader) searchKeys(target *listKey) uint64 {
-	return uint64(sort.Search(int(r.KeyCount), func(keyID int) bool { return r.readKey(uint64(keyID)).compare(target) >= 0 }))
+// searchKeys returns, for each of targets, the id of the first key that is not below it, or the key count. It bisects
+// for all targets in lockstep, so that their cache misses overlap.
+func (r *segmentReader) searchKeys(targets []listKey) []uint64 {
+	keyIDs := make([]uint64, len(targets))
+	prefetches := make(prefetchQueue, 0, 2*len(targets))
+	for length := r.KeyCount + 1; length > 1; length -= length / 2 {
+		half := length / 2
+		for _, keyID := range keyIDs {
+			prefetches.addRange((r.KeysOffset+(keyID+half-1)*keySize)*8, keySize*8-1)
+		}
+		prefetches.flush(r.segment, 1)
+		for i, keyID := range keyIDs {
+			if r.readKey(keyID+half-1).compare(&targets[i]) < 0 {
+				keyIDs[i] += half
+			}
+		}
+	}
+	return keyIDs
 }

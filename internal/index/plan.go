@@ -83,15 +83,19 @@ func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
 	var lists []selectedList
 	contracts := searcherPool.Get().(*searcher)
 	defer searcherPool.Put(contracts)
-	for _, group := range filter.Groups() {
-		prefix := newListKey(&group.Topic0, &group.Contract)
-		for keyID := r.searchKeys(&prefix); keyID < r.KeyCount; keyID++ {
+	groups := filter.Groups()
+	prefixes := make([]listKey, len(groups))
+	for i := range groups {
+		prefixes[i] = newListKey(&groups[i].Topic0, &groups[i].Contract)
+	}
+	for i, keyID := range r.searchKeys(prefixes) {
+		for ; keyID < r.KeyCount; keyID++ {
 			key := r.readKey(keyID)
-			if [keyPrefixSize]byte(key[:]) != [keyPrefixSize]byte(prefix[:]) {
+			if [keyPrefixSize]byte(key[:]) != [keyPrefixSize]byte(prefixes[i][:]) {
 				break
 			}
 			switch {
-			case key.slots()&group.Slots == 0:
+			case key.slots()&groups[i].Slots == 0:
 			case filter.HasSlots():
 				keyIDs = append(keyIDs, keyID)
 			default:
