@@ -1,12 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"sync"
@@ -27,7 +29,12 @@ const (
 	retryInterval  = 100 * time.Millisecond
 )
 
-var protocolNames = [...]string{"Connect protobuf", "gRPC", "JSON over HTTP/2", "JSON over HTTP/1.1"}
+// fastVerdictProtocol is the protocol that docs/api.md recommends for single verdicts.
+const fastVerdictProtocol = 4
+
+var protocolNames = [...]string{
+	"protobuf over HTTP/2", "gRPC", "JSON over HTTP/2", "JSON over HTTP/1.1", fastVerdictProtocol: "protobuf over HTTP/1.1",
+}
 
 type registry = bcrv1connect.RegistryServiceClient
 
@@ -66,7 +73,8 @@ func connectCluster(genesisPath, sourceURL string) (*cluster, error) {
 	if !roots.AppendCertsFromPEM([]byte(genesis.CACertificate)) || len(genesis.Replicas) == 0 {
 		return nil, fmt.Errorf("%s lacks ca_certificate or replicas", genesisPath)
 	}
-	http1, http2 := newHTTPClients(roots)
+	http1, http2 := newHTTP1Client(roots), newHTTP2Client(roots)
+	fastClient := fastVerdictClient{verdicts: newHTTP1Client(roots), others: http1}
 	c := &cluster{source: bcrv1connect.NewSourceServiceClient(http2, sourceURL), startTime: time.Now()}
 	for _, replica := range genesis.Replicas {
 		c.replicas = append(c.replicas, [...]registry{
@@ -74,27 +82,48 @@ func connectCluster(genesisPath, sourceURL string) (*cluster, error) {
 			bcrv1connect.NewRegistryServiceClient(http2, replica.ClientURL, connect.WithGRPC()),
 			bcrv1connect.NewRegistryServiceClient(http2, replica.ClientURL, connect.WithProtoJSON()),
 			bcrv1connect.NewRegistryServiceClient(http1, replica.ClientURL, connect.WithProtoJSON()),
+			bcrv1connect.NewRegistryServiceClient(fastClient, replica.ClientURL),
 		})
 	}
 	return c, nil
 }
 
-// newHTTPClients returns clients that drop the connections that a power loss leaves open: HTTP/1.1 by an idle
-// timeout, and HTTP/2 by pings.
-func newHTTPClients(roots *x509.CertPool) (http1, http2 *http.Client) {
-	http1 = &http.Client{Transport: &http.Transport{
+func newHTTP1Client(roots *x509.CertPool) *http.Client {
+	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     &tls.Config{RootCAs: roots},
-		MaxIdleConnsPerHost: readBackConcurrency,
-		IdleConnTimeout:     probeTimeout / 2,
+		MaxIdleConnsPerHost: 2 * burstSize,
+		// The timeout drops the connections that a power loss leaves open.
+		IdleConnTimeout: probeTimeout / 2,
 	}}
+}
+
+func newHTTP2Client(roots *x509.CertPool) *http.Client {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return http1, &http.Client{Transport: &http.Transport{
+	return &http.Client{Transport: &http.Transport{
 		Protocols:       &protocols,
 		TLSClientConfig: &tls.Config{RootCAs: roots},
-		HTTP2:           &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 4 * time.Second},
+		// Pings detect the connections that a power loss leaves open.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 4 * time.Second},
 	}}
+}
+
+// fastVerdictClient sends GetVerdict on its own connections, in one write and without Connect-Timeout-Ms.
+type fastVerdictClient struct{ verdicts, others *http.Client }
+
+func (c fastVerdictClient) Do(request *http.Request) (*http.Response, error) {
+	if request.URL.Path != bcrv1connect.RegistryServiceGetVerdictProcedure {
+		return c.others.Do(request)
+	}
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Del("Connect-Timeout-Ms")
+	// net/http flushes the header separately unless the body is an in-memory reader.
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	return c.verdicts.Do(request)
 }
 
 func (c *cluster) endOperation(op *operation, response proto.Message, err error) {

@@ -55,9 +55,8 @@ func (s *scenario) pickConsistency() *bcrv1.Consistency {
 	})
 }
 
-// pickSealedClaim prefers recent claims. It returns nil before the first seal.
-func (s *scenario) pickSealedClaim() *bcrv1.Claim {
-	const meanAge = 60
+// pickSealedClaim picks a claim that has meanAge later seals on average. It returns nil before the first seal.
+func (s *scenario) pickSealedClaim(meanAge float64) *bcrv1.Claim {
 	age := int(s.random.ExpFloat64() * meanAge)
 	s.sealedMutex.Lock()
 	defer s.sealedMutex.Unlock()

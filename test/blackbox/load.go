@@ -19,8 +19,10 @@ import (
 const (
 	maxConcurrentScenarios = 1000
 	largeClaimInterval     = 5 * time.Second
-	readBackConcurrency    = 32
-	builtinName            = "never-liquidated"
+	// scenariosPerBurst is coprime to the length of scenarioCycle, so bursts replace each scenario equally often.
+	scenariosPerBurst   = 49
+	readBackConcurrency = 32
+	builtinName         = "never-liquidated"
 )
 
 // load is the state that the scenarios of a run share.
@@ -51,6 +53,8 @@ func runLoad(ctx context.Context, cfg config) ([]*operation, error) {
 	for replica := range l.replicas {
 		observers.Go(func() { l.probeReplica(observerContext, replica) })
 		observers.Go(func() { l.pollClock(observerContext, replica) })
+		poller := &scenario{load: l, random: rand.New(rand.NewPCG(cfg.seed, uint64(replica)))}
+		observers.Go(func() { poller.pollVerdicts(observerContext, replica) })
 		// Every second subscriber moves between replicas.
 		observers.Go(func() { l.followFeed(observerContext, replica, replica%2, 0) })
 		observers.Go(func() { l.followSweep(observerContext, replica, replica%2, 0) })
@@ -142,6 +146,8 @@ func (l *load) runScenarios(ctx context.Context, cfg config) {
 		run := scenarioCycle[index%len(scenarioCycle)]
 		if index%int(largeClaimInterval/interval) == 0 {
 			run = (*scenario).runLargeClaim
+		} else if index%scenariosPerBurst == 1 {
+			run = (*scenario).runVerdictBurst
 		}
 		current := &scenario{load: l, random: rand.New(rand.NewPCG(cfg.seed, uint64(index)))}
 		group.TryGo(func() error {

@@ -16,6 +16,8 @@ import (
 
 const (
 	maxMemberCount = 10_000
+	meanReadAge    = 60
+	burstSize      = 48
 	pageSize       = 20
 	maxBatchSize   = 1000
 )
@@ -269,7 +271,7 @@ func (s *scenario) runWritesWithoutRetry(ctx context.Context) {
 
 // runReads reads a sealed claim, its account and its wallet, from random replicas at random consistency.
 func (s *scenario) runReads(ctx context.Context) {
-	claim := s.pickSealedClaim()
+	claim := s.pickSealedClaim(meanReadAge)
 	if claim == nil {
 		return
 	}
@@ -304,6 +306,43 @@ func (s *scenario) readVerdict(ctx context.Context, wallet string, policy *bcrv1
 		&bcrv1.GetGapsRequest{Consistency: s.pickConsistency(), Wallet: wallet, Policy: policy})
 }
 
+// runVerdictBurst reads one verdict burstSize times at once from one replica: before a claim about the wallet,
+// during its submission, and as soon as it is acknowledged.
+func (s *scenario) runVerdictBurst(ctx context.Context) {
+	scope, to := s.buildScope(generateAddress(), s.pickMatch().term), s.pickEndpoint()
+	to.protocol = fastVerdictProtocol
+	claim := s.buildClaim(s.funded, scope, nil)
+	request := &bcrv1.GetVerdictRequest{Wallet: scope.GetSubject(), Policy: s.pickPolicy(nil, scope), OmitFullGapTerms: true}
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	startBurst := func() {
+		for range burstSize {
+			readers.Go(func() { sendOnce(ctx, to, registry.GetVerdict, request) })
+		}
+	}
+	startBurst()
+	readers.Wait()
+	startBurst()
+	if sendWithRetry(ctx, s.pickEndpoint(), registry.SubmitClaim, claim) != nil {
+		startBurst()
+		s.addSealedClaim(claim.GetClaim())
+	}
+}
+
+// pollVerdicts reads the verdicts of the latest claimed wallets until ctx ends, so the reads race the next seal
+// or refutation about each.
+func (s *scenario) pollVerdicts(ctx context.Context, replica int) {
+	const interval = 25 * time.Millisecond
+	to := endpoint{cluster: s.cluster, replica: replica, protocol: fastVerdictProtocol}
+	for sleepFor(ctx, interval) {
+		if scope := s.pickSealedClaim(1).GetScope(); scope.GetSubject() != "" {
+			policy := s.pickPolicy(nil, s.buildScope(scope.GetSubject(), listTerms(scope.GetFilter())...))
+			sendOnce(ctx, to, registry.GetVerdict,
+				&bcrv1.GetVerdictRequest{Wallet: scope.GetSubject(), Policy: policy, OmitFullGapTerms: true})
+		}
+	}
+}
+
 // readBatch reads the verdicts of claim's wallet, of other claimed wallets and of unknown ones, with repeats. The
 // policy has random heights, and half of the time the terms of every picked claim about the first wallet.
 func (s *scenario) readBatch(ctx context.Context, claim *bcrv1.Claim) {
@@ -311,7 +350,7 @@ func (s *scenario) readBatch(ctx context.Context, claim *bcrv1.Claim) {
 	wallets, mergesTerms := []string{wallet, generateAddress()}, s.random.IntN(2) == 0
 	// Most batches are small, and 1 in 50 has maxBatchSize wallets.
 	for range maxBatchSize / (1 + 10*s.random.IntN(50)) {
-		other := s.pickSealedClaim().GetScope()
+		other := s.pickSealedClaim(meanReadAge).GetScope()
 		wallets = append(wallets, cmp.Or(other.GetSubject(), generateAddress()))
 		if mergesTerms && other.GetSubject() == wallet {
 			isKnown := func(item term) bool { return slices.Contains(terms, item) }
