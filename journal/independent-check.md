@@ -10,18 +10,20 @@ go run ./test/blackbox -genesis cluster/genesis.json -source SOURCE_URL -key clu
 ```
 
 The cluster needs `--min-window 1s`, and the checker must reach every running replica. Faults come from outside.
+Requests go over gRPC, and over Connect with protobuf and JSON on HTTP/1.1 and HTTP/2. The history stays in memory: a 60 s run
+(seed 31) held 487 MiB of live heap.
 
 ## Promises listed
 
-`test/blackbox/report.go` has the 32 rules. A unit test makes each one fail on a tampered history.
+`test/blackbox/report.go` has the 44 rules. A unit test makes each one fail on a tampered history.
 
 | Promise | Checked consequences |
 |---|---|
-| P1 | An acknowledged seal is in the feed at its commit index. Its digest, sequence, checkpoint and members never change. Every replica serves it at the end. |
+| P1 | An acknowledged seal is in the feed at its commit index. Its digest, sequence, checkpoint and members never change. Positions and absence proofs are those of its members. Every replica serves it at the end. |
 | P2 | An acknowledged refutation is the settlement, and a valid one loses only to an earlier settlement. A final claim had its whole window, on the clock and in real time outside outages. The clock gains at most 500 ms. With designated watchers no false claim is final. |
 | P3 | Each transfer, seal and settlement applies once. Each bond settles, with the right split. No overdraft. Balances, supply and refusals for funds equal a replay of the feed. |
 | P4 | Forged claims, refutations and evidence are refused. Members and omissions are source events in scope. |
-| P5 | Feeds agree and resume without gap or repeat. Statuses, lists and verdicts equal the replay. Each consistency level holds, and no replica's reads go back, even on an old disk. Acknowledged writes are in the feed and refused ones are not. Errors have a reason. A responsive replica answers every request. |
+| P5 | Feeds agree and resume without gap or repeat. Sweep records equal the seals and skip no open claim. Statuses, lists, verdicts (single and batched) and gaps equal the replay, and the claims that a verdict names cover its range. Each consistency level holds, and no replica's reads go back, even on an old disk. Acknowledged writes are in the feed and refused ones are not. Errors have a reason. A responsive replica answers every request, and a ready one causes no transport error. |
 
 ## Runs
 
@@ -38,8 +40,32 @@ deadline raced finality. At commit `783d77b`:
 | 7 | 0 | yes | 13 | 17 | 13.0 s | 2,899 | 419,491 | 0 |
 | 7 | 2 | no | 14 | 20 | 17.7 s | 2,914 | 408,049 | 0 |
 
-These runs had no power loss, partition, disk error or membership change. The load does not use absence proofs,
-`BatchGetVerdicts`, `GetGaps`, `StreamSweep`, freezes or restores, and does not check a verdict's coverage or gaps.
+These runs had no power loss, partition, disk error or membership change, and only the first 32 rules.
+
+## Runs during the speed work
+
+The RPC layer, verdicts, the sweep feed and admission were being rewritten, so the checker gained 12 rules, four protocols, the
+built-in policy and `through_timestamp`. Each run had 60 s of load and the faults above except the crash loop and pauses of the source
+and watchers, which were killed instead. The machine was busy.
+
+| Product | Replicas | Threshold | TLS | Seed | Faults | Outage | Claims | Checks | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| `fcae330` | 5 | 2 | no | 31 | 15 | 6.2 s | 2,111 | 432,559 | 0 |
+| `fcae330` | 5 | 0 | no | 32 | 17 | 3.8 s | 1,990 | 381,633 | 0 |
+| `2cb3504` | 7 | 2 | yes | 33 | 13 | 5.7 s | 2,001 | 455,809 | 0 |
+| `0b4a846` | 5 | 0 | yes | 34 | 16 | 5.4 s | 2,104 | 438,171 | 0 |
+| `3319fcd` | 5 | 2 | no | 35 | 15 | 3.7 s | 2,030 | 413,009 | 0 |
+| `ed06372` | 5 | 2 | no | 36 | 18 | 7.3 s | 2,129 | 484,579 | 0 |
+| `ed06372` | 7 | 0 | yes | 37 | 14 | 11.5 s | 2,061 | 514,805 | 0 |
+| `815eaa3` | 5 | 2 | no | 38 | 19 | 5.0 s | 2,139 | 505,491 | 0 |
+| `815eaa3` | 7 | 0 | yes | 39 | 14 | 5.1 s | 2,004 | 532,158 | 0 |
+
+From seed 34 on, a transport error needs a fault to explain it; before, a malformed response would have passed as a lost request.
+From seed 36 on, verdicts also use the fast form of `docs/api.md`. From seed 38 on, they come in bursts of 48 around a seal, and a CPU
+profile of that run's replicas shows that they reach the separate server path.
+
+Not checked: freezes, restores, the sweep feed's message intervals, and that a replica assigns a record to only one subscriber. The
+built-in filter is taken from the source. 50 scenarios a second do not overload admission.
 
 ## On separate machines
 
@@ -73,9 +99,14 @@ The replacement was never committed. `ac965cc` stores every distinct omission, a
 documented: 16 reported violations in the first four runs. The generator was fixed and the rule is unchanged. The same
 review accepted that fix, and a stricter verdict rule.
 
+**The new gap rules guessed at undocumented behavior.** Their first draft ended a gap under `through_timestamp` at the first block with
+that timestamp, and reported 3,576 violations in a 20 s run. The registry extends the gap to the attested head, as it did before the
+speed work, and the docs did not say either. They do now. The committed rules accept any end between those two heights, and are exact
+otherwise.
+
 **The docs, as a new user.** The demo and the commands for borrowers, lenders, policies, the API, watchers, the index,
 membership, backup, restore, audit, EVM import, rotation and unfreeze all ran. Not run: the systemd deployment, a live EVM
-endpoint, separate attestor processes, shards and the browser pages. Bad input showed these defects, which `e3ecb45`,
+endpoint and the browser pages. Bad input showed these defects, which `e3ecb45`,
 `04b2b82`, `adb8446` and `ac965cc` followed up:
 
 | Input | Result at the time |
@@ -87,3 +118,14 @@ endpoint, separate attestor processes, shards and the browser pages. Bad input s
 | `cluster remove` of an unknown id | Reported success |
 | `sign-rotation` with a foreign key | Counted the signature |
 | A transfer of 0, or to the zero address; a verdict with `--first-height` above `--through-height` | Accepted |
+
+A second pass ran index download and verify, shards, and three separate attestors with crashes and a rotation. Their endpoint was a
+local mock with 13 recorded mainnet blocks. It found:
+
+| Input | Result at the time |
+|---|---|
+| `index download` into a directory with an unrelated `log.tail` | Deleted that file (fixed in `4180924`) |
+| `bcr refute` with a source of another shard | Refused, although the docs said that it proves any omission |
+| `index verify` on a segment with 4 overwritten bytes | Failed correctly, but gave two equal posting counts as the difference |
+| Malformed JSON, or an unknown field | An error without the documented `ErrorDetail`; the docs now state the exception |
+| SIGSTOP of a replica for 2 s | A few retryable `STORAGE_FAILURE` answers after it resumed, which blame the disk |
