@@ -58,6 +58,7 @@ type Store struct {
 	lock         io.Closer
 	index        *index
 	writes       chan *pendingWrite
+	lastWrite    atomic.Pointer[pendingWrite]
 	pendingBytes *semaphore.Weighted
 	closing      chan struct{}
 	writerDone   chan struct{}
@@ -127,16 +128,28 @@ func (s *Store) Put(ctx context.Context, claimID common.Hash, body []byte, keepU
 	if !s.pendingBytes.TryAcquire(int64(len(body))) {
 		return ErrBacklog
 	}
-	write := &pendingWrite{claimID: claimID, body: body, keepUntilIndex: keepUntilIndex, result: make(chan error, 1)}
+	write := &pendingWrite{claimID: claimID, body: body, keepUntilIndex: keepUntilIndex, done: make(chan struct{})}
 	select {
 	case s.writes <- write:
+		s.lastWrite.Store(write)
+		return s.waitForWrite(ctx, write)
 	default:
 		s.pendingBytes.Release(int64(len(body)))
 		return ErrBacklog
 	}
+}
+
+// WaitForBacklog returns once the writes that are queued at the call have ended, or ctx has.
+func (s *Store) WaitForBacklog(ctx context.Context) {
+	if last := s.lastWrite.Load(); last != nil {
+		_ = s.waitForWrite(ctx, last) // Put reports the error.
+	}
+}
+
+func (s *Store) waitForWrite(ctx context.Context, write *pendingWrite) error {
 	select {
-	case err := <-write.result:
-		return err
+	case <-write.done:
+		return write.err
 	case <-s.writerDone:
 		return errClosed
 	case <-ctx.Done():

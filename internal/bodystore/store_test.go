@@ -2,6 +2,7 @@ package bodystore
 
 import (
 	"bytes"
+	"context"
 	cryptorand "crypto/rand"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -269,6 +271,25 @@ func TestRetriedWriteSurvivesConcurrentOrphanDeletion(t *testing.T) {
 func TestOpenFailsWhileDirectoryIsInUse(t *testing.T) {
 	_, err := Open(openStore(t, vfs.NewMem()).config)
 	require.ErrorContains(t, err, "lock the body store")
+}
+
+func TestWaitForBacklogEndsWithTheQueuedWrites(t *testing.T) {
+	var diskMutex sync.Mutex
+	store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		diskMutex.Lock()
+		defer diskMutex.Unlock()
+		return nil
+	})))
+	cancelledCtx, cancel := context.WithCancel(t.Context())
+	cancel()
+	diskMutex.Lock()
+	err := store.Put(cancelledCtx, makeClaimID(1), makeBody(1), 0)
+	time.AfterFunc(10*time.Millisecond, diskMutex.Unlock)
+	require.ErrorIs(t, err, context.Canceled)
+
+	store.WaitForBacklog(t.Context())
+	_, err = store.Get(makeClaimID(1))
+	require.NoError(t, err)
 }
 
 func FuzzScanRecords(f *testing.F) {

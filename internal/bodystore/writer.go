@@ -30,7 +30,9 @@ type pendingWrite struct {
 	claimID        common.Hash
 	body           []byte
 	keepUntilIndex uint64
-	result         chan error
+	// err is set before done is closed.
+	err  error
+	done chan struct{}
 }
 
 // writer appends records and adds them to the index. After Open, only its run goroutine uses it.
@@ -95,7 +97,8 @@ func (w *writer) commitGroup(group []*pendingWrite) {
 	}
 	for _, write := range group {
 		w.store.pendingBytes.Release(int64(len(write.body)))
-		write.result <- err
+		write.err = err
+		close(write.done)
 	}
 }
 

@@ -55,8 +55,11 @@ func (s *Syncer) copyAllBodies(ctx context.Context, toleratedErr error) error {
 }
 
 // copyOverdueBodies fetches only what its previous call found missing. Until then a body is most likely in
-// transit from the replica that sealed it.
+// transit from the replica that sealed it, or queued for a busy disk, which a second copy would load further.
 func (s *Syncer) copyOverdueBodies(ctx context.Context) error {
+	backlogCtx, cancel := context.WithTimeout(ctx, putTimeout)
+	defer cancel()
+	s.config.Store.WaitForBacklog(backlogCtx)
 	if err := s.copyLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
