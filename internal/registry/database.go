@@ -83,7 +83,7 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 		CacheSize:                   cacheBytes,
 		MemTableSize:                uint64(min(cacheBytes/8, maxMemTableBytes)),
 		MemTableStopWritesThreshold: 6,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       24,
 		// A write stall would delay refutations, so reads pay for a compaction backlog instead.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              256 << 20,
