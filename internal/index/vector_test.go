@@ -131,26 +131,27 @@ func TestCountsAreExactInListsOfAnyDensity(t *testing.T) {
 
 func TestCorruptPageAmongVerifiedOnesNeverChangesACount(t *testing.T) {
 	runInBothModes(t, func(t *testing.T) {
-		for seed := range uint64(4) {
-			synthetic := newSyntheticRecord(t, seed, 1000<<(3*seed), 1000, 4000)
+		for seed := range uint64(6) {
+			keyCount := 1000 >> (seed % 2 * 6)
+			synthetic := newSyntheticRecord(t, seed, 1000<<(2*seed), keyCount, 4_000_000/keyCount)
 			scopes, expected := synthetic.drawScopes(t)
 			for page := range countPages(synthetic.DataSize) {
 				require.NoError(t, synthetic.verifyChecksums())
-				synthetic.invertPage(page)
+				synthetic.togglePage(page)
 				for i, scope := range scopes {
 					count, err := countInSegment(synthetic.segment, scope)
 					require.True(t, count == expected[i].Count || apierror.ReasonOf(err) == apierror.StorageFailure, "page %d", page)
 				}
-				synthetic.invertPage(page)
+				synthetic.togglePage(page)
 			}
 		}
 	})
 }
 
-// invertPage flips every bit of a page, and marks the page unverified.
-func (s *segment) invertPage(page uint64) {
+// togglePage flips one bit in each byte of a page, and marks the page unverified.
+func (s *segment) togglePage(page uint64) {
 	for offset := page * pageSize; offset < min((page+1)*pageSize, s.DataSize); offset++ {
-		s.data[offset] ^= 0xff
+		s.data[offset] ^= 1 << (offset % 8)
 	}
 	s.verifiedPages[page/64].And(^(1 << (page % 64)))
 }
