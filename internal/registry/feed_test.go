@@ -67,8 +67,10 @@ func TestSweepFeedListsSealsAndRefutations(t *testing.T) {
 		Sequence: 2, CommitIndex: sealIndex, FilterID: 1, FromHeight: 3, ThroughHeight: 20,
 		DeadlineClockMs: 40 + windowMs, MemberCount: 1, HasSubject: true, Subject: borrower,
 	}}, records)
-	for afterIndex, expected := range map[uint64][]uint64{refutedIndex - 1: {2}, refutedIndex: nil} {
-		sequences, err := state.View().ListRefutedSequences(afterIndex)
+	for bounds, expected := range map[[2]uint64][]uint64{
+		{refutedIndex - 1, refutedIndex}: {2}, {refutedIndex, state.View().CommitIndex()}: nil, {0, refutedIndex - 1}: nil,
+	} {
+		sequences, err := state.View().ListRefutedSequences(bounds[0], bounds[1])
 		require.NoError(t, err)
 		require.Equal(t, expected, sequences)
 	}

@@ -89,12 +89,12 @@ func (v *View) AppendSweepRecords(dst []claim.SweepRecord, fromSequence uint64, 
 	return dst, err
 }
 
-// ListRefutedSequences returns the claims that were refuted after afterCommitIndex, in log order. Its cost is
-// proportional to the decisions since then.
-func (v *View) ListRefutedSequences(afterCommitIndex uint64) ([]uint64, error) {
+// ListRefutedSequences returns the claims that were refuted after afterCommitIndex and through
+// throughCommitIndex, in log order. Its cost is proportional to the decisions in that range.
+func (v *View) ListRefutedSequences(afterCommitIndex, throughCommitIndex uint64) ([]uint64, error) {
 	var sequences []uint64
 	var record registrypb.FeedRecord
-	err := v.scanRange(feedTable.makeKey(afterCommitIndex+1), feedTable.makeUpperBound(), func(key, value []byte) (bool, error) {
+	err := v.scanRange(feedTable.makeKey(afterCommitIndex+1), feedTable.makeKey(throughCommitIndex+1), func(key, value []byte) (bool, error) {
 		err := v.decodeValue(key, value, &record)
 		if record.GetRefuted() {
 			sequences = append(sequences, record.GetSettledSequences()...)

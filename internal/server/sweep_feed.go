@@ -132,7 +132,7 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 	if batch, err = readSweepBatch(view, firstSequence, endSequence); err != nil {
 		return nil, nil, err
 	}
-	batch.refutedSequences, err = view.ListRefutedSequences(f.announcedIndex)
+	batch.refutedSequences, err = view.ListRefutedSequences(f.announcedIndex, view.CommitIndex())
 	f.announcedIndex = view.CommitIndex()
 	return batch, view.Superseded(), err
 }

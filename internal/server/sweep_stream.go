@@ -14,6 +14,10 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+// refutationLookahead is the number of log entries after its last seal for which a message that is read from the
+// state lists refutations.
+const refutationLookahead = 2 * maxSweepRecords
+
 // sweepSubscriber is the state of one StreamSweep call.
 type sweepSubscriber struct {
 	send         func(*bcrv1.StreamSweepResponse) error
@@ -88,15 +92,16 @@ func (s *sweepSubscriber) needsBacklog(batch *sweepBatch) bool {
 	return s.nextSequence < batch.nextSequence && s.nextSequence != batch.firstSequence
 }
 
-// readBacklog reads the subscriber's next seals before endSequence. Within maxLiveBacklog of the latest seal it
-// adds the refutations since them: otherwise every watcher that reconnects would read each false claim.
+// readBacklog reads the subscriber's next seals before endSequence. It adds the refutations that followed
+// them: otherwise every watcher that reconnects would read each false claim.
 func (s *sweepSubscriber) readBacklog(view *registry.View, endSequence uint64) (*sweepBatch, error) {
 	page, err := readSweepBatch(view, s.nextSequence, endSequence)
-	if err != nil || view.ClaimCount()-s.nextSequence > maxLiveBacklog {
+	if err != nil {
 		return page, err
 	}
-	page.refutedSequences, err = view.ListRefutedSequences(max(s.announcedIndex, page.firstCommitIndex))
-	s.announcedIndex = view.CommitIndex()
+	afterIndex := max(s.announcedIndex, page.firstCommitIndex)
+	s.announcedIndex = min(page.commitIndex+refutationLookahead, view.CommitIndex())
+	page.refutedSequences, err = view.ListRefutedSequences(afterIndex, s.announcedIndex)
 	return page, err
 }
 
