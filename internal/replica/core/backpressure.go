@@ -34,17 +34,23 @@ func (c *Core) getWindowBytes() uint64 {
 	return max(uint64(c.leadership.appliedBytes.getSum(c.environment.Now())), c.config.Limits.ApplyBacklogBytes)
 }
 
-// getNextAppendTime returns when the successor of a batch of batchBytes is due. A large window is spread over its
-// period: appended at once, it would also commit at once, and Apply would alternate between idling and lagging.
-func (c *Core) getNextAppendTime(batchBytes uint64) time.Duration {
-	leader, now := c.leadership, c.environment.Now()
+// getNextAppendTime returns when the next batch of normal commands is due. While commits are slow, the window is
+// spread over its period: appended at once, it would also commit at once, and Apply would alternate between idling
+// and lagging.
+func (c *Core) getNextAppendTime() time.Duration {
+	earliest := c.leadership.lastAppendAt + appendInterval
 	if c.log.GetSizeAfter(c.log.CommitIndex) < c.config.Limits.ApplyBacklogBytes {
-		return now + appendInterval
+		return earliest
 	}
+	return max(earliest, c.leadership.pacedUntil)
+}
+
+func (c *Core) recordAppend(batchBytes uint64) {
+	leader, now := c.leadership, c.environment.Now()
+	startAt := min(max(leader.pacedUntil, now-appendInterval), now) // A slightly late timer must not lower the rate.
 	windowShare := min(float64(batchBytes)/float64(c.getWindowBytes()), 1)
-	delay := time.Duration(float64(leader.appliedBytes.period) * windowShare / pacingGain)
-	startAt := max(leader.nextAppendAt, now-appendInterval) // A slightly late timer must not lower the rate.
-	return max(now+appendInterval, startAt+delay)
+	leader.lastAppendAt = now
+	leader.pacedUntil = startAt + time.Duration(float64(leader.appliedBytes.period)*windowShare/pacingGain)
 }
 
 // getMaxBacklogBytes allows for one batch in Apply and for another that waits, so that Apply does not idle.

@@ -20,17 +20,18 @@ const AnyVoter = raft.None
 // leadership is the state of one term as the leader. Queued proposals are dropped with it: their origins propose
 // them again once they apply an entry of a later term.
 type leadership struct {
-	queues          [queueCount]payloadQueue
-	reads           rounds[remoteRead]
-	nextAppendAt    time.Duration // of normal commands
-	appliedBytes    decayingSum
-	meter           clock.Meter
-	heartbeatAt     time.Duration
-	lastTickAt      time.Duration
-	unappliedTicks  []uint64 // indexes, ascending
-	isTickDue       bool
-	followers       map[uint64]*follower
-	isChangePending bool // a membership change is in the log but not applied
+	queues [queueCount]payloadQueue
+	reads  rounds[remoteRead]
+	// lastAppendAt is the time of the last batch of normal commands, and pacedUntil the end of its share of the window.
+	lastAppendAt, pacedUntil time.Duration
+	appliedBytes             decayingSum
+	meter                    clock.Meter
+	heartbeatAt              time.Duration
+	lastTickAt               time.Duration
+	unappliedTicks           []uint64 // indexes, ascending
+	isTickDue                bool
+	followers                map[uint64]*follower
+	isChangePending          bool // a membership change is in the log but not applied
 }
 
 // follower is what a leader knows of another replica, in addition to Raft's progress.
@@ -173,7 +174,7 @@ func (c *Core) appendProposals() {
 // other entries costs no fsync, so it may be early by one appendInterval.
 func (c *Core) takeNormalCommands(sharesAppend bool) (entries []*raftpb.Entry) {
 	leader := c.leadership
-	queue, dueAt := &leader.queues[pb.Queue_QUEUE_NORMAL], leader.nextAppendAt
+	queue, dueAt := &leader.queues[pb.Queue_QUEUE_NORMAL], c.getNextAppendTime()
 	if sharesAppend {
 		dueAt -= appendInterval
 	}
@@ -184,7 +185,7 @@ func (c *Core) takeNormalCommands(sharesAppend bool) (entries []*raftpb.Entry) {
 	for queue.bytes > 0 && initialBytes-queue.bytes < c.config.Limits.ApplyBacklogBytes/2 {
 		entries = append(entries, &raftpb.Entry{Data: queue.pop()})
 	}
-	leader.nextAppendAt = c.getNextAppendTime(initialBytes - queue.bytes)
+	c.recordAppend(initialBytes - queue.bytes)
 	return entries
 }
 
