@@ -43,6 +43,27 @@ That did not end it on separate machines. `full-day-large` from one generator ho
 | After | 62.5 | 45,666 | Healthy for 9 min 39 s. Then the generator's kernel was under TCP memory pressure, and dials timed out. |
 | After, with 24 uploads in flight in place of 625 | 100 | 50,000 | No error, at 87 a second. This bounds the sender; a host that opens hundreds of uploads at once still loses goodput. |
 
+### A queue for each host's uploads
+
+Each of seven replicas invited 128 MiB from the one sender. That adds no throughput, but it fills the sender's socket buffers
+and the queue of its link. A replica now invites 16 MiB from a host, and holds back `100 Continue` for the others.
+
+To reproduce it, a whole cluster of 7 ran in a network namespace whose loopback had an HTB class of 400 Mbit/s with a FIFO
+for the client ports. The harness sent 400 claims of 3.3 MB within 4 s. Ranges are over 3 runs for the long FIFO and 2 for the short one.
+
+| FIFO, packets | Invited from one host | Sender's socket buffers, MB | Dropped packets | Timed-out write attempts | Slowest verdict read, s |
+|---|---|---|---|---|---|
+| 1,000 | 128 MiB (before) | 511 to 522 | 291 to 329 | 5 to 15 | 0.64 |
+| 1,000 | 32 MiB | 161 to 163 | 0 | 0 | 0.28 to 0.29 |
+| 1,000 | 16 MiB (chosen) | 79 to 84 | 0 | 0 | 0.21 |
+| 200 | 128 MiB (before) | 339 to 368 | 28,383 to 28,600 | 625 to 659 | 20 |
+| 200 | 32 MiB | 164 to 166 | 19,104 to 19,532 | 508 to 571 | 6.9 to 7.9 |
+| 200 | 16 MiB (chosen) | 72 to 77 | 4,190 to 4,230 | 15 to 35 | 1.4 to 1.5 |
+
+Every variant filled the link, with 15 claims a second. So this reproduces the timeouts, but not the loss of goodput: the
+kernel's TCP memory limit is not per namespace, and this machine's is 8 GB. The cost is that one host uploads at most 16 MiB
+per round trip to one replica. A bound in the Go client was the alternative, but it would not cover several processes or other clients.
+
 ## Workers
 
 I first guessed that leaving one of four processors free of verification would be enough for refutations. It was not:

@@ -31,3 +31,16 @@ reads a second, about 1.5M members, and every core that it uses lowers the resul
 The first quiet run showed the watchers at 8.4 cores. The guess was one `GetClaim` from every watcher for every false
 claim. But the sweep feed already carries the refuted sequences; the watchers send those reads only when a refutation is
 slower than their stagger, so saturation adds load.
+
+## Sending at three times capacity
+
+With 30,000 claims a second scheduled, the generator really sent 13,780, because the replicas held its 4,096 requests for
+300 ms each. The report showed only the schedule. It now has `sent_claims_per_second` and `send_delay_ms`, and the fix is in the
+replicas: see [admission.md](admission.md).
+
+A schedule had 4,096 goroutines with a timer each. It now has one timer and reuses at most 64 idle goroutines. That change
+was not measured by itself. Together with the client of [verdict-reads.md](verdict-reads.md), a claim and its verdict read went
+from 330 µs of the generator's CPU (at 9,000/s) to 234 µs (at 10,000/s). System calls are about 40% of the rest.
+
+The time outside the load has no single cause: in an 8 s run on a busy machine, 2.6 s for the scan, 5.7 s for proving and
+signing, the 10 s window, and 5.7 s for reading back. It was left as it is.
