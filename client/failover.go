@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -18,11 +17,14 @@ import (
 	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/internal/upload"
 	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
 	backoffStep = 20 * time.Millisecond
 	maxBackoff  = 200 * time.Millisecond
+	// A claim backs off longer after OVERLOADED, because each refused attempt takes capacity from a replica.
+	minOverloadBackoff, maxOverloadBackoff = 80 * time.Millisecond, 640 * time.Millisecond
 )
 
 type attemptURLKey struct{}
@@ -83,7 +85,7 @@ func (r *rotation) failOver(ctx context.Context) bool {
 	r.failureCount++
 	if r.failureCount%replicaCount == 0 {
 		backoff := min(backoffStep*time.Duration(r.failureCount/replicaCount), maxBackoff)
-		return wait.Sleep(ctx, backoff/2+rand.N(backoff)) == nil
+		return wait.SleepWithJitter(ctx, backoff) == nil
 	}
 	return ctx.Err() == nil
 }
@@ -93,12 +95,16 @@ type retrier struct {
 	replicas       *replicaSet
 	attemptTimeout time.Duration
 	retryTimeout   time.Duration
+	// isClaim selects the longer backoff after OVERLOADED, which a refutation cannot afford.
+	isClaim bool
 }
 
 func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
-		err = r.retryCall(ctx, func(target *rotation, timeout time.Duration) (mayBeApplied bool, err error) {
+		call := r
+		call.isClaim = request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
+		err = call.retryCall(ctx, func(target *rotation, timeout time.Duration) (mayBeApplied bool, err error) {
 			var wasSent bool
 			response, wasSent, err = sendAttempt(target.bindContext(ctx), next, request, timeout)
 			return isWrite && wasSent && !isRefusal(err), err
@@ -115,6 +121,7 @@ func (r retrier) retryCall(ctx context.Context, attempt attemptFunc) error {
 	attemptTimeout := r.attemptTimeout
 	rotation := r.replicas.startRotation()
 	anyMayBeApplied := false
+	var overloadBackoff time.Duration // The first refusal fails over at once, since another replica may be idle.
 	for {
 		mayBeApplied, err := attempt(&rotation, attemptTimeout)
 		if err == nil {
@@ -125,6 +132,10 @@ func (r retrier) retryCall(ctx context.Context, attempt attemptFunc) error {
 			attemptTimeout += attemptTimeout / 2
 		}
 		failure := convertError(err, rotation.getURL().Host)
+		if r.isClaim && failure.Reason == apierror.Overloaded {
+			_ = wait.SleepWithJitter(ctx, overloadBackoff) // failOver checks ctx.
+			overloadBackoff = min(max(2*overloadBackoff, minOverloadBackoff), maxOverloadBackoff)
+		}
 		if !apierror.IsRetryable(failure) || !rotation.failOver(ctx) || time.Now().After(retryDeadline) {
 			return getOutcome(failure, anyMayBeApplied)
 		}

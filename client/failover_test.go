@@ -4,7 +4,9 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -174,4 +176,16 @@ func TestFollowDecisionsResumesWithoutGapOrRepeat(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, []uint32{0, 1, 2}, ordinals)
+}
+
+func TestOverloadedClaimBacksOffAfterEachAttempt(t *testing.T) {
+	var attemptCount atomic.Int64
+	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		attemptCount.Add(1)
+		_ = connect.NewErrorWriter().Write(writer, request, apierror.ToConnect(newError(apierror.Overloaded)))
+	}))
+	registry := newClient(t, client.Config{ReplicaURLs: slices.Repeat([]string{url}, 7), RetryTimeout: 200 * time.Millisecond})
+	_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})
+	require.Equal(t, apierror.Overloaded, apierror.ReasonOf(err))
+	require.LessOrEqual(t, attemptCount.Load(), int64(4)) // The shortest backoffs are 0, 40, 80 and 160 ms.
 }

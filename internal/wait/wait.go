@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -16,4 +17,9 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+// SleepWithJitter is Sleep for a random time from 0.5 to 1.5 times meanDuration.
+func SleepWithJitter(ctx context.Context, meanDuration time.Duration) error {
+	return Sleep(ctx, meanDuration/2+rand.N(meanDuration+1))
 }

@@ -116,7 +116,7 @@ func (d *Driver) sendWithRetries(ctx context.Context, replicaIndex int, schedule
 		if result.IsUnknown() {
 			deadline = max(deadline, scheduled+recoveryTimeout)
 		}
-		if !result.IsRetryable() || result.End >= deadline || wait.Sleep(ctx, backoff/2+rand.N(backoff)) != nil {
+		if !result.IsRetryable() || result.End >= deadline || wait.SleepWithJitter(ctx, backoff) != nil {
 			return result
 		}
 		replicaIndex++
