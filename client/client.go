@@ -33,8 +33,8 @@ type Config struct {
 	ReplicaURLs []string
 	// CACertificate is the cluster's CA in PEM form, from genesis. It may be empty.
 	CACertificate string
-	// AttemptTimeout bounds a call's first attempt, and grows by half after each timeout. The time to
-	// upload a large claim that a replica has admitted is added to it. Default 3 s.
+	// AttemptTimeout bounds a call's first attempt, once to connect and once to get the answer. It grows by half after
+	// each timeout. The time to upload a large claim that a replica has admitted is added to it. Default 3 s.
 	AttemptTimeout time.Duration
 	// RetryTimeout is the time after which a call starts no further attempt. Default 15 s.
 	RetryTimeout time.Duration

@@ -147,7 +147,10 @@ func sendAttempt(ctx context.Context, next connect.UnaryFunc, request connect.An
 	ctx, cancel := upload.WithTimeout(ctx, timeout)
 	defer cancel()
 	var wasConnected atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }}
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		wasConnected.Store(true)
+		upload.ExtendTimeout(ctx, 0) // After a long wait for the connection, an early timeout would close it.
+	}}
 	response, err = next(httptrace.WithClientTrace(ctx, trace), request)
 	return response, wasConnected.Load(), err
 }

@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -47,20 +49,37 @@ func NewHTTPClient(caCertificate string) (*http.Client, error) {
 	})
 	dialer := &net.Dialer{Timeout: dialTimeout}
 	return &http.Client{Transport: &http.Transport{
-		DialContext: dialer.DialContext,
-		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			roots, err := loadRoots()
-			if err != nil {
-				return nil, err
-			}
-			tlsDialer := tls.Dialer{NetDialer: dialer, Config: &tls.Config{RootCAs: roots}}
-			return tlsDialer.DialContext(ctx, network, address)
-		},
+		DialContext:           dialer.DialContext,
+		DialTLSContext:        (&tlsDialer{loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dial,
 		MaxIdleConnsPerHost:   maxIdleConnectionsPerHost,
 		IdleConnTimeout:       idleConnectionTimeout,
 		ExpectContinueTimeout: expectContinueTimeout,
 		DisableCompression:    true,
 	}}, nil
+}
+
+// tlsDialer resumes sessions, and bounds the concurrent handshakes with each address.
+type tlsDialer struct {
+	loadRoots func() (*x509.CertPool, error)
+	sessions  tls.ClientSessionCache
+	// slots maps each address to a *semaphore.Weighted.
+	slots sync.Map
+}
+
+func (d *tlsDialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	roots, err := d.loadRoots()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	slots, _ := d.slots.LoadOrStore(address, semaphore.NewWeighted(unary.MaxConcurrentDials))
+	if err := slots.(*semaphore.Weighted).Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer slots.(*semaphore.Weighted).Release(1)
+	dialer := tls.Dialer{Config: &tls.Config{RootCAs: roots, ClientSessionCache: d.sessions}}
+	return dialer.DialContext(ctx, network, address)
 }
 
 // NewSources returns a client of each source URL.

@@ -3,10 +3,12 @@ package httpserver
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -36,16 +38,24 @@ type testConnection struct {
 	reader *bufio.Reader
 }
 
-func connectToDirectServer(ctx context.Context, t *testing.T, handler http.HandlerFunc) *testConnection {
-	listener, err := Listen(Config{Address: "127.0.0.1:0"})
-	require.NoError(t, err)
+func newTestConnection(t *testing.T, socket net.Conn) *testConnection {
+	t.Cleanup(func() { socket.Close() })
+	return &testConnection{Conn: socket, t: t, reader: bufio.NewReader(socket)}
+}
+
+func startDirectServer(ctx context.Context, t *testing.T, listener net.Listener, handler http.HandlerFunc) {
 	served := make(chan error)
 	go func() { served <- ServeWithDirectPath(ctx, listener, handler, testDirectPath) }()
 	t.Cleanup(func() { require.NoError(t, <-served) })
+}
+
+func connectToDirectServer(ctx context.Context, t *testing.T, handler http.HandlerFunc) *testConnection {
+	listener, err := Listen(Config{Address: "127.0.0.1:0"})
+	require.NoError(t, err)
+	startDirectServer(ctx, t, listener, handler)
 	socket, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	t.Cleanup(func() { socket.Close() })
-	return &testConnection{Conn: socket, t: t, reader: bufio.NewReader(socket)}
+	return newTestConnection(t, socket)
 }
 
 func (c *testConnection) sendText(text string) {
@@ -135,6 +145,32 @@ func TestPanicInADirectRequestClosesItsConnection(t *testing.T) {
 	connection := connectToDirectServer(t.Context(), t, func(http.ResponseWriter, *http.Request) { panic("test") })
 	connection.sendText(formatRequest(testDirectPath, "", ""))
 	connection.requireClosed()
+}
+
+func TestTLSListenerServesHTTP1DirectlyAndHTTP2ThroughTheServer(t *testing.T) {
+	template := httptest.NewUnstartedServer(nil)
+	template.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}, GetConfigForClient: newHandshakeLimiter(testHandshakeRate, 1).admitHandshake}
+	template.StartTLS() // It supplies a certificate, and a client that trusts it.
+	defer template.Close()
+	listener, err := Listen(Config{Address: "127.0.0.1:0"})
+	require.NoError(t, err)
+	startDirectServer(t.Context(), t, tls.NewListener(listener, template.TLS), echoBody)
+
+	config := template.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	socket, err := tls.Dial("tcp", listener.Addr().String(), config)
+	require.NoError(t, err)
+	connection := newTestConnection(t, socket)
+	connection.sendText(formatRequest(testDirectPath, "", "body"))
+	connection.requireBody("direct:body")
+	connection.sendText(formatRequest("/other", "", "body"))
+	connection.requireBody("server:body")
+
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: true}}
+	defer client.CloseIdleConnections()
+	response, err := client.Post("https://"+listener.Addr().String()+testDirectPath, "text/plain", nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, 2, response.ProtoMajor)
 }
 
 func FuzzDirectRequestEndsWithItsInput(f *testing.F) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/rs/cors"
@@ -63,7 +64,11 @@ func Listen(config Config) (net.Listener, error) {
 		listener.Close()
 		return nil, fmt.Errorf("load TLS certificate %s: %w", config.CertificateFile, err)
 	}
-	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}), nil
+	return tls.NewListener(listener, &tls.Config{
+		Certificates:       []tls.Certificate{certificate},
+		NextProtos:         []string{"h2", "http/1.1"},
+		GetConfigForClient: newHandshakeLimiter(handshakesPerProcessor*runtime.GOMAXPROCS(0), handshakeBurst).admitHandshake,
+	}), nil
 }
 
 // allowAllOrigins lets every origin call handler, because no request is authorized by a cookie.

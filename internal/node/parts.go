@@ -94,7 +94,7 @@ func (n *node) openListener() error {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
 	n.closers = append(n.closers, n.listener)
-	n.probe.address = n.listener.Addr().String()
+	n.probe.address, n.probe.usesTLS = n.listener.Addr().String(), config.CertificateFile != ""
 	return nil
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"sync/atomic"
@@ -19,6 +20,7 @@ const (
 // limit, or a process without file descriptors, sheds refutations before any handler can count them.
 type listenerProbe struct {
 	address   string
+	usesTLS   bool
 	isServing atomic.Bool
 }
 
@@ -30,7 +32,7 @@ func (p *listenerProbe) run(ctx context.Context) {
 
 func (p *listenerProbe) poll() { p.isServing.Store(p.connect() == nil) }
 
-// connect sends no request. The server closes such a connection once it has accepted it, with or without TLS.
+// connect sends no request. The server closes such a connection once it has accepted it.
 func (p *listenerProbe) connect() error {
 	connection, err := net.DialTimeout("tcp", p.address, probeTimeout)
 	if err != nil {
@@ -39,6 +41,9 @@ func (p *listenerProbe) connect() error {
 	defer connection.Close()
 	if err := connection.SetDeadline(time.Now().Add(probeTimeout)); err != nil {
 		return err
+	}
+	if p.usesTLS { // Handshakes have a queue of their own. The probe exchanges no data, so it needs no authentication.
+		return tls.Client(connection, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake()
 	}
 	if err := connection.(*net.TCPConn).CloseWrite(); err != nil {
 		return err

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,5 +25,22 @@ func TestProbeFailsWhileTheListenerIsAtItsConnectionLimit(t *testing.T) {
 	require.NoError(t, err)
 	require.Error(t, probe.connect())
 	require.NoError(t, idle.Close())
+	require.Eventually(t, func() bool { return probe.connect() == nil }, time.Minute, time.Millisecond)
+}
+
+func TestProbeFailsWhileHandshakesAreRefused(t *testing.T) {
+	var isAdmitting atomic.Bool
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		if !isAdmitting.Load() {
+			return nil, errors.New("refused")
+		}
+		return nil, nil
+	}}
+	server.StartTLS()
+	defer server.Close()
+	probe := &listenerProbe{address: server.Listener.Addr().String(), usesTLS: true}
+	require.Error(t, probe.connect())
+	isAdmitting.Store(true)
 	require.Eventually(t, func() bool { return probe.connect() == nil }, time.Minute, time.Millisecond)
 }

@@ -6,24 +6,19 @@
 package unary
 
 import (
+	"bufio"
 	"cmp"
 	"context"
-	"maps"
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
+	"os"
 	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
-)
-
-const (
-	maxIdleCount = 1024
-	// maxIdleTime is below the servers' idle timeout.
-	maxIdleTime = 30 * time.Second
 )
 
 // Client calls one server, with one connection for each concurrent call. It is safe for concurrent use.
@@ -33,18 +28,17 @@ type Client struct {
 	host       string
 	pathPrefix string
 
-	mutex sync.Mutex
-	// idle holds each procedure's idle connections, the most recently used last. A replica serves a connection
-	// faster as long as it carries only GetVerdict.
-	idle map[string][]*connection
+	// pools maps each procedure to its *pool. A replica serves a connection faster as long as it carries only
+	// GetVerdict.
+	pools sync.Map
 }
 
-// NewClient returns a client of the server at baseURL. dialer supplies only its two dial functions.
+// NewClient returns a client of the server at baseURL. dialer supplies only its two dial functions, which must
+// have a timeout.
 func NewClient(baseURL *url.URL, dialer *http.Transport) *Client {
 	client := &Client{
 		dial:       dialer.DialContext,
 		address:    net.JoinHostPort(baseURL.Hostname(), cmp.Or(baseURL.Port(), baseURL.Scheme)),
-		idle:       map[string][]*connection{},
 		host:       baseURL.Host,
 		pathPrefix: strings.TrimSuffix(baseURL.EscapedPath(), "/"),
 	}
@@ -55,30 +49,32 @@ func NewClient(baseURL *url.URL, dialer *http.Transport) *Client {
 }
 
 // Call sends request to procedure and fills in response. The server's error is a *connect.Error; any other
-// error means that there is no answer. The time to upload a large claim that the server has admitted is added to
-// timeout.
+// error means that there is no answer. timeout applies to the wait for a connection and again to its use, because a
+// call that times out closes its connection. The time to upload a large claim that the server has admitted is added.
 func (c *Client) Call(ctx context.Context, procedure string, timeout time.Duration, request, response proto.Message) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	deadline := time.Now().Add(timeout)
-	acquired, err := c.acquireConnection(ctx, procedure, deadline)
+	connections := c.getPool(procedure)
+	acquired, err := connections.acquireConnection(ctx, timeout)
 	if err != nil {
 		return err
 	}
-	_ = acquired.SetDeadline(deadline) // It fails only on a closed connection, as the write then does.
+	_ = acquired.SetDeadline(time.Now().Add(timeout)) // It fails only on a closed connection, as the write then does.
 	stopWatching := context.AfterFunc(ctx, func() { acquired.Close() })
 	answer, err := acquired.exchange(procedure, timeout, request) //nolint:bodyclose // exchange has read and closed it.
 	isOpen := stopWatching()
 	if err != nil {
 		acquired.Close()
-		if isOpen {
+		if isOpen && !errors.Is(err, os.ErrDeadlineExceeded) {
 			c.CloseIdle() // The server has probably exited, and each idle connection would fail a call.
 		}
 		return cmp.Or(ctx.Err(), err)
 	}
 	err = decodeResponse(answer, acquired.body.Bytes(), response)
-	if !isOpen || answer.Close || !c.addIdle(procedure, acquired) {
+	if isOpen && !answer.Close {
+		connections.releaseConnection(acquired)
+	} else {
 		acquired.Close()
 	}
 	return err
@@ -86,49 +82,23 @@ func (c *Client) Call(ctx context.Context, procedure string, timeout time.Durati
 
 // CloseIdle closes the idle connections.
 func (c *Client) CloseIdle() {
-	c.mutex.Lock()
-	closing := slices.Concat(slices.Collect(maps.Values(c.idle))...)
-	clear(c.idle)
-	c.mutex.Unlock()
-	for _, idle := range closing {
-		idle.Close()
+	for _, connections := range c.pools.Range {
+		connections.(*pool).closeIdle()
 	}
 }
 
-func (c *Client) acquireConnection(ctx context.Context, procedure string, deadline time.Time) (*connection, error) {
-	for idle := c.takeIdle(procedure); idle != nil; idle = c.takeIdle(procedure) {
-		if time.Since(idle.idleSince) < maxIdleTime {
-			return idle, nil
-		}
-		idle.Close()
+func (c *Client) getPool(procedure string) *pool {
+	connections, exists := c.pools.Load(procedure)
+	if !exists {
+		connections, _ = c.pools.LoadOrStore(procedure, newPool(c.openConnection))
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	dialed, err := c.dial(ctx, "tcp", c.address)
+	return connections.(*pool)
+}
+
+func (c *Client) openConnection(ctx context.Context) (*connection, error) {
+	socket, err := c.dial(ctx, "tcp", c.address)
 	if err != nil {
 		return nil, err
 	}
-	return newConnection(c, dialed), nil
-}
-
-// takeIdle removes and returns the most recently used idle connection, or returns nil.
-func (c *Client) takeIdle(procedure string) (taken *connection) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if idle := c.idle[procedure]; len(idle) > 0 {
-		taken, c.idle[procedure] = idle[len(idle)-1], idle[:len(idle)-1]
-	}
-	return taken
-}
-
-// addIdle keeps released for a later call, unless procedure has maxIdleCount idle connections.
-func (c *Client) addIdle(procedure string, released *connection) bool {
-	released.markIdle()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.idle[procedure]) == maxIdleCount {
-		return false
-	}
-	c.idle[procedure] = append(c.idle[procedure], released)
-	return true
+	return &connection{Conn: socket, client: c, reader: bufio.NewReader(socket)}, nil
 }

@@ -60,6 +60,12 @@ func TestErrorKeepsItsDetail(t *testing.T) {
 	require.Equal(t, expected, apierror.FromConnect(err))
 }
 
+func TestRefusalOfAnUnreadSmallBodyKeepsItsConnection(t *testing.T) {
+	client, request := startServer(t, nil), &bcrv1.SubmitClaimRequest{ProvenMembers: make([]byte, upload.LargeBytes-5)}
+	require.ErrorContains(t, client.Call(t.Context(), "/missing", time.Minute, request, nil), "404")
+	require.Len(t, client.getPool("/missing").idle, 1)
+}
+
 // callSilentServer calls a server that runs received and does not answer.
 func callSilentServer(ctx context.Context, t *testing.T, timeout time.Duration, received func()) error {
 	client := startServer(t, func(ctx context.Context, _ *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {

@@ -28,10 +28,6 @@ type connection struct {
 	idleSince time.Time
 }
 
-func newConnection(client *Client, socket net.Conn) *connection {
-	return &connection{Conn: socket, client: client, reader: bufio.NewReader(socket)}
-}
-
 func (c *connection) markIdle() {
 	c.idleSince = time.Now()
 	if max(cap(c.output), c.body.Cap()) > maxIdleBufferBytes {
