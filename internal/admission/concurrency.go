@@ -46,13 +46,19 @@ func (l *concurrencyLimit) addSample(latency time.Duration, activeCount int) {
 
 func (l *concurrencyLimit) adjustLimit() {
 	// A delay that persists at the lowest limit is not a queue: the leader or the network has changed.
-	hasBaseRisen := l.maxCount == minConcurrency && l.minLatency-l.baseLatency > targetQueueDelay
+	hasBaseRisen := l.maxCount == minConcurrency && l.minLatency > l.getTargetLatency()
 	if hasBaseRisen || l.minLatency < l.baseLatency {
 		l.baseLatency = l.minLatency
 	}
-	factor := min(max(float64(l.baseLatency+targetQueueDelay)/float64(l.minLatency), minAdjustment), maxAdjustment)
+	factor := min(max(float64(l.getTargetLatency())/float64(l.minLatency), minAdjustment), maxAdjustment)
 	if factor < 1 {
 		l.maxCount = min(l.maxCount, l.peakCount)
 	}
 	l.maxCount = min(max(int(factor*float64(l.maxCount)), minConcurrency), maxConcurrency)
+}
+
+// getTargetLatency allows for a second base latency, up to targetQueueDelay, because a new leader in another site
+// adds a round trip.
+func (l *concurrencyLimit) getTargetLatency() time.Duration {
+	return l.baseLatency + min(l.baseLatency, targetQueueDelay) + targetQueueDelay
 }

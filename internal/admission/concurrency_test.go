@@ -25,11 +25,14 @@ func simulateOverload(limit *concurrencyLimit, baseLatency time.Duration) (laten
 }
 
 func TestOverloadSettlesAtTheTargetDelay(t *testing.T) {
-	for _, baseLatency := range []time.Duration{5 * time.Millisecond, 250 * time.Millisecond} {
+	for baseLatency, expectedLatency := range map[time.Duration]time.Duration{
+		5 * time.Millisecond:   110 * time.Millisecond,
+		250 * time.Millisecond: 450 * time.Millisecond,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			limit := newConcurrencyLimit()
 			limit.addSample(baseLatency, 1)
-			require.InEpsilon(t, baseLatency+targetQueueDelay, simulateOverload(&limit, baseLatency), 0.1)
+			require.InEpsilon(t, expectedLatency, simulateOverload(&limit, baseLatency), 0.1)
 		})
 	}
 }
@@ -39,7 +42,16 @@ func TestThroughputRecoversAfterTheRoundTripGrows(t *testing.T) {
 		const roundTrip = 300 * time.Millisecond
 		limit := newConcurrencyLimit()
 		limit.addSample(time.Millisecond, 1)
-		require.InEpsilon(t, roundTrip+targetQueueDelay, simulateOverload(&limit, roundTrip), 0.1)
+		require.InEpsilon(t, roundTrip+2*targetQueueDelay, simulateOverload(&limit, roundTrip), 0.1)
+	})
+}
+
+func TestLeaderInAnotherSiteLeavesTheWholeTargetDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 80 * time.Millisecond
+		limit := newConcurrencyLimit()
+		limit.addSample(roundTrip, 1)
+		require.InEpsilon(t, 2*roundTrip+targetQueueDelay, simulateOverload(&limit, 2*roundTrip), 0.1)
 	})
 }
 
