@@ -27,6 +27,14 @@ index, a store of 20M bodies of 16 bytes opens in 0.40 s (one run, warm cache):
 go test ./internal/bodystore -run '^$' -bench 'Put/bytes=16$' -benchtime 20000000x -cpu 4
 ```
 
+[body-compression.md](body-compression.md) has the encoding of a body, and [bulk-refutation.md](bulk-refutation.md) the size
+of a write.
+
+## Transport
+
+`crypto/tls` makes a system call for each record of 16 KiB, so the transport buffers 64 KiB below it. For 3,000 calls of
+256 KiB (`BenchmarkCall`, alternating, on a busy machine), the CPU fell from 6.45, 5.63 and 5.44 s to 5.06, 4.71 and 5.39 s.
+
 ## Retention
 
 The design extends each body's `keep_until_index` on every write, which needs a lookup and a second record type. Instead,

@@ -32,3 +32,9 @@ Times run from the start of `bcr node` until `bcr_headers_verified` reaches 40M.
 
 Lookups do not wait for that check. The fill is eleven times faster than its target with six workers, so it was not tuned.
 The fill from peers was not timed at this size.
+
+## Batched lookups
+
+Lookups were a quarter of verifying a claim. Each misses the CPU cache, and the checksum between two lookups kept the misses
+from overlapping. Copying 32 entries first, and then checking them, costs 103 to 166 ns for each of 1M random heights,
+against 292 to 387 ns (three runs on a busy machine).

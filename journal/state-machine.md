@@ -41,9 +41,42 @@ of 80 to 110, once each. So compare the process's CPU seconds, which include bui
 
 What remains is flat: in a tick, 35% is memtable insertion and 30% is reading claim records.
 
+## Speed on the standard mix
+
+At 7,000 claims/s, apply was 9% of the replicas' CPU, and its thread was the first to saturate. Positions and inline bodies
+are 60% of the bytes that Pebble flushes. `BenchmarkSealAndFinalize/standard`, in µs a claim. The variants of one run ran at
+the same time, at a load average of 45 to 80, so compare only within a run. CPU includes building the entries.
+
+| Run (claims) | Variant | Apply | CPU | Kept |
+|---|---|---|---|---|
+| 3 (400,000) | Pebble's indexed batch, copied in key order | 44.7 | 78.2 | |
+| 3 | `writeBuffer`, which indexes only tables that are read | 41.7 | 73.5 | yes |
+| 3 | ... with 8 MiB memtables | 35.1 | 89.2 | no |
+| 3 | ... with glibc's huge pages | 39.5 | 70.8 | no: needs an environment variable |
+| 3 | ... without compression in level 0 | 40.7 | 72.8 | no |
+| 4 (800,000) | `writeBuffer` | 60.4 | 87.8 | |
+| 4 | ... with files buffered by 256 KiB | 60.4 | 83.4 | yes |
+| 4 | ... with values over 256 bytes in blob files, which needs columnar blocks | 61.7 | 99.3 | no, although it writes 23% less |
+| 5 (300,000, twice) | Buffered files | 50.3, 38.7 | 72.8, 67.7 | |
+| 5 | ... and cursors that step to an adjacent key | 47.7, 38.3 | 72.0, 66.7 | yes |
+| 5 | ... and vtprotobuf's decoding of seals and claim records, without copies | 43.3, 33.2 | 67.3, 59.2 | yes |
+| 5 | ... and 16 MiB memtables | 34.4, 30.0 | 69.5, 63.0 | no |
+| 6 (1M) | All that is kept | 54.5 | 88.5 | |
+| 6 | ... with 64 MiB memtables | 61.1 | 86.3 | no |
+| 7 (1.5M) | All that is kept | 40.2 | 87.2 | |
+| 7 | ... with `L0CompactionThreshold` 24 | 39.6 | 71.9 | yes |
+| 7 | ... and `LBaseMaxBytes` 64 MiB | 40.1 | 69.8 | no |
+
+The threshold of 24 lets level 0 grow to 12 files deep, so I expected slower reads. A verdict on one of 2M wallets took 28
+and 23 µs at threshold 8, and 23 and 21 µs at 24.
+
+Half of apply is still the memtable's skip list: six searches a claim, each a chain of cache misses. Inserting from several
+threads would split the atomic batch, and was not built. Decoded checkpoints are now cached. This benchmark has only one, but
+decoding them was 13% of apply in a profile with replicas 80 ms apart.
+
 ## Mass expiry
 
-A tick finalizes at most 512 claims, about 10 ms, and the leader proposes ticks early while work is left. I assumed that this bound
+At first a tick finalized up to 512 claims, about 10 ms, and the leader proposes ticks early while work is left. I assumed that this bound
 was enough. `BenchmarkFullRegistry` showed otherwise: the leader appended an early tick every 10 ms whether or not the last one
 was applied, so a slow apply let them pile up ahead of refutations. It now waits while a committed tick is unapplied.
 
@@ -53,6 +86,15 @@ was applied, so a slow apply let them pile up ahead of refutations. It now waits
 | Every 10 ms | 108 to 175 | 29 and 58 ms | 1,377 and 1,942 ms |
 | After the previous one is applied | 19 to 42 | 11 and 29 ms | 23 and 68 ms |
 | After the previous one is applied | 115 to 208 | 44, 28 and 42 ms | 147, 104 and 127 ms |
+
+That left little margin, because such ticks can keep the leader's apply fully busy, and a slower follower then falls behind.
+A smaller constant would limit finalization at peak, where the leader gets few ticks in. So the limit is now 128 plus the
+claims sealed since the previous tick, up to 512. The benchmark also became stricter: each expiring claim has its own
+account, whose balance is not cached.
+
+On an idle machine, with `-scale-retained 10000 -scale-open 500000`, the slowest refutation took 12, 18 and 13 ms during
+the expiry, and 8, 8 and 12 ms before it. The old limit was not run on that machine. The cost is that the expiry takes
+8.4 s, where 512 claims every 10 ms would take 2 s.
 
 ## Assumptions about Pebble v2.1.7, read against its source
 

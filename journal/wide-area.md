@@ -1,0 +1,45 @@
+# Throughput across sites
+
+## Problem
+
+In three sites 80 ms apart, five replicas sealed 1,470 claims/s of the standard mix, and 1,406 of 3,000 offered, with
+most cores idle. The suspects were the windows of body replication, of the transport and of Raft.
+
+## The peers are not the limit
+
+With the harness's `delay` fault, 6,000 claims/s for 10 s were all sealed without an error: p50 177 ms, which is two round
+trips, and p99 284 ms. An earlier run at 4,000/s collapsed, but its replicas reported a stalled disk, which other work shared.
+
+That fault has no TCP windows and does not delay clients. So the harness also ran in a private network namespace, with all
+TCP routed through a scratch program on a TUN device (MTU 60,000, BBR). It put every peer, and three of the five replicas'
+client ports, 80 ms away. Each row is one run of 14 s with a leader kill, on tmpfs and a busy machine.
+
+| Code | Generator's link | Offered | Sealed a second | Seal p50, p99 |
+|---|---|---|---|---|
+| 372bcbc | 300 MB/s | 3,000 | 2,797 | 251, 1,456 ms |
+| After 2cb3504 | 300 MB/s | 3,000 | 2,663 | 252, 1,577 ms |
+| The same | 150 MB/s | 3,500 (210 MB/s) | 2,036 | 371, 7,017 ms |
+| The same | unlimited | 9,000 | 7,047, and 9,000 before the kill | 976, 2,787 ms |
+| After 0b4a846, with 1 GiB of upload memory | unlimited | 9,000 | 6,886, and 9,000 before the kill | 2,057, 3,425 ms |
+
+The rates divide by the time until the last seal, so the short runs understate them. The collapse at 3,000/s did not
+reproduce with a link that carries the load. Its symptoms, timeouts and seconds of latency, appear when the generator's link is
+below the 60 kB of each claim. Both original figures are about 85 MB/s, so that link is the likely cause.
+
+## What limits higher rates
+
+A large upload holds admission memory while it arrives, and on a connection that has sent little it starts with a small
+window. In the runs above the largest took 3 to 4 s. More upload memory reduced the refusals from 132,357 to 47,826, but
+the busy machine then lacked the CPU to clear the backlog after the kill.
+
+Growing the receive buffer on admission, by setting `SO_RCVLOWAT`, was tried on plain sockets. Seconds for 4 MiB after 25
+small requests, on 10 connections:
+
+| MTU | Default | With a grown buffer |
+|---|---|---|
+| 1,500 | 0.36 to 0.71 | 0.36 to 0.70 |
+| 9,000 | 0.40 to 0.79 | 0.39 to 0.61 |
+| 60,000 | 0.31 to 1.73 | 0.31 to 0.46 |
+
+It gains nothing at the MTU of a wide-area network, where slow start is the limit, so it was not built. Clients should
+submit large claims to a replica in their own site: the body that then crosses is a sixteenth of the request.
