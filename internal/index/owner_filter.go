@@ -1,9 +1,6 @@
 package index
 
-import (
-	"math"
-	"math/bits"
-)
+import "math"
 
 const (
 	// maxOwnerFilterPostings selects the segments whose owner filter takes milliseconds to build and fits the cache.
@@ -38,26 +35,29 @@ func (s *segment) buildOwnerFilter() ownerFilter {
 	}
 	filter := make(ownerFilter, len(hashes)/ownersPerFilterWord+1)
 	for _, hash := range hashes {
-		word, mask := filter.locateBits(hash)
-		*word |= mask
+		filter[selectFilterWord(hash, uint64(len(filter)))] |= computeOwnerMask(hash)
 	}
 	return filter
 }
 
-func (f ownerFilter) locateBits(hash uint64) (word *uint64, mask uint64) {
-	return &f[selectFilterWord(hash, uint64(len(f)))], 1<<(hash>>20%64) | 1<<(hash>>26%64) | 1<<(hash>>32%64)
+func computeOwnerMask(hash uint64) uint64 {
+	return 1<<(hash>>20%64) | 1<<(hash>>26%64) | 1<<(hash>>32%64)
 }
 
-// probeOwners sets bit i of its result if the owner of queries[i] may have a record. It does not branch on what it
-// loads, so its cache misses overlap.
+// probeOwners sets bit i of its result if the owner of queries[i] may have a record.
 func (f ownerFilter) probeOwners(queries []query) (passed uint64) {
 	if f == nil {
 		return math.MaxUint64
 	}
+	// The loads have a loop of their own, so that more of their cache misses overlap.
+	var words [maxStageScopes]uint64
 	for i := range queries {
-		word, mask := f.locateBits(queries[i].ownerHash)
-		_, isPassed := bits.Sub64(mask&^*word, 1, 0)
-		passed |= isPassed << (i % 64)
+		words[i] = f[selectFilterWord(queries[i].ownerHash, uint64(len(f)))]
+	}
+	for i := range queries {
+		if computeOwnerMask(queries[i].ownerHash)&^words[i] == 0 {
+			passed |= 1 << (i % 64)
+		}
 	}
 	return passed
 }
