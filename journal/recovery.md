@@ -65,7 +65,8 @@ directed test. A compound fault (roll a disk back during a partition, then parti
 round; "one witness fewer" went from 0 failing seeds to 15.
 
 Random search still misses six of the eighteen in 300 seeds, all in the recovery protocol, so the directed tests carry
-those. No planted bug exercises the rule on previous voters; it rests on the argument above.
+those. The rule on previous voters got its test later: without the rule,
+`TestRecoveryCoversVotersThatLeaderHasNotReplacedYet` overwrites an acknowledged write.
 
 ## What the random search found
 

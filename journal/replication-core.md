@@ -28,8 +28,8 @@ retries by itself and the client sees only a delay.
 
 **One timeout for every failure.** Ticks arrive ten times a second, so "nothing applied for 850 ms" covers a lost
 quorum, a minority leader and stalled disks alike. That was incomplete: a directed test showed that a follower that
-receives but cannot send keeps applying ticks, and its reads waited 5 s. Followers now also need a receipt from the
-leader, and send an empty forward when idle.
+receives but cannot send keeps applying ticks, and its reads waited 5 s. Followers now also need to know that the
+leader hears them. [flow-control.md](flow-control.md) has the later corrections.
 
 **The tick is the health probe.**
 
@@ -56,16 +56,11 @@ A first version also credited the interval in which an outage ended; writing the
 | Proposals are dropped during a transfer, which can last a whole election timeout | They stay queued, and only a responsive, nearly current voter is chosen |
 | Every heartbeat response can trigger an empty append | Repeats are limited to one in 10 ms |
 | Nothing slows appends when `Apply` falls behind | A follower drops appends beyond 96 MiB of committed, unapplied log |
+| With asynchronous writes, only locally durable entries are offered for apply | The core applies from its own log, and steps the `MsgStorageApplyResp` itself |
 | `NewRawNode` panics if `Applied` exceeds the stored commit index | The log is aligned with the state first |
 
 ## A wrong guess
 
 The scenario "leader with a stalled disk" was expected to show no write gap, since followers commit without the leader's
-disk. It showed 333 ms. The leader appends only `UnappliedBytes` ahead of its own apply, and the simulation had shrunk
-that to 4 KiB. The scenario now uses the production value of 4 MiB and shows no gap. At a load that fills 4 MiB sooner
-than the 400 ms after which the leader resigns, writes do pause for the remainder.
-
-An independent review judged the replacement less strict, and this is unresolved. With production limits it measured gaps of 0,
-220 and 325 ms at 5, 20 and 40 MB/s of commands. Refutations and ticks bypass the window, so the cost is time, not an answer. The
-fix is to hand over sooner once the window is full, and to restore the 4 KiB scenario with its 100 ms limit. It has to be measured
-at full load first, where a shorter threshold could cause spurious elections.
+disk. It showed 333 ms. The leader appended only `UnappliedBytes` ahead of its own apply, and the simulation had shrunk
+that to 4 KiB. Enlarging the limit in the scenario was the wrong fix; [flow-control.md](flow-control.md) has the right one.
