@@ -53,7 +53,7 @@ the same time, at a load average of 45 to 80, so compare only within a run. CPU 
 | 3 | `writeBuffer`, which indexes only tables that are read | 41.7 | 73.5 | yes |
 | 3 | ... with 8 MiB memtables | 35.1 | 89.2 | no |
 | 3 | ... with glibc's huge pages | 39.5 | 70.8 | no: needs an environment variable |
-| 3 | ... without compression in level 0 | 40.7 | 72.8 | no |
+| 3 | ... without compression in level 0 | 40.7 | 72.8 | yes, see below |
 | 4 (800,000) | `writeBuffer` | 60.4 | 87.8 | |
 | 4 | ... with files buffered by 256 KiB | 60.4 | 83.4 | yes |
 | 4 | ... with values over 256 bytes in blob files, which needs columnar blocks | 61.7 | 99.3 | no, although it writes 23% less |
@@ -61,14 +61,32 @@ the same time, at a load average of 45 to 80, so compare only within a run. CPU 
 | 5 | ... and cursors that step to an adjacent key | 47.7, 38.3 | 72.0, 66.7 | yes |
 | 5 | ... and vtprotobuf's decoding of seals and claim records, without copies | 43.3, 33.2 | 67.3, 59.2 | yes |
 | 5 | ... and 16 MiB memtables | 34.4, 30.0 | 69.5, 63.0 | no |
-| 6 (1M) | All that is kept | 54.5 | 88.5 | |
-| 6 | ... with 64 MiB memtables | 61.1 | 86.3 | no |
-| 7 (1.5M) | All that is kept | 40.2 | 87.2 | |
-| 7 | ... with `L0CompactionThreshold` 24 | 39.6 | 71.9 | yes |
+| 6 (1M) | As in run 5, with 32 MiB memtables | 54.5 | 88.5 | |
+| 6 | ... with 64 MiB memtables | 61.1 | 86.3 | yes, see below |
+| 7 (1.5M) | As in run 5, with 32 MiB memtables | 40.2 | 87.2 | |
+| 7 | ... with `L0CompactionThreshold` 24 | 39.6 | 71.9 | no, see below |
 | 7 | ... and `LBaseMaxBytes` 64 MiB | 40.1 | 69.8 | no |
 
-The threshold of 24 lets level 0 grow to 12 files deep, so I expected slower reads. A verdict on one of 2M wallets took 28
-and 23 µs at threshold 8, and 23 and 21 µs at 24.
+I committed the threshold of 24 (2d61dfd), because a benchmark of verdicts on an idle database showed no cost. That was
+wrong: during writes, level 0 is up to 12 files deep and every lookup probes each. The remaining options were therefore compared
+inside one cluster, with different options on each replica: the standard mix at 10,000 claims/s with 10 watchers, on tmpfs.
+Each cell is CPU seconds in 33 s, from one run. Id lookups are scaled to an equal share of the submissions.
+
+| Run | Options of the replica | Apply | Flushes | Compactions | Verdicts | Id lookups | Sum |
+|---|---|---|---|---|---|---|---|
+| 8 | Threshold 8 | 14.6 | 2.3 | 5.5 | 7.2 | 2.9 | 32.5 |
+| 8 | Threshold 24 | 15.4 | 2.5 | 3.6 | 8.9 | 4.9 | 35.3 |
+| 8 | Threshold 8, one-level table indexes | 15.4 | 2.5 | 6.8 | 7.3 | 3.4 | 35.4 |
+| 9 | Threshold 8 | 15.6 | 2.5 | 6.5 | 7.5 | 3.5 | 35.6 |
+| 9 | ... with restart points every 4 keys | 15.1 | 2.4 | 6.7 | 7.6 | 2.8 | 34.6 |
+| 9 | ... without compression in level 0 | 14.8 | 1.9 | 5.8 | 6.7 | 3.2 | 32.4 |
+| 9 | ... with 64 MiB memtables | 16.4 | 2.5 | 3.9 | 8.2 | 3.9 | 34.9 |
+| 9 | ... with the last two (chosen) | 15.9 | 1.9 | 3.7 | 7.4 | 3.5 | 32.4 |
+| 10 | Threshold 8, two replicas | 13.7, 13.4 | 2.2, 2.4 | 6.2, 6.7 | 8.0, 7.6 | 3.1, 2.3 | 33.2, 32.4 |
+| 10 | ... with `MADV_HUGEPAGE` on all heaps | 13.6, 12.3 | 2.4, 2.3 | 6.7, 6.7 | 7.2, 7.1 | 2.9, 2.1 | 32.8, 30.5 |
+
+The larger memtable is chosen because compactions are the cost that grows with the state. The cache grew from 384 to 512 MiB
+to hold it.
 
 Half of apply is still the memtable's skip list: six searches a claim, each a chain of cache misses. Inserting from several
 threads would split the atomic batch, and was not built. Decoded checkpoints are now cached. This benchmark has only one, but

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -20,8 +21,8 @@ import (
 
 const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
-	DefaultCacheBytes = 384 << 20
-	maxMemTableBytes  = 32 << 20
+	DefaultCacheBytes = 512 << 20
+	maxMemTableBytes  = 64 << 20
 	lookupCacheSize   = 1024
 )
 
@@ -83,7 +84,7 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 		CacheSize:                   cacheBytes,
 		MemTableSize:                uint64(min(cacheBytes/8, maxMemTableBytes)),
 		MemTableStopWritesThreshold: 6,
-		L0CompactionThreshold:       24,
+		L0CompactionThreshold:       8,
 		// A write stall would delay refutations, so reads pay for a compaction backlog instead.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              256 << 20,
@@ -92,6 +93,9 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
+	// Level 0 is small, short-lived and read by every lookup. The lower levels inherit from level 1.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	// Key suffixes are not versions, so values stay beside their keys.
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, findFileBoundary(startKey), nil
