@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -42,6 +43,8 @@ const (
 type watcherGroup struct {
 	processes  []watcherProcess
 	lossyIndex *httptest.Server
+	// processorCount is the GOMAXPROCS of each process: its share of the cores on which no replica is pinned.
+	processorCount int
 }
 
 type watcherProcess struct {
@@ -63,6 +66,7 @@ func (g *watcherGroup) configure(config *workload.Workload, sourceDirectory stri
 	if config.WatcherFaults.LossyIndex > 0 {
 		g.lossyIndex = httptest.NewUnstartedServer(nil)
 	}
+	g.processorCount = max(1, min(runtime.NumCPU()-config.ReplicaCount*config.CoresPerReplica, config.WatcherCount)/max(1, processCount))
 	addresses, err := devnet.FindFreeAddresses(processCount)
 	if err != nil {
 		return err
@@ -95,6 +99,7 @@ func (g *watcherGroup) editCommand(processName string, command *exec.Cmd) {
 	for _, process := range g.processes {
 		if process.name == processName {
 			command.Args = append(command.Args, process.args...)
+			command.Env = append(command.Environ(), fmt.Sprintf("GOMAXPROCS=%d", g.processorCount))
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (s *IndexSet) Add(name string, added index.Index) {
 	if _, isLocal := added.(*index.Reader); !isLocal {
 		s.backgroundSlots = nil
 	} else if len(s.indexes) == 1 {
-		s.backgroundSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+		s.backgroundSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	}
 }
 
