@@ -14,10 +14,18 @@ when 298 fail.
 | A delay proportional to the rendezvous rank | Not built. With a 1 s range, the first of 300 waits 3 ms, but a lone watcher waits 500 ms on average, and 15 join during a 50 ms refutation. |
 | Each watcher reads the claim after its delay | Not built: still 60,000 reads a second. The feed announces refuted sequences instead, so a late watcher makes no call. |
 | Delay of 15 ms × log2(expected earlier watchers / 2)², with the number of watchers estimated from the own share of wins | 13.4 proofs a claim from a cold start, with 10 ms commits. |
-| The same, and one slot for the refutations for which a watcher is not among the first eight (741c624) | 13.2 with 10 ms commits, and 39.4 with 1 s commits. Kept. |
+| The same, and one slot for the refutations for which a watcher is not among the first eight (741c624) | 13.2 with 10 ms commits, and 39.4 with 1 s commits. |
+| Each replica assigns a claim to the first subscriber that it sends it to. All others are backups, with a delay of 150 to 750 ms and one slot (b35ba6e) | 1.0 with 10 ms commits, and 6.4 with 1 s commits. Kept. |
 
 The figures are from `go test -v -run FewOf300 ./internal/watcher`: 300 watchers, 100 false claims in 0.5 s, a
-simulated clock. They include the time in which the estimate rises from its initial 32.
+simulated clock and one replica. The estimating options include the time in which the estimate rises from its initial 32.
+
+With five replicas at 8,000 claims/s, assignment lowered the `Refute` calls for each false claim from 6.8 to 4.5, and they stayed
+at 4.5 when 12,600 claims/s saturated the cluster. Assigning on fewer replicas was not built: five independent attempts shorten
+the tail, and survive a failed replica without a backup's delay. [sweep-feed.md](sweep-feed.md) has the latencies.
+
+On a busy machine, `watchers-faulty.json --duration 15s` had a median detection of 19 ms and a maximum of 349 ms. In
+`watchers-stalled.json`, the slowest refutation came 41.8 s after its seal, with a stall of 40 s.
 
 ## What went wrong
 
@@ -25,7 +33,11 @@ We assumed that refutations stay fast. On a saturated cluster they did not: once
 of the longest delay, every watcher joined, and that load slowed the next one. A profile of a watcher process in
 that state showed 19% of its CPU in disputes and another 8% dialing connections for them. One backup slot makes
 the loop closed: 300 watchers have at most 300 backup attempts in flight, however slow the cluster is. A backup
-that wins halves its estimate, so the survivors of a mass failure soon become primary.
+that wins doubles its slots and halves its delay, so the survivors of a mass failure soon keep up.
+
+That was not enough. Up to eight primary watchers for each claim had no such bound, a waiting dispute kept its goroutine after
+the claim was refuted, and a watcher that reconnected was told of no refutations, so it read every false claim. Now an announced
+refutation ends the wait, and a stream that catches up lists refutations too.
 
 A review found two ways to a wrong watermark, both fixed with tests:
 
