@@ -54,5 +54,8 @@ log segments, whose gains were not measured separately here. The third run is lo
 | 20 s | 8.7 ms | 28.2 ms | 49 ms | 5.48M |
 | 45 s | 8.4 ms | 31.1 ms | 62 ms | 5.05M |
 
+That commit compacted the state less often than e8a4270, which had a p99 of 33.3 ms at 6.31M members/s in one run of 20 s
+at a load average of 31.
+
 At a load average of 50 to 60, slightly earlier commits had a p99 of 69 and 55 ms. A replica's threads then waited for a
 core almost as long as they ran.

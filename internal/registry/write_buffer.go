@@ -10,6 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// maxRetainedBufferBytes keeps one large transaction, such as genesis, from holding its memory for ever.
+const maxRetainedBufferBytes = 8 << 20
+
 // write is one operation of a writeBuffer. Its key is content[keyStart:valueStart], and its value follows.
 type write struct {
 	// sortKey is the 8 bytes of the key after the table, which decide most comparisons.
@@ -126,10 +129,13 @@ func (b *writeBuffer) commit() error {
 	return batch.Commit(pebble.NoSync)
 }
 
-// Close empties b for the next transaction, and keeps its memory.
+// Close empties b for the next transaction.
 func (b *writeBuffer) Close() (err error) {
 	if b.indexed != nil {
 		err = b.indexed.Close()
+	}
+	if cap(b.content) > maxRetainedBufferBytes {
+		*b = writeBuffer{database: b.database}
 	}
 	b.content, b.indexed = b.content[:0], nil
 	for i := range b.tables {

@@ -1,0 +1,64 @@
+package registry
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func readTable(t *rapid.T, source tableReader, target table) map[string]string {
+	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: target.makeKey(), UpperBound: target.makeUpperBound()})
+	require.NoError(t, err)
+	content := map[string]string{}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		content[string(iterator.Key())] = string(iterator.Value())
+	}
+	require.NoError(t, iterator.Close())
+	return content
+}
+
+func TestWriteBufferAppliesWritesInProgramOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+		require.NoError(t, err)
+		defer db.Close()
+		buffer := &writeBuffer{database: db}
+		defer buffer.Close()
+		expected := map[table]map[string]string{deadlineTable: {}, eventTable: {}}
+		tables, numbers := rapid.SampledFrom([]table{deadlineTable, eventTable}), rapid.Uint64Max(2)
+		drawKey := func(t *rapid.T) []byte {
+			return tables.Draw(t, "table").makeKey(numbers.Draw(t, "first"), numbers.Draw(t, "second"))
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"set": func(t *rapid.T) {
+				key, value := drawKey(t), rapid.String().Draw(t, "value")
+				buffer.add(pebble.InternalKeyKindSet, key, []byte(value))
+				expected[table(key[0])][string(key)] = value
+			},
+			"delete": func(t *rapid.T) {
+				key := drawKey(t)
+				buffer.add(pebble.InternalKeyKindDelete, key, nil)
+				delete(expected[table(key[0])], string(key))
+			},
+			"clear": func(t *rapid.T) {
+				target := tables.Draw(t, "table")
+				buffer.add(pebble.InternalKeyKindRangeDelete, target.makeKey(), target.makeUpperBound())
+				clear(expected[target])
+			},
+			"read": func(t *rapid.T) {
+				target := tables.Draw(t, "table")
+				require.Equal(t, expected[target], readTable(t, buffer, target))
+			},
+			"commit": func(t *rapid.T) {
+				require.NoError(t, buffer.commit())
+				require.NoError(t, buffer.Close())
+				for target, content := range expected {
+					require.Equal(t, content, readTable(t, db, target))
+				}
+			},
+		})
+	})
+}
