@@ -26,6 +26,8 @@ reads a second, about 1.5M members, and every core that it uses lowers the resul
 | The same with 16,384 requests in flight instead of 4,096 (73113b2) | Ran out of file descriptors within 5 s of saturation. Reverted. |
 | A pool that writes and reads on the caller's goroutine (ba281c3) | 0.66, 0.64 and 0.60 cores against 1.73, 1.26 and 1.48, alternately, at 2,000 claims/s with `GOMAXPROCS=2` on a busy machine. The older side also had the 16,384 limit, so its goroutines are part of the difference. |
 
+The pool is now `internal/unary`, which also replaces connect-go: see [verdict-reads.md](verdict-reads.md).
+
 ## A wrong guess
 
 The first quiet run showed the watchers at 8.4 cores. The guess was one `GetClaim` from every watcher for every false

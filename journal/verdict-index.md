@@ -16,16 +16,27 @@ for each verdict would cost more every second. A wallet with 10,000 claims must 
 All keys of a wallet share one bloom filter entry, and a verdict is one forward pass: proven events, final claims, open claims.
 Open claims come last, because their deletions leave tombstones.
 
-`go test ./internal/verdict -run '^$' -bench .`, three runs at a load of 25 to 180. The first run had no figure for warm caches.
+`go test ./internal/verdict -run '^$' -bench TenThousand -cpu 4 -benchtime 20x`, three runs on a quiet machine:
 
-| Wallet with 10,000 claims | First verdict | Later verdicts |
+| Wallet with 10,000 claims | First verdict | Mean of 20 |
 |---|---|---|
-| Each over the whole history | 0.06 to 0.3 ms | 0.010 to 0.014 ms |
-| A chain of renewals, all of which the verdict names | 13 to 17 ms | 6 to 11 ms |
-| Each with its own filter of 20 of the policy's terms | 420 to 810 ms | 27 to 38 ms |
+| Each over the whole history | 0.11 to 0.18 ms | 0.014 to 0.018 ms |
+| A chain of renewals, all of which the verdict names | 4.2 to 5.2 ms | 5.1 to 5.5 ms |
+| Each with its own filter of 20 of the policy's terms | 19 to 28 ms | 6.4 to 8.0 ms |
 
-The last row misses 50 ms on a cold cache, mostly in decoding 10,000 filters. Storing each filter a second time as a flat list
-of terms would avoid that, and was not built.
+## Many distinct filters
+
+The last row once missed 50 ms tenfold. Three alternating runs of each step, at a load average of about 60:
+
+| Step | First verdict, ms | Mean of 20, ms |
+|---|---|---|
+| Decode each filter, and walk all claims twice for each class of terms | 729, 512, 470 | 62, 42, 48 |
+| Scan each filter's encoding through one cursor, and extend the chains of all classes in one pass | 31, 81, 53 | 10, 23, 17 |
+| Also a direct-mapped overlap cache instead of an LRU, and a list of pointers to spans (chosen) | 53, 36, 18 | 22, 11, 5 |
+
+The plan had been to store each filter a second time as a flat list of terms. That was unnecessary: the encoding already is one,
+and the time went into sorting, indexing and hashing a `Filter` that was used once. The first verdict remains linear in the total
+size of the filters, so 10,000 filters of hundreds of terms each would exceed 50 ms. That case was not measured.
 
 ## Ways to a wrong CLEAN that shaped the design
 
