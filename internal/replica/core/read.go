@@ -98,6 +98,7 @@ func (c *Core) handleReadReply(reply *pb.ReadReply) {
 	for _, answered := range c.reads.rounds.finishRound(reply.GetRoundId()) {
 		answered.index = reply.GetIndex()
 	}
+	c.requestReadIndex() // Otherwise the next round would be sent only after the released readers had run.
 	c.releaseReads()
 }
 

@@ -63,7 +63,8 @@ func (c *Core) startPoll(roundID uint64) (hasStarted bool) {
 	return true
 }
 
-// choosePolledVoters returns a bare majority that includes the leader and, if it votes, this replica.
+// choosePolledVoters returns one more than a majority, so that a poll does not wait for the slowest. They include
+// the leader and, if it votes, this replica.
 func (c *Core) choosePolledVoters() []uint64 {
 	voters := c.state.membership.GetVoters()
 	chosen := []uint64{c.election.leaderID}
@@ -72,7 +73,7 @@ func (c *Core) choosePolledVoters() []uint64 {
 	}
 	for i := range uint64(len(voters)) {
 		id := voters[(c.config.ID+c.reads.poll.missCount+i)%uint64(len(voters))]
-		if len(chosen) <= len(voters)/2 && !slices.Contains(chosen, id) {
+		if len(chosen) <= len(voters)/2+1 && !slices.Contains(chosen, id) {
 			chosen = append(chosen, id)
 		}
 	}
