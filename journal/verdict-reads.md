@@ -42,7 +42,7 @@ as before.
 
 ## Changes
 
-Thousands of verdicts a second, quiet, alternating. The last three rows switch one change off in the final code, on one running
+Thousands of verdicts a second, quiet, alternating. The last three rows switch one change off in code that has all of them, on one running
 cluster.
 
 | Change | Without | With |
@@ -65,13 +65,27 @@ behind a burst of runnable requests, because Go polls the network only when its 
 | Without that interval | 54, 60 |
 | Also overlapping rounds after 0.3 ms | 64, 62 |
 | One round trip, asking all voters for their terms | 58, 61 |
-| One round trip, asking a bare majority (chosen) | 85, 82 |
+| One round trip, asking a bare majority | 85, 82 |
 | The same with overlapping rounds | 64, 69 |
 | None, which the checker reported as a violation of P5 | 132, 148 |
 
 A leader lease would remove the barrier, but a clock would then decide an answer. Polls cost messages that replicas cannot share, so
 a replica polls at most once for every 16 readers; limits from none to 32 gave 162 to 183 thousand, without a trend. ReadIndex remains
 for light load, and for a replica that reaches only the leader.
+
+With the other changes in place, some of those results reversed. Mean and range of six runs of 1 s, quiet. A repeat of the first row
+at the end of each run gave 177 to 206, so these differences are close to the noise.
+
+| Variant | Thousands a second |
+|---|---|
+| A bare majority | 173 (166 to 186) |
+| Send the next poll before waking the readers (chosen, and in the next five rows) | 184 (169 to 202) |
+| Ask one spare voter (chosen) | 202 (195 to 211) |
+| A second poll in flight after 0.4 ms; not kept, since it needs more state | 194 (179 to 206) |
+| The same after 0.2 ms | 192 (184 to 204) |
+| Three read workers instead of four | 187 (176 to 204) |
+| Six Go processors on four cores | 182 (162 to 198) |
+| A bare majority with 1,024 readers | 178 (163 to 189) |
 
 Evaluating first is wasted when an entry commits meanwhile, so it happens only after 10 ms without one.
 
@@ -80,7 +94,13 @@ whatever its index fails `TestVerdictOfAResumedReplicaReflectsWhatItMissed`.
 
 ## Result
 
-RESULT
+`workloads/verdicts.json` gave 155,900 verdicts a second over 2M wallets, and all of them by batch in 5.2 s, in one quiet run before the
+two changes chosen in the last table. That is 1.4 times etcd, and misses the target. At 176,000 a second on fewer wallets, a request
+costs 78 µs on the replicas and 41 µs on the client, both within budget, but the replicas are only 68% busy. A replica's profile (busy)
+is then system calls 26%, evaluation 24%, peer connections and consensus 15% with their system calls, Go's scheduler 7% and parsing 6%.
+
+I did not build a stream of verdict requests, or a client that merges concurrent calls. Either would avoid most system calls, but
+neither is one wallet in each unary request, and `BatchGetVerdicts` already serves a lender who can batch.
 
 ## JSON responses
 
