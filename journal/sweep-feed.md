@@ -7,7 +7,7 @@ every 20 ms each replica woke all its subscribers, and each watcher allocated bu
 each false claim. Past saturation, detection took seconds and three processes held 6 GiB of heap.
 
 Unless marked, figures are single runs of `workloads/peak.json` with a 4 s window and 10 to 18 s of load, on a 32-core machine
-that ran nothing else. Its virtual CPUs waited 2 to 33 s for the host in a run. "Busy" is a machine at a load average of 45 to
+that ran nothing else. Its virtual CPUs waited up to 33 s for the host in a run. "Busy" is a machine at a load average of 45 to
 60, where the variants ran side by side in the watcher processes of one run. Short runs include the first touch of index pages.
 
 ## Feed
