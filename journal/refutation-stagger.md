@@ -24,7 +24,7 @@ With five replicas at 8,000 claims/s, assignment lowered the `Refute` calls for 
 at 4.5 when 12,600 claims/s saturated the cluster. Assigning on fewer replicas was not built: five independent attempts shorten
 the tail, and survive a failed replica without a backup's delay. [sweep-feed.md](sweep-feed.md) has the latencies.
 
-On a busy machine, `watchers-faulty.json --duration 15s` had a median detection of 19 ms and a maximum of 349 ms. In
+On a busy machine, `watchers-faulty.json` had a median detection of 18 ms and a maximum of 514 ms. In
 `watchers-stalled.json`, the slowest refutation came 41.8 s after its seal, with a stall of 40 s.
 
 ## What went wrong
