@@ -27,7 +27,7 @@ The changes of the second row were measured only together. The profiles show whe
   interning within a bucket takes 36 s, plus about 31 s for the scatter.
 - Counting lists in arrays indexed by key id (3M keys for each worker) made merges take 216 s. Sorting each record's lists
   takes them to 154 s.
-- Interning keys still takes 123 s, and is the next thing to fix.
+- Interning keys still takes 123 s.
 
 The first full build missed the memory target. Wrong guess: that memory would not grow with the chain once a batch was bounded.
 Three things in the merges did: the lookahead, input pages that workers read while the writer waited for one very busy address,
@@ -35,11 +35,32 @@ and the buffers that each worker kept after such an address. The last row bounds
 with a higher load; whether the smaller lookahead also contributes was not measured. Both builds gave a segment of the
 same size and the same last 16 MB, which hold 94% of its page checksums.
 
+## What is left
+
+A later profile of `bcr source build --preset medium` (145 s of CPU) has no large item: scattering postings 32% (key lookups
+included), merges 19%, encoding runs 17%, generating and checking blocks for the index 14%, and the same for the headers 13%.
+
+- Generating each block once would save that last 13% on the simulated chain. Not built: the index would hold blocks whose
+  headers are not durable yet, and resuming a build relies on the opposite.
+- One map lookup for each event, with a linked list of slot masks, in place of one for each posting: 34.6 s against 35.1 s
+  of CPU for 300,000 blocks, run at the same time. Discarded.
+
 ## go-ethereum's filtermaps
 
 On short chains filtermaps is smaller: 14.0 bytes an event against 24.5 at 5,000 blocks, and 13.5 against 13.6 at 100,000. At 1M
-blocks it is 13.5 against 8.4, short of the aim of twice as good. A run at 5M blocks was stopped for lack of disk.
+blocks it is 13.5 against 8.4, and at 6M 14.54 against 6.61, which meets the aim of twice as good. Reaching that at 1M blocks
+would take a new format beside the released one, for chains whose index is under 1 GB anyway.
 
-Its build time flatters this index. From block 0, filtermaps indexes in its head mode, which copies a 1.5 MB table for each
-block: 58% of the indexer's time in a profile, and more in garbage collection. A mainnet node indexes most history
-backwards from a checkpoint, without that copy.
+The first comparison of build times (1M blocks: 1,264 s of CPU against 150) flattered this index. From block 0, filtermaps indexes
+in its head mode, which copies a 1.5 MB table for each block: 58% of the indexer's time in a profile, and more in garbage
+collection. A mainnet node indexes most history backwards from a checkpoint, without that copy, so the benchmark now turns it off.
+
+`GOMAXPROCS=3 go -C bench/filtermaps run . -blocks 6000000 -queries 30 -directory /dev/shm/index`, once, at load averages of 30 to 400,
+with the query path of before [Index queries](index-queries.md):
+
+| 449.5M events | bcr | filtermaps |
+|---|---|---|
+| Bytes an event | 6.61 | 14.54 |
+| Build: wall; CPU | 364 s; 892 s | 2,132 s; 3,448 s |
+| A wallet's Aave v3 liquidations, counted on first access | 30 to 36 µs | 188 to 202 ms |
+| A wallet's transfers of one token (a mean of 2,245 to 5,369 events), fetched | 58 to 195 ms | 3.8 to 5.6 s |

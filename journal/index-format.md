@@ -44,15 +44,11 @@ Microseconds a check, before and after each change:
 
 Before the prefetch, two load instructions had 57% of the query profile.
 
-## The target that is missed
+## Filters with many matches
 
-A 256-term filter is checked within 10 µs only while few of its terms match. Each matching term is a list of its
-own, and needs a skip table search, a group, and for each end of the range a sample, buckets and low bits: up to ten
-cache lines. With 256 matching lists that is over 2,000 lines, and 10 µs would allow 5 ns for each. In the
-last profile the skip table search has 25% of the query time, the loads of ranks and group headers 16%, and decoding groups 13%.
-
-Not built: a cache of resolved lists for each filter and wallet. It would remove the search but not the ranks, and
-would help only scopes that repeat.
+Each matching term is a list of its own, and needs a skip table search, a group, and for each end of the range a sample, buckets
+and low bits. The estimate was over 2,000 cache lines for 256 lists, which seemed to put 10 µs out of reach.
+[Index queries](index-queries.md) has the counted lines and the query path that followed.
 
 ## Checksums and pages
 
