@@ -77,15 +77,16 @@ func (s *searcher) openRecords() {
 	for i := range s.lookups {
 		lookup := &s.lookups[i]
 		if lookup.open(&s.segmentReader, lookup.offset); s.err == nil && lookup.filterWordCount > 0 {
-			s.prefetchFilter(lookup)
+			plan := s.getLookupPlan(lookup)
+			s.prefetchFilter(lookup, plan.keyHashes[:plan.countSampledKeys()])
 		}
 	}
 	s.prefetches.flush(s.segment, 1)
 }
 
 // prefetchFilter prefetches the whole key filter or the word of each key, whichever is fewer cache lines.
-func (s *searcher) prefetchFilter(lookup *recordLookup) {
-	switch hashes := s.getLookupPlan(lookup).keyHashes; {
+func (s *searcher) prefetchFilter(lookup *recordLookup, hashes []uint64) {
+	switch {
 	case 64*lookup.filterWordCount <= uint64(len(hashes))*cacheLineBits:
 		s.prefetches.addRange(lookup.filterStart, 64*lookup.filterWordCount)
 	case hasVectors:
@@ -99,24 +100,55 @@ func (s *searcher) prefetchFilter(lookup *recordLookup) {
 
 func (s *searcher) findLists() {
 	for i := range s.lookups {
-		lookup := &s.lookups[i]
-		plan := s.getLookupPlan(lookup)
-		if lookup.filterWordCount == 0 {
+		if lookup := &s.lookups[i]; lookup.filterWordCount > 0 {
+			s.filterKeys(lookup, s.getLookupPlan(lookup))
+		} else {
 			s.reserveCandidates()
-			s.candidates.scanOnlyGroup(&s.segmentReader, lookup, plan)
-			continue
-		}
-		for firstKey, keyCount := 0, len(plan.keyIDs); firstKey < keyCount; firstKey += maxProbedKeys {
-			s.reserveCandidates()
-			previousLength := s.candidates.length
-			s.candidates.probeFilter(s.segment, lookup, plan, firstKey, min(firstKey+maxProbedKeys, keyCount))
-			tableSize := lookup.groupsStart - lookup.tableStart
-			if tableSize <= uint64(s.candidates.length-previousLength)*prefetchedTableSize*8 {
-				s.prefetches.addRange(lookup.tableStart, tableSize)
-			}
+			s.candidates.scanOnlyGroup(&s.segmentReader, lookup, s.getLookupPlan(lookup))
 		}
 	}
 	s.flushCandidates()
+}
+
+// filterKeys adds the keys of plan that the record of lookup may have. If most of a sample passes the key filter, the
+// other keys bypass it, which saves a cache miss for each.
+func (s *searcher) filterKeys(lookup *recordLookup, plan *queryPlan) {
+	sampleLength := plan.countSampledKeys()
+	useFilter := s.addCandidates(lookup, 0, sampleLength, true) <= sampleLength*3/4
+	if useFilter && sampleLength < len(plan.keyIDs) {
+		s.prefetchFilter(lookup, plan.keyHashes[sampleLength:])
+		s.prefetches.flush(s.segment, 1)
+	}
+	for firstKey := sampleLength; firstKey < len(plan.keyIDs); firstKey += maxProbedKeys {
+		s.addCandidates(lookup, firstKey, min(firstKey+maxProbedKeys, len(plan.keyIDs)), useFilter)
+	}
+}
+
+// addCandidates adds the keys [firstKey, endKey) of the plan of lookup, or with useFilter those that pass the record's
+// key filter, and returns their number.
+func (s *searcher) addCandidates(lookup *recordLookup, firstKey, endKey int, useFilter bool) int {
+	s.reserveCandidates()
+	plan, previousLength := s.getLookupPlan(lookup), s.candidates.length
+	if useFilter {
+		s.candidates.probeFilter(s.segment, lookup, plan, firstKey, endKey)
+	} else {
+		for _, keyID := range plan.keyIDs[firstKey:endKey] {
+			s.candidates.add(lookup, keyID)
+		}
+	}
+	addedCount := s.candidates.length - previousLength
+	if tableSize := lookup.groupsStart - lookup.tableStart; tableSize <= uint64(addedCount)*prefetchedTableSize*8 {
+		s.prefetches.addRange(lookup.tableStart, tableSize)
+	}
+	return addedCount
+}
+
+// countSampledKeys returns the number of keys that filterKeys probes first. A short plan is probed at once.
+func (p *queryPlan) countSampledKeys() int {
+	if len(p.keyIDs) < maxProbedKeys/2 {
+		return len(p.keyIDs)
+	}
+	return 2 * laneCount
 }
 
 // reserveCandidates makes room for maxProbedKeys more candidates.

@@ -44,7 +44,7 @@ func newSyntheticRecord(t require.TestingT, seed, heightCount uint64, keyCount, 
 		keys[keyID] = new(newListKey(&term.Topic0, &term.Contract))
 		keys[keyID].setSlots(term.Slot.Mask())
 		var heights []uint64
-		if keyID == keyCount/2 || synthetic.random.IntN(2) == 0 {
+		if keyID == keyCount/2 || synthetic.random.Uint64N(4) <= seed%4 {
 			heights = synthetic.drawHeights(heightCount, maxListLength)
 			records.addCount(uint64(keyID), uint64(len(heights)))
 		}
