@@ -19,10 +19,38 @@ A C loop over a mapped segment, in ns for each random cache line:
 | 0.6 GB, 4 KiB pages | 320 to 710 | 13 to 32 | 8 to 14 |
 | 3 GB, huge pages | 430 to 470 | 21 to 34 | 11 to 15 |
 | 3 GB, 4 KiB pages | 830 | 81 to 90 | 77 to 82 |
+| 17 GB, huge pages | 465 | 39 to 40 | 36 to 38 |
 
 A segment that `cp` wrote is mapped in 4 KiB pages until it leaves the page cache.
 
-ROOFLINE
+On the `full` chain (17 GB) the first line of a random 4 KiB page thus costs 37 ns, and each adjacent line cost another 4.2 ns. An
+instrumented build counted the distinct pages and lines that a check reads. The roofline is their cost at those prices, with
+free instructions. It is pessimistic where checks share pages, most of all without a subject, so the table also prices every line at 4.2 ns.
+
+The times are three runs of `BenchmarkWarmCheck` (batches of 16) with both versions side by side on different cores, at load
+averages of 3 to 19. All are in µs a check.
+
+| Case | Lists | Pages | Lines | Lines only | Roofline | Before | After |
+|---|---|---|---|---|---|---|---|
+| Standard mix | 0.5 | 10 | 24 | 0.1 | 0.4 | 1.11, 1.26, 1.54 | 0.75, 0.65, 0.78 |
+| 10,000 members | 2 | 17 | 38 | 0.2 | 0.7 | 1.6, 2.3, 1.7 | 0.51, 0.53, 0.91 |
+| 256 terms, uniform wallets | 4 | 5 | 24 | 0.1 | 0.2 | 2.7, 4.5, 3.5 | 1.2, 1.2, 1.2 |
+| 256 terms, wallets by activity | 56 | 107 | 520 | 2.2 | 5.7 | 25, 35, 43 | 11.9, 6.6, 6.8 |
+| 256 tokens, full history | 261 | 169 | 899 | 3.8 | 9.3 | 78, 87, 75 | 21.2, 14.6, 11.0 |
+| 256 tokens, any range | 263 | 330 | 1,609 | 6.8 | 17.6 | 150, 142, 144 | 28.8, 24.9, 35.1 |
+| 256 tokens, no subject | 256 | 773 | 1,067 | 4.5 | 30 | 103, 80, 74 | 13.3, 16.3, 15.7 |
+
+Alternating on one thread, the standard mix gains 1.6 to 1.9 times in batches of 16, and 2.2 times (0.98 to 0.44) in batches of 1,024,
+which is what a watcher has at peak.
+
+The last three cases miss 10 µs. With their data in the cache they take 5 to 9 µs on 6M blocks, and their cache misses come on top.
+Shares of their profiles:
+
+| Case | Key filter | Skip tables | Groups | Ranks | Of the total, at a prefetch or gather |
+|---|---|---|---|---|---|
+| Full history | 14% | 38% | 31% | | 43% |
+| Any range | 8% | 26% | 21% | 32% | 52% |
+| No subject | | | | 91% | 72% |
 
 ## The main steps
 
@@ -79,7 +107,7 @@ Change in time, on 6M blocks unless the row says otherwise:
 | Group prefetches 48 candidates ahead of the decoding | -8% full history, -6% any range | yes |
 | Two low values from one gather | -6% no subject, -4% any range; with the row above, only -1% in a second run | yes |
 | A new filter's terms bisected in lockstep (`BenchmarkNewFilter`) | 421 to 709 µs before, 376 to 431 after | yes |
-| No key filter once 13 of the first 16 keys pass it | -4% full history, -6% any range, for 25 lines | no |
+| No key filter once 13 of the first 16 keys pass it | -5% full history and -11% any range, on 40M blocks | yes |
 | Rank passes split into scan and select | -2% to -5% | no |
 | Tight prefetch loops in the rank passes too | -4% to +3%; up to +19% on 1M blocks, with those of the groups | no |
 | Both next probes of a bisection prefetched | -4% standard mix, +7% with 10,000 members | no |
