@@ -86,19 +86,26 @@ func BenchmarkFullRegistry(b *testing.B) {
 	http.DefaultClient.CloseIdleConnections()
 }
 
+// waitUntil polls condition on the calling goroutine, so that a failed assertion in it ends the benchmark at once.
+func (f *fullRegistry) waitUntil(condition func() bool) {
+	for start := time.Now(); !condition(); time.Sleep(100 * time.Millisecond) {
+		require.Less(f.b, time.Since(start), scaleTimeout)
+	}
+}
+
 func (f *fullRegistry) getSource() bcrv1connect.SourceServiceClient {
 	return bcrv1connect.NewSourceServiceClient(http.DefaultClient, f.SourceURL)
 }
 
 // waitForSource returns the source's checkpoint once it has one.
 func (f *fullRegistry) waitForSource() (checkpoint ledger.SignedCheckpoint) {
-	require.Eventually(f.b, func() bool {
+	f.waitUntil(func() bool {
 		described, err := f.getSource().GetSource(f.b.Context(), &bcrv1.GetSourceRequest{})
 		if err == nil {
 			checkpoint, err = ledger.SignedCheckpointFromProto(described.GetCheckpoint())
 		}
 		return err == nil
-	}, scaleTimeout, 100*time.Millisecond)
+	})
 	return checkpoint
 }
 
@@ -229,7 +236,7 @@ func (f *fullRegistry) measureMassExpiry() {
 	})
 	require.NoError(f.b, err)
 	lastExpiring := claimCount - falseClaimCount - uint64(*scaleOpenCount)
-	require.Eventually(f.b, func() bool { return getClaim(lastExpiring).GetRemainingWindowMs() < 3000 }, scaleTimeout, 100*time.Millisecond)
+	f.waitUntil(func() bool { return getClaim(lastExpiring).GetRemainingWindowMs() < 3000 })
 
 	latenciesByIndex := make(map[uint64]time.Duration)
 	for _, target := range falseClaims {
@@ -239,7 +246,7 @@ func (f *fullRegistry) measureMassExpiry() {
 		require.NoError(f.b, err)
 		latenciesByIndex[response.GetCommitIndex()] = time.Since(start)
 	}
-	require.Eventually(f.b, func() bool { return getClaim(lastExpiring).GetStatus() == statusFinal }, scaleTimeout, 100*time.Millisecond)
+	f.waitUntil(func() bool { return getClaim(lastExpiring).GetStatus() == statusFinal })
 	first, last := getClaim(lastExpiring-expiringCount+1).GetSettlement(), getClaim(lastExpiring).GetSettlement()
 	var idle, expiring []time.Duration
 	for commitIndex, latency := range latenciesByIndex {
@@ -288,9 +295,9 @@ func (f *fullRegistry) measureBacklog() {
 	start := time.Now()
 	last, err := f.GetReplica(1).Client.GetClaim(f.b.Context(), &bcrv1.GetClaimRequest{Sequence: f.getRegistry().GetClaimCount()})
 	require.NoError(f.b, err)
-	require.Eventually(f.b, func() bool {
+	f.waitUntil(func() bool {
 		return f.getRegistry().GetDesignatedWatchers()[0].GetCommitIndex() >= last.GetClaim().GetSealIndex()
-	}, scaleTimeout, 100*time.Millisecond)
+	})
 	f.b.ReportMetric(time.Since(start).Seconds(), "backlog-s")
 }
 
