@@ -62,7 +62,7 @@ the same time, at a load average of 45 to 80, so compare only within a run. CPU 
 | 5 | ... and vtprotobuf's decoding of seals and claim records, without copies | 43.3, 33.2 | 67.3, 59.2 | yes |
 | 5 | ... and 16 MiB memtables | 34.4, 30.0 | 69.5, 63.0 | no |
 | 6 (1M) | As in run 5, with 32 MiB memtables | 54.5 | 88.5 | |
-| 6 | ... with 64 MiB memtables | 61.1 | 86.3 | yes, see below |
+| 6 | ... with 64 MiB memtables | 61.1 | 86.3 | no, see below |
 | 7 (1.5M) | As in run 5, with 32 MiB memtables | 40.2 | 87.2 | |
 | 7 | ... with `L0CompactionThreshold` 24 | 39.6 | 71.9 | no, see below |
 | 7 | ... and `LBaseMaxBytes` 64 MiB | 40.1 | 69.8 | no |
@@ -79,14 +79,14 @@ Each cell is CPU seconds in 33 s, from one run. Id lookups are scaled to an equa
 | 8 | Threshold 8, one-level table indexes | 15.4 | 2.5 | 6.8 | 7.3 | 3.4 | 35.4 |
 | 9 | Threshold 8 | 15.6 | 2.5 | 6.5 | 7.5 | 3.5 | 35.6 |
 | 9 | ... with restart points every 4 keys | 15.1 | 2.4 | 6.7 | 7.6 | 2.8 | 34.6 |
-| 9 | ... without compression in level 0 | 14.8 | 1.9 | 5.8 | 6.7 | 3.2 | 32.4 |
+| 9 | ... without compression in level 0 (chosen) | 14.8 | 1.9 | 5.8 | 6.7 | 3.2 | 32.4 |
 | 9 | ... with 64 MiB memtables | 16.4 | 2.5 | 3.9 | 8.2 | 3.9 | 34.9 |
-| 9 | ... with the last two (chosen) | 15.9 | 1.9 | 3.7 | 7.4 | 3.5 | 32.4 |
+| 9 | ... with the last two | 15.9 | 1.9 | 3.7 | 7.4 | 3.5 | 32.4 |
 | 10 | Threshold 8, two replicas | 13.7, 13.4 | 2.2, 2.4 | 6.2, 6.7 | 8.0, 7.6 | 3.1, 2.3 | 33.2, 32.4 |
 | 10 | ... with `MADV_HUGEPAGE` on all heaps | 13.6, 12.3 | 2.4, 2.3 | 6.7, 6.7 | 7.2, 7.1 | 2.9, 2.1 | 32.8, 30.5 |
 
-The larger memtable is chosen because compactions are the cost that grows with the state. The cache grew from 384 to 512 MiB
-to hold it.
+Differences under about 2 s are noise. I also committed the larger memtable (e8a4270), because compactions grow with the
+state, and reverted it. A restart replays what the memtable held, and after a mass expiry it took 2.9 s instead of 1.2 s.
 
 Half of apply is still the memtable's skip list: six searches a claim, each a chain of cache misses. Inserting from several
 threads would split the atomic batch, and was not built. Decoded checkpoints are now cached. This benchmark has only one, but
@@ -111,8 +111,11 @@ claims sealed since the previous tick, up to 512. The benchmark also became stri
 account, whose balance is not cached.
 
 On an idle machine, with `-scale-retained 10000 -scale-open 500000`, the slowest refutation took 12, 18 and 13 ms during
-the expiry, and 8, 8 and 12 ms before it. The old limit was not run on that machine. The cost is that the expiry takes
-8.4 s, where 512 claims every 10 ms would take 2 s.
+the expiry, and 8, 8 and 12 ms before it. With 2M open claims, at a load average of 10 to 20, it took 16 and 18 ms, and 16 and
+17 ms before. A third such run, beside a fault workload on the same disk, failed because a replica reported a stalled disk.
+
+The old limit was not run under these conditions. The cost is that the expiry takes 8.4 to 9.0 s, where 512 claims every 10 ms
+would take 2 s.
 
 ## Assumptions about Pebble v2.1.7, read against its source
 

@@ -21,8 +21,8 @@ import (
 
 const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
-	DefaultCacheBytes = 512 << 20
-	maxMemTableBytes  = 64 << 20
+	DefaultCacheBytes = 384 << 20
+	maxMemTableBytes  = 32 << 20
 	lookupCacheSize   = 1024
 )
 
