@@ -21,8 +21,8 @@ const (
 // fastest request over the fastest ever, so it ignores both request size and round trips. See journal/admission.md.
 type concurrencyLimit struct {
 	maxCount int
-	// baseLatency is the latency without queueing.
-	baseLatency time.Duration
+	// targetLatency is the latency without queueing, plus the allowed delay.
+	targetLatency time.Duration
 
 	// These describe the current interval, which has no sample while minLatency is math.MaxInt64.
 	intervalStart time.Time
@@ -31,7 +31,7 @@ type concurrencyLimit struct {
 }
 
 func newConcurrencyLimit() concurrencyLimit {
-	return concurrencyLimit{maxCount: maxConcurrency, baseLatency: math.MaxInt64, minLatency: math.MaxInt64}
+	return concurrencyLimit{maxCount: maxConcurrency, targetLatency: math.MaxInt64, minLatency: math.MaxInt64}
 }
 
 // addSample records the latency of a request that ended as one of activeCount in progress.
@@ -45,20 +45,16 @@ func (l *concurrencyLimit) addSample(latency time.Duration, activeCount int) {
 }
 
 func (l *concurrencyLimit) adjustLimit() {
-	// A delay that persists at the lowest limit is not a queue: the leader or the network has changed.
-	hasBaseRisen := l.maxCount == minConcurrency && l.minLatency > l.getTargetLatency()
-	if hasBaseRisen || l.minLatency < l.baseLatency {
-		l.baseLatency = l.minLatency
+	// If the delay persists at the lowest limit, the network may have become slower. The target rises in steps,
+	// because a short stall looks the same.
+	if l.maxCount == minConcurrency && l.minLatency > l.targetLatency {
+		l.targetLatency = time.Duration(maxAdjustment * float64(l.targetLatency))
 	}
-	factor := min(max(float64(l.getTargetLatency())/float64(l.minLatency), minAdjustment), maxAdjustment)
+	// The second term allows for a new leader in another site, which adds a round trip.
+	l.targetLatency = min(l.targetLatency, l.minLatency+min(l.minLatency, targetQueueDelay)+targetQueueDelay)
+	factor := min(max(float64(l.targetLatency)/float64(l.minLatency), minAdjustment), maxAdjustment)
 	if factor < 1 {
 		l.maxCount = min(l.maxCount, l.peakCount)
 	}
 	l.maxCount = min(max(int(factor*float64(l.maxCount)), minConcurrency), maxConcurrency)
-}
-
-// getTargetLatency allows for a second base latency, up to targetQueueDelay, because a new leader in another site
-// adds a round trip.
-func (l *concurrencyLimit) getTargetLatency() time.Duration {
-	return l.baseLatency + min(l.baseLatency, targetQueueDelay) + targetQueueDelay
 }

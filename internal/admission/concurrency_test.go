@@ -42,7 +42,21 @@ func TestThroughputRecoversAfterTheRoundTripGrows(t *testing.T) {
 		const roundTrip = 300 * time.Millisecond
 		limit := newConcurrencyLimit()
 		limit.addSample(time.Millisecond, 1)
-		require.InEpsilon(t, roundTrip+2*targetQueueDelay, simulateOverload(&limit, roundTrip), 0.1)
+		simulateOverload(&limit, roundTrip)
+		require.GreaterOrEqual(t, limit.maxCount, int(roundTrip/simulatedServiceTime))
+	})
+}
+
+func TestShortStallRaisesTheLatencyOnlySlightly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stallTime = 500 * time.Millisecond
+		limit := newConcurrencyLimit()
+		limit.addSample(time.Millisecond, 1)
+		for range 2 {
+			time.Sleep(stallTime)
+			limit.addSample(stallTime, minConcurrency)
+		}
+		require.Less(t, simulateOverload(&limit, time.Millisecond), 3*targetQueueDelay/2)
 	})
 }
 
