@@ -24,8 +24,12 @@ const procedure = bcrv1connect.RegistryServiceSubmitClaimProcedure
 
 // startServer returns a client of a Connect handler, which is served under a path prefix.
 func startServer(t *testing.T, handle func(context.Context, *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error)) *Client {
+	return startHTTPServer(t, connect.NewUnaryHandlerSimple(procedure, handle))
+}
+
+func startHTTPServer(t *testing.T, handler http.Handler) *Client {
 	mux := http.NewServeMux()
-	mux.Handle("/prefix"+procedure, connect.NewUnaryHandlerSimple(procedure, handle))
+	mux.Handle("/prefix"+procedure, handler)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	baseURL, err := url.Parse(server.URL + "/prefix/")
@@ -49,6 +53,28 @@ func TestUploadsArriveAsOneMessageEachOnOneConnection(t *testing.T) {
 		claimIDs[response.GetClaimId()] = true
 	}
 	require.Len(t, claimIDs, 1)
+}
+
+// A proxy may send a 1xx response that the client did not ask for.
+func TestInformationalResponseDoesNotShiftAnswersToLaterCalls(t *testing.T) {
+	echo := connect.NewUnaryHandlerSimple(procedure, func(_ context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
+		return &bcrv1.SubmitClaimResponse{ClaimId: request.GetSignature()}, nil
+	})
+	for status, provenSize := range map[int]int{http.StatusContinue: 0, http.StatusProcessing: 0, http.StatusEarlyHints: upload.LargeBytes} {
+		client := startHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.WriteHeader(status)
+			echo.ServeHTTP(writer, request)
+		}))
+		signatures := []string{"first", "second"}
+		var answers []string
+		var errs []error
+		for _, signature := range signatures {
+			request, response := &bcrv1.SubmitClaimRequest{Signature: signature, ProvenMembers: make([]byte, provenSize)}, new(bcrv1.SubmitClaimResponse)
+			errs = append(errs, client.Call(t.Context(), procedure, time.Minute, request, response))
+			answers = append(answers, response.GetClaimId())
+		}
+		require.Equal(t, signatures, answers, "status %d, errors %v", status, errs)
+	}
 }
 
 func TestErrorKeepsItsDetail(t *testing.T) {

@@ -55,12 +55,12 @@ func (c *connection) exchange(procedure string, timeout time.Duration, request p
 		c.output = c.output[:0]
 	}
 	c.output = append(c.output, c.message...)
-	return c.roundTrip(suffix)
+	return c.roundTrip(suffix, false)
 }
 
 // requestAdmission sends the header in c.output, and returns the response unless it is "100 Continue".
 func (c *connection) requestAdmission() (*http.Response, error) {
-	response, err := c.roundTrip(nil)
+	response, err := c.roundTrip(nil, true)
 	if err != nil || response.StatusCode == http.StatusContinue {
 		return nil, err
 	}
@@ -68,11 +68,15 @@ func (c *connection) requestAdmission() (*http.Response, error) {
 	return response, nil
 }
 
-// roundTrip sends c.output and suffix, and reads a response.
-func (c *connection) roundTrip(suffix []byte) (*http.Response, error) {
+// roundTrip sends c.output and suffix, and reads the final response or, if expectsContinue, "100 Continue". It skips
+// other 1xx responses, or the next call on the connection would read this call's answer.
+func (c *connection) roundTrip(suffix []byte, expectsContinue bool) (*http.Response, error) {
 	// A server may answer and close before it has read everything, so only the read decides.
 	_, _ = (&net.Buffers{c.output, suffix}).WriteTo(c.Conn)
 	response, err := http.ReadResponse(c.reader, nil)
+	for err == nil && response.StatusCode < http.StatusOK && (!expectsContinue || response.StatusCode != http.StatusContinue) {
+		response, err = http.ReadResponse(c.reader, nil)
+	}
 	if err != nil {
 		return nil, err
 	}
