@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -126,6 +127,9 @@ func (p *directParser) parseRequest(input []byte) *http.Request {
 	request, err := http.ReadRequest(&p.reader)
 	bodyBytes := p.reader.Buffered() + p.input.Len()
 	if err != nil || request.ContentLength != int64(bodyBytes) || request.Close || request.Host == "" || request.Header["Expect"] != nil {
+		return nil
+	}
+	if strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") { // A direct response has no trailers.
 		return nil
 	}
 	for name := range request.Header {

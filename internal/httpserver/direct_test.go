@@ -117,6 +117,19 @@ func TestMalformedHeaderNameIsNotDirect(t *testing.T) {
 	require.Nil(t, parser.parseRequest([]byte(formatRequest(testDirectPath, "Transfer-Encoding : chunked\r\n", "body"))))
 }
 
+func TestGRPCOverHTTP1KeepsItsTrailers(t *testing.T) {
+	connection := connectToDirectServer(t.Context(), t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set(http.TrailerPrefix+"Grpc-Status", "0")
+	})
+	connection.sendText(formatRequest(testDirectPath, "Content-Type: application/grpc\r\n", "body"))
+	response, err := http.ReadResponse(connection.reader, nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	_, err = io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, "0", response.Trailer.Get("Grpc-Status"))
+}
+
 func TestDirectResponseKeepsStatusHeadersAndALargeBody(t *testing.T) {
 	large := strings.Repeat("x", 1<<20)
 	connection := connectToDirectServer(t.Context(), t, func(writer http.ResponseWriter, _ *http.Request) {
