@@ -110,8 +110,10 @@ func requireChain(t *testing.T, store *Store, chain *ledgertest.Chain) {
 			view, err = store.WaitForHeight(t.Context(), height)
 		}
 		require.NoError(t, err)
+		var root [1]common.Hash
 		timestamp, err := view.GetTimestamp(height)
-		require.NoError(t, err)
+		require.NoError(t, errors.Join(err, view.GetEventsRoots([]uint64{height}, root[:])))
+		require.Equal(t, chain.Header(height).EventsRoot, root[0])
 		require.Equal(t, chain.Header(height).Timestamp, timestamp)
 		heights, expectedRoots = append(heights, height), append(expectedRoots, chain.Header(height).EventsRoot)
 	}
