@@ -30,7 +30,7 @@ type host struct {
 	disk    disk
 	process *process // nil while the replica is down
 
-	pausedUntil, diskStalledUntil, applyStalledUntil, diskFailingUntil, sheddingUntil time.Duration
+	pausedUntil, diskStalledUntil, applyStalledUntil, logStalledUntil, diskFailingUntil, sheddingUntil time.Duration
 	// failingOperation is the file operation that fails until diskFailingUntil.
 	failingOperation errorfs.OpKind
 }

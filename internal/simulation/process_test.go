@@ -73,6 +73,9 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 		duration *= 20
 	}
 	delay := max(p.host.diskStalledUntil-c.now, 0)
+	if worker == core.WorkerLog {
+		delay = max(delay, p.host.logStalledUntil-c.now)
+	}
 	if worker == core.WorkerState {
 		delay = max(delay, p.host.applyStalledUntil-c.now) + c.applyDelay
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wuyan-lending/bcr/internal/raftlog"
 	"github.com/wuyan-lending/bcr/internal/replica/core"
 )
 
@@ -203,6 +204,41 @@ func TestWholeClusterRestartsAfterPowerLossWithOneOldDisk(t *testing.T) {
 	c.hosts[0].disk = backup
 	c.startHosts()
 	require.Greater(t, c.requireWrite(c.hosts[0]), index)
+}
+
+// syncStateAheadOfLog stalls the log writes of stalled for 2 s, and writes through writer until each has compacted
+// its log beyond the last durable entry. It returns the index of the last write.
+func (c *cluster) syncStateAheadOfLog(writer *host, stalled ...*host) (index uint64) {
+	stallEnd := c.now + 2*time.Second
+	for _, target := range stalled {
+		target.logStalledUntil = stallEnd
+	}
+	for range 2 * (c.limits.SyncIntervalBytes + c.limits.RetainedBytes) / raftlog.GetEntrySize(c.workload.createTransfer()) {
+		index = c.requireWrite(writer)
+	}
+	require.Less(c.t, c.now, stallEnd)
+	for _, target := range stalled {
+		durable, _, err := raftlog.Open(raftlog.Config{FS: target.disk.copySynced().log, Directory: "/log", Logger: c.logger})
+		require.NoError(c.t, err)
+		status := target.getStatus()
+		require.Less(c.t, status.LogBytes, (status.AppliedIndex-durable.GetLast().Index)*raftlog.GetEntrySize(nil))
+	}
+	return index
+}
+
+func TestStateAheadOfLogSurvivesPowerLossOfAllReplicas(t *testing.T) {
+	// After the longer delay, the stalled writes have finished and the compacted log is on disk.
+	for _, powerLossDelay := range []time.Duration{0, 2 * time.Second} {
+		c := startCluster(t, 5)
+		leader, followers := c.getRoles()
+		index := c.syncStateAheadOfLog(followers[1], leader, followers[0])
+		c.runFor(powerLossDelay)
+		for _, target := range c.hosts {
+			target.cutPower()
+		}
+		c.startHosts()
+		require.Greater(t, c.requireWrite(leader), index)
+	}
 }
 
 func TestVouchEndsWaitForUnreachableVoters(t *testing.T) {
