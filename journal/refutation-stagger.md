@@ -39,6 +39,10 @@ That was not enough. Up to eight primary watchers for each claim had no such bou
 the claim was refuted, and a watcher that reconnected was told of no refutations, so it read every false claim. Now an announced
 refutation ends the wait, and a stream that catches up lists refutations too.
 
+A backup first computed its share of the slots when its dispute started. A burst, such as the backlog after a restart, was thus
+queued at a concurrency of 1 and stayed serial whatever it won: 56 of 1,000 refutations in 3 s, with 50 ms commits on the
+simulated clock. With the share computed at the head of the queue, all 1,000 commit in that time.
+
 A review found two ways to a wrong watermark, both fixed with tests:
 
 - With several indexes, any one could pass a claim. While a designated watcher's own index was 20 ms behind the

@@ -81,11 +81,10 @@ func (d *dispute) resolve(ctx context.Context) error {
 	// openCtx also ends when the claim is settled. It interrupts only waits: canceling a call closes its connection.
 	openCtx, cancel := context.WithCancel(ctx)
 	d.backlog.notifyWhenSettled(d.sealed.Sequence, cancel)
-	refutation := schedule{slots: d.assignedSlots, slotCount: 1}
-	evidence := schedule{slots: d.evidenceSlot, slotCount: 1}
+	refutation, evidence := schedule{slots: d.assignedSlots}, schedule{slots: d.evidenceSlot}
 	if d.isBackup {
-		delay, concurrency := d.stagger.getDelay(d.sealed.Sequence), d.stagger.getConcurrency()
-		refutation = schedule{delay / time.Duration(concurrency), d.backupSlots, maxBackupRefutations / concurrency}
+		delay := d.stagger.getDelay(d.sealed.Sequence)
+		refutation = schedule{delay / time.Duration(d.stagger.getConcurrency()), d.stagger}
 		evidence.delay = evidenceDelayFactor * (minBackupDelay + delay)
 	}
 	d.retry(openCtx, refutation, func() error { return d.refute(ctx, openCtx) })
@@ -98,18 +97,38 @@ func (d *dispute) resolve(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// schedule is when an attempt starts: after delay, once it holds slotCount of slots.
+// schedule is when an attempt starts: after delay, once it holds one of slots.
 type schedule struct {
-	delay     time.Duration
-	slots     *semaphore.Weighted
-	slotCount int64
+	delay time.Duration
+	slots slotPool
+}
+
+// slotPool bounds concurrent attempts.
+type slotPool interface {
+	// acquireSlot fails only if ctx ends.
+	acquireSlot(ctx context.Context) (release func(), err error)
+}
+
+// fixedSlotPool is a slotPool of constant size.
+type fixedSlotPool struct{ slots *semaphore.Weighted }
+
+func newFixedSlotPool(slotCount int64) fixedSlotPool {
+	return fixedSlotPool{semaphore.NewWeighted(slotCount)}
+}
+
+func (p fixedSlotPool) acquireSlot(ctx context.Context) (release func(), err error) {
+	return func() { p.slots.Release(1) }, p.slots.Acquire(ctx, 1)
 }
 
 // retry calls attempt until it succeeds or ctx ends. next is the schedule of the first call.
 func (d *dispute) retry(ctx context.Context, next schedule, attempt func() error) {
-	for failureCount := 1; wait.Sleep(ctx, next.delay) == nil && next.slots.Acquire(ctx, next.slotCount) == nil; failureCount++ {
-		err := attempt()
-		next.slots.Release(next.slotCount)
+	for failureCount := 1; wait.Sleep(ctx, next.delay) == nil; failureCount++ {
+		release, err := next.slots.acquireSlot(ctx)
+		if err != nil {
+			return
+		}
+		err = attempt()
+		release()
 		if err == nil || ctx.Err() != nil {
 			return
 		}
@@ -117,7 +136,7 @@ func (d *dispute) retry(ctx context.Context, next schedule, attempt func() error
 			d.metrics.indexFaults.Inc()
 		}
 		d.warn("a disputed claim is unresolved", fmt.Errorf("sequence %d: %w", d.sealed.Sequence, err))
-		next = schedule{getRetryDelay(failureCount), d.retrySlots, 1}
+		next = schedule{getRetryDelay(failureCount), d.retrySlots}
 	}
 }
 

@@ -1,6 +1,7 @@
 package watcher
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -29,13 +31,25 @@ const (
 // delays, and each loss takes one step back.
 type stagger struct {
 	payee common.Address
+	// A refutation holds its share of capacity. It computes that share only once it holds queueHead, so that a
+	// change of the concurrency also applies to the queued refutations.
+	queueHead, capacity *semaphore.Weighted
 
 	mutex       sync.Mutex
 	concurrency int64
 }
 
 func newStagger(payee common.Address) *stagger {
-	return &stagger{payee: payee, concurrency: 1}
+	return &stagger{payee: payee, queueHead: semaphore.NewWeighted(1), capacity: semaphore.NewWeighted(maxBackupRefutations), concurrency: 1}
+}
+
+func (s *stagger) acquireSlot(ctx context.Context) (release func(), err error) {
+	if err := s.queueHead.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.queueHead.Release(1)
+	share := maxBackupRefutations / s.getConcurrency()
+	return func() { s.capacity.Release(share) }, s.capacity.Acquire(ctx, share)
 }
 
 // getRank returns the watcher's rank for a claim, in [0, 1).

@@ -54,6 +54,19 @@ func TestTwoBackupsKeepUpWhenEveryAssignedWatcherFails(t *testing.T) {
 	})
 }
 
+func TestBackupWinsRaiseTheConcurrencyOfQueuedRefutations(t *testing.T) {
+	const claimCount = 1000
+	runWithFixture(t, func(f *fixture) {
+		f.registry.commitLatency, f.registry.assignedCount = 50*time.Millisecond, math.MaxInt
+		for range claimCount {
+			f.sealClaim(statusOpen, 2)
+		}
+		f.startWatchers(1)
+		time.Sleep(3 * time.Second)
+		require.Len(f, readLocked(f.registry, &f.registry.refuted), claimCount)
+	})
+}
+
 func TestAssignedClaimIsCountedBeforeTheBacklog(t *testing.T) {
 	const backlogCount = 100
 	runWithFixture(t, func(f *fixture) {

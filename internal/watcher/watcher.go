@@ -11,7 +11,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -62,10 +61,9 @@ type watcher struct {
 	stagger       *stagger
 	metrics       watcherMetrics
 	group         *errgroup.Group
-	assignedSlots *semaphore.Weighted
-	backupSlots   *semaphore.Weighted
-	retrySlots    *semaphore.Weighted
-	evidenceSlot  *semaphore.Weighted
+	assignedSlots slotPool
+	retrySlots    slotPool
+	evidenceSlot  slotPool
 	warnings      rate.Sometimes
 	// preferredSourceIndex is the source that gave the latest proof.
 	preferredSourceIndex atomic.Int64
@@ -98,10 +96,9 @@ func runEpoch(ctx context.Context, config Config, start cursor) error {
 		stagger:       newStagger(config.Payee),
 		metrics:       config.Metrics.bindWatcher(config.Payee),
 		group:         group,
-		assignedSlots: semaphore.NewWeighted(maxAssignedRefutations),
-		backupSlots:   semaphore.NewWeighted(maxBackupRefutations),
-		retrySlots:    semaphore.NewWeighted(maxConcurrentRetries),
-		evidenceSlot:  semaphore.NewWeighted(1),
+		assignedSlots: newFixedSlotPool(maxAssignedRefutations),
+		retrySlots:    newFixedSlotPool(maxConcurrentRetries),
+		evidenceSlot:  newFixedSlotPool(1),
 		warnings:      rate.Sometimes{Interval: warningInterval},
 	}
 	group.Go(func() error { return w.followFeed(ctx) })
