@@ -55,7 +55,18 @@ size of the filters, so 10,000 filters of hundreds of terms each would exceed 50
 `TestVerdictsMatchANaiveModel` compares verdicts, coverage and gaps with a model that tests each term at each height, under
 random seals, refutations, evidence and unfreezes.
 
-## Known limit
+## Members before a revoked last match
 
-A seal records only the last match of each term. If an unfreeze revokes that match, the claim's earlier members are no longer
-reported, and the verdict is UNKNOWN where EVENTS_FOUND would be exact. That claim is not coverage, so it cannot give CLEAN.
+A seal records only the last match of each term. If an unfreeze revoked that match, the claim's earlier members went unreported.
+I first accepted that, reasoning that the claim is no coverage and so cannot give CLEAN. That was wrong: another, false final
+claim can cover those heights, and `TestMemberBeforeARevokedLastMatchOutranksAFalseFinalClaim` got CLEAN.
+
+| Option | Result |
+|---|---|
+| Record every member at the seal | Not built: it puts whole bodies in the log, and does not repair stored states. |
+| No CLEAN for a wallet with a revoked match | Not built: one forged event would block an honest wallet for ever. |
+| Read the body of the claim that the revoked match names | Not built: a later claim with the same last match overwrites that key. |
+| After a revoked match, read the bodies of all the wallet's claims that cross a last good height | Chosen. Exact, and it changes neither apply nor stored data. |
+
+Only a wallet with a revoked matching event and no valid recorded one pays: a scan of its claims from before the unfreeze, and
+those bodies, on each verdict. That cost was not measured. The model test no longer exempts this case.

@@ -122,10 +122,7 @@ func TestClaimWaitsForANewlyDesignatedWatcher(t *testing.T) {
 	cluster.waitUntil(func() bool { return cluster.getRegistry().GetOpenClaimCount() == 0 })
 }
 
-func TestConflictFreezesTheRegistryUntilTheOperatorUnfreezesIt(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	refutation := cluster.sealFalseClaim(longWindowMs)
+func freezeRegistry(t *testing.T, cluster *testCluster) {
 	canonical := getChain().SignCheckpoint(externalHistory.eventCount)
 	forked := ledger.SignedCheckpoint{Checkpoint: canonical.Checkpoint}
 	forked.HeaderHash[0] ^= 1
@@ -134,14 +131,40 @@ func TestConflictFreezesTheRegistryUntilTheOperatorUnfreezesIt(t *testing.T) {
 	}
 	_, err := cluster.client.SubmitConflict(t.Context(), &bcrv1.SubmitConflictRequest{First: canonical.ToProto(), Second: forked.ToProto()})
 	require.NoError(t, err)
+}
+
+func unfreezeRegistry(cluster *testCluster, lastGoodHeight int) {
+	cluster.runCommand("unfreeze", "--last-good-height", lastGoodHeight, "--epoch", 2, "--threshold", 1, getChain().Attestors.ToProto().GetPublicKeys()[0])
+}
+
+func TestVerdictAfterAnUnfreezeReportsTheLastUnrevokedMember(t *testing.T) {
+	t.Parallel()
+	cluster, subjects := startCluster(t), []history{inlineHistory, externalHistory}
+	for _, subject := range subjects {
+		cluster.sealClaim(cluster.draftClaim(subject))
+	}
+	freezeRegistry(t, cluster)
+	unfreezeRegistry(cluster, 2)
+	for _, subject := range subjects {
+		response, err := cluster.client.GetVerdict(t.Context(), newVerdictRequest(subject))
+		require.NoError(t, err)
+		require.EqualValues(t, 2, response.GetVerdict().GetEvent().GetPosition().GetHeight())
+	}
+}
+
+func TestConflictFreezesTheRegistryUntilTheOperatorUnfreezesIt(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	refutation := cluster.sealFalseClaim(longWindowMs)
+	freezeRegistry(t, cluster)
 	request, _ := cluster.draftClaim(emptyHistory).sign()
-	_, err = cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request)
+	_, err := cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request)
 	requireReason(t, apierror.Frozen, err)
 	_, err = cluster.GetReplica(1).Client.Refute(t.Context(), refutation)
 	requireReason(t, apierror.Frozen, err)
 
 	require.Contains(t, cluster.runCommand("status"), "FROZEN")
-	cluster.runCommand("unfreeze", "--last-good-height", 100, "--epoch", 2, "--threshold", 1, getChain().Attestors.ToProto().GetPublicKeys()[0])
+	unfreezeRegistry(cluster, 100)
 	settled, err := cluster.client.WaitForSettlement(t.Context(), refutation.GetClaimId())
 	require.NoError(t, err)
 	require.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_VOID, settled.GetStatus(), "its checkpoint is above the last good height")

@@ -79,10 +79,14 @@ func (s *Server) loadBody(ctx context.Context, consistency *bcrv1.Consistency, c
 	if err := reserveResponse(ctx, int(loaded.MemberCount)*hex.EncodedLen(ledger.MaxPackedEventSize)); err != nil {
 		return loaded, err
 	}
-	if loaded.External {
-		loaded.members, err = s.config.Bodies.GetMembers(ctx, bodysync.Reference{ClaimID: loaded.ClaimID, MembersRoot: loaded.MembersRoot})
-	} else {
-		loaded.members, err = bodystore.Decompress(loaded.Inline)
-	}
+	loaded.members, err = s.loadMembers(ctx, loaded.Body)
 	return loaded, err
+}
+
+// loadMembers returns the members of a body that has at least one.
+func (s *Server) loadMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
+	if body.External {
+		return s.config.Bodies.GetMembers(ctx, bodysync.Reference{ClaimID: body.ClaimID, MembersRoot: body.MembersRoot})
+	}
+	return bodystore.Decompress(body.Inline)
 }

@@ -57,13 +57,14 @@ type Server struct {
 
 // New returns a Server. Serve it with Register, and call Run.
 func New(config Config) *Server {
-	return &Server{
+	server := &Server{
 		config:    config,
 		metrics:   newMetrics(config.Metrics, config.Classes),
-		verdicts:  verdict.NewEvaluator(),
 		sweepFeed: newSweepFeed(config.State),
 		draining:  make(chan struct{}),
 	}
+	server.verdicts = verdict.NewEvaluator(server.loadMembers)
+	return server
 }
 
 // Run publishes the sweep feed and disconnects stalled clients until ctx ends.

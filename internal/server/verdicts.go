@@ -30,7 +30,7 @@ func (s *Server) GetVerdict(ctx context.Context, request *bcrv1.GetVerdictReques
 	policy.OmitFullGapTerms = request.GetOmitFullGapTerms()
 	return readSpeculatively(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetVerdictResponse, error) {
 		verdicts, err := compute(ctx, s.config.Classes.reads, func() ([]*bcrv1.Verdict, error) {
-			return s.verdicts.Evaluate(view, policy, wallet)
+			return s.verdicts.Evaluate(ctx, view, policy, wallet)
 		})
 		if err != nil {
 			return nil, err
@@ -78,7 +78,7 @@ func (s *Server) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVe
 		responseBytes := 0
 		for chunk := range slices.Chunk(wallets, walletsPerTask) {
 			verdicts, err := compute(ctx, s.config.Classes.bulkReads, func() ([]*bcrv1.Verdict, error) {
-				return s.verdicts.Evaluate(view, policy, chunk...)
+				return s.verdicts.Evaluate(ctx, view, policy, chunk...)
 			})
 			if err != nil {
 				return nil, err

@@ -58,10 +58,10 @@ func BenchmarkWalletWithTenThousandClaims(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			state, required := newBenchmarkRegistry(b, 10_000, edit)
-			evaluator := verdict.NewEvaluator()
+			evaluator := verdict.NewEvaluator(loadInlineMembers)
 			var coldTime time.Duration
 			for b.Loop() {
-				verdicts, err := evaluator.Evaluate(state.View(), required, registrytest.Borrower)
+				verdicts, err := evaluator.Evaluate(b.Context(), state.View(), required, registrytest.Borrower)
 				require.NoError(b, err)
 				require.Equal(b, clean, verdicts[0].GetKind())
 				coldTime = cmp.Or(coldTime, b.Elapsed())
@@ -76,7 +76,7 @@ func BenchmarkTwoMillionWallets(b *testing.B) {
 	state, required := newBenchmarkRegistry(b, walletCount, func(index int, statement *claim.Claim) {
 		statement.Subject = new(registrytest.DeriveWallet(index))
 	})
-	evaluator, random := verdict.NewEvaluator(), rand.New(rand.NewPCG(1, 2))
+	evaluator, random := verdict.NewEvaluator(loadInlineMembers), rand.New(rand.NewPCG(1, 2))
 	for name, batchSize := range map[string]int{"single": 1, "batch": 10_000} {
 		b.Run(name, func(b *testing.B) {
 			wallets := make([]common.Address, batchSize)
@@ -84,7 +84,7 @@ func BenchmarkTwoMillionWallets(b *testing.B) {
 				for i := range wallets {
 					wallets[i] = registrytest.DeriveWallet(random.IntN(walletCount))
 				}
-				if verdicts, err := evaluator.Evaluate(state.View(), required, wallets...); err != nil || verdicts[0].GetKind() != clean {
+				if verdicts, err := evaluator.Evaluate(b.Context(), state.View(), required, wallets...); err != nil || verdicts[0].GetKind() != clean {
 					b.Fatal("verdict is not clean:", err)
 				}
 			}

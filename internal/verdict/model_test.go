@@ -190,12 +190,7 @@ func (m *model) checkVerdict(t *rapid.T, wallet common.Address, required *verdic
 		}))
 		return
 	}
-	// A seal records only its last matches. If those are revoked, its earlier members are unknown to a verdict.
-	for _, proof := range matches {
-		require.True(t, proof.seal.Members.Positions.Contains(proof.event.Position))
-		require.Greater(t, proof.seal.Claim.ThroughHeight, m.validHeights[proof.seal.ID])
-		require.NotContains(t, actual.GetCoverage().GetClaimIds(), proof.seal.ID.Hex())
-	}
+	require.Empty(t, matches)
 	final := m.listCoverage(wallet, required, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
 	finalOrOpen := m.listCoverage(wallet, required, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL, bcrv1.ClaimStatus_CLAIM_STATUS_OPEN)
 	switch {
@@ -214,7 +209,7 @@ func (m *model) checkVerdict(t *rapid.T, wallet common.Address, required *verdic
 func TestVerdictsMatchANaiveModel(t *testing.T) {
 	kindCounts := make(map[bcrv1.VerdictKind]int)
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{Registry: registrytest.New(t), evaluator: verdict.NewEvaluator(), validHeights: make(map[common.Hash]uint64)}
+		m := &model{Registry: registrytest.New(t), evaluator: verdict.NewEvaluator(loadInlineMembers), validHeights: make(map[common.Hash]uint64)}
 		m.AddBlocks(5)
 		t.Repeat(map[string]func(*rapid.T){
 			"event":    m.addEvent,
@@ -231,7 +226,7 @@ func TestVerdictsMatchANaiveModel(t *testing.T) {
 					MinWindowMs: 100 * rapid.Uint64Range(0, 2).Draw(t, "minWindow"),
 				}
 				required.TargetHeight = rapid.Uint64Range(required.FirstHeight, m.Chain.Head()).Draw(t, "targetHeight")
-				verdicts, err := m.evaluator.Evaluate(m.View(), required, modelWallets...)
+				verdicts, err := m.evaluator.Evaluate(t.Context(), m.View(), required, modelWallets...)
 				require.NoError(t, err)
 				for i, actual := range verdicts {
 					m.checkVerdict(t, modelWallets[i], required, actual)

@@ -2,6 +2,7 @@
 package verdict
 
 import (
+	"context"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -61,21 +62,26 @@ func (p *Policy) isReachedBy(last *span) bool {
 	return last.ThroughHeight >= p.TargetHeight && last.ThroughTimestamp >= p.TargetTimestamp
 }
 
+// MemberLoader returns the members of a sealed claim. A verdict needs them only if an unfreeze has revoked one of
+// the wallet's matching events.
+type MemberLoader func(context.Context, registry.Body) (claim.Members, error)
+
 // Evaluator evaluates policies against views of one registry. It is safe for concurrent use.
 type Evaluator struct {
 	// queries is keyed by the hash of a policy's filter.
-	queries  *lru.Cache[common.Hash, registry.EventQuery]
-	overlaps overlapCache
+	queries     *lru.Cache[common.Hash, registry.EventQuery]
+	overlaps    overlapCache
+	loadMembers MemberLoader
 }
 
 // NewEvaluator returns an Evaluator with empty caches.
-func NewEvaluator() *Evaluator {
+func NewEvaluator(loadMembers MemberLoader) *Evaluator {
 	queries, _ := lru.New[common.Hash, registry.EventQuery](queryCacheSize) // Fails only for a size below 1.
-	return &Evaluator{queries: queries}
+	return &Evaluator{queries: queries, loadMembers: loadMembers}
 }
 
 // Evaluate returns the verdicts on wallets, in the same order.
-func (e *Evaluator) Evaluate(view *registry.View, required *Policy, wallets ...common.Address) ([]*bcrv1.Verdict, error) {
+func (e *Evaluator) Evaluate(ctx context.Context, view *registry.View, required *Policy, wallets ...common.Address) ([]*bcrv1.Verdict, error) {
 	run, err := e.beginEvaluation(view, required)
 	if err != nil {
 		return nil, err
@@ -95,7 +101,7 @@ func (e *Evaluator) Evaluate(view *registry.View, required *Policy, wallets ...c
 	for _, i := range order {
 		verdicts[i] = &bcrv1.Verdict{Wallet: ledger.FormatAddress(wallets[i]), Frozen: view.IsFrozen()}
 		run.selectWallet(wallets[i])
-		if err := run.evaluateWallet(query, verdicts[i]); err != nil {
+		if err := run.evaluateWallet(ctx, query, verdicts[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -128,6 +134,7 @@ type evaluation struct {
 	reader   *registry.WalletReader
 	allTerms termSet
 
+	wallet common.Address
 	// spans holds the claims on the current wallet that can contribute to its coverage, by ascending FromHeight.
 	spans []*span
 	// uncoveredHeight is a height such that spans cover every term from the policy's first height up to it.
@@ -144,13 +151,24 @@ func (e *Evaluator) beginEvaluation(view *registry.View, required *Policy) (*eva
 
 func (e *evaluation) selectWallet(wallet common.Address) {
 	e.reader.SelectWallet(wallet)
-	e.spans, e.uncoveredHeight = e.spans[:0], e.policy.FirstHeight
+	e.wallet, e.spans, e.uncoveredHeight = wallet, e.spans[:0], e.policy.FirstHeight
+}
+
+// findEvent returns a proven event of the current wallet that the policy matches, or nil.
+func (e *evaluation) findEvent(ctx context.Context, query registry.EventQuery) (*registry.ProvenEvent, error) {
+	proven, hasRevokedMatch, err := e.reader.FindEvent(query, e.policy.FirstHeight)
+	if proven != nil || err != nil || !hasRevokedMatch {
+		return proven, err
+	}
+	return e.view.FindUnrevokedMember(e.wallet, e.policy.Filter, e.policy.FirstHeight, func(body registry.Body) (claim.Members, error) {
+		return e.loadMembers(ctx, body)
+	})
 }
 
 // evaluateWallet fills in verdict for the current wallet. A claim that holds a match has recorded it as a proven
 // event, so once no event is found, any claim that meets the policy is free of matches.
-func (e *evaluation) evaluateWallet(query registry.EventQuery, verdict *bcrv1.Verdict) error {
-	proven, err := e.reader.FindEvent(query, e.policy.FirstHeight)
+func (e *evaluation) evaluateWallet(ctx context.Context, query registry.EventQuery, verdict *bcrv1.Verdict) error {
+	proven, err := e.findEvent(ctx, query)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -9,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/registrytest"
 	"github.com/wuyan-lending/bcr/internal/verdict"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -25,12 +27,17 @@ const (
 
 var liquidation = ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower)
 
+// loadInlineMembers reads a body of registrytest, which is inline and uncompressed.
+func loadInlineMembers(_ context.Context, body registry.Body) (claim.Members, error) {
+	return body.Inline, nil
+}
+
 // getVerdict evaluates required for the borrower, by default with the filter of registrytest's claims.
 func getVerdict(t *testing.T, state *registrytest.Registry, required verdict.Policy) *bcrv1.Verdict {
 	if required.Filter == nil {
 		required.Filter = state.NewFilter(registrytest.Liquidation)
 	}
-	verdicts, err := verdict.NewEvaluator().Evaluate(state.View(), &required, registrytest.Borrower)
+	verdicts, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(t.Context(), state.View(), &required, registrytest.Borrower)
 	require.NoError(t, err)
 	return verdicts[0]
 }
@@ -119,6 +126,35 @@ func TestRevokedLatestEventUncoversAnEarlierOne(t *testing.T) {
 	require.Zero(t, actual.GetEvent().GetPosition().GetHeight())
 }
 
+func TestMemberBeforeARevokedLastMatchOutranksAFalseFinalClaim(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(1, liquidation)
+	state.Seal(state.NewClaim(0, 0), ledger.Position{})
+	state.AdvanceClock(registrytest.WindowMs)
+	state.AddBlocks(1, liquidation)
+	complete := state.Seal(state.NewClaim(0, 1))
+	state.Seal(state.NewClaim(1, 1)) // It overwrites the match that complete recorded.
+	state.Freeze()
+	state.Unfreeze(0)
+	actual := getVerdict(t, state, verdict.Policy{})
+	require.Equal(t, eventsFound.String(), actual.GetKind().String())
+	require.Zero(t, actual.GetEvent().GetPosition().GetHeight())
+	require.Equal(t, complete.ID.Hex(), actual.GetEventClaimId())
+}
+
+func TestUnavailableBodyOfAPartlyRevokedClaimFailsTheVerdict(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(2, liquidation)
+	state.Seal(state.NewClaim(0, 1))
+	state.Freeze()
+	state.Unfreeze(0)
+	evaluator := verdict.NewEvaluator(func(context.Context, registry.Body) (claim.Members, error) {
+		return nil, apierror.New(apierror.Unavailable, "no reachable replica has the body")
+	})
+	_, err := evaluator.Evaluate(t.Context(), state.View(), &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}, registrytest.Borrower)
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+}
+
 func TestSelfRefutationDoesNotHideALiquidation(t *testing.T) {
 	state := registrytest.New(t)
 	harmless := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic1}
@@ -137,7 +173,7 @@ func TestSelfRefutationDoesNotHideALiquidation(t *testing.T) {
 func TestBatchKeepsTheOrderOfWalletsAndOmitsFullGapTerms(t *testing.T) {
 	state := newCleanRegistry(t)
 	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), OmitFullGapTerms: true}
-	verdicts, err := verdict.NewEvaluator().Evaluate(state.View(), required, common.MaxAddress, registrytest.Borrower, common.Address{}, registrytest.Borrower)
+	verdicts, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(t.Context(), state.View(), required, common.MaxAddress, registrytest.Borrower, common.Address{}, registrytest.Borrower)
 	require.NoError(t, err)
 	for i, expected := range []bcrv1.VerdictKind{unknown, clean, unknown, clean} {
 		require.Equal(t, expected, verdicts[i].GetKind())
