@@ -67,4 +67,36 @@ them, and planted bugs against both versions.
 | `TestInvalidRefutationsReachNeitherTheLogNorTheClock` | 42 s of ticks exceeded its bound on entries | Subtracts the ticks, and allows a tenth as many others | 0 of 1, 1 of 1 |
 | `TestSubscriberThatStopsReadingIsDisconnected` | It never saw its streams admitted; the log does not say why | Subscribes until it does | No timeout: 1 of 1, 1 of 1 |
 
-Neither version of the last test notices a write that is not aborted: both read only the metric.
+Both versions of the last test read only the metric. Since e57565c it also requires the stream to end.
+
+## Review of the optimizations, 372bcbc to 14866b3
+
+A model that wrote none of these changes compared each changed test and check with its earlier version. No file in
+`workloads/`, in the harness's checker or in its fault injector changed.
+
+| Changed | Verdict |
+|---|---|
+| Simulation: leader with a stalled disk | Stricter. 239c4f7 removed its 4 MiB override, so the window is the simulation's 4 KiB. The 100 ms limit never changed. |
+| Simulation: read check, random faults | Stricter. A read must reflect what was applied when its round was sent, and each seed also runs with term polls. |
+| Simulation: other directed scenarios | Equal, but they run without polls, unlike production. All pass with polls too, once the scenario of lost read replies also drops poll replies. |
+| Stalled subscriber, memory floods, 300 watchers, index fuzzer | Stricter: the stream must end; a hard limit of 2 GiB; under 10 proofs a claim instead of 60; two passes |
+| Log compaction, interrupted index merge, refutation list, capacity search | Equal. They follow four spare segments, real temporary names, a new parameter and smaller steps. |
+| Header store's `requireChain` | Weaker: it checked events roots only after every repair. a5b5193 restores the check at each height, which passes. |
+| `test/blackbox` | Stricter: 12 more rules and five protocols. At one rate, each earlier scenario runs about 10% less often. |
+| Harness generator | The same checks, but lighter retries: 80 to 640 ms after `OVERLOADED` instead of 5 to 320 ms. The Go client does that only for claims; the generator also for refutations, transfers and reads. `overload` retries no refusal unless an earlier outcome was unknown. |
+
+The review of the replication, transport, admission and HTTP code found two bugs, each shown by a failing test first.
+
+| Bug | Fix |
+|---|---|
+| After an unrequested 1xx response, as from a proxy, `internal/unary` gave the next call on that connection the previous call's answer: another wallet's verdict | 18d4d5d |
+| The direct path dropped the trailers of gRPC over HTTP/1.1 | c93098e |
+
+It found none in term polls, evaluation before the read barrier, applying before the local fsync, or segment reuse.
+
+- A stalled disk in the simulation stalls `Apply` too, so no directed scenario put the state ahead of the log. One does now. In a
+  scratch copy, 1,500 seeds from 600,000 passed with polls, stalls of the log alone, power losses during them, and a state sync every 2 KiB.
+- The harness's power loss drops an overwrite whole, so it never tears a record within a reused segment's old length.
+  `TestCrashLeavesLastWrittenOrNextRecord` keeps random parts of unsynced data, covers all of `reuseSegment`, and passed 5,000 cases.
+- Not fixed, and found by reading only: a server closes a connection that carries no request for its first 10 s, and `internal/unary`
+  pools it for 30 s. That costs one failed attempt and the other idle connections.

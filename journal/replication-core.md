@@ -26,10 +26,10 @@ as the leader's connection closes.
 change. Binding a forward to a term gives a proof of loss (an entry of a later term was applied first), so the replica
 retries by itself and the client sees only a delay.
 
-**One timeout for every failure.** Ticks arrive ten times a second, so "nothing applied for 850 ms" covers a lost
+**One timeout for every failure.** Ticks arrive ten times a second, so the first rule, "nothing applied for 850 ms", covered a lost
 quorum, a minority leader and stalled disks alike. That was incomplete: a directed test showed that a follower that
 receives but cannot send keeps applying ticks, and its reads waited 5 s. Followers now also need to know that the
-leader hears them. [flow-control.md](flow-control.md) has the later corrections.
+leader hears them, and the rule is "nothing committed for 750 ms": see [flow-control.md](flow-control.md).
 
 **The tick is the health probe.**
 
@@ -42,6 +42,7 @@ leader hears them. [flow-control.md](flow-control.md) has the later corrections.
 
 The last objection is why a tick carries a start delay. With that set to 0, 298 of 300 seeds violate the clock invariant.
 A first version also credited the interval in which an outage ended; writing the meter's tests exposed it.
+A replica applies before its own fsync, so its report proves the fsync of a majority, which is all that a refutation needs.
 
 ## Assumptions checked against the source of raft v3.7.0
 
