@@ -24,8 +24,6 @@ const (
 	// outcome, or a read after the last fault.
 	recoveryTimeout        = 2 * time.Minute
 	minBackoff, maxBackoff = 5 * time.Millisecond, 320 * time.Millisecond
-	// The backoff after OVERLOADED is longer, because each refused attempt takes capacity from the replica that refuses it.
-	minOverloadBackoff, maxOverloadBackoff = 80 * time.Millisecond, 640 * time.Millisecond
 	// avoidanceTime is how long new requests avoid a replica that was unavailable. It is short, so that a
 	// partitioned replica keeps getting requests that it could answer wrongly.
 	avoidanceTime = 100 * time.Millisecond
@@ -106,13 +104,8 @@ func (d *Driver) chooseReplica(preferredIndex int) *replica {
 // retry timeout, or later if an attempt left the outcome unknown.
 func (d *Driver) sendWithRetries(ctx context.Context, replicaIndex int, scheduled time.Duration, attempt attemptFunc) history.Call {
 	deadline := scheduled + d.workload.RetryTimeout.Duration
-	for backoff := minBackoff; ; backoff *= 2 {
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		result := attempt(d.chooseReplica(replicaIndex))
-		if result.Reason == apierror.Overloaded {
-			backoff = min(max(backoff, minOverloadBackoff), maxOverloadBackoff)
-		} else {
-			backoff = min(backoff, maxBackoff)
-		}
 		if result.IsUnknown() {
 			deadline = max(deadline, scheduled+recoveryTimeout)
 		}
