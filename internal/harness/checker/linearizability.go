@@ -52,6 +52,31 @@ func applyLostRefutation(state claimState) (bool, claimState) {
 	return state.status != statusAbsent && state.status != statusOpen, state
 }
 
+// observations keeps two of each group of operations that observed the same thing and changed nothing: the first to
+// end and the last to start. A claim never returns to a state, so the observation holds throughout one period. If that
+// period overlaps both, it overlaps every operation of the group. Porcupine would try each subset of the others.
+type observations[Key comparable] map[Key]struct{ firstEnded, lastStarted history.Interval }
+
+func (o observations[Key]) addInterval(key Key, added history.Interval) {
+	kept, isKnown := o[key]
+	if !isKnown || added.End < kept.firstEnded.End {
+		kept.firstEnded = added
+	}
+	if !isKnown || added.Start > kept.lastStarted.Start {
+		kept.lastStarted = added
+	}
+	o[key] = kept
+}
+
+// all is an iterator over the kept intervals.
+func (o observations[Key]) all(yield func(Key, history.Interval) bool) {
+	for key, kept := range o {
+		if !yield(key, kept.firstEnded) || !yield(key, kept.lastStarted) {
+			return
+		}
+	}
+}
+
 // checkLinearizability searches for a sequential order of the operations on each claim that was read or refuted.
 // Linearizability is compositional, so claims can be checked separately.
 func (a *Analysis) checkLinearizability(result *Result) {
@@ -70,23 +95,27 @@ func (a *Analysis) listClaimOperations() map[int][]porcupine.Operation {
 	add := func(claimIndex int, start, end time.Duration, step claimStep) {
 		operations[claimIndex] = append(operations[claimIndex], porcupine.Operation{Input: step, Call: int64(start), Return: int64(end)})
 	}
+	type readKey struct {
+		claimIndex int
+		observed   claimState
+	}
+	reads, losses := observations[readKey]{}, observations[int]{}
 	for _, read := range a.ClaimReads {
 		if !read.IsRetryable() {
-			add(read.ClaimIndex, read.Start, read.End, newReadStep(claimState{read.Status, read.Payee}))
+			reads.addInterval(readKey{read.ClaimIndex, claimState{read.Status, read.Payee}}, read.Interval)
 		}
 	}
-	// A settled claim stays settled, so if the lost refutation that ended first has a linearization point, every
-	// other one has one at its own end. Leaving those out spares Porcupine the subsets of 300 equal operations.
-	firstLosses := map[int]history.Interval{}
 	for _, write := range a.RefutationWrites {
 		if write.IsSuccess() {
 			add(write.Target, write.Start, write.End, newSettleStep(claimState{statusRefuted, write.Payee}))
-		}
-		if first, hasLoss := firstLosses[write.Target]; write.Reason == apierror.ClaimSettled && (!hasLoss || write.End < first.End) {
-			firstLosses[write.Target] = write.Interval
+		} else if write.Reason == apierror.ClaimSettled {
+			losses.addInterval(write.Target, write.Interval)
 		}
 	}
-	for claimIndex, loss := range firstLosses {
+	for key, read := range reads.all {
+		add(key.claimIndex, read.Start, read.End, newReadStep(key.observed))
+	}
+	for claimIndex, loss := range losses.all {
 		add(claimIndex, loss.Start, loss.End, applyLostRefutation)
 	}
 	for _, write := range a.SealWrites {
