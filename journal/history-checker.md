@@ -30,6 +30,19 @@ reach a claim's reported deadline before a full window with a quorum. The author
 not write the change, checked it. It found the clock check alone weaker and P2 as a whole stricter, and required the
 planted clock bug to be run against the new checker, which is the run below.
 
+## Seed 357: Porcupine timed out on equal reads
+
+Seed 357 of `workloads/faults.json` failed with `Unknown` after 10 s on a claim with 37 operations; 45 s is not enough either.
+26 reads overlapped the refutation: 3 saw `OPEN` and 23 saw `REFUTED`. The search applied the settlement before the `OPEN` reads,
+and then tried the 2^23 subsets of the others. 8b0401c keeps two of each group of equal reads: the first to end and the last to
+start. That leaves 10 operations and takes 0.14 ms. A model that did not write the change reviewed it and accepted it.
+
+- The 37 operations are linearizable: the seal at 4.645 s, the `OPEN` reads at 5 s, the refutation at 5.286 s, and every other call at its end.
+- The check is exactly as strict if a claim never returns to a state. Old and new agreed on all of 197,411 random histories of a
+  claim, 47,427 of them illegal. `TestPorcupineDecidesManyConcurrentEqualReads` times out on the old code.
+- One exception: a settlement in the feed with status `UNSPECIFIED` returns the model to "absent". The new check accepted 50 of 14,276
+  such histories that the old one rejected. Other P5 checks rejected all four directed cases. No check rejects that status by itself.
+
 ## Planted bugs
 
 Each bug was planted alone in a scratch copy, and run with `workloads/faults.json --sweep-threshold 0`.
@@ -83,7 +96,7 @@ A model that wrote none of these changes compared each changed test and check wi
 | Log compaction, interrupted index merge, refutation list, capacity search | Equal. They follow four spare segments, real temporary names, a new parameter and smaller steps. |
 | Header store's `requireChain` | Weaker: it checked events roots only after every repair. a5b5193 restores the check at each height, which passes. |
 | `test/blackbox` | Stricter: 12 more rules and five protocols. At one rate, each earlier scenario runs about 10% less often. |
-| Harness generator | The same checks, but lighter retries: 80 to 640 ms after `OVERLOADED` instead of 5 to 320 ms. The Go client does that only for claims; the generator also for refutations, transfers and reads. `overload` retries no refusal unless an earlier outcome was unknown. |
+| Harness generator | The same checks, but lighter retries: 80 to 640 ms after `OVERLOADED` instead of 5 to 320 ms. The Go client does that only for claims; the generator also for refutations, transfers and reads. `overload` retries no refusal unless an earlier outcome was unknown. bba5092 restored the original backoff. |
 
 The review of the replication, transport, admission and HTTP code found two bugs, each shown by a failing test first.
 

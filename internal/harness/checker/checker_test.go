@@ -176,6 +176,26 @@ func TestPorcupineFindsAStaleReadWithoutCommitIndexes(t *testing.T) {
 	require.Equal(t, 1, result.ViolationCount)
 }
 
+func TestPorcupineDecidesManyConcurrentEqualReads(t *testing.T) {
+	run := newLegalHistory()
+	// These reads span the refutation, which lasts from 100 to 110 ms. Those that see it start first, so the search
+	// applies it too early and must backtrack.
+	for i := range 100 {
+		run.ClaimReads = append(run.ClaimReads,
+			history.ClaimRead{Call: newCall(60, 300+i, 21, 0), ClaimIndex: 1, Status: statusRefuted, Payee: winner},
+			history.ClaimRead{Call: newCall(70, 300+i, 11, 0), ClaimIndex: 1, Status: statusOpen})
+	}
+	var result Result
+	Analyze(run).checkLinearizability(&result)
+	require.Empty(t, result.Examples)
+
+	staleRead := history.ClaimRead{Call: newCall(111, 350, 11, 0), ClaimIndex: 1, Status: statusOpen}
+	run.ClaimReads = slices.Insert(run.ClaimReads, len(run.ClaimReads)/2, staleRead)
+	Analyze(run).checkLinearizability(&result)
+	require.Len(t, result.Examples, 1)
+	require.Contains(t, result.Examples[0], "Porcupine: Illegal")
+}
+
 func TestVerdictOnASubjectWithForeignClaimsIsSkipped(t *testing.T) {
 	run := newLegalHistory()
 	run.VerdictReads[0].Kind = clean
