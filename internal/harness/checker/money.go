@@ -20,6 +20,10 @@ func (a *Analysis) checkSettlements(result *Result) {
 		if outcome := &a.Outcomes[i]; outcome.Seal != nil && !a.Setup.AllowsOpenClaims {
 			result.require(outcome.Settlement != nil, "the bond of %+v never settled", &a.Claims[i])
 		}
+		if settlement := a.Outcomes[i].Settlement; settlement != nil {
+			result.require(settlement.Status == statusFinal || settlement.Status == statusRefuted,
+				"%+v settled with status %v", &a.Claims[i], settlement.Status)
+		}
 	}
 }
 
