@@ -35,3 +35,31 @@ itself, and a dial that outlasted its call was discarded after the replica had p
 I limited the rate of handshakes and not their concurrency, because a client that stalls halfway would hold a slot. Session
 resumption helps little by itself: in a replica's profile the key exchange, which it keeps, was 53% of a handshake, and the
 certificate 20%. The changes were not measured one by one.
+
+## After those changes
+
+The next set of machines was slower: one replica used 2.3 cores for the work on which the others used 5.4 to 6.4. There, five
+replicas carried 7,200 claims a second through the kill, and saturated at 9,000. At 12,000 a generator opened 700 to 2,000
+connections in 5 s in place of 12,000 to 16,000, and the slowest refutation took 0.8 s in place of 1.9 s.
+
+That run also had a longer backoff in the generator (c5858e3), which an independent review called a lighter test. It was
+reverted, and the figures in `docs/performance.md` are from after that.
+
+## The clock on a saturated network
+
+Past saturation the clock ran at only 56 to 87% on those machines, against 97% or more on loopback. A build with logging showed
+that no replica reported itself unhealthy: ticks took more than their 400 ms. In an execution trace, 200 to 1,300 client
+goroutines were runnable, and a peer connection's reader waited a mean 7.6 ms (p99 66 ms) for a processor.
+
+Wrong guess: that this was the cause. Go has no priorities, so I imitated a low one: a new claim takes one of a few slots, yields
+once, and is refused if that took over 250 ms. It was not kept.
+
+| Load | Without: sealed a second, clock | With |
+|---|---|---|
+| Separate machines, 18,000/s with retries; one of six generators | 951, 57%; 1,379, 70% | 903, 44% |
+| Loopback on a busy machine, 12,000/s | 9,902, 97%; 11,306, 98% | 10,592, 99%; 10,239, 97% |
+
+Then I measured the network, which I should have done first. A bare TCP connect between two replicas took a median of 11 to 50 ms
+in place of 2, up to 105 ms at p90, and 1 s when a packet was lost. The tunnels that join those machines were saturated by refused
+uploads, and every Raft message queued behind them. A refutation would have been as slow, so the clock was right to stop. A
+replica cannot refuse bytes that are already on its link; peers need a network or a traffic class of their own.

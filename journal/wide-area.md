@@ -26,6 +26,9 @@ The rates divide by the time until the last seal, so the short runs understate t
 reproduce with a link that carries the load. Its symptoms, timeouts and seconds of latency, appear when the generator's link is
 below the 60 kB of each claim. Both original figures are about 85 MB/s, so that link is the likely cause.
 
+Six generators in place of one, two in each site, confirmed it on separate machines: five and seven replicas each sealed all of
+6,000 claims/s through a leader kill.
+
 ## What limits higher rates
 
 A large upload holds admission memory while it arrives, and on a connection that has sent little it starts with a small
