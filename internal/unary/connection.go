@@ -24,8 +24,9 @@ type connection struct {
 	// message and output hold the encoded request, without and with its HTTP header.
 	message, output []byte
 	// body is the body of the last response.
-	body      bytes.Buffer
-	idleSince time.Time
+	body           bytes.Buffer
+	idleSince      time.Time
+	hasSentRequest bool
 }
 
 func (c *connection) markIdle() {
@@ -71,6 +72,7 @@ func (c *connection) requestAdmission() (*http.Response, error) {
 // roundTrip sends c.output and suffix, and reads the final response or, if expectsContinue, "100 Continue". It skips
 // other 1xx responses, or the next call on the connection would read this call's answer.
 func (c *connection) roundTrip(suffix []byte, expectsContinue bool) (*http.Response, error) {
+	c.hasSentRequest = true
 	// A server may answer and close before it has read everything, so only the read decides.
 	_, _ = (&net.Buffers{c.output, suffix}).WriteTo(c.Conn)
 	response, err := http.ReadResponse(c.reader, nil)

@@ -14,6 +14,8 @@ const (
 	maxIdleCount       = 1024
 	// maxIdleTime is below the servers' idle timeout.
 	maxIdleTime = 30 * time.Second
+	// maxUnusedTime is below the servers' timeout for the header of a connection's first request.
+	maxUnusedTime = 5 * time.Second
 )
 
 // pool holds connections to one server. It is safe for concurrent use.
@@ -41,7 +43,7 @@ func newPool(dial func(context.Context) (*connection, error)) *pool {
 // *net.OpError of a dial.
 func (p *pool) acquireConnection(ctx context.Context, timeout time.Duration) (*connection, error) {
 	for idle := p.takeIdle(); idle != nil; idle = p.takeIdle() {
-		if time.Since(idle.idleSince) < maxIdleTime {
+		if idleTime := time.Since(idle.idleSince); idleTime < maxUnusedTime || (idle.hasSentRequest && idleTime < maxIdleTime) {
 			return idle, nil
 		}
 		idle.Close()

@@ -2,6 +2,7 @@ package unary
 
 import (
 	"context"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,7 +19,8 @@ func newSlowPool() (slow *pool, dialCount *atomic.Int64) {
 	return newPool(func(context.Context) (*connection, error) {
 		dialCount.Add(1)
 		time.Sleep(dialTime)
-		return new(connection), nil
+		socket, _ := net.Pipe()
+		return &connection{Conn: socket}, nil
 	}), dialCount
 }
 
@@ -52,4 +54,21 @@ func TestDialThatOutlastsItsCallServesTheNext(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, dialCount.Load())
 	})
+}
+
+func TestUnusedConnectionExpiresBeforeAUsedOne(t *testing.T) {
+	for hasSentRequest, expectedDialCount := range map[bool]int64{true: 1, false: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			slow, dialCount := newSlowPool()
+			defer slow.closeIdle()
+			for range 2 {
+				acquired, err := slow.acquireConnection(t.Context(), time.Minute)
+				require.NoError(t, err)
+				acquired.hasSentRequest = hasSentRequest
+				slow.releaseConnection(acquired)
+				time.Sleep(maxUnusedTime)
+			}
+			require.Equal(t, expectedDialCount, dialCount.Load())
+		})
+	}
 }
