@@ -64,6 +64,9 @@ Every variant filled the link, with 15 claims a second. So this reproduces the t
 kernel's TCP memory limit is not per namespace, and this machine's is 8 GB. The cost is that one host uploads at most 16 MiB
 per round trip to one replica. A bound in the Go client was the alternative, but it would not cover several processes or other clients.
 
+On separate machines, `full-day-large` without `max_in_flight` then offered 100 claims a second from one host whose link carries
+fewer. It sealed a steady 69 a second, 36,290 in all. No write timed out: the rest were refused with `OVERLOADED`, in 1.1 s at p99.
+
 ## Workers
 
 I first guessed that leaving one of four processors free of verification would be enough for refutations. It was not:

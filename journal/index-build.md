@@ -20,6 +20,7 @@ middle merge about 46 GB (both computed from those sizes). With it, the peak is 
 | Cache-sized buckets, sorted records, overlapped writing, GC target 25% (6212ce9) | 4M | 42 s | 588 s | 10.1 GiB | 21 to 25 |
 | With key filters and a 3 GiB merge lookahead; headers included | 40M | 494 s | 7,237 s | 17.5 GiB | 48 |
 | Bounded merge memory (5b08e67) | 40M | 700 s | 7,586 s | 10.2 GiB | 83 |
+| Pinned to 2 cores (372bcbc) | 40M | 3,963 s | 6,904 s | 3.9 GiB | 50 to 130 |
 
 The changes of the second row were measured only together. The profiles show where the CPU time went:
 
