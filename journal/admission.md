@@ -6,7 +6,7 @@ alternating runs of each side.
 
 ## Admission by bytes
 
-Verification time is proportional to the size of a request, so one budget in bytes bounds both memory and queueing
+Verification time is proportional to the size of a request, so I expected one budget in bytes to bound both memory and queueing
 time. I did not build a rate limit, because the right rate depends on the mix and the machine.
 
 Reserving `Content-Length` before reading lets a client that sends half a body hold the budget. A read timeout alone
@@ -18,6 +18,28 @@ It showed that bytes on the wire are not enough: 500 clients sending 260 KB filt
 and decoding them took every processor and 764 MiB. With large messages decoded on the bulk workers the peak is 373 MiB
 and the excess is refused. Writing the benchmark also showed that a page of claims and a batch of verdicts had no size
 limit.
+
+## A concurrency limit from queue delay
+
+The budget in bytes admitted about 1,500 claims on each replica. Under overload they waited in Go's run queues and in the leader's
+queue, hardly at the verification workers, so shedding on the workers' queue would have missed them. A replica now compares the
+fastest seal of each 100 ms with the fastest ever, and adapts the number of claims in progress to keep the difference near a target.
+
+One 10 s run each, with 30,000 claims/s scheduled, 3 watchers and a lowest limit of 128:
+
+| Target delay | Sent | Sealed | Seal p99, ms | Slowest refutation, ms |
+|---|---|---|---|---|
+| No limit | 13,780 | 11,545 | 11,979 | 3,148 |
+| 50 ms | 30,000 | 10,353 and 9,719 (two variants) | 653, 630 | 622, 405 |
+| 15 ms | 30,000 | 9,304 | 432 | 659 |
+
+The limit costs throughput, in part because the replicas then really refuse 20,000 claims a second. 50 ms also refused 4 to 4,901
+claims in runs at 9,000/s, so I chose 100 ms and a lowest limit of 256, without measuring other values.
+
+If the delay persists at the lowest limit, the network may have become slower. I first took that latency as the new base. In one run
+at 37,800/s on a busy machine the generator then sent only 26,436 a second, which implies about 330 ms for each claim. The target now
+rises in steps of 30%. With that and 300 watchers, `overload.json` sealed 11,144 and 12,567 a second, with the clock at 99.5% and
+98.4% and the slowest refutation at 411 and 441 ms. The median seal still took 285 and 229 ms.
 
 ## Congestion collapse
 
