@@ -65,6 +65,12 @@ of P1 and the second with 1,067 of P2.
 `scripts/run-fault-seeds` on commit 10236fe, seeds 1 to 100, on a machine with a load average of 30 to 170: 849 faults of
 all 19 kinds, 277,890 sealed claims, 28,576 refutations, 25.6M conditions and no violation.
 Seeds 101 to 200 on a1653ae: 804 faults, 277,628 sealed claims and no violation.
+Seeds 301 to 400 on bba5092: 935 faults, 278,112 sealed claims, and only the timeout of seed 357 above.
+
+Thirty minutes of faults on separate machines had no violation on bac53e6 (153,970 sealed claims), 170c8cf (146,176) or bba5092
+(144,349). The slowest `NO_QUORUM` took 2.8, 3.5 and 3.0 s, and in the last two `no_quorum_wait_ms` reached 5.2 and 8.1 s. Those runs
+pause replicas for 4 s and cut their power, which the harness cannot see. With partitions alone, both figures had a maximum of 858 ms
+in 57,963 attempts. The slow attempts of the long runs were not matched to their faults one by one.
 
 That workload is too light to compact the log, so those seeds send no snapshot. `workloads/faults-snapshots.json` does; its
 runs are in [fault-injection.md](fault-injection.md).

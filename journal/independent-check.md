@@ -76,6 +76,24 @@ The product code of 97d60db, five replicas on their own machines, and the checke
 | 2, with watchers | 5 min | 9,110 | 23: power loss of one replica and of all, full and one-way partitions, pauses, slow disks | 1,085,508 |
 | 0, without watchers | 4 min | 7,264 | 24: power loss of one replica and of all, quorum loss, empty disks | 871,896 |
 
+After the speed work, the extended checker ran twice more at each threshold, for 5 minutes each. The faults were power loss of one
+replica and of all, full and one-way partitions, quorum loss, pauses, slow disks, delay with packet loss and, in the last pair,
+empty disks. No run had a violation. 1b1f675 is the final product code.
+
+| Commit | Sweep threshold | Claims | Faults during the load | Checks |
+|---|---|---|---|---|
+| 170c8cf | 2, with watchers | 10,794 | 22 | 3,964,007 |
+| 170c8cf | 0, without watchers | 10,818 | 22 | 3,748,578 |
+| 1b1f675 | 2, with watchers | 10,896 | 25 | 3,545,765 |
+| 1b1f675 | 0, without watchers | 10,833 | 25 | 3,621,528 |
+
+Between those commits, two models that had not written the code reviewed it. They found two wrong answers on paths that this
+check does not take, and fixed each with a test that failed first:
+
+- After an unfreeze revoked a claim's last match, another, false final claim could make the wallet `CLEAN` (60e64ce). We had known of
+  the case, and wrongly believed that it gave only `UNKNOWN`.
+- After an unrequested 1xx response from a proxy, the Go client's new connection pool returned the previous call's verdict (18d4d5d).
+
 The deployment guide was followed on five other machines, from the release archive of ec1b5b2. Each booted Debian 12 with
 systemd 252 in a container on the host's network, because the machines themselves have another init. All units started without
 a restart. Five clients then submitted 946 claims with `bcr claim submit` during `systemctl restart` of each replica in turn (137
