@@ -89,7 +89,8 @@ per round trip to one replica. A bound in the Go client was the alternative, but
 On separate machines, `full-day-large` without `max_in_flight` then offered 100 claims a second from one host whose link carries
 fewer. It sealed a steady 69 a second, 36,290 in all. No write timed out: the rest were refused with `OVERLOADED`, in 1.1 s at p99.
 So hundreds of waiting uploads still cost a fifth of the goodput: with 24 in flight it sealed 88 a second. That run sealed 49,729, because
-the queue refused 271 claims that were already past their retry timeout.
+the queue refused 271 claims that were already past their retry timeout. At 80 offered a second all 50,000 were sealed, although
+one replica's machine was lost. `bcr audit` of those 500M members had not finished after 6 minutes, and was stopped.
 
 ## Workers
 

@@ -32,6 +32,23 @@ do not count as capacity:
 | 2 | 8,381; 9,481 | 10,031 (9,753); 10,580 (10,309); 11,887 (10,937); 12,600 (11,443) | 0% |
 | 0 | 9,481; 10,050 | 10,361 (6,554); 10,672 (10,259); 11,293 (11,065) | 9% over the search |
 
+One search of 1b1f675, with the original backoff, ran on a newer processor (family 26; steal not recorded). It was stopped at a time
+limit before its last trial. Whether the threshold or the host explains the second row is not known; on machine C threshold 2 was the
+better one. etcd stored 2,866 submissions a second right after it.
+
+| Threshold | Passed | Failed (sealed) |
+|---|---|---|
+| 0 | 11,321 | 12,000 (11,740) |
+| 2 | 7,531; 8,519 | 9,507 (9,215); 10,681 (9,745); 11,321 (9,854) |
+
+All the optimizations together, in three alternating runs of `peak.json --rate 9000 --duration 15s` on family 25. The host was most
+contended during the first pair.
+
+| Commit | Sealed a second | Seal p99, ms | Detection p99, ms | Replica cores | Watcher cores |
+|---|---|---|---|---|---|
+| 372bcbc | 5,568, 8,672, 8,475 | 9,241, 1,025, 1,274 | 2,921, 1,909, 2,293 | 12.5, 15.0, 15.2 | 7.7, 8.8, 9.0 |
+| 0fc8468 | 8,892, 8,968, 8,961 | 215, 159, 124 | 158, 99, 109 | 13.4, 13.9, 13.8 | 6.5, 6.5, 6.7 |
+
 ## What limits it
 
 **Four replicas, not five.** Without a fault, 10,000 claims/s pass for 60 s with a seal p99 of 480 ms. Short runs mislead: one of
