@@ -61,7 +61,7 @@ func (t *transaction) applyTransfer(message *bcrv1.Transfer) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if transfer.Amount == 0 {
+	if transfer.Amount == 0 && t.rulesVersion > 0 {
 		return Result{}, apierror.New(apierror.InvalidArgument, "transfer.amount must be at least 1")
 	}
 	id := transfer.ID()

@@ -82,7 +82,7 @@ func (s *Store) applyBatch(current *state, entries []statemachine.Entry, results
 // Simulate evaluates command against v without writing, and reports whether applying it would change the state.
 // It lets a replica refuse invalid and duplicate commands before they reach the log. It is not meant for seals.
 func (v *View) Simulate(command []byte) (result Result, changes bool, err error) {
-	txn := &transaction{reader: v.reader, cache: newWriterCache(v.CommitIndex())}
+	txn := &transaction{reader: v.reader, cache: newWriterCache(v.CommitIndex()), rulesVersion: statemachine.RulesVersion}
 	result, err = txn.finishResult(txn.applyCommand(&statemachine.Entry{Index: v.CommitIndex() + 1, Command: command}))
 	if result.Err != nil && txn.hasWrites {
 		result.Err.Stored = false // Only applying the command stores it.
@@ -90,12 +90,16 @@ func (v *View) Simulate(command []byte) (result Result, changes bool, err error)
 	return result, txn.hasWrites, err
 }
 
-// applyEntry returns an error only if storage failed.
+// applyEntry returns an error only if storage failed or a later release created entry.
 func (t *transaction) applyEntry(entry *statemachine.Entry) (Result, error) {
 	if entry.Index <= t.counters.CommitIndex {
 		return t.finishResult(Result{}, apierror.New(apierror.OutcomeUnknown, "entry %d was applied before a restart", entry.Index))
 	}
-	t.counters.CommitIndex = entry.Index
+	if entry.RulesVersion > statemachine.RulesVersion {
+		return Result{}, apierror.New(apierror.StorageFailure, "log entry %d has rules version %d, but this release supports at most %d: upgrade bcr",
+			entry.Index, entry.RulesVersion, statemachine.RulesVersion)
+	}
+	t.counters.CommitIndex, t.rulesVersion = entry.Index, entry.RulesVersion
 	if entry.Tick != nil {
 		return t.finishResult(Result{}, t.applyTick(entry.Tick))
 	}

@@ -141,8 +141,10 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 	if edited.checkpoint, err = t.findLatestValidCheckpoint(); err != nil {
 		return err
 	}
-	if revocation.UnattestedCount = revocation.GetLastGoodHeight(); edited.checkpoint != nil {
-		revocation.UnattestedCount -= edited.checkpoint.Height
+	if t.rulesVersion > 0 {
+		if revocation.UnattestedCount = revocation.GetLastGoodHeight(); edited.checkpoint != nil {
+			revocation.UnattestedCount -= edited.checkpoint.Height
+		}
 	}
 	t.counters.VoidedCount, t.counters.VoidLimit = t.counters.SettledCount, t.counters.ClaimCount
 	t.counters.IsResuming = true

@@ -48,6 +48,21 @@ func (t *transaction) putMatches(record *registrypb.Claim, events []ledger.Event
 	t.putMessage(eventTable.makeKey(t.counters.CommitIndex), proven)
 }
 
+// isLatestMatch reports whether event is later than every valid match of its kind for the subject of record.
+func (r *reader) isLatestMatch(record *registrypb.Claim, event *ledger.Event) (bool, error) {
+	subject := getSubject(record)
+	if subject == nil {
+		return false, nil
+	}
+	eventKey := makeMatchKey(*subject, event)
+	isLatest := true
+	err := r.scanRange(eventKey[:walletHeaderSize+matchGroupSize], append(eventKey, 0), func(key, value []byte) (bool, error) {
+		isLatest = r.settings.isRevoked(readNumber(value, 0), ^readNumber(key[walletHeaderSize+matchGroupSize:], 0))
+		return isLatest, nil
+	})
+	return isLatest, err
+}
+
 // EventQuery is a filter in the order of the match keys. It is immutable.
 type EventQuery []queryKind
 

@@ -56,7 +56,11 @@ func (t *transaction) applyTick(tick *statemachine.Tick) error {
 	if err := t.queueSweptClaims(); err != nil {
 		return err
 	}
-	if err := t.finalizeDueClaims(min(baseSettledPerTick+startingCount, maxSettledPerTick)); err != nil {
+	maxCount := min(baseSettledPerTick+startingCount, maxSettledPerTick)
+	if t.rulesVersion == 0 {
+		maxCount = maxSettledPerTick
+	}
+	if err := t.finalizeDueClaims(maxCount); err != nil {
 		return err
 	}
 	return t.skipSettledClaims()

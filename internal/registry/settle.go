@@ -95,13 +95,10 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	if target.settlement == nil {
 		return apierror.New(apierror.FailedPrecondition, "claim %s is open: submit the omission as a refutation", getID(target.record))
 	}
-	key := evidenceTable.makeKey(target.sequence, proof.Event.Height, uint64(proof.Event.LogIndex))
-	stored, err := t.getBytes(key)
-	if err != nil || stored != nil || proto.Equal(target.settlement.GetOmission().GetEvent(), proof.Event.ToProto()) {
+	if isNew, err := t.deduplicateEvidence(target, &proof.Event); err != nil || !isNew {
 		return err
 	}
-	t.putBytes(key, nil)
-	if target.getStatus() == statusFinal && !target.settlement.GetHasLateEvidence() {
+	if target.isCoverage() {
 		t.deleteSpan(finalSection, target)
 	}
 	t.putMatches(target.record, []ledger.Event{proof.Event})
@@ -113,6 +110,25 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	}
 	t.appendFeed(&registrypb.FeedRecord{Evidence: evidence})
 	return nil
+}
+
+// deduplicateEvidence reports whether event must be stored as evidence against target, and does so only once.
+func (t *transaction) deduplicateEvidence(target storedClaim, event *ledger.Event) (isNew bool, _ error) {
+	if t.rulesVersion == 0 {
+		isLatest, err := t.isLatestMatch(target.record, event)
+		return isLatest || target.isCoverage(), err
+	}
+	key := evidenceTable.makeKey(target.sequence, event.Height, uint64(event.LogIndex))
+	stored, err := t.getBytes(key)
+	if err != nil || stored != nil || proto.Equal(target.settlement.GetOmission().GetEvent(), event.ToProto()) {
+		return false, err
+	}
+	t.putBytes(key, nil)
+	return true, nil
+}
+
+func (c storedClaim) isCoverage() bool {
+	return c.getStatus() == statusFinal && !c.settlement.GetHasLateEvidence()
 }
 
 func (l *claimLoader) loadOmissionTarget(omission *registrypb.Omission) (storedClaim, error) {

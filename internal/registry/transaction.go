@@ -19,6 +19,8 @@ type transaction struct {
 	// writes is nil in a simulation, which discards them.
 	writes *writeBuffer
 	cache  *writerCache
+	// rulesVersion is that of the current entry. docs/storage.md lists the differences between versions.
+	rulesVersion uint32
 	// changedBalances holds the balances that commit writes.
 	changedBalances map[common.Address]funds
 	hasWrites       bool

@@ -251,7 +251,9 @@ type Payload struct {
 	//	*Payload_Command
 	//	*Payload_Tick
 	//	*Payload_MembershipChange
-	Body          isPayload_Body `protobuf_oneof:"body"`
+	Body isPayload_Body `protobuf_oneof:"body"`
+	// The version of the state machine's rules under which every replica applies the body.
+	RulesVersion  uint32 `protobuf:"varint,6,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *Payload) GetMembershipChange() *MembershipChange {
 		}
 	}
 	return nil
+}
+
+func (x *Payload) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
 }
 
 type isPayload_Body interface {
@@ -693,14 +702,15 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\x04base\x18\x06 \x01(\v2$.bcr.internal.replication.v1.EntryIDR\x04base\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12<\n" +
-	"\aentries\x18\b \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\"\x82\x02\n" +
+	"\aentries\x18\b \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\"\xa7\x02\n" +
 	"\aPayload\x12\x1b\n" +
 	"\torigin_id\x18\x01 \x01(\x04R\boriginId\x12\x1f\n" +
 	"\vproposal_id\x18\x02 \x01(\x06R\n" +
 	"proposalId\x12\x1a\n" +
 	"\acommand\x18\x03 \x01(\fH\x00R\acommand\x127\n" +
 	"\x04tick\x18\x04 \x01(\v2!.bcr.internal.replication.v1.TickH\x00R\x04tick\x12\\\n" +
-	"\x11membership_change\x18\x05 \x01(\v2-.bcr.internal.replication.v1.MembershipChangeH\x00R\x10membershipChangeB\x06\n" +
+	"\x11membership_change\x18\x05 \x01(\v2-.bcr.internal.replication.v1.MembershipChangeH\x00R\x10membershipChange\x12#\n" +
+	"\rrules_version\x18\x06 \x01(\rR\frulesVersionB\x06\n" +
 	"\x04body\"\x96\x01\n" +
 	"\x04Tick\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1b\n" +

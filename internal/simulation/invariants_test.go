@@ -78,7 +78,9 @@ func (s observedStore) Apply(entries []statemachine.Entry, applied statemachine.
 	for index := s.GetApplied().Index + 1; index <= applied.Index; index++ {
 		entry := statemachine.Entry{Index: index}
 		if len(remaining) > 0 && remaining[0].Index == index {
-			entry, remaining = remaining[0], remaining[1:]
+			if entry, remaining = remaining[0], remaining[1:]; entry.RulesVersion != statemachine.RulesVersion {
+				s.host.cluster.fail("committed entries: index %d has rules version %d", index, entry.RulesVersion)
+			}
 		}
 		s.host.cluster.checkEntry(s.host, entry)
 	}

@@ -3,6 +3,10 @@ package statemachine
 
 import "io"
 
+// RulesVersion is written into every new entry. A release that applies any entry differently must raise it and keep
+// the earlier rules for earlier entries, because each replica is upgraded at its own applied index.
+const RulesVersion = 1
+
 // Tick advances the challenge clock.
 type Tick struct {
 	// CreditMs is added to the clock. It may be 0.
@@ -18,6 +22,8 @@ type Entry struct {
 	Term  uint64
 	// ConfigurationIndex is the index of the last membership change before the entry, or 0.
 	ConfigurationIndex uint64
+	// RulesVersion is that of the replica that created the entry.
+	RulesVersion uint32
 	// Command is immutable and may be retained.
 	Command []byte
 	Tick    *Tick

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wuyan-lending/bcr/internal/pki"
+	"github.com/wuyan-lending/bcr/internal/statemachine"
 )
 
 // Lane selects one of the connections to a peer.
@@ -39,9 +40,11 @@ const (
 	laneCount
 )
 
+// protocolName is the ALPN identifier. It carries the versions of the wire format and of the state machine's rules, so
+// that a replica never receives an entry that it would apply differently.
+var protocolName = fmt.Sprintf("bcr-peer/1.%d", statemachine.RulesVersion)
+
 const (
-	// protocolName is the ALPN identifier, which carries the version of the wire format.
-	protocolName     = "bcr-peer/1"
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
 )
@@ -187,6 +190,9 @@ func (t *Transport) connect(ctx context.Context, peerID uint64, address string, 
 	socket, err := completeHandshake(ctx, plain, tls.Client, clientTLS)
 	if _, isRejected := errors.AsType[*tls.CertificateVerificationError](err); isRejected {
 		t.config.Logger.Warn("peer certificate rejected", "peer_id", peerID, "address", address, "error", err)
+	}
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "remote error" { // A TLS alert.
+		t.config.Logger.Warn("peer refused the protocol, and may run another release", "peer_id", peerID, "protocol", protocolName, "error", err)
 	}
 	if err == nil {
 		err = exchangeOpening(socket, opening)

@@ -3,6 +3,7 @@ package transport_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -55,6 +56,18 @@ func (p *endpointPair) startServer(t testing.TB) {
 func (p *endpointPair) callServer(ctx context.Context, method string) error {
 	_, err := p.client.Call(ctx, 2, transport.LaneForward, method, nil)
 	return err
+}
+
+func TestPeerWithOtherRulesIsRefused(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	client, server := transporttest.NewConfig(t, authority, 1), transporttest.NewConfig(t, authority, 2)
+	defer client.Listener.Close()
+	transporttest.Start(t, server)
+	dialer := tls.Dialer{Config: client.Identity.NewClientConfig(2)}
+	dialer.Config.NextProtos = []string{"bcr-peer/1"} // The protocol of v0.1.0.
+	_, err = dialer.DialContext(t.Context(), "tcp", server.Address)
+	require.ErrorContains(t, err, "no application protocol")
 }
 
 func TestMessagesArriveInOrder(t *testing.T) {

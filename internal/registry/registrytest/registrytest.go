@@ -46,6 +46,8 @@ type Registry struct {
 	Chain  *ledgertest.Chain
 	// Log holds every entry that Append has applied.
 	Log []statemachine.Entry
+	// RulesVersion is set in every entry that Replay applies.
+	RulesVersion uint32
 
 	t         TB
 	saltCount uint64
@@ -53,7 +55,7 @@ type Registry struct {
 
 // New returns a registry on a crashable in-memory file system, with sweep threshold 0 and a chain without blocks.
 func New(t TB, edits ...func(*registry.Config)) *Registry {
-	r := &Registry{t: t, Chain: ledgertest.NewChain(0)}
+	r := &Registry{t: t, Chain: ledgertest.NewChain(0), RulesVersion: statemachine.RulesVersion}
 	r.Config = registry.Config{
 		FS:         vfs.NewCrashableMem(),
 		Directory:  "/data/state",
@@ -95,6 +97,9 @@ func (r *Registry) View() *registry.View {
 
 // Replay applies entries, which already have indexes, as one batch.
 func (r *Registry) Replay(entries []statemachine.Entry) []registry.Result {
+	for i := range entries {
+		entries[i].RulesVersion = r.RulesVersion
+	}
 	values, err := r.Store.Apply(entries, statemachine.Applied{Index: entries[len(entries)-1].Index})
 	require.NoError(r.t, err)
 	results := make([]registry.Result, len(values))

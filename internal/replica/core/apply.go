@@ -154,7 +154,9 @@ func (b *batch) apply(machine statemachine.StateMachine, entries []*raftpb.Entry
 func (b *batch) addEntry(inputs []statemachine.Entry, entry *raftpb.Entry) []statemachine.Entry {
 	applied := appliedEntry{decodedEntry: decodeEntry(entry), id: raftlog.IdentifyEntry(entry)}
 	b.membership = b.membership.applyEntry(applied.id.Index, applied.decodedEntry)
-	input := statemachine.Entry{Index: applied.id.Index, Term: applied.id.Term, ConfigurationIndex: b.membership.Index}
+	input := statemachine.Entry{
+		Index: applied.id.Index, Term: applied.id.Term, ConfigurationIndex: b.membership.Index, RulesVersion: applied.payload.GetRulesVersion(),
+	}
 	switch body := applied.payload.GetBody().(type) {
 	case *pb.Payload_Command:
 		input.Command = body.Command

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/clock"
 	pb "github.com/wuyan-lending/bcr/internal/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/statemachine"
 	"github.com/wuyan-lending/bcr/internal/transport"
 )
 
@@ -25,7 +26,7 @@ func (c *Core) createTickEntry() *raftpb.Entry {
 	leader := c.leadership
 	leader.isTickDue, leader.lastTickAt = false, c.environment.Now()
 	sequence, tick := leader.meter.CreateTick(leader.lastTickAt)
-	return &raftpb.Entry{Data: mustMarshal(&pb.Payload{Body: &pb.Payload_Tick{Tick: &pb.Tick{
+	return &raftpb.Entry{Data: mustMarshal(&pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_Tick{Tick: &pb.Tick{
 		Sequence:           sequence,
 		CreditMs:           tick.CreditMs,
 		StartDelayMs:       tick.StartDelayMs,

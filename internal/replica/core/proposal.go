@@ -9,6 +9,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/statemachine"
 	"github.com/wuyan-lending/bcr/internal/transport"
 )
 
@@ -64,7 +65,7 @@ func (c *Core) Propose(priority Priority, command []byte, done func(result any, 
 	if priority == PriorityRefutation {
 		queue = pb.Queue_QUEUE_REFUTATION
 	}
-	c.addProposal(queue, &pb.Payload{Body: &pb.Payload_Command{Command: command}}, done)
+	c.addProposal(queue, &pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_Command{Command: command}}, done)
 }
 
 // ChangeMembership is like Propose. A nil error means that the entry was applied; Status shows whether the change
