@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/internal/pki"
 	"github.com/wuyan-lending/bcr/internal/statemachine"
@@ -78,6 +79,7 @@ type Config struct {
 type Transport struct {
 	config     Config
 	serverTLS  *tls.Config
+	warnings   rate.Sometimes
 	metrics    metrics
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -104,6 +106,7 @@ func New(config Config) *Transport {
 	return &Transport{
 		config:    config,
 		serverTLS: serverTLS,
+		warnings:  rate.Sometimes{Interval: time.Second},
 		metrics:   newMetrics(config.Metrics),
 		ctx:       ctx,
 		cancel:    cancel,
@@ -188,11 +191,11 @@ func (t *Transport) connect(ctx context.Context, peerID uint64, address string, 
 	clientTLS := t.config.Identity.NewClientConfig(peerID)
 	clientTLS.NextProtos = []string{protocolName}
 	socket, err := completeHandshake(ctx, plain, tls.Client, clientTLS)
-	if _, isRejected := errors.AsType[*tls.CertificateVerificationError](err); isRejected {
-		t.config.Logger.Warn("peer certificate rejected", "peer_id", peerID, "address", address, "error", err)
-	}
-	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "remote error" { // A TLS alert.
-		t.config.Logger.Warn("peer refused the protocol, and may run another release", "peer_id", peerID, "protocol", protocolName, "error", err)
+	if isMisconfiguration(err) {
+		t.warnings.Do(func() {
+			t.config.Logger.Warn("the peer has an invalid certificate or runs an incompatible release",
+				"peer_id", peerID, "address", address, "protocol", protocolName, "error", err)
+		})
 	}
 	if err == nil {
 		err = exchangeOpening(socket, opening)
@@ -202,6 +205,13 @@ func (t *Transport) connect(ctx context.Context, peerID uint64, address string, 
 		return nil, err
 	}
 	return socket, nil
+}
+
+// isMisconfiguration reports whether a handshake failed on the peer's certificate or with a TLS alert from the peer.
+func isMisconfiguration(err error) bool {
+	_, isRejected := errors.AsType[*tls.CertificateVerificationError](err)
+	operation, ok := errors.AsType[*net.OpError](err)
+	return isRejected || ok && operation.Op == "remote error"
 }
 
 func exchangeOpening(socket *secureSocket, opening frame) error {
