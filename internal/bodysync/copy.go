@@ -74,7 +74,7 @@ func (s *Syncer) copyOverdueBodies(ctx context.Context) error {
 
 // scanClaims adds newly sealed claims whose body is absent to the missing list. It requires copyLock.
 func (s *Syncer) scanClaims(ctx context.Context) (isAtEnd bool, err error) {
-	defer func() { s.missingCount.Store(uint64(len(s.copier.missing))) }()
+	defer func() { s.missingCount.Store(int64(len(s.copier.missing))) }()
 	cursor, err := s.config.Store.GetCursor()
 	if err != nil {
 		return false, err
@@ -107,7 +107,9 @@ func (s *Syncer) fetchMissing(ctx context.Context, toleratedErr error) error {
 			break
 		}
 		fetches.Go(func() error {
-			if err := s.copyBody(fetchCtx, reference); !errors.Is(err, toleratedErr) {
+			if err := s.copyBody(fetchCtx, reference); err == nil {
+				s.missingCount.Add(-1)
+			} else if !errors.Is(err, toleratedErr) {
 				return err
 			}
 			return nil
@@ -115,7 +117,7 @@ func (s *Syncer) fetchMissing(ctx context.Context, toleratedErr error) error {
 	}
 	err := fetches.Wait()
 	s.copier.missing = slices.DeleteFunc(s.copier.missing, s.hasBody)
-	s.missingCount.Store(uint64(len(s.copier.missing)))
+	s.missingCount.Store(int64(len(s.copier.missing)))
 	if len(s.copier.missing) > 0 || s.copier.scanned.Sequence == 0 {
 		return cmp.Or(err, ctx.Err())
 	}

@@ -70,7 +70,7 @@ type Config struct {
 // Syncer is one replica's part in body replication. It is safe for concurrent use.
 type Syncer struct {
 	config        Config
-	missingCount  atomic.Uint64
+	missingCount  atomic.Int64
 	fetchedBodies prometheus.Counter
 	corruptBodies prometheus.Counter
 
@@ -112,7 +112,7 @@ func (s *Syncer) Run(ctx context.Context) {
 }
 
 // GetMissingCount returns how many sealed bodies this replica is known to lack.
-func (s *Syncer) GetMissingCount() uint64 { return s.missingCount.Load() }
+func (s *Syncer) GetMissingCount() uint64 { return uint64(s.missingCount.Load()) }
 
 func (s *Syncer) repeatTask(ctx context.Context, name string, interval time.Duration, task func(context.Context) error) {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}

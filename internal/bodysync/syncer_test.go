@@ -220,6 +220,30 @@ func TestCopyMissingSkipsAndCountsLostBody(t *testing.T) {
 	require.Zero(t, cursor.Sequence)
 }
 
+func TestMissingCountDecreasesWithEachCopiedBody(t *testing.T) {
+	const bodyCount = 3
+	cluster := newCluster(t)
+	for range bodyCount {
+		cluster.sealClaim(2, 3)
+	}
+	permits := make(chan struct{}, bodyCount)
+	for _, holder := range []*testReplica{cluster.replicas[2], cluster.replicas[3]} {
+		holder.config.Transport.HandleCall(methodGet, func(ctx context.Context, peerID uint64, request []byte) ([]byte, error) {
+			<-permits
+			return holder.handleGet(ctx, peerID, request)
+		})
+	}
+	defer close(permits)
+	result := make(chan error, 1)
+	go func() { result <- cluster.replicas[1].CopyMissing(t.Context()) }()
+	for expectedCount := uint64(bodyCount); expectedCount > 0; expectedCount-- {
+		require.Eventually(t, func() bool { return cluster.replicas[1].GetMissingCount() == expectedCount }, 20*time.Second, time.Millisecond)
+		permits <- struct{}{}
+	}
+	require.NoError(t, <-result)
+	require.Zero(t, cluster.replicas[1].GetMissingCount())
+}
+
 func TestCopyMissingFailsWithoutReachableMajority(t *testing.T) {
 	cluster := newCluster(t)
 	cluster.sealClaim(2, 3)
