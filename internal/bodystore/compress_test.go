@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -71,6 +72,18 @@ func TestDecompressReadsZstdBodies(t *testing.T) {
 	require.NoError(t, err)
 	members := packTransfers(100)
 	requireDecompressed(t, members, encoder.EncodeAll(members, nil))
+}
+
+// The fixture stands for bodies on disk, so never regenerate it. It has every topic count, literals of every
+// length, short last words, data above the prefix size, the largest position, and copy offsets above 2^16.
+func TestDecompressReadsEncoding2Fixture(t *testing.T) {
+	body, err := os.ReadFile("testdata/encoding-2.body")
+	require.NoError(t, err)
+	members, err := Decompress(body)
+	require.NoError(t, err)
+	root, err := claim.Members(members).ComputeRoot()
+	require.NoError(t, err)
+	require.Equal(t, "0xc299578449b5dec8986f9f7d2b6cea33118147bb9c30a7914103e116052bb52d", root.Hex())
 }
 
 func TestDecompressRejectsOversizedContent(t *testing.T) {
