@@ -1145,9 +1145,10 @@ func (x *FetchReply) GetEntries() []*Entry {
 	return nil
 }
 
-// RetainLog postpones compaction while the sender installs a snapshot.
+// RetainLog postpones compaction while the sender installs a snapshot, or leads a follower that has just fallen behind.
 type RetainLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterIndex    uint64                 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1181,13 @@ func (x *RetainLog) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RetainLog.ProtoReflect.Descriptor instead.
 func (*RetainLog) Descriptor() ([]byte, []int) {
 	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RetainLog) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
 }
 
 // TransferLeadership asks the leader to hand over to a voter.
@@ -1307,8 +1315,10 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12@\n" +
 	"\x06status\x18\x02 \x01(\x0e2(.bcr.internal.replication.v1.FetchStatusR\x06status\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12<\n" +
-	"\aentries\x18\x04 \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\"\v\n" +
-	"\tRetainLog\"3\n" +
+	"\aentries\x18\x04 \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\",\n" +
+	"\tRetainLog\x12\x1f\n" +
+	"\vafter_index\x18\x01 \x01(\x04R\n" +
+	"afterIndex\"3\n" +
 	"\x12TransferLeadership\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId*\\\n" +

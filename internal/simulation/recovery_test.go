@@ -229,7 +229,9 @@ func (c *cluster) syncStateAheadOfLog(writer *host, stalled ...*host) (index uin
 func TestStateAheadOfLogSurvivesPowerLossOfAllReplicas(t *testing.T) {
 	// After the longer delay, the stalled writes have finished and the compacted log is on disk.
 	for _, powerLossDelay := range []time.Duration{0, 2 * time.Second} {
-		c := startCluster(t, 5)
+		c := newCluster(t, 1, 5)
+		c.limits.MaxRetainedBytes = c.limits.RetainedBytes // Nothing is retained for the stalled follower.
+		c.startHosts()
 		leader, followers := c.getRoles()
 		index := c.syncStateAheadOfLog(followers[1], leader, followers[0])
 		c.runFor(powerLossDelay)
@@ -340,6 +342,20 @@ func TestNewMemberFindsClusterWithoutInitialMembers(t *testing.T) {
 	c.hosts[0].kill()
 	c.waitUntil("the second replica leads", second.isLeader)
 	c.addVoter(second)
+}
+
+func TestLogIsRetainedOnlyThroughAShortOutage(t *testing.T) {
+	for outage, expectedSnapshotCount := range map[time.Duration]int{25 * time.Second: 0, 45 * time.Second: 1} {
+		c := newCluster(t, 1, 5)
+		c.limits.MaxRetainedBytes = 1 << 20
+		c.startHosts()
+		leader, _ := c.getRoles()
+		leader.cutPower()
+		c.runFor(outage)
+		leader.start()
+		c.waitUntilReady(leader)
+		require.Equal(t, expectedSnapshotCount, c.snapshotCount, "outage of %v", outage)
+	}
 }
 
 func TestLaggingFollowerInstallsSnapshotWithoutElection(t *testing.T) {

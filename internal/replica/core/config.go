@@ -70,8 +70,8 @@ type Limits struct {
 	SyncIntervalBytes uint64
 	// RetainedBytes is the amount of log kept for lagging replicas.
 	RetainedBytes uint64
-	// SnapshotRetainedBytes replaces RetainedBytes while another replica installs a snapshot.
-	SnapshotRetainedBytes uint64
+	// MaxRetainedBytes replaces RetainedBytes while a replica installs a snapshot or has just fallen behind.
+	MaxRetainedBytes uint64
 	// SegmentBytes is the size of a log file.
 	SegmentBytes int
 }

@@ -68,6 +68,7 @@ func New(config Config) (*Core, error) {
 		disk:        disk{writer: writer},
 		startup:     startup{fencedAt: map[uint64]time.Duration{}},
 		proposals:   proposals{byID: map[uint64]*proposal{}},
+		compaction:  compaction{retentions: map[uint64]retention{}},
 	}
 	if err := c.loadApplied(); err != nil {
 		return nil, err
@@ -113,7 +114,7 @@ func (c *Core) HandleMessage(from uint64, message *pb.Message) {
 	case *pb.Message_TransferLeadership:
 		c.startTransfer(body.TransferLeadership.GetReplicaId())
 	case *pb.Message_RetainLog:
-		c.compaction.retainUntil = c.environment.Now() + retainDuration
+		c.handleRetainLog(from, body.RetainLog)
 	}
 }
 

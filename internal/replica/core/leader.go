@@ -40,6 +40,8 @@ type follower struct {
 	// acknowledgedAt is the time of its last MsgAppResp that was no rejection.
 	acknowledgedAt    time.Duration
 	applyBacklogBytes uint64
+	// retention is what the leader requests for it if it falls behind.
+	retention retention
 }
 
 func (l *leadership) getFollower(id uint64) *follower {
