@@ -49,7 +49,7 @@ func (m Members) ProveAbsence(position ledger.Position) (AbsenceProof, error) {
 	if found {
 		return AbsenceProof{}, newMembershipError(position, successor)
 	}
-	leaves, err := m.hashLeaves()
+	leaves, err := m.hashLeaves(new(merkle.LeafHasher))
 	if err != nil {
 		return AbsenceProof{}, err
 	}

@@ -1,6 +1,8 @@
 package claim
 
 import (
+	"sync"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -28,19 +30,30 @@ func (m Members) Decode() ([]ledger.Event, error) {
 	return events, err
 }
 
+// ListPositions returns the members' positions.
+func (m Members) ListPositions() ([]ledger.Position, error) {
+	positions := make([]ledger.Position, 0, min(len(m)/ledger.MinPackedEventSize, MaxMembers))
+	err := m.visitMembers(func(event *ledger.Event, _ []byte) { positions = append(positions, event.Position) })
+	return positions, err
+}
+
 // ComputeRoot returns the members root.
 func (m Members) ComputeRoot() (common.Hash, error) {
-	leaves, err := m.hashLeaves()
+	hasher := leafHashers.Get().(*merkle.LeafHasher)
+	defer leafHashers.Put(hasher)
+	leaves, err := m.hashLeaves(hasher)
 	if err != nil {
 		return common.Hash{}, err
 	}
 	return merkle.ComputeRoot(leaves), nil
 }
 
-func (m Members) hashLeaves() ([]common.Hash, error) {
-	var leaves []common.Hash
-	err := m.visitMembers(func(_ *ledger.Event, packed []byte) { leaves = append(leaves, merkle.HashLeaf(packed)) })
-	return leaves, err
+var leafHashers = sync.Pool{New: func() any { return new(merkle.LeafHasher) }}
+
+func (m Members) hashLeaves(hasher *merkle.LeafHasher) ([]common.Hash, error) {
+	hasher.Reset()
+	err := m.visitMembers(func(_ *ledger.Event, packed []byte) { hasher.Add(packed) })
+	return hasher.Flush(), err
 }
 
 func (m Members) visitMembers(visit func(event *ledger.Event, packed []byte)) error {
