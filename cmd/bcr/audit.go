@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/internal/audit"
+	"github.com/wuyan-lending/bcr/internal/progress"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -25,7 +26,7 @@ func newAuditCommand() *cobra.Command {
 			"The exit code is 0 without a violation, 2 with one, and 1 if the audit could not be completed.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			var config audit.Config
+			config := audit.Config{ReportProgress: progress.NewLogger("auditing")}
 			if config.Client, err = flags.getClientConfig(); err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/backup"
 	"github.com/wuyan-lending/bcr/internal/cliflag"
+	"github.com/wuyan-lending/bcr/internal/progress"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -33,7 +34,7 @@ func newBackupCommand() *cobra.Command {
 			defer registry.Close()
 			var report *bcrv1.BackupReport
 			err = writeOutput(command, arguments[0], func(output io.Writer) (err error) {
-				report, err = backup.Download(command.Context(), registry, token, output)
+				report, err = backup.Download(command.Context(), registry, token, output, progress.NewLogger("backing up"))
 				return err
 			})
 			if err != nil || arguments[0] == standardStreamPath {
@@ -48,7 +49,7 @@ func newBackupCommand() *cobra.Command {
 }
 
 func newRestoreCommand() *cobra.Command {
-	var config backup.RestoreConfig
+	config := backup.RestoreConfig{ReportProgress: progress.NewLogger("restoring")}
 	command := &cobra.Command{
 		Use:   "restore --dir DIRECTORY FILE",
 		Short: "Restore a backup into a new cluster directory, in a new registry epoch",

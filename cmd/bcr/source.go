@@ -6,15 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/httpserver"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/progress"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/internal/source/evm"
@@ -23,8 +22,6 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
-
-const buildProgressInterval = 2 * time.Second
 
 func init() { register(newSourceCommand) }
 
@@ -150,12 +147,8 @@ func buildSource(command *cobra.Command, opened *source.Source, excludedLogCount
 
 // newProgressLogger logs the progress of a build at intervals.
 func newProgressLogger() func(index.Progress) {
-	throttle := rate.Sometimes{Interval: buildProgressInterval}
-	return func(progress index.Progress) {
-		throttle.Do(func() {
-			slog.Info("building", "phase", progress.Phase, "done", progress.Done, "total", progress.Total, "percent", 100*progress.Done/max(1, progress.Total))
-		})
-	}
+	logProgress := progress.NewLogger("building")
+	return func(state index.Progress) { logProgress(state.Phase, state.Done, state.Total) }
 }
 
 func printSourceReport(command *cobra.Command, report *bcrv1.SourceReport) error {

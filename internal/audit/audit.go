@@ -13,13 +13,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/progress"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 const (
 	maxListedViolations = 100
-	claimCheckerCount   = 4
+	claimCheckerCount   = 8
 	balanceReaderCount  = 32
 )
 
@@ -28,6 +29,8 @@ type Config struct {
 	Client client.Config
 	// OperatorToken may be empty, and the state hashes are then not compared.
 	OperatorToken string
+	// ReportProgress is optional.
+	ReportProgress progress.Func
 }
 
 // auditor is one audit. The goroutine of Run owns it, except for the violations in report.
@@ -38,7 +41,9 @@ type auditor struct {
 	replay   *replay
 	// next is the feed position after the decisions replayed so far.
 	next          *bcrv1.Cursor
-	claimCheckers errgroup.Group
+	claimCheckers *errgroup.Group
+	// initialClaimCount is the registry's claim count at the start.
+	initialClaimCount uint64
 
 	violationsMutex sync.Mutex
 	report          *bcrv1.AuditReport
@@ -68,12 +73,17 @@ func Run(ctx context.Context, config Config) (*bcrv1.AuditReport, error) {
 		replay:   newReplay(),
 		next:     &bcrv1.Cursor{RegistryEpoch: summary.GetRegistryEpoch()},
 		report:   &bcrv1.AuditReport{CommitIndex: summary.GetCommitIndex()},
+
+		initialClaimCount: summary.GetClaimCount(),
 	}
-	a.claimCheckers.SetLimit(claimCheckerCount)
 	if a.source, _, err = ledger.SourceFromProto(summary.GetSource()); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(a.runChecks(ctx), a.claimCheckers.Wait(), ctx.Err()); err != nil {
+	claimCheckers, checkCtx := errgroup.WithContext(ctx)
+	claimCheckers.SetLimit(claimCheckerCount)
+	a.claimCheckers = claimCheckers
+	checkErr := a.runChecks(checkCtx)
+	if err := cmp.Or(claimCheckers.Wait(), checkErr, ctx.Err()); err != nil {
 		return nil, err
 	}
 	a.report.ClaimCount, a.report.TotalSupply = uint64(len(a.replay.claims)), a.replay.genesisSupply
@@ -108,6 +118,7 @@ func (a *auditor) observeBalances(ctx context.Context) ([]observation, error) {
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(balanceReaderCount)
 	for i, account := range slices.Sorted(maps.Keys(a.replay.balances)) {
+		a.config.ReportProgress.Report("balances", uint64(i), a.report.GetAccountCount())
 		readers.Go(func() error {
 			reported, err := a.registry.GetBalance(ctx, &bcrv1.GetBalanceRequest{Account: account})
 			observations[i] = observation{reported.GetCommitIndex(), func() error { return a.replay.checkBalance(account, reported) }}
@@ -134,8 +145,9 @@ func (a *auditor) replayFeed(ctx context.Context, throughIndex uint64, observati
 		for _, decision := range page.GetDecisions() {
 			checkObservationsBefore(decision.GetCursor().GetCommitIndex())
 			a.checkDecision(ctx, decision)
+			a.config.ReportProgress.Report("claims", uint64(len(a.replay.claims)), a.initialClaimCount)
 		}
-		return nil
+		return ctx.Err()
 	})
 	if err != nil {
 		return fmt.Errorf("read decision feed: %w", err)
@@ -154,20 +166,13 @@ func (a *auditor) checkDecision(ctx context.Context, decision *bcrv1.Decision) {
 	if decision.GetSettlement() != nil {
 		a.report.SettlementCount++
 	}
-	var check func(context.Context, *bcrv1.Decision) error
 	switch {
 	case decision.GetSeal().GetClaim().GetMemberCount() > 0:
 		a.report.BodyCount++
-		check = a.checkBody
+		a.startClaimCheck(ctx, decision, decision.GetSeal().GetClaimId(), a.checkBody)
 	case decision.GetSettlement().GetStatus() == bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED:
-		check = a.checkRefutation
-	default:
-		return
+		a.startClaimCheck(ctx, decision, decision.GetSettlement().GetClaimId(), a.checkRefutation)
 	}
-	a.claimCheckers.Go(func() error {
-		a.addViolation(commitIndex, check(ctx, decision))
-		return nil
-	})
 }
 
 // addViolation records violation unless it is nil.

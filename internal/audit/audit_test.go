@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/ethereum/go-ethereum/common"
@@ -17,6 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/audit"
+	"github.com/wuyan-lending/bcr/internal/bodystore"
 	"github.com/wuyan-lending/bcr/internal/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/registrytest"
@@ -25,7 +27,7 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// The indexes of the decisions that auditMock commits.
+// The indexes of the decisions that startMock commits.
 const (
 	firstSealIndex    = 1
 	refutationIndex   = 3
@@ -85,15 +87,10 @@ func (m *mockCluster) GetClaim(_ context.Context, request *bcrv1.GetClaimRequest
 	return applyTamper(m, &bcrv1.GetClaimResponse{Claim: sealed, Positions: positions}, err)
 }
 
-func (m *mockCluster) ListMembers(_ context.Context, request *bcrv1.ListMembersRequest) (*bcrv1.ListMembersResponse, error) {
+func (m *mockCluster) GetBody(_ context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
 	sequence, _ := m.view.FindClaim(common.HexToHash(request.GetClaimId()))
-	body, _ := m.view.GetBody(sequence)
-	events, err := claim.Members(body.Inline).Decode()
-	response := &bcrv1.ListMembersResponse{}
-	for i := range events {
-		response.Members = append(response.Members, events[i].ToProto())
-	}
-	return applyTamper(m, response, err)
+	body, err := m.view.GetBody(sequence)
+	return applyTamper(m, &bcrv1.GetBodyResponse{Body: bodystore.Compress(body.Inline)}, err)
 }
 
 func (m *mockCluster) StreamDecisions(_ context.Context, request *bcrv1.StreamDecisionsRequest, stream *connect.ServerStream[bcrv1.StreamDecisionsResponse]) error {
@@ -107,7 +104,7 @@ func (m *mockCluster) StreamDecisions(_ context.Context, request *bcrv1.StreamDe
 	return stream.Send(page)
 }
 
-func auditMock(t *testing.T, tamper func(proto.Message) error) *bcrv1.AuditReport {
+func startMock(t *testing.T, tamper func(proto.Message) error) audit.Config {
 	state := registrytest.New(t)
 	transferFunds := func() uint64 {
 		transfer := &claim.Transfer{Authorization: state.NewAuthorization(), Recipient: registrytest.Watcher, Amount: 5}
@@ -131,8 +128,12 @@ func auditMock(t *testing.T, tamper func(proto.Message) error) *bcrv1.AuditRepor
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	cluster.url = "http://" + server.Listener.Addr().String()
 	server.Start()
-	defer server.Close()
-	report, err := audit.Run(t.Context(), audit.Config{Client: client.Config{ReplicaURLs: []string{server.URL}}, OperatorToken: "token"})
+	t.Cleanup(server.Close)
+	return audit.Config{Client: client.Config{ReplicaURLs: []string{server.URL}}, OperatorToken: "token"}
+}
+
+func auditMock(t *testing.T, tamper func(proto.Message) error) *bcrv1.AuditReport {
+	report, err := audit.Run(t.Context(), startMock(t, tamper))
 	require.NoError(t, err)
 	return report
 }
@@ -160,12 +161,38 @@ func TestCorrectRegistryPasses(t *testing.T) {
 	require.Len(t, report.GetStateHashes(), 2)
 }
 
+func TestProgressReachesTheClaimCount(t *testing.T) {
+	config := startMock(t, func(proto.Message) error { return nil })
+	lastReports := map[string][2]uint64{}
+	config.ReportProgress = func(phase string, done, total uint64) { lastReports[phase] = [2]uint64{done, total} }
+	_, err := audit.Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Equal(t, [2]uint64{2, 2}, lastReports["claims"])
+}
+
+func TestOutageIsAnErrorAndNotAViolation(t *testing.T) {
+	config := startMock(t, func(message proto.Message) error {
+		if _, ok := message.(*bcrv1.GetClaimResponse); ok {
+			return apierror.New(apierror.Unavailable, "the replica is shutting down")
+		}
+		return nil
+	})
+	config.Client.RetryTimeout = time.Millisecond
+	_, err := audit.Run(t.Context(), config)
+	require.ErrorContains(t, err, "read claim")
+}
+
 func TestEachDefectIsReported(t *testing.T) {
 	var once sync.Once
 	for expected, tamper := range map[string]func(proto.Message) error{
-		"but the feed gives":    editResponse(func(r *bcrv1.GetBalanceResponse) { r.Available++ }),
-		"supply is":             editResponse(func(r *bcrv1.GetSupplyResponse) { r.Burned-- }),
-		"its members_root":      editResponse(func(r *bcrv1.ListMembersResponse) { r.Members = r.Members[1:] }),
+		"but the feed gives": editResponse(func(r *bcrv1.GetBalanceResponse) { r.Available++ }),
+		"supply is":          editResponse(func(r *bcrv1.GetSupplyResponse) { r.Burned-- }),
+		"its members_root": editResponse(func(r *bcrv1.GetBodyResponse) {
+			members, _ := bodystore.Decompress(r.GetBody())
+			members, _ = new(ledger.Event).Decode(members)
+			r.Body = bodystore.Compress(members)
+		}),
+		"is unreadable":         editResponse(func(r *bcrv1.GetBodyResponse) { r.Body = r.Body[:len(r.Body)-1] }),
 		"positions of claim":    editResponse(func(r *bcrv1.GetClaimResponse) { r.Positions = nil }),
 		"have different states": editResponse(func(r *bcrv1.GetStateHashResponse) { once.Do(func() { r.StateHash = "0x01" }) }),
 		"it is not open": editResponse(func(r *bcrv1.StreamDecisionsResponse) {

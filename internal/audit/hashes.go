@@ -22,8 +22,10 @@ func (a *auditor) compareStateHashes(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("list replicas: %w", err)
 	}
+	replicas := slices.Concat(status.GetVoters(), status.GetLearners())
+	a.config.ReportProgress.Report("state_hashes", 0, uint64(len(replicas)))
 	var requests sync.WaitGroup
-	for _, replica := range slices.Concat(status.GetVoters(), status.GetLearners()) {
+	for _, replica := range replicas {
 		result := &bcrv1.ReplicaStateHash{ReplicaId: replica.GetId()}
 		a.report.StateHashes = append(a.report.StateHashes, result)
 		requests.Go(func() {

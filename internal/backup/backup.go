@@ -5,10 +5,11 @@
 //	header   "bcrbackup" and the format version (uint32)
 //	section  the registry's genesis file
 //	state    a registry snapshot
-//	sections the packed members of each claim with an external body, in seal order
+//	sections each external body as it is stored, in seal order
 //
 // A section is its size (uint32) and its bytes. The state says which bodies must follow and what their roots are,
 // so a restore detects a missing or altered one. A backup file is the stream, compressed with Zstandard.
+// In format version 1, the section of a body holds its packed members.
 package backup
 
 import (
@@ -23,15 +24,20 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-const formatVersion = 1
+const (
+	streamMagic   = "bcrbackup"
+	formatVersion = 2
+	// packedFormatVersion is the oldest version that Restore reads.
+	packedFormatVersion = 1
+)
 
-var streamHeader = binary.BigEndian.AppendUint32([]byte("bcrbackup"), formatVersion)
+var streamHeader = binary.BigEndian.AppendUint32([]byte(streamMagic), formatVersion)
 
-// GetMembersFunc returns the packed members of a sealed claim with an external body.
-type GetMembersFunc func(context.Context, bodysync.Reference) ([]byte, error)
+// GetBodyFunc returns the compressed members of a sealed claim with an external body.
+type GetBodyFunc func(context.Context, bodysync.Reference) ([]byte, error)
 
 // Write writes the backup stream of the registry at view.
-func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, view *registry.View, getMembers GetMembersFunc) error {
+func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, view *registry.View, getBody GetBodyFunc) error {
 	encodedGenesis, err := document.Encode()
 	if err != nil {
 		return err
@@ -46,11 +52,11 @@ func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, vie
 		return err
 	}
 	return visitExternalBodies(view, func(body registry.Body) error {
-		members, err := getMembers(ctx, bodysync.Reference{ClaimID: body.ClaimID, MembersRoot: body.MembersRoot})
+		compressed, err := getBody(ctx, bodysync.Reference{ClaimID: body.ClaimID, MembersRoot: body.MembersRoot})
 		if err != nil {
 			return err
 		}
-		return writeSection(writer, members)
+		return writeSection(writer, compressed)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/bodystore"
+	"github.com/wuyan-lending/bcr/internal/progress"
 	"github.com/wuyan-lending/bcr/internal/provision"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -38,6 +39,8 @@ type RestoreConfig struct {
 	Epoch uint64
 	// FirstReplicaOnly leaves it to the operator to copy the first replica's data directory to the others.
 	FirstReplicaOnly bool
+	// ReportProgress is optional.
+	ReportProgress progress.Func
 }
 
 // Restore makes the cluster in config.Layout the successor of the registry in the backup. The cluster keeps its
@@ -63,6 +66,9 @@ func Restore(ctx context.Context, config RestoreConfig) (report *bcrv1.BackupRep
 	for i, directory := range directories {
 		group.Go(func() error {
 			job := restoration{cluster: cluster, epoch: config.Epoch, fs: vfs.Default, directory: directory}
+			if i == 0 {
+				job.reportProgress = config.ReportProgress
+			}
 			err := job.restoreFile(ctx, config.Path)
 			if i == 0 {
 				restored, report = job.document, job.report
@@ -85,10 +91,13 @@ func Restore(ctx context.Context, config RestoreConfig) (report *bcrv1.BackupRep
 
 // restoration fills the data directory of one replica.
 type restoration struct {
-	cluster   *genesis.Genesis
-	epoch     uint64
-	fs        vfs.FS
-	directory string
+	cluster        *genesis.Genesis
+	epoch          uint64
+	fs             vfs.FS
+	directory      string
+	reportProgress progress.Func
+	// version is the format version of the stream.
+	version uint32
 
 	// The results: the genesis of the restored registry, and a summary of its state.
 	document *genesis.Genesis
@@ -102,7 +111,11 @@ func (r *restoration) restoreFile(ctx context.Context, path string) error {
 	}
 	defer file.Close()
 	defer context.AfterFunc(ctx, func() { file.Close() })()
-	stream, err := zstd.NewReader(file)
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	stream, err := zstd.NewReader(r.reportProgress.WrapReader(file, uint64(info.Size())))
 	if err != nil {
 		return err
 	}
@@ -114,6 +127,9 @@ func (r *restoration) restoreFile(ctx context.Context, path string) error {
 }
 
 func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err error) {
+	if err := r.readHeader(stream); err != nil {
+		return err
+	}
 	if err := r.readGenesis(stream); err != nil {
 		return err
 	}
@@ -144,11 +160,18 @@ func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err 
 	return nil
 }
 
-func (r *restoration) readGenesis(stream io.Reader) error {
+func (r *restoration) readHeader(stream io.Reader) error {
 	header := make([]byte, len(streamHeader))
-	if _, err := io.ReadFull(stream, header); err != nil || !bytes.Equal(header, streamHeader) {
-		return errors.Join(fmt.Errorf("file is not a backup with format version %d", formatVersion), err)
+	if _, err := io.ReadFull(stream, header); err != nil || !bytes.HasPrefix(header, []byte(streamMagic)) {
+		return errors.Join(errors.New("file is not a backup"), err)
 	}
+	if r.version = binary.BigEndian.Uint32(header[len(streamMagic):]); r.version < packedFormatVersion || r.version > formatVersion {
+		return fmt.Errorf("backup has format version %d, expected %d to %d", r.version, packedFormatVersion, formatVersion)
+	}
+	return nil
+}
+
+func (r *restoration) readGenesis(stream io.Reader) error {
 	encoded, err := readSection(stream, maxGenesisBytes)
 	if err == nil {
 		r.document, err = genesis.Parse(encoded)
@@ -171,19 +194,27 @@ func (r *restoration) restoreBodies(ctx context.Context, stream io.Reader, view 
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(bodyWriterCount)
 	err = visitExternalBodies(view, func(body registry.Body) error {
-		members, err := readSection(stream, claim.MaxMembersSize)
+		compressed, err := r.readBody(stream)
 		if err != nil {
 			return err
 		}
 		writers.Go(func() error {
-			if root, err := claim.Members(members).ComputeRoot(); err != nil || root != body.MembersRoot {
-				return fmt.Errorf("body of claim %s does not match its members_root", body.ClaimID)
+			if err := bodystore.Verify(compressed, body.MembersRoot); err != nil {
+				return fmt.Errorf("body of claim %s does not match its members_root: %w", body.ClaimID, err)
 			}
-			return store.Put(ctx, body.ClaimID, bodystore.Compress(members), view.CommitIndex())
+			return store.Put(ctx, body.ClaimID, compressed, view.CommitIndex())
 		})
 		return ctx.Err()
 	})
 	return errors.Join(writers.Wait(), err, store.Close())
+}
+
+func (r *restoration) readBody(stream io.Reader) ([]byte, error) {
+	if r.version == packedFormatVersion {
+		members, err := readSection(stream, claim.MaxMembersSize)
+		return bodystore.Compress(members), err
+	}
+	return readSection(stream, bodystore.MaxBodyBytes)
 }
 
 func readSection(stream io.Reader, maxSize uint32) ([]byte, error) {

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/bodystore"
 	"github.com/wuyan-lending/bcr/internal/bodysync"
 	"github.com/wuyan-lending/bcr/internal/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/provision"
@@ -43,7 +45,7 @@ func buildStream(t testing.TB) ([]byte, provision.Layout) {
 	state.MustApply(registry.EncodeSeal(seal))
 	var stream bytes.Buffer
 	require.NoError(t, Write(t.Context(), &stream, document, state.View(), func(context.Context, bodysync.Reference) ([]byte, error) {
-		return seal.Members.Members, nil
+		return bodystore.Compress(seal.Members.Members), nil
 	}))
 	return stream.Bytes(), layout
 }
@@ -81,6 +83,38 @@ func TestFailedRestoreLeavesTheClusterDirectoryUsable(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, report.GetOpenClaimCount())
 	require.NoDirExists(t, getStatePath(layout, 2))
+}
+
+func TestRestoreRejectsUnknownFormatVersion(t *testing.T) {
+	stream, _ := buildStream(t)
+	stream[len(streamHeader)-1]++
+	layout, _ := initializeCluster(t)
+	_, err := Restore(t.Context(), RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2})
+	require.ErrorContains(t, err, "backup has format version")
+}
+
+// Each fixture is the compressed result of buildStream in its format version. Never change an existing one.
+func TestRestoreReadsEachFormatVersion(t *testing.T) {
+	for version := packedFormatVersion; version <= formatVersion; version++ {
+		layout, _ := initializeCluster(t)
+		report, err := Restore(t.Context(), RestoreConfig{Path: fmt.Sprintf("testdata/format-%d.backup", version), Layout: layout, Epoch: 2})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, report.GetOpenClaimCount())
+	}
+}
+
+func TestRestoreProgressReachesTheFileSize(t *testing.T) {
+	stream, _ := buildStream(t)
+	layout, _ := initializeCluster(t)
+	var readBytes, totalBytes uint64
+	config := RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2}
+	config.ReportProgress = func(_ string, done, total uint64) { readBytes, totalBytes = done, total }
+	_, err := Restore(t.Context(), config)
+	require.NoError(t, err)
+	info, err := os.Stat(config.Path)
+	require.NoError(t, err)
+	require.EqualValues(t, info.Size(), totalBytes)
+	require.Equal(t, totalBytes, readBytes)
 }
 
 func TestRestoreDoesNotOverwriteData(t *testing.T) {

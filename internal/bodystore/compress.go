@@ -13,17 +13,7 @@ import (
 )
 
 // A body encodes packed members field by field, which needs no search for matches. journal/body-compression.md
-// compares it with general compressors.
-//
-//	body:  bodyFormat | varint size of the packed members | events | trailing bytes too few for an event
-//	event: varint height minus the previous height | varint tx_index | varint log_index | fields
-//
-// The first field of an event is its contract, topic count and data length. The others are its 32-byte words, of
-// which the last may be shorter. A field starts with a tag byte:
-//
-//	0 to 32:            that many bytes follow, and the field is those bytes, left-padded with zeros
-//	repeatTag:          the field equals the bytes at the same offset from the start of the previous event
-//	copyTag and above:  with the next two bytes, the 23-bit offset of an earlier copy in the packed members
+// compares it with general compressors, and docs/formats.md specifies it.
 const (
 	bodyFormat = 2
 	repeatTag  = common.HashLength + 1

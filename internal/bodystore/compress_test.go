@@ -79,11 +79,7 @@ func TestDecompressReadsZstdBodies(t *testing.T) {
 func TestDecompressReadsEncoding2Fixture(t *testing.T) {
 	body, err := os.ReadFile("testdata/encoding-2.body")
 	require.NoError(t, err)
-	members, err := Decompress(body)
-	require.NoError(t, err)
-	root, err := claim.Members(members).ComputeRoot()
-	require.NoError(t, err)
-	require.Equal(t, "0xc299578449b5dec8986f9f7d2b6cea33118147bb9c30a7914103e116052bb52d", root.Hex())
+	require.NoError(t, Verify(body, common.HexToHash("0xc299578449b5dec8986f9f7d2b6cea33118147bb9c30a7914103e116052bb52d")))
 }
 
 func TestDecompressRejectsOversizedContent(t *testing.T) {

@@ -35,6 +35,19 @@ func Decompress(body []byte) (members []byte, err error) {
 	return members, nil
 }
 
+// Verify returns an error unless body holds members with expectedRoot.
+func Verify(body []byte, expectedRoot common.Hash) error {
+	members, err := Decompress(body)
+	if err != nil {
+		return err
+	}
+	root, err := claim.Members(members).ComputeRoot()
+	if err == nil && root != expectedRoot {
+		return fmt.Errorf("the members have root %s, expected %s", root, expectedRoot)
+	}
+	return err
+}
+
 // decompressor is the inverse of compressor.
 type decompressor struct {
 	unread, members []byte

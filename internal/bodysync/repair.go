@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/bodystore"
 	"github.com/wuyan-lending/bcr/internal/transport"
 )
@@ -33,14 +32,14 @@ var (
 	errNoCopy = fmt.Errorf("%w, and all are reachable", errNoReachableCopy)
 )
 
-// GetMembers returns the packed members of a sealed claim. If the local body is missing or corrupt, it fetches
+// GetBody returns the compressed members of a sealed claim. If the local body is missing or corrupt, it fetches
 // and stores a peer's. It fails with apierror.Unavailable if no peer supplies one.
-func (s *Syncer) GetMembers(ctx context.Context, reference Reference) ([]byte, error) {
+func (s *Syncer) GetBody(ctx context.Context, reference Reference) ([]byte, error) {
 	body, err := s.getOrRepairBody(ctx, reference)
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, "%v", err)
 	}
-	return bodystore.Decompress(body)
+	return body, nil
 }
 
 func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]byte, error) {
@@ -99,12 +98,8 @@ func (s *Syncer) fetchFromPeer(ctx context.Context, peerID uint64, reference Ref
 	if err != nil {
 		return nil, err
 	}
-	members, err := bodystore.Decompress(body)
-	if err != nil {
-		return nil, err
-	}
-	if root, err := claim.Members(members).ComputeRoot(); err != nil || root != reference.MembersRoot {
-		return nil, fmt.Errorf("the body from replica %d does not match members root %s", peerID, reference.MembersRoot)
+	if err := bodystore.Verify(body, reference.MembersRoot); err != nil {
+		return nil, fmt.Errorf("the body from replica %d does not match members root: %w", peerID, err)
 	}
 	return body, nil
 }

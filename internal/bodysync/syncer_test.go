@@ -167,20 +167,20 @@ func TestReplicateNeedsResponsiveMajority(t *testing.T) {
 	require.ErrorContains(t, err, "unresponsive")
 }
 
-func TestGetMembersReadsThroughWithFullDisk(t *testing.T) {
+func TestGetBodyReadsThroughWithFullDisk(t *testing.T) {
 	cluster := newCluster(t)
 	reference, expected := cluster.sealClaim(3)
 	cluster.replicas[1].isDiskFull.Store(true)
-	members, err := cluster.replicas[1].GetMembers(t.Context(), reference)
+	body, err := cluster.replicas[1].GetBody(t.Context(), reference)
 	require.NoError(t, err)
-	require.Equal(t, expected, members)
+	require.Equal(t, bodystore.Compress(expected), body)
 }
 
-func TestGetMembersRejectsPeerBodyWithAnotherRoot(t *testing.T) {
+func TestGetBodyRejectsPeerBodyWithAnotherRoot(t *testing.T) {
 	cluster := newCluster(t)
 	reference, _ := cluster.sealClaim(2, 3)
 	reference.MembersRoot[0]++
-	_, err := cluster.replicas[1].GetMembers(t.Context(), reference)
+	_, err := cluster.replicas[1].GetBody(t.Context(), reference)
 	require.ErrorContains(t, err, "does not match members root")
 	require.False(t, cluster.replicas[1].hasBody(reference))
 }

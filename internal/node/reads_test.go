@@ -10,9 +10,26 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/bodystore"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
+
+func TestGetBodyReturnsTheCompressedMembers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for _, subject := range []history{emptyHistory, inlineHistory, externalHistory} {
+		draft := cluster.draftClaim(subject)
+		response, err := cluster.newClientFrom(1).GetBody(t.Context(), &bcrv1.GetBodyRequest{ClaimId: cluster.sealClaim(draft).GetClaimId()})
+		require.NoError(t, err)
+		require.NotZero(t, response.GetCommitIndex())
+		if subject.eventCount == 0 {
+			require.Empty(t, response.GetBody())
+		} else {
+			require.NoError(t, bodystore.Verify(response.GetBody(), draft.MembersRoot))
+		}
+	}
+}
 
 func TestMembersAndAbsenceProofsAreServedByEveryReplica(t *testing.T) {
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/internal/backup"
+	"github.com/wuyan-lending/bcr/internal/bodysync"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -17,9 +18,17 @@ const backupChunkBytes = 256 << 10
 // StreamBackup implements AdminService. It holds one view throughout, which delays no write but keeps the
 // replica from reclaiming the disk space of values that are overwritten meanwhile.
 func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest, stream *connect.ServerStream[bcrv1.StreamBackupResponse]) error {
-	writer := bufio.NewWriterSize(backupWriter{server: s, stream: stream}, backupChunkBytes)
+	sender := &backupWriter{server: s, stream: stream}
+	writer := bufio.NewWriterSize(sender, backupChunkBytes)
 	report, err := readConsistent(ctx, s, nil, func(view *registry.View) (*bcrv1.BackupReport, error) {
-		return backup.BuildReport(view), backup.Write(ctx, writer, s.config.Genesis, view, s.config.Bodies.GetMembers)
+		sender.totalClaimCount = view.ClaimCount()
+		getBody := func(ctx context.Context, reference bodysync.Reference) (body []byte, err error) {
+			if sender.sentClaimCount, err = view.FindClaim(reference.ClaimID); err != nil {
+				return nil, err
+			}
+			return s.config.Bodies.GetBody(ctx, reference)
+		}
+		return backup.BuildReport(view), backup.Write(ctx, writer, s.config.Genesis, view, getBody)
 	})
 	if err == nil {
 		err = writer.Flush()
@@ -34,14 +43,17 @@ func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest,
 type backupWriter struct {
 	server *Server
 	stream *connect.ServerStream[bcrv1.StreamBackupResponse]
+
+	sentClaimCount, totalClaimCount uint64
 }
 
-func (w backupWriter) Write(data []byte) (int, error) {
+func (w *backupWriter) Write(data []byte) (int, error) {
 	for offset := 0; offset < len(data); offset += backupChunkBytes {
 		if w.server.isDraining() {
 			return offset, errDraining
 		}
-		if err := w.stream.Send(&bcrv1.StreamBackupResponse{Chunk: data[offset:min(offset+backupChunkBytes, len(data))]}); err != nil {
+		chunk := data[offset:min(offset+backupChunkBytes, len(data))]
+		if err := w.stream.Send(&bcrv1.StreamBackupResponse{Chunk: chunk, SentClaimCount: w.sentClaimCount, TotalClaimCount: w.totalClaimCount}); err != nil {
 			return offset, err
 		}
 	}

@@ -124,6 +124,7 @@ func (c *Classes) getClass(procedure string) *class {
 		return c.reads
 	case bcrv1connect.RegistryServiceListClaimsProcedure,
 		bcrv1connect.RegistryServiceListMembersProcedure,
+		bcrv1connect.RegistryServiceGetBodyProcedure,
 		bcrv1connect.RegistryServiceGetAbsenceProofProcedure,
 		bcrv1connect.RegistryServiceBatchGetVerdictsProcedure:
 		return c.bulkReads

@@ -39,6 +39,19 @@ func (s *Server) ListMembers(ctx context.Context, request *bcrv1.ListMembersRequ
 	})
 }
 
+// GetBody implements RegistryService.
+func (s *Server) GetBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
+	located, err := s.locateBody(ctx, request.GetConsistency(), request.GetClaimId(), bodystore.MaxBodyBytes/claim.MaxMembers)
+	if err != nil {
+		return nil, err
+	}
+	body, err := s.loadCompressedMembers(ctx, located.Body)
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.GetBodyResponse{CommitIndex: located.commitIndex, Body: body}, nil
+}
+
 // GetAbsenceProof implements RegistryService.
 func (s *Server) GetAbsenceProof(ctx context.Context, request *bcrv1.GetAbsenceProofRequest) (*bcrv1.GetAbsenceProofResponse, error) {
 	if request.GetPosition() == nil {
@@ -57,36 +70,54 @@ func (s *Server) GetAbsenceProof(ctx context.Context, request *bcrv1.GetAbsenceP
 	return &bcrv1.GetAbsenceProofResponse{CommitIndex: body.commitIndex, MembersRoot: body.MembersRoot.Hex(), Proof: proof.ToProto()}, nil
 }
 
-// loadedBody is a sealed claim's members, and the commit index at which the claim was read.
-type loadedBody struct {
+// locatedBody is a sealed claim's body, and the commit index at which the claim was read.
+type locatedBody struct {
 	registry.Body
-	members     claim.Members
 	commitIndex uint64
 }
 
-func (s *Server) loadBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string) (loaded loadedBody, err error) {
-	loaded.Body, err = readConsistent(ctx, s, consistency, func(view *registry.View) (registry.Body, error) {
-		loaded.commitIndex = view.CommitIndex()
+// locateBody finds a claim's body, and reserves memory for a response with bytesPerMember for each member.
+func (s *Server) locateBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string, bytesPerMember int) (located locatedBody, err error) {
+	located.Body, err = readConsistent(ctx, s, consistency, func(view *registry.View) (registry.Body, error) {
+		located.commitIndex = view.CommitIndex()
 		sequence, err := findClaim(view, claimIDText)
 		if err != nil {
 			return registry.Body{}, err
 		}
 		return view.GetBody(sequence)
 	})
-	if err != nil || loaded.MemberCount == 0 {
-		return loaded, err
+	if err != nil || located.MemberCount == 0 {
+		return located, err
 	}
-	if err := reserveResponse(ctx, int(loaded.MemberCount)*hex.EncodedLen(ledger.MaxPackedEventSize)); err != nil {
-		return loaded, err
+	return located, reserveResponse(ctx, int(located.MemberCount)*bytesPerMember)
+}
+
+// loadedBody is a body with its decompressed members.
+type loadedBody struct {
+	locatedBody
+	members claim.Members
+}
+
+func (s *Server) loadBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string) (loaded loadedBody, err error) {
+	loaded.locatedBody, err = s.locateBody(ctx, consistency, claimIDText, hex.EncodedLen(ledger.MaxPackedEventSize))
+	if err == nil && loaded.MemberCount > 0 {
+		loaded.members, err = s.loadMembers(ctx, loaded.Body)
 	}
-	loaded.members, err = s.loadMembers(ctx, loaded.Body)
 	return loaded, err
 }
 
 // loadMembers returns the members of a body that has at least one.
 func (s *Server) loadMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
-	if body.External {
-		return s.config.Bodies.GetMembers(ctx, bodysync.Reference{ClaimID: body.ClaimID, MembersRoot: body.MembersRoot})
+	compressed, err := s.loadCompressedMembers(ctx, body)
+	if err != nil {
+		return nil, err
 	}
-	return bodystore.Decompress(body.Inline)
+	return bodystore.Decompress(compressed)
+}
+
+func (s *Server) loadCompressedMembers(ctx context.Context, body registry.Body) ([]byte, error) {
+	if body.External {
+		return s.config.Bodies.GetBody(ctx, bodysync.Reference{ClaimID: body.ClaimID, MembersRoot: body.MembersRoot})
+	}
+	return body.Inline, nil
 }

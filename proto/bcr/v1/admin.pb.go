@@ -863,9 +863,12 @@ type StreamBackupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chunk []byte                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// Set in the last message, which has no chunk.
-	Report        *BackupReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Report *BackupReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// The approximate progress, set with each chunk.
+	SentClaimCount  uint64 `protobuf:"varint,3,opt,name=sent_claim_count,json=sentClaimCount,proto3" json:"sent_claim_count,omitempty"`
+	TotalClaimCount uint64 `protobuf:"varint,4,opt,name=total_claim_count,json=totalClaimCount,proto3" json:"total_claim_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamBackupResponse) Reset() {
@@ -910,6 +913,20 @@ func (x *StreamBackupResponse) GetReport() *BackupReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *StreamBackupResponse) GetSentClaimCount() uint64 {
+	if x != nil {
+		return x.SentClaimCount
+	}
+	return 0
+}
+
+func (x *StreamBackupResponse) GetTotalClaimCount() uint64 {
+	if x != nil {
+		return x.TotalClaimCount
+	}
+	return 0
 }
 
 // BackupReport summarizes the state that was saved or restored.
@@ -1035,10 +1052,12 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\x02 \x01(\tR\tstateHash\"\x15\n" +
-	"\x13StreamBackupRequest\"Z\n" +
+	"\x13StreamBackupRequest\"\xb0\x01\n" +
 	"\x14StreamBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12,\n" +
-	"\x06report\x18\x02 \x01(\v2\x14.bcr.v1.BackupReportR\x06report\"\xc4\x01\n" +
+	"\x06report\x18\x02 \x01(\v2\x14.bcr.v1.BackupReportR\x06report\x12(\n" +
+	"\x10sent_claim_count\x18\x03 \x01(\x04R\x0esentClaimCount\x12*\n" +
+	"\x11total_claim_count\x18\x04 \x01(\x04R\x0ftotalClaimCount\"\xc4\x01\n" +
 	"\fBackupReport\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\tR\n" +
 	"registryId\x12%\n" +

@@ -1758,6 +1758,111 @@ func (x *ListMembersResponse) GetMemberCount() uint32 {
 	return 0
 }
 
+type GetBodyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	ClaimId       string                 `protobuf:"bytes,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBodyRequest) Reset() {
+	*x = GetBodyRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBodyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBodyRequest) ProtoMessage() {}
+
+func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBodyRequest.ProtoReflect.Descriptor instead.
+func (*GetBodyRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GetBodyRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *GetBodyRequest) GetClaimId() string {
+	if x != nil {
+		return x.ClaimId
+	}
+	return ""
+}
+
+type GetBodyResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The compressed members, as docs/formats.md specifies. Empty for a claim without members.
+	Body          []byte `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBodyResponse) Reset() {
+	*x = GetBodyResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBodyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBodyResponse) ProtoMessage() {}
+
+func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBodyResponse.ProtoReflect.Descriptor instead.
+func (*GetBodyResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *GetBodyResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *GetBodyResponse) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
 type GetAbsenceProofRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
@@ -1769,7 +1874,7 @@ type GetAbsenceProofRequest struct {
 
 func (x *GetAbsenceProofRequest) Reset() {
 	*x = GetAbsenceProofRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1886,7 @@ func (x *GetAbsenceProofRequest) String() string {
 func (*GetAbsenceProofRequest) ProtoMessage() {}
 
 func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1899,7 @@ func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofRequest.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetAbsenceProofRequest) GetConsistency() *Consistency {
@@ -1830,7 +1935,7 @@ type MemberProof struct {
 
 func (x *MemberProof) Reset() {
 	*x = MemberProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1947,7 @@ func (x *MemberProof) String() string {
 func (*MemberProof) ProtoMessage() {}
 
 func (x *MemberProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1960,7 @@ func (x *MemberProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProof.ProtoReflect.Descriptor instead.
 func (*MemberProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MemberProof) GetIndex() uint32 {
@@ -1891,7 +1996,7 @@ type AbsenceProof struct {
 
 func (x *AbsenceProof) Reset() {
 	*x = AbsenceProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2008,7 @@ func (x *AbsenceProof) String() string {
 func (*AbsenceProof) ProtoMessage() {}
 
 func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2021,7 @@ func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceProof.ProtoReflect.Descriptor instead.
 func (*AbsenceProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AbsenceProof) GetMemberCount() uint32 {
@@ -1951,7 +2056,7 @@ type GetAbsenceProofResponse struct {
 
 func (x *GetAbsenceProofResponse) Reset() {
 	*x = GetAbsenceProofResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2068,7 @@ func (x *GetAbsenceProofResponse) String() string {
 func (*GetAbsenceProofResponse) ProtoMessage() {}
 
 func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2081,7 @@ func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofResponse.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetAbsenceProofResponse) GetCommitIndex() uint64 {
@@ -2010,7 +2115,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2127,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2140,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetBalanceRequest) GetConsistency() *Consistency {
@@ -2064,7 +2169,7 @@ type GetBalanceResponse struct {
 
 func (x *GetBalanceResponse) Reset() {
 	*x = GetBalanceResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2181,7 @@ func (x *GetBalanceResponse) String() string {
 func (*GetBalanceResponse) ProtoMessage() {}
 
 func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2194,7 @@ func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetBalanceResponse) GetCommitIndex() uint64 {
@@ -2122,7 +2227,7 @@ type GetSupplyRequest struct {
 
 func (x *GetSupplyRequest) Reset() {
 	*x = GetSupplyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2239,7 @@ func (x *GetSupplyRequest) String() string {
 func (*GetSupplyRequest) ProtoMessage() {}
 
 func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2252,7 @@ func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyRequest.ProtoReflect.Descriptor instead.
 func (*GetSupplyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetSupplyRequest) GetConsistency() *Consistency {
@@ -2171,7 +2276,7 @@ type GetSupplyResponse struct {
 
 func (x *GetSupplyResponse) Reset() {
 	*x = GetSupplyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2288,7 @@ func (x *GetSupplyResponse) String() string {
 func (*GetSupplyResponse) ProtoMessage() {}
 
 func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2301,7 @@ func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyResponse.ProtoReflect.Descriptor instead.
 func (*GetSupplyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetSupplyResponse) GetCommitIndex() uint64 {
@@ -2247,7 +2352,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2364,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2377,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetVerdictRequest) GetConsistency() *Consistency {
@@ -2313,7 +2418,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2430,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2443,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetVerdictResponse) GetCommitIndex() uint64 {
@@ -2367,7 +2472,7 @@ type BatchGetVerdictsRequest struct {
 
 func (x *BatchGetVerdictsRequest) Reset() {
 	*x = BatchGetVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2484,7 @@ func (x *BatchGetVerdictsRequest) String() string {
 func (*BatchGetVerdictsRequest) ProtoMessage() {}
 
 func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2497,7 @@ func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BatchGetVerdictsRequest) GetConsistency() *Consistency {
@@ -2427,7 +2532,7 @@ type BatchGetVerdictsResponse struct {
 
 func (x *BatchGetVerdictsResponse) Reset() {
 	*x = BatchGetVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2544,7 @@ func (x *BatchGetVerdictsResponse) String() string {
 func (*BatchGetVerdictsResponse) ProtoMessage() {}
 
 func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2557,7 @@ func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BatchGetVerdictsResponse) GetCommitIndex() uint64 {
@@ -2480,7 +2585,7 @@ type GetGapsRequest struct {
 
 func (x *GetGapsRequest) Reset() {
 	*x = GetGapsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2597,7 @@ func (x *GetGapsRequest) String() string {
 func (*GetGapsRequest) ProtoMessage() {}
 
 func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2610,7 @@ func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsRequest.ProtoReflect.Descriptor instead.
 func (*GetGapsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetGapsRequest) GetConsistency() *Consistency {
@@ -2540,7 +2645,7 @@ type GetGapsResponse struct {
 
 func (x *GetGapsResponse) Reset() {
 	*x = GetGapsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2657,7 @@ func (x *GetGapsResponse) String() string {
 func (*GetGapsResponse) ProtoMessage() {}
 
 func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2670,7 @@ func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsResponse.ProtoReflect.Descriptor instead.
 func (*GetGapsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetGapsResponse) GetCommitIndex() uint64 {
@@ -2590,7 +2695,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2707,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2720,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 type GetReplicaStatusResponse struct {
@@ -2643,7 +2748,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2760,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2773,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -2769,7 +2874,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2886,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2899,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReplicaReport) GetClientUrl() string {
@@ -2837,7 +2942,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2954,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2967,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
@@ -2891,7 +2996,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +3008,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3021,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -2945,7 +3050,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3062,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3075,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -2999,7 +3104,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3116,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3129,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -3052,7 +3157,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3169,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3182,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -3121,7 +3226,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3238,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3251,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -3334,7 +3439,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x13ListMembersResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\amembers\x18\x02 \x03(\v2\r.bcr.v1.EventR\amembers\x12!\n" +
-	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"\x98\x01\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"b\n" +
+	"\x0eGetBodyRequest\x125\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x19\n" +
+	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\"H\n" +
+	"\x0fGetBodyResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x12\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\"\x98\x01\n" +
 	"\x16GetAbsenceProofRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12,\n" +
@@ -3442,7 +3553,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xbd\r\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xfe\r\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -3457,7 +3568,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\bGetClaim\x12\x17.bcr.v1.GetClaimRequest\x1a\x18.bcr.v1.GetClaimResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"ListClaims\x12\x19.bcr.v1.ListClaimsRequest\x1a\x1a.bcr.v1.ListClaimsResponse\"\x03\x90\x02\x01\x12K\n" +
-	"\vListMembers\x12\x1a.bcr.v1.ListMembersRequest\x1a\x1b.bcr.v1.ListMembersResponse\"\x03\x90\x02\x01\x12W\n" +
+	"\vListMembers\x12\x1a.bcr.v1.ListMembersRequest\x1a\x1b.bcr.v1.ListMembersResponse\"\x03\x90\x02\x01\x12?\n" +
+	"\aGetBody\x12\x16.bcr.v1.GetBodyRequest\x1a\x17.bcr.v1.GetBodyResponse\"\x03\x90\x02\x01\x12W\n" +
 	"\x0fGetAbsenceProof\x12\x1e.bcr.v1.GetAbsenceProofRequest\x1a\x1f.bcr.v1.GetAbsenceProofResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"GetBalance\x12\x19.bcr.v1.GetBalanceRequest\x1a\x1a.bcr.v1.GetBalanceResponse\"\x03\x90\x02\x01\x12E\n" +
@@ -3483,7 +3595,7 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(ReplicaRole)(0),                 // 0: bcr.v1.ReplicaRole
 	(*Consistency)(nil),              // 1: bcr.v1.Consistency
@@ -3514,151 +3626,156 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*ListClaimsResponse)(nil),       // 26: bcr.v1.ListClaimsResponse
 	(*ListMembersRequest)(nil),       // 27: bcr.v1.ListMembersRequest
 	(*ListMembersResponse)(nil),      // 28: bcr.v1.ListMembersResponse
-	(*GetAbsenceProofRequest)(nil),   // 29: bcr.v1.GetAbsenceProofRequest
-	(*MemberProof)(nil),              // 30: bcr.v1.MemberProof
-	(*AbsenceProof)(nil),             // 31: bcr.v1.AbsenceProof
-	(*GetAbsenceProofResponse)(nil),  // 32: bcr.v1.GetAbsenceProofResponse
-	(*GetBalanceRequest)(nil),        // 33: bcr.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),       // 34: bcr.v1.GetBalanceResponse
-	(*GetSupplyRequest)(nil),         // 35: bcr.v1.GetSupplyRequest
-	(*GetSupplyResponse)(nil),        // 36: bcr.v1.GetSupplyResponse
-	(*GetVerdictRequest)(nil),        // 37: bcr.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),       // 38: bcr.v1.GetVerdictResponse
-	(*BatchGetVerdictsRequest)(nil),  // 39: bcr.v1.BatchGetVerdictsRequest
-	(*BatchGetVerdictsResponse)(nil), // 40: bcr.v1.BatchGetVerdictsResponse
-	(*GetGapsRequest)(nil),           // 41: bcr.v1.GetGapsRequest
-	(*GetGapsResponse)(nil),          // 42: bcr.v1.GetGapsResponse
-	(*GetReplicaStatusRequest)(nil),  // 43: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil), // 44: bcr.v1.GetReplicaStatusResponse
-	(*ReplicaReport)(nil),            // 45: bcr.v1.ReplicaReport
-	(*ClusterStatus)(nil),            // 46: bcr.v1.ClusterStatus
-	(*StreamDecisionsRequest)(nil),   // 47: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),  // 48: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),       // 49: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),              // 50: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),      // 51: bcr.v1.StreamSweepResponse
-	(*Claim)(nil),                    // 52: bcr.v1.Claim
-	(*EventProof)(nil),               // 53: bcr.v1.EventProof
-	(*Settlement)(nil),               // 54: bcr.v1.Settlement
-	(*Transfer)(nil),                 // 55: bcr.v1.Transfer
-	(*Watermark)(nil),                // 56: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),         // 57: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                 // 58: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),         // 59: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),               // 60: bcr.v1.Checkpoint
-	(*Limits)(nil),                   // 61: bcr.v1.Limits
-	(*SealedClaim)(nil),              // 62: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                 // 63: bcr.v1.ClaimStatus
-	(*Event)(nil),                    // 64: bcr.v1.Event
-	(*Position)(nil),                 // 65: bcr.v1.Position
-	(*Policy)(nil),                   // 66: bcr.v1.Policy
-	(*Verdict)(nil),                  // 67: bcr.v1.Verdict
-	(*HeightRange)(nil),              // 68: bcr.v1.HeightRange
-	(*Replica)(nil),                  // 69: bcr.v1.Replica
-	(*Cursor)(nil),                   // 70: bcr.v1.Cursor
-	(*Decision)(nil),                 // 71: bcr.v1.Decision
+	(*GetBodyRequest)(nil),           // 29: bcr.v1.GetBodyRequest
+	(*GetBodyResponse)(nil),          // 30: bcr.v1.GetBodyResponse
+	(*GetAbsenceProofRequest)(nil),   // 31: bcr.v1.GetAbsenceProofRequest
+	(*MemberProof)(nil),              // 32: bcr.v1.MemberProof
+	(*AbsenceProof)(nil),             // 33: bcr.v1.AbsenceProof
+	(*GetAbsenceProofResponse)(nil),  // 34: bcr.v1.GetAbsenceProofResponse
+	(*GetBalanceRequest)(nil),        // 35: bcr.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),       // 36: bcr.v1.GetBalanceResponse
+	(*GetSupplyRequest)(nil),         // 37: bcr.v1.GetSupplyRequest
+	(*GetSupplyResponse)(nil),        // 38: bcr.v1.GetSupplyResponse
+	(*GetVerdictRequest)(nil),        // 39: bcr.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),       // 40: bcr.v1.GetVerdictResponse
+	(*BatchGetVerdictsRequest)(nil),  // 41: bcr.v1.BatchGetVerdictsRequest
+	(*BatchGetVerdictsResponse)(nil), // 42: bcr.v1.BatchGetVerdictsResponse
+	(*GetGapsRequest)(nil),           // 43: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),          // 44: bcr.v1.GetGapsResponse
+	(*GetReplicaStatusRequest)(nil),  // 45: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil), // 46: bcr.v1.GetReplicaStatusResponse
+	(*ReplicaReport)(nil),            // 47: bcr.v1.ReplicaReport
+	(*ClusterStatus)(nil),            // 48: bcr.v1.ClusterStatus
+	(*StreamDecisionsRequest)(nil),   // 49: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),  // 50: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),       // 51: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),              // 52: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),      // 53: bcr.v1.StreamSweepResponse
+	(*Claim)(nil),                    // 54: bcr.v1.Claim
+	(*EventProof)(nil),               // 55: bcr.v1.EventProof
+	(*Settlement)(nil),               // 56: bcr.v1.Settlement
+	(*Transfer)(nil),                 // 57: bcr.v1.Transfer
+	(*Watermark)(nil),                // 58: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),         // 59: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                 // 60: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),         // 61: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),               // 62: bcr.v1.Checkpoint
+	(*Limits)(nil),                   // 63: bcr.v1.Limits
+	(*SealedClaim)(nil),              // 64: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                 // 65: bcr.v1.ClaimStatus
+	(*Event)(nil),                    // 66: bcr.v1.Event
+	(*Position)(nil),                 // 67: bcr.v1.Position
+	(*Policy)(nil),                   // 68: bcr.v1.Policy
+	(*Verdict)(nil),                  // 69: bcr.v1.Verdict
+	(*HeightRange)(nil),              // 70: bcr.v1.HeightRange
+	(*Replica)(nil),                  // 71: bcr.v1.Replica
+	(*Cursor)(nil),                   // 72: bcr.v1.Cursor
+	(*Decision)(nil),                 // 73: bcr.v1.Decision
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
-	52, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	53, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	54, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	53, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	55, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	56, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	57, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	57, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	57, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	58, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	54, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	55, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	56, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	55, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	57, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	58, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	59, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	59, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	59, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	60, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	1,  // 10: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	59, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	60, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	61, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	61, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	62, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	63, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	19, // 14: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
 	1,  // 15: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	57, // 16: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	58, // 17: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	59, // 16: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	60, // 17: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
 	1,  // 18: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	62, // 19: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	64, // 19: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
 	1,  // 20: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	63, // 21: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	62, // 22: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	65, // 21: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	64, // 22: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
 	1,  // 23: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	64, // 24: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
-	1,  // 25: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	65, // 26: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	64, // 27: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
-	30, // 28: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
-	30, // 29: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
-	31, // 30: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
-	1,  // 31: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 32: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 33: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	66, // 34: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	67, // 35: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
-	1,  // 36: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	66, // 37: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	67, // 38: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	1,  // 39: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	66, // 40: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	68, // 41: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	0,  // 42: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	69, // 43: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	69, // 44: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	44, // 45: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	45, // 46: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
-	20, // 47: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	70, // 48: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	71, // 49: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	50, // 50: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	2,  // 51: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	4,  // 52: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	6,  // 53: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	8,  // 54: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	10, // 55: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	12, // 56: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	14, // 57: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	16, // 58: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	18, // 59: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	21, // 60: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	23, // 61: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	25, // 62: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	27, // 63: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	29, // 64: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	33, // 65: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	35, // 66: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	37, // 67: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	39, // 68: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	41, // 69: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	43, // 70: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	47, // 71: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	49, // 72: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	3,  // 73: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	5,  // 74: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	7,  // 75: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	9,  // 76: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	11, // 77: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	13, // 78: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	15, // 79: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	17, // 80: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	20, // 81: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	22, // 82: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	24, // 83: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	26, // 84: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	28, // 85: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	32, // 86: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	34, // 87: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	36, // 88: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	38, // 89: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	40, // 90: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	42, // 91: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	44, // 92: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	48, // 93: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	51, // 94: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	73, // [73:95] is the sub-list for method output_type
-	51, // [51:73] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	66, // 24: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	1,  // 25: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 26: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
+	67, // 27: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	66, // 28: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	32, // 29: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
+	32, // 30: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
+	33, // 31: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
+	1,  // 32: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 33: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 34: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
+	68, // 35: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	69, // 36: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	1,  // 37: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
+	68, // 38: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	69, // 39: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	1,  // 40: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	68, // 41: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	70, // 42: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	0,  // 43: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	71, // 44: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	71, // 45: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	46, // 46: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	47, // 47: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
+	20, // 48: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
+	72, // 49: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	73, // 50: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	52, // 51: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	2,  // 52: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	4,  // 53: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	6,  // 54: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	8,  // 55: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	10, // 56: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	12, // 57: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	14, // 58: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	16, // 59: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	18, // 60: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	21, // 61: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	23, // 62: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	25, // 63: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	27, // 64: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	29, // 65: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	31, // 66: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	35, // 67: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	37, // 68: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	39, // 69: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	41, // 70: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	43, // 71: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	45, // 72: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	49, // 73: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	51, // 74: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	3,  // 75: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	5,  // 76: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	7,  // 77: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	9,  // 78: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	11, // 79: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	13, // 80: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	15, // 81: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	17, // 82: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	20, // 83: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	22, // 84: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	24, // 85: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	26, // 86: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	28, // 87: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	30, // 88: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	34, // 89: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	36, // 90: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	38, // 91: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	40, // 92: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	42, // 93: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	44, // 94: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	46, // 95: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	50, // 96: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	53, // 97: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	75, // [75:98] is the sub-list for method output_type
+	52, // [52:75] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -3679,7 +3796,7 @@ func file_bcr_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

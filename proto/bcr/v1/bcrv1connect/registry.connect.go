@@ -71,6 +71,8 @@ const (
 	// RegistryServiceListMembersProcedure is the fully-qualified name of the RegistryService's
 	// ListMembers RPC.
 	RegistryServiceListMembersProcedure = "/bcr.v1.RegistryService/ListMembers"
+	// RegistryServiceGetBodyProcedure is the fully-qualified name of the RegistryService's GetBody RPC.
+	RegistryServiceGetBodyProcedure = "/bcr.v1.RegistryService/GetBody"
 	// RegistryServiceGetAbsenceProofProcedure is the fully-qualified name of the RegistryService's
 	// GetAbsenceProof RPC.
 	RegistryServiceGetAbsenceProofProcedure = "/bcr.v1.RegistryService/GetAbsenceProof"
@@ -120,6 +122,8 @@ type RegistryServiceClient interface {
 	GetClaim(context.Context, *v1.GetClaimRequest) (*v1.GetClaimResponse, error)
 	ListClaims(context.Context, *v1.ListClaimsRequest) (*v1.ListClaimsResponse, error)
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
+	// GetBody returns all members of a claim as they are stored, in about a tenth of the bytes of ListMembers.
+	GetBody(context.Context, *v1.GetBodyRequest) (*v1.GetBodyResponse, error)
 	GetAbsenceProof(context.Context, *v1.GetAbsenceProofRequest) (*v1.GetAbsenceProofResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	GetSupply(context.Context, *v1.GetSupplyRequest) (*v1.GetSupplyResponse, error)
@@ -229,6 +233,13 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getBody: connect.NewClient[v1.GetBodyRequest, v1.GetBodyResponse](
+			httpClient,
+			baseURL+RegistryServiceGetBodyProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("GetBody")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getAbsenceProof: connect.NewClient[v1.GetAbsenceProofRequest, v1.GetAbsenceProofResponse](
 			httpClient,
 			baseURL+RegistryServiceGetAbsenceProofProcedure,
@@ -308,6 +319,7 @@ type registryServiceClient struct {
 	getClaim         *connect.Client[v1.GetClaimRequest, v1.GetClaimResponse]
 	listClaims       *connect.Client[v1.ListClaimsRequest, v1.ListClaimsResponse]
 	listMembers      *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
+	getBody          *connect.Client[v1.GetBodyRequest, v1.GetBodyResponse]
 	getAbsenceProof  *connect.Client[v1.GetAbsenceProofRequest, v1.GetAbsenceProofResponse]
 	getBalance       *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	getSupply        *connect.Client[v1.GetSupplyRequest, v1.GetSupplyResponse]
@@ -436,6 +448,15 @@ func (c *registryServiceClient) ListMembers(ctx context.Context, req *v1.ListMem
 	return nil, err
 }
 
+// GetBody calls bcr.v1.RegistryService.GetBody.
+func (c *registryServiceClient) GetBody(ctx context.Context, req *v1.GetBodyRequest) (*v1.GetBodyResponse, error) {
+	response, err := c.getBody.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetAbsenceProof calls bcr.v1.RegistryService.GetAbsenceProof.
 func (c *registryServiceClient) GetAbsenceProof(ctx context.Context, req *v1.GetAbsenceProofRequest) (*v1.GetAbsenceProofResponse, error) {
 	response, err := c.getAbsenceProof.CallUnary(ctx, connect.NewRequest(req))
@@ -530,6 +551,8 @@ type RegistryServiceHandler interface {
 	GetClaim(context.Context, *v1.GetClaimRequest) (*v1.GetClaimResponse, error)
 	ListClaims(context.Context, *v1.ListClaimsRequest) (*v1.ListClaimsResponse, error)
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
+	// GetBody returns all members of a claim as they are stored, in about a tenth of the bytes of ListMembers.
+	GetBody(context.Context, *v1.GetBodyRequest) (*v1.GetBodyResponse, error)
 	GetAbsenceProof(context.Context, *v1.GetAbsenceProofRequest) (*v1.GetAbsenceProofResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	GetSupply(context.Context, *v1.GetSupplyRequest) (*v1.GetSupplyResponse, error)
@@ -635,6 +658,13 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	registryServiceGetBodyHandler := connect.NewUnaryHandlerSimple(
+		RegistryServiceGetBodyProcedure,
+		svc.GetBody,
+		connect.WithSchema(registryServiceMethods.ByName("GetBody")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	registryServiceGetAbsenceProofHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetAbsenceProofProcedure,
 		svc.GetAbsenceProof,
@@ -724,6 +754,8 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceListClaimsHandler.ServeHTTP(w, r)
 		case RegistryServiceListMembersProcedure:
 			registryServiceListMembersHandler.ServeHTTP(w, r)
+		case RegistryServiceGetBodyProcedure:
+			registryServiceGetBodyHandler.ServeHTTP(w, r)
 		case RegistryServiceGetAbsenceProofProcedure:
 			registryServiceGetAbsenceProofHandler.ServeHTTP(w, r)
 		case RegistryServiceGetBalanceProcedure:
@@ -801,6 +833,10 @@ func (UnimplementedRegistryServiceHandler) ListClaims(context.Context, *v1.ListC
 
 func (UnimplementedRegistryServiceHandler) ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.ListMembers is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) GetBody(context.Context, *v1.GetBodyRequest) (*v1.GetBodyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetBody is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) GetAbsenceProof(context.Context, *v1.GetAbsenceProofRequest) (*v1.GetAbsenceProofResponse, error) {
