@@ -1,4 +1,5 @@
-# Prometheus alert rules for replicas (job "bcr-node") and watchers. docs/monitoring.md says how to respond.
+# Prometheus alert rules for replicas (job "bcr-node") and watchers (job "bcr-watcher").
+# docs/monitoring.md says how to respond.
 groups:
   - name: bcr-registry
     rules:
@@ -61,6 +62,12 @@ groups:
 
   - name: bcr-watcher
     rules:
+      - alert: BcrWatcherDown
+        expr: up{job="bcr-watcher"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A watcher does not answer.
       - alert: BcrWatcherLagging
         expr: bcr_watcher_oldest_unswept_remaining_seconds < 1800
         for: 1m

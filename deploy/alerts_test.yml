@@ -5,6 +5,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="bcr-node"}', values: "1x40"}
+      - {series: 'up{job="bcr-watcher"}', values: "1x40"}
       - {series: bcr_clock_seconds, values: "0+59x40"}
       - {series: bcr_frozen, values: "0x40"}
       - {series: bcr_checkpoint_height, values: "0x12 32x12 64x12 96x12"}
@@ -25,6 +26,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="bcr-node"}', values: "0x40"}
+      - {series: 'up{job="bcr-watcher"}', values: "0x40"}
       - {series: bcr_clock_seconds, values: "500x40"}
       - {series: bcr_frozen, values: "1x40"}
       - {series: bcr_checkpoint_height, values: "32x40"}
@@ -41,4 +43,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 12}]
+        exp_samples: [{labels: '{}', value: 13}]
