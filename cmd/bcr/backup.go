@@ -52,7 +52,7 @@ func newRestoreCommand() *cobra.Command {
 	config := backup.RestoreConfig{ReportProgress: progress.NewLogger("restoring")}
 	command := &cobra.Command{
 		Use:   "restore --dir DIRECTORY FILE",
-		Short: "Restore a backup into a new cluster directory, in a new registry epoch",
+		Short: "Restore FILE, or standard input for -, into a new cluster directory and registry epoch",
 		Example: `  bcr init --dir restored --source source.json --hosts bcr1,bcr2,bcr3,bcr4,bcr5
   bcr restore --dir restored registry.backup`,
 		Args: cobra.ExactArgs(1),

@@ -30,6 +30,7 @@ func TestClientCommands(t *testing.T) {
 			environment.Setenv("PATH", binaryDirectory)
 			environment.Vars = append(environment.Vars, devnettest.ListClientVariables(cluster)...)
 			environment.Setenv("SOURCE_DESCRIPTOR", filepath.Join(config.SourceDirectory, "source.json"))
+			environment.Setenv("OPERATOR_TOKEN_FILE", cluster.Layout.OperatorTokenPath())
 			return nil
 		},
 	})

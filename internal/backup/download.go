@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,7 +37,7 @@ func Download(ctx context.Context, registry *client.Client, operatorToken string
 			reportProgress.Report("claims", stream.Msg().GetSentClaimCount(), stream.Msg().GetTotalClaimCount())
 		}
 	}
-	if err := errors.Join(err, stream.Err(), compressor.Close()); err != nil {
+	if err := cmp.Or(err, stream.Err(), compressor.Close()); err != nil {
 		return nil, err
 	}
 	if report == nil {

@@ -31,7 +31,7 @@ const (
 
 // RestoreConfig configures Restore.
 type RestoreConfig struct {
-	// Path is that of the backup file.
+	// Path is that of the backup file, or "-" for standard input.
 	Path string
 	// Layout is a cluster directory from bcr init whose replicas have never run.
 	Layout provision.Layout
@@ -45,7 +45,7 @@ type RestoreConfig struct {
 
 // Restore makes the cluster in config.Layout the successor of the registry in the backup. The cluster keeps its
 // replicas, certificate authority and operator token, so no replica of the old cluster can connect to it.
-func Restore(ctx context.Context, config RestoreConfig) (report *bcrv1.BackupReport, err error) {
+func Restore(ctx context.Context, config RestoreConfig) (*bcrv1.BackupReport, error) {
 	cluster, err := genesis.Load(config.Layout.GenesisPath())
 	if err != nil {
 		return nil, err
@@ -61,24 +61,13 @@ func Restore(ctx context.Context, config RestoreConfig) (report *bcrv1.BackupRep
 	if config.FirstReplicaOnly {
 		directories = directories[:1]
 	}
-	var restored *genesis.Genesis
-	group, ctx := errgroup.WithContext(ctx)
-	for i, directory := range directories {
-		group.Go(func() error {
-			job := restoration{cluster: cluster, epoch: config.Epoch, fs: vfs.Default, directory: directory}
-			if i == 0 {
-				job.reportProgress = config.ReportProgress
-			}
-			err := job.restoreFile(ctx, config.Path)
-			if i == 0 {
-				restored, report = job.document, job.report
-			}
-			return err
-		})
+	job := restoration{cluster: cluster, epoch: config.Epoch, fs: vfs.Default, directory: directories[0], reportProgress: config.ReportProgress}
+	if err = job.restoreFile(ctx, config.Path); err == nil {
+		err = copyDirectory(ctx, directories[0], directories[1:], config.ReportProgress)
 	}
-	if err = group.Wait(); err == nil {
+	if err == nil {
 		// Until this write, a replica refuses to start on the state, which is of another registry than its genesis.
-		err = provision.ReplaceGenesis(config.Layout, restored)
+		err = provision.ReplaceGenesis(config.Layout, job.document)
 	}
 	if err != nil {
 		for _, directory := range directories {
@@ -86,7 +75,7 @@ func Restore(ctx context.Context, config RestoreConfig) (report *bcrv1.BackupRep
 		}
 		return nil, err
 	}
-	return report, nil
+	return job.report, nil
 }
 
 // restoration fills the data directory of one replica.
@@ -105,7 +94,7 @@ type restoration struct {
 }
 
 func (r *restoration) restoreFile(ctx context.Context, path string) error {
-	file, err := os.Open(path)
+	file, err := openInput(path)
 	if err != nil {
 		return err
 	}
@@ -124,6 +113,13 @@ func (r *restoration) restoreFile(ctx context.Context, path string) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+func openInput(path string) (*os.File, error) {
+	if path == "-" {
+		return os.Stdin, nil
+	}
+	return os.Open(path)
 }
 
 func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err error) {
@@ -163,7 +159,7 @@ func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err 
 func (r *restoration) readHeader(stream io.Reader) error {
 	header := make([]byte, len(streamHeader))
 	if _, err := io.ReadFull(stream, header); err != nil || !bytes.HasPrefix(header, []byte(streamMagic)) {
-		return errors.Join(errors.New("file is not a backup"), err)
+		return errors.Join(errors.New("file is not a backup, or its start is damaged"), err)
 	}
 	if r.version = binary.BigEndian.Uint32(header[len(streamMagic):]); r.version < packedFormatVersion || r.version > formatVersion {
 		return fmt.Errorf("backup has format version %d, expected %d to %d", r.version, packedFormatVersion, formatVersion)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -108,13 +109,35 @@ func TestRestoreProgressReachesTheFileSize(t *testing.T) {
 	layout, _ := initializeCluster(t)
 	var readBytes, totalBytes uint64
 	config := RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2}
-	config.ReportProgress = func(_ string, done, total uint64) { readBytes, totalBytes = done, total }
+	config.ReportProgress = func(phase string, done, total uint64) {
+		if phase == "bytes" {
+			readBytes, totalBytes = done, total
+		}
+	}
 	_, err := Restore(t.Context(), config)
 	require.NoError(t, err)
 	info, err := os.Stat(config.Path)
 	require.NoError(t, err)
 	require.EqualValues(t, info.Size(), totalBytes)
 	require.Equal(t, totalBytes, readBytes)
+}
+
+func TestRestoreFillsEveryReplica(t *testing.T) {
+	stream, _ := buildStream(t)
+	layout, _ := initializeCluster(t)
+	_, err := Restore(t.Context(), RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2})
+	require.NoError(t, err)
+	readFiles := func(replicaID uint64) map[string][]byte {
+		contents, directory := map[string][]byte{}, os.DirFS(provision.GetDataDirectory(layout.ReplicaDirectory(replicaID)))
+		require.NoError(t, fs.WalkDir(directory, ".", func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				contents[name], err = fs.ReadFile(directory, name)
+			}
+			return err
+		}))
+		return contents
+	}
+	require.Equal(t, readFiles(1), readFiles(2))
 }
 
 func TestRestoreDoesNotOverwriteData(t *testing.T) {
