@@ -39,6 +39,9 @@ func (f *clientFlags) withClient(run func(*cobra.Command, *client.Client, []stri
 			return err
 		}
 		defer registry.Close()
+		if err := f.checkRegistryID(command.Context(), registry); err != nil {
+			return err
+		}
 		return run(command, registry, args)
 	}
 }

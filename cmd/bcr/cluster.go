@@ -96,6 +96,7 @@ func newAddReplicaCommand(flags *clusterFlags) *cobra.Command {
 		"Add a running replica as a learner, and make it a voter once it has caught up",
 		func(command *cobra.Command, id uint64) error {
 			added.Id = id
+			fmt.Fprintf(command.ErrOrStderr(), "Waiting until replica %d runs and has copied all data; bcr cluster status shows its progress.\n", id)
 			return callAdmin(command, flags, fmt.Sprintf("Replica %d is a voter", id),
 				bcrv1connect.AdminServiceClient.AddReplica, &bcrv1.AddReplicaRequest{Replica: added})
 		})

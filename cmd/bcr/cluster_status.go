@@ -91,9 +91,8 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterSt
 	}
 	readCtx, cancel := context.WithTimeout(ctx, replicaStatusTimeout)
 	defer cancel()
-	stale := &bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}}
 	// The replica's report says why it cannot be read.
-	status.Registry, _ = newReplicaClient(newest.GetClientUrl()).GetRegistry(readCtx, &bcrv1.GetRegistryRequest{Consistency: stale})
+	status.Registry, _ = newReplicaClient(newest.GetClientUrl()).GetRegistry(readCtx, newStaleRegistryRequest())
 	return status, nil
 }
 

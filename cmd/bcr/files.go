@@ -59,7 +59,7 @@ func replaceOutput(path string, write func(io.Writer) error) error {
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
 	if err != nil {
-		return err
+		return fmt.Errorf("create %s: %w", path, err)
 	}
 	if err := write(file); err != nil {
 		return errors.Join(err, file.Cleanup())

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -42,11 +43,20 @@ func (f *connectionFlags) loadGenesis() (*genesis.Genesis, error) {
 	if f.genesisPath == "" {
 		return nil, errors.New("set --genesis or BCR_GENESIS to the registry's genesis file")
 	}
-	return genesis.Load(f.genesisPath)
+	loaded, err := genesis.Load(f.genesisPath)
+	if err != nil {
+		return nil, fmt.Errorf("--genesis (BCR_GENESIS) must name the registry's genesis.json: %w", err)
+	}
+	return loaded, nil
 }
 
 func (f *connectionFlags) getClientConfig() (client.Config, error) {
 	config := client.Config{ReplicaURLs: f.registryURLs}
+	for _, url := range f.registryURLs {
+		if _, err := genesis.ParseURL(url); err != nil {
+			return config, fmt.Errorf("--registry (BCR_REGISTRY): %w", err)
+		}
+	}
 	if f.genesisPath == "" {
 		return config, nil
 	}
@@ -70,6 +80,26 @@ func (f *connectionFlags) newClient() (*client.Client, error) {
 		return nil, errors.New("no registry is named: set --genesis (BCR_GENESIS) or --registry (BCR_REGISTRY)")
 	}
 	return client.New(config)
+}
+
+// checkRegistryID returns an error if --registry and --genesis are both set and name different registries.
+func (f *connectionFlags) checkRegistryID(ctx context.Context, registry *client.Client) error {
+	if f.genesisPath == "" || len(f.registryURLs) == 0 {
+		return nil
+	}
+	expected, err := f.loadGenesis()
+	if err != nil {
+		return err
+	}
+	state, err := registry.GetRegistry(ctx, newStaleRegistryRequest())
+	if err == nil && state.GetRegistryId() != expected.RegistryID.Hex() {
+		return fmt.Errorf("--registry (BCR_REGISTRY) serves registry %s, but %s names %s", state.GetRegistryId(), f.genesisPath, expected.RegistryID)
+	}
+	return err
+}
+
+func newStaleRegistryRequest() *bcrv1.GetRegistryRequest {
+	return &bcrv1.GetRegistryRequest{Consistency: &bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}}}
 }
 
 // fetchRegistry reads the registry's state over a connection of its own.

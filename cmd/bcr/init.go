@@ -87,15 +87,13 @@ func (f *initFlags) buildConfig() (provision.Config, error) {
 	config := f.config
 	descriptor, err := source.LoadDescriptor(f.descriptorPath)
 	if err != nil {
-		return config, err
+		return config, fmt.Errorf("--source must name the source.json that bcr source init wrote: %w", err)
 	}
 	if f.minWindow <= 0 || f.maxWindow <= 0 {
 		return config, fmt.Errorf("--min-window %s and --max-window %s must be positive", f.minWindow, f.maxWindow)
 	}
-	for _, host := range f.hosts {
-		if host == "" || (strings.ContainsAny(host, ":/ ") && net.ParseIP(host) == nil) {
-			return config, fmt.Errorf("--hosts: %q must be a DNS name or an IP address, without a port", host)
-		}
+	if err := checkHosts(f.hosts); err != nil {
+		return config, fmt.Errorf("--hosts: %w", err)
 	}
 	config.Source, config.Attestors, config.Replicas = descriptor.Source, descriptor.Attestors, f.listReplicas()
 	config.Limits.MinWindowMs, config.Limits.MaxWindowMs = uint64(f.minWindow.Milliseconds()), uint64(f.maxWindow.Milliseconds())
@@ -108,6 +106,15 @@ func (f *initFlags) buildConfig() (provision.Config, error) {
 	}
 	config.Balances, err = parseBalances(f.balances)
 	return config, err
+}
+
+func checkHosts(hosts []string) error {
+	for _, host := range hosts {
+		if host == "" || (strings.ContainsAny(host, ":/,; ") && net.ParseIP(host) == nil) {
+			return fmt.Errorf("%q must be one DNS name or IP address, without a port", host)
+		}
+	}
+	return nil
 }
 
 func parseBalances(texts map[string]string) (map[common.Address]uint64, error) {
@@ -177,6 +184,9 @@ func newInitCertificateCommand(layout *provision.Layout) *cobra.Command {
 		Example: "  bcr init certificate --dir cluster --output cluster/source source.example.com",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, hosts []string) error {
+			if err := checkHosts(hosts); err != nil {
+				return err
+			}
 			return provision.IssueServerCertificate(*layout, pathPrefix, hosts...)
 		},
 	}

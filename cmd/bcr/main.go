@@ -64,7 +64,24 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(command)
 	}
 	cliflag.EnforceSyntax(root)
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+// addUsageToArgumentErrors extends cobra's messages, which give only the number of arguments.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if validate := command.Args; validate != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			err := validate(command, arguments)
+			if err != nil && !command.HasSubCommands() {
+				return fmt.Errorf("%w\nUsage: %s", err, command.UseLine())
+			}
+			return err
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
+	}
 }
 
 func getVersion() string {
