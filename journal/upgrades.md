@@ -17,3 +17,7 @@ would not have found it. With the rules version, the settlements stay at their t
 
 `TestEachRulesVersionReproducesTheStateOfItsRelease` applies a fixed log and compares the state's hash with the one that the code
 of v0.1.0 computed. One new check has no old rule: a checkpoint of over 2^30 headers is refused under both versions.
+
+A second model compared the two releases on 60 random logs that v0.1.0 wrote: 37,853 entries of every command kind, with 15 reasons
+for refusal. Applied as version 0 in random batches with restarts, every result and state hash was equal. As version 1, all 60 differed.
+Version 0 writes no key for its evidence, so version 1 stores the same evidence once more if it is resent, on every replica alike.

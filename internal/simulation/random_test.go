@@ -30,30 +30,39 @@ var (
 )
 
 func TestRandomFaults(t *testing.T) {
-	var entryCount, termCount, snapshotCount, replacedDiskCount, changeCount atomic.Int64
+	var entryCount, termCount, snapshotCount, unretainedSnapshotCount, replacedDiskCount, changeCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-				finished := runRandomFaults(t, seed, 0)
+				finished := runRandomFaults(t, seed)
 				entryCount.Add(int64(len(finished.entries)))
 				termCount.Add(int64(len(finished.leaders)))
 				snapshotCount.Add(int64(finished.snapshotCount))
 				replacedDiskCount.Add(int64(finished.replacedDiskCount))
 				changeCount.Add(int64(finished.countMembershipChanges()))
 			})
-			t.Run(fmt.Sprint("seed ", seed, " with term polls"), func(t *testing.T) { runRandomFaults(t, seed, core.ReadersPerPoll) })
+			t.Run(fmt.Sprint("seed ", seed, " with term polls"), func(t *testing.T) { runRandomFaults(t, seed, enableTermPolls) })
+			t.Run(fmt.Sprint("seed ", seed, " without log retention"), func(t *testing.T) {
+				unretainedSnapshotCount.Add(int64(runRandomFaults(t, seed, disableLogRetention).snapshotCount))
+			})
 			return nil
 		})
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("%d entries, %d elections, %d snapshots, %d old or empty disks, %d membership changes",
 		entryCount.Load(), termCount.Load(), snapshotCount.Load(), replacedDiskCount.Load(), changeCount.Load())
+	t.Logf("%d snapshots without log retention", unretainedSnapshotCount.Load())
 }
 
+func enableTermPolls(c *cluster) { c.readerCount = core.ReadersPerPoll }
+
+// disableLogRetention makes RetainLog ineffective, so that an outage within maxFaultDuration can require a snapshot.
+func disableLogRetention(c *cluster) { c.limits.MaxRetainedBytes = c.limits.RetainedBytes }
+
 func TestSeedDeterminesHistory(t *testing.T) {
-	require.Equal(t, runRandomFaults(t, 7, 0).history, runRandomFaults(t, 7, 0).history)
+	require.Equal(t, runRandomFaults(t, 7).history, runRandomFaults(t, 7).history)
 }
 
 // faultInjector draws faults within the limits of the recovery protocol: at any time either one disk is old, or
@@ -69,14 +78,16 @@ type faultInjector struct {
 	removals []core.MembershipChange
 }
 
-func runRandomFaults(t *testing.T, seed uint64, readerCount int) *faultInjector {
+func runRandomFaults(t *testing.T, seed uint64, edits ...func(*cluster)) *faultInjector {
 	defer func() {
 		if cause := recover(); cause != nil {
 			t.Fatalf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
 	c := newCluster(t, seed, []int{3, 5, 5, 7}[seed%4])
-	c.readerCount = readerCount
+	for _, edit := range edits {
+		edit(c)
+	}
 	c.getLatency = drawElement(&c.scheduler, getLANLatency, getLANLatency, getWANLatency)
 	c.diskLatency = drawElement(&c.scheduler, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond)
 	faults := &faultInjector{cluster: c, backups: map[*host]disk{}}

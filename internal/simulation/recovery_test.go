@@ -230,7 +230,7 @@ func TestStateAheadOfLogSurvivesPowerLossOfAllReplicas(t *testing.T) {
 	// After the longer delay, the stalled writes have finished and the compacted log is on disk.
 	for _, powerLossDelay := range []time.Duration{0, 2 * time.Second} {
 		c := newCluster(t, 1, 5)
-		c.limits.MaxRetainedBytes = c.limits.RetainedBytes // Nothing is retained for the stalled follower.
+		disableLogRetention(c) // Nothing is retained for the stalled follower.
 		c.startHosts()
 		leader, followers := c.getRoles()
 		index := c.syncStateAheadOfLog(followers[1], leader, followers[0])
