@@ -56,7 +56,7 @@ contended during the first pair.
 
 **The restarted replica returns late.** In most failed trials it averaged about 2.1 cores and the others 3.1. Its log at 11,500/s
 shows why: the outage exceeded the retained 96 to 128 MiB, and 20 s after its restart it was still copying a snapshot from a saturated
-peer. Retaining more, or by time, was not tried. The log is in the heap, and the four would still saturate during the outage.
+peer. [Retaining the log for it](log-retention.md) has since removed the snapshot.
 
 **Retries feed the saturation.** A failed trial has up to 1.7 refusals for each claim, and offering more seals no more. 372bcbc,
 without the [concurrency limit](admission.md), refused less and sealed as much at 10,000/s, but took 6.5 s to refute.

@@ -1,0 +1,24 @@
+# How much log to retain
+
+The retained log is in the heap, and 96 to 128 MiB of it last about 10 s at 10,000 claims a second. A replica that was down for
+longer copied a snapshot from a saturated peer. That grows with the state, which is 5 GB at 20M claims.
+
+| Option | Result |
+|---|---|
+| A larger constant | Not built. Ticks alone fill any limit within days, and an idle replica must stay under 512 MiB. |
+| Retain up to 1 GiB whenever a follower lags | Written and dropped before it ran. Under frequent short faults nothing would be compacted, and `faults-snapshots` would no longer reach a snapshot. |
+| The leader names the index at which a follower fell behind, and every voter retains from there for 30 s (chosen, 3f2d193) | No cost without a fault. |
+
+`capacity.json --rate 11000`, one run each, on a busy machine that was saturated in both:
+
+| | From the restart until it serves | Of that, copying a snapshot | Largest heap of a replica | Sealed a second |
+|---|---|---|---|---|
+| Before | 28 s | 14 to 19 s | 1,328 MiB | 9,884 |
+| After | 13 s | none | 1,031 MiB | 9,668 |
+
+So the cluster regains its fault tolerance in half the time. We had guessed that this would also raise the capacity, and these
+runs do not show that: the four remaining replicas saturate during the outage itself. Their cores were 84 to 89% busy then, and
+the profile is as flat as without a fault. Over half of the 13 s is the copy of missing bodies.
+
+A review found that retention halved the simulation's snapshots, from 445 to 221 in 300 seeds, so each seed now also runs
+without it. It also found that no workload made a replica with an intact disk copy a snapshot. `lagging-replica.json` does.
