@@ -107,9 +107,9 @@ func (w *watcher) followFeed(ctx context.Context) error {
 	}
 }
 
-func (w *watcher) checkRegistryID(ctx context.Context) error {
-	registry, err := w.readRegistry(ctx)
-	if expected := w.Genesis.RegistryID.Hex(); err == nil && registry.GetRegistryId() != expected {
+func (c Config) checkRegistryID(ctx context.Context) error {
+	registry, err := c.readRegistry(ctx)
+	if expected := c.Genesis.RegistryID.Hex(); err == nil && registry.GetRegistryId() != expected {
 		return apierror.New(apierror.WrongRegistry, "the replica serves registry %s, but genesis names %s", registry.GetRegistryId(), expected)
 	}
 	return err

@@ -68,20 +68,33 @@ func RunHost(ctx context.Context, host HostConfig) error {
 		}
 	}
 	metrics := httpserver.NewMetrics()
-	shared := Config{Genesis: host.Genesis, Sources: host.Sources, Indexes: indexes, Metrics: NewMetrics(metrics)}
+	probeClient, err := host.newProbeClient()
+	if err != nil {
+		return err
+	}
+	defer probeClient.Close()
+	shared := Config{Genesis: host.Genesis, Registry: probeClient, Sources: host.Sources, Indexes: indexes, Metrics: NewMetrics(metrics), Logger: host.Logger}
 	group, ctx := errgroup.WithContext(ctx)
 	if host.Monitoring.Address != "" {
 		listener, err := httpserver.Listen(host.Monitoring)
 		if err != nil {
 			return err
 		}
-		group.Go(func() error { return httpserver.Serve(ctx, listener, httpserver.NewMux(metrics, indexes.CheckTrusted)) })
+		mux := httpserver.NewMux(metrics, func() error { return shared.CheckReady(ctx) })
+		group.Go(func() error { return httpserver.Serve(ctx, listener, mux) })
 	}
+	group.Go(func() error { shared.warnUntilReady(ctx); return nil })
 	host.Logger.Info("watching", "registry_id", host.Genesis.RegistryID, "watcher_count", len(host.Identities))
 	for _, identity := range host.Identities {
 		group.Go(func() error { return host.runWatcher(ctx, shared, identity) })
 	}
 	return group.Wait()
+}
+
+// newProbeClient returns a client whose retries end soon enough for a readiness probe.
+func (h HostConfig) newProbeClient() (*client.Client, error) {
+	h.Client.AttemptTimeout, h.Client.RetryTimeout = attemptTimeout, 2*attemptTimeout
+	return client.New(h.Client)
 }
 
 // limitProcessors lowers GOMAXPROCS to watcherCount, unless the environment sets it. A watcher counts on one

@@ -2,6 +2,7 @@ package watcher
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -40,9 +41,15 @@ func (w *watcher) publishProgress(ctx context.Context, saved cursor) error {
 
 // reportWatermarks signs watermarks for as long as the registry names the watcher as designated.
 func (w *watcher) reportWatermarks(ctx context.Context) error {
+	var undesignatedWarning sync.Once
 	for ctx.Err() == nil {
 		nextLookupTime := time.Now().Add(designationInterval)
 		reported, isDesignated, err := w.readWatermark(ctx)
+		if err == nil && !isDesignated {
+			undesignatedWarning.Do(func() {
+				w.Logger.Warn("the key is not designated, so the watcher signs no watermarks; see bcr cluster set-watchers")
+			})
+		}
 		for isDesignated && err == nil && time.Now().Before(nextLookupTime) {
 			if reported, err = w.reportWatermark(ctx, reported); err == nil {
 				err = wait.Sleep(ctx, watermarkInterval)

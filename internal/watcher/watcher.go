@@ -111,9 +111,9 @@ func runEpoch(ctx context.Context, config Config, start cursor) error {
 	return group.Wait()
 }
 
-func (w *watcher) readRegistry(ctx context.Context) (*bcrv1.GetRegistryResponse, error) {
+func (c Config) readRegistry(ctx context.Context) (*bcrv1.GetRegistryResponse, error) {
 	stale := &bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}}
-	return w.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{Consistency: stale})
+	return c.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{Consistency: stale})
 }
 
 // warn logs at most one failure per warningInterval, since an outage fails every claim alike.
