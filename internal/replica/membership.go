@@ -30,7 +30,10 @@ func (r *Replica) AddMember(ctx context.Context, member Member) (commitIndex uin
 	initialCount := len(r.config.InitialMembers)
 	return r.reconcileMembership(ctx, func(current Membership) (*core.MembershipChange, error) {
 		existing, found := current.FindMember(member.ID)
+		isAddressUsed := slices.ContainsFunc(current.Members, func(other Member) bool { return other.PeerAddress == member.PeerAddress })
 		switch {
+		case !found && isAddressUsed:
+			return nil, apierror.New(apierror.FailedPrecondition, "another member has peer address %s", member.PeerAddress)
 		case !found && len(current.Members) >= core.MaxMemberCount:
 			return nil, apierror.New(apierror.LimitExceeded, "the cluster has the maximum of %d members", core.MaxMemberCount)
 		case !found && len(current.Members)+1 >= 2*initialCount:

@@ -114,6 +114,12 @@ func TestInvalidAdministrationIsRefused(t *testing.T) {
 	require.ErrorContains(t, single.Vouch(t.Context()), "not waiting")
 }
 
+func TestAddMemberRejectsThePeerAddressOfAnotherMember(t *testing.T) {
+	cluster := startCluster(t, 1, 1)
+	_, err := cluster.replicas[1].AddMember(t.Context(), replica.Member{ID: 2, PeerAddress: cluster.members[0].PeerAddress})
+	require.ErrorContains(t, err, "another member has peer address")
+}
+
 func TestEmptyDiskIsRefilledFromStreamedSnapshot(t *testing.T) {
 	replica.CompactEarly(t)
 	cluster := startCluster(t, 3, 3)
