@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/wuyan-lending/bcr/internal/filesystem"
@@ -59,10 +60,20 @@ func (l Layout) join(name string) string { return filepath.Join(string(l), name)
 // GetDataDirectory returns the subdirectory of a replica directory that holds everything the replica writes.
 func GetDataDirectory(replicaDirectory string) string { return filepath.Join(replicaDirectory, "data") }
 
+// operatorTokenPattern matches the result of crypto/rand.Text, so that no key file is sent as a token.
+var operatorTokenPattern = regexp.MustCompile(`^[A-Z2-7]+$`)
+
 // ReadOperatorToken returns the token in a file that Initialize wrote.
 func ReadOperatorToken(path string) (string, error) {
 	content, err := os.ReadFile(path)
-	return strings.TrimSpace(string(content)), err
+	if err != nil {
+		return "", fmt.Errorf("read operator token: %w", err)
+	}
+	token := strings.TrimSpace(string(content))
+	if !operatorTokenPattern.MatchString(token) {
+		return "", fmt.Errorf("%s is not the operator.token file that bcr init wrote", path)
+	}
+	return token, nil
 }
 
 func readKeyPair(pathPrefix string) (pki.KeyPair, error) {

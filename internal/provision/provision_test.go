@@ -46,6 +46,16 @@ func TestReplicaDirectoryIsSelfContained(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(moved, "ca.key"))
 }
 
+func TestReadOperatorTokenRejectsOtherFiles(t *testing.T) {
+	layout := initializeLayout(t)
+	_, err := provision.ReadOperatorToken(layout.OperatorTokenPath())
+	require.NoError(t, err)
+	for _, path := range []string{layout.FundedKeyPath(), layout.GenesisPath(), os.DevNull} {
+		_, err := provision.ReadOperatorToken(path)
+		require.ErrorContains(t, err, "is not the operator.token file")
+	}
+}
+
 func TestSecretsArePrivate(t *testing.T) {
 	directory := os.DirFS(string(initializeLayout(t)))
 	for _, pattern := range []string{"*.key", "*.token", "*/*.key"} {

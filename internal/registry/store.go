@@ -72,7 +72,7 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("create state directory: %w", err)
 	}
 	if s.lock, err = config.FS.Lock(config.FS.PathJoin(config.Directory, lockName)); err != nil {
-		return nil, fmt.Errorf("lock state directory %s: %w", config.Directory, err)
+		return nil, fmt.Errorf("lock state directory %s, which another process may be using: %w", config.Directory, err)
 	}
 	if err = s.openCurrent(nil); err == nil {
 		err = s.registerMetrics()
