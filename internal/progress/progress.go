@@ -11,13 +11,13 @@ import (
 
 const logInterval = 2 * time.Second
 
-// Func receives how many of a phase's units of work are done.
+// Func receives how many of a phase's units of work are done. total is an estimate, or 0 if it is unknown.
 type Func func(phase string, done, total uint64)
 
-// Report calls f unless it is nil. It raises a total that was too low an estimate.
+// Report calls f unless it is nil.
 func (f Func) Report(phase string, done, total uint64) {
 	if f != nil {
-		f(phase, done, max(done, total))
+		f(phase, done, total)
 	}
 }
 
@@ -26,7 +26,11 @@ func NewLogger(message string) Func {
 	throttle := rate.Sometimes{Interval: logInterval}
 	return func(phase string, done, total uint64) {
 		throttle.Do(func() {
-			slog.Info(message, "phase", phase, "done", done, "total", total, "percent", 100*done/max(1, total))
+			logger := slog.With("phase", phase, "done", done)
+			if total > 0 {
+				logger = logger.With("total", total, "percent", min(100, 100*done/total))
+			}
+			logger.Info(message)
 		})
 	}
 }
