@@ -51,6 +51,10 @@ var floods = map[string]func(*testCluster) (clientCount int, send func(context.C
 		request := &bcrv1.ListMembersRequest{ClaimId: c.sealClaim(c.draftClaim(largestHistory)).GetClaimId()}
 		return 200, func(ctx context.Context) error { return getError(c.GetReplica(1).Client.ListMembers(ctx, request)) }
 	},
+	"bodies": func(c *testCluster) (int, func(context.Context) error) {
+		request := &bcrv1.GetBodyRequest{ClaimId: c.sealClaim(c.draftClaim(largestHistory)).GetClaimId()}
+		return 200, func(ctx context.Context) error { return getError(c.GetReplica(1).Client.GetBody(ctx, request)) }
+	},
 	"claim lists": func(c *testCluster) (int, func(context.Context) error) {
 		c.sealLargestFilters()
 		request := &bcrv1.ListClaimsRequest{PageSize: 1000}
