@@ -38,6 +38,10 @@ type scopeGenerator struct {
 	neverLiquidated, lending *claim.Filter
 	// The Transfer events of the 1 and 256 busiest tokens from a subject, and those of the 256 from anyone.
 	oneToken, manyTokens, manyContracts *claim.Filter
+	// The Transfer events of 256 tokens drawn from the busiest 4,000, from a subject and from anyone.
+	sampledTokens, sampledContracts *claim.Filter
+	// manySignatures has 256 terms, each with another topic 0.
+	manySignatures *claim.Filter
 }
 
 // scopeClasses names the kinds of claim that the benchmarks check.
@@ -65,6 +69,18 @@ var scopeClasses = []struct {
 	{"256-tokens-no-subject", warmScopeCount / 256, func(g *scopeGenerator) claim.Scope {
 		return g.drawRange(g.newScope(nil, g.manyContracts), claim.MaxMembers)
 	}},
+	{"256-sampled-tokens-full-history", warmScopeCount / 16, func(g *scopeGenerator) claim.Scope {
+		return g.newScope(g.drawZipfWallet(), g.sampledTokens)
+	}},
+	{"256-sampled-tokens-any-range", warmScopeCount / 64, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(g.drawZipfWallet(), g.sampledTokens), claim.MaxMembers)
+	}},
+	{"256-sampled-tokens-no-subject", warmScopeCount / 256, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(nil, g.sampledContracts), claim.MaxMembers)
+	}},
+	{"256-signatures-any-range", warmScopeCount / 64, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(g.drawZipfWallet(), g.manySignatures), claim.MaxMembers)
+	}},
 }
 
 func newScopeGenerator(b *testing.B) *scopeGenerator {
@@ -86,21 +102,55 @@ func newScopeGenerator(b *testing.B) *scopeGenerator {
 	coverage, err := generator.reader.GetCoverage(b.Context())
 	require.NoError(b, err)
 	generator.history = claim.Scope{SourceID: coverage.SourceID, ThroughHeight: coverage.Segments[len(coverage.Segments)-1].Through}
-	generator.oneToken = generator.newTransferFilter(0, 1, claim.Topic1)
-	generator.manyTokens = generator.newTransferFilter(0, 256, claim.Topic1)
-	generator.manyContracts = generator.newTransferFilter(0, 256, claim.NoSlot)
+	generator.oneToken = generator.newTransferFilter(listRanks(0, 1), claim.Topic1)
+	generator.manyTokens = generator.newTransferFilter(listRanks(0, 256), claim.Topic1)
+	generator.manyContracts = generator.newTransferFilter(listRanks(0, 256), claim.NoSlot)
 	generator.lending = generator.newLendingFilter(256)
+	sampledRanks := rand.New(rand.NewPCG(3, 4)).Perm(4000)[:256]
+	generator.sampledTokens = generator.newTransferFilter(sampledRanks, claim.Topic1)
+	generator.sampledContracts = generator.newTransferFilter(sampledRanks, claim.NoSlot)
+	generator.manySignatures = generator.newSignatureFilter(256)
 	return generator
 }
 
-func (g *scopeGenerator) newTransferFilter(firstRank, tokenCount int, slot claim.Slot) *claim.Filter {
-	terms := make([]claim.Term, tokenCount)
-	for i := range terms {
-		terms[i] = claim.Term{Contract: g.chain.Token(firstRank + i), Topic0: simulated.TransferTopic, Slot: slot}
+func listRanks(firstRank, count int) []int {
+	ranks := make([]int, count)
+	for i := range ranks {
+		ranks[i] = firstRank + i
 	}
+	return ranks
+}
+
+func (g *scopeGenerator) newFilter(terms []claim.Term) *claim.Filter {
 	filter, err := claim.NewFilter(terms)
 	require.NoError(g.b, err)
 	return filter
+}
+
+func (g *scopeGenerator) newTransferFilter(tokenRanks []int, slot claim.Slot) *claim.Filter {
+	terms := make([]claim.Term, len(tokenRanks))
+	for i, rank := range tokenRanks {
+		terms[i] = claim.Term{Contract: g.chain.Token(rank), Topic0: simulated.TransferTopic, Slot: slot}
+	}
+	return g.newFilter(terms)
+}
+
+// newSignatureFilter has the first termCount distinct signatures of the chain's events with an address in topic 1, each
+// with the contract of its first event.
+func (g *scopeGenerator) newSignatureFilter(termCount int) *claim.Filter {
+	var terms []claim.Term
+	var block ledger.Block
+	for height := uint64(0); len(terms) < termCount; height++ {
+		require.NoError(g.b, g.chain.ReadBlock(height, &block))
+		for _, event := range block.Events {
+			isInTopic1 := func(match claim.Match) bool { return match.Slots&claim.Topic1.Mask() != 0 }
+			hasSignature := func(term claim.Term) bool { return term.Topic0 == event.Topics[0] }
+			if len(event.Topics) > 0 && slices.ContainsFunc(claim.AppendMatches(nil, &event), isInTopic1) && !slices.ContainsFunc(terms, hasSignature) {
+				terms = append(terms, claim.Term{Contract: event.Contract, Topic0: event.Topics[0], Slot: claim.Topic1})
+			}
+		}
+	}
+	return g.newFilter(terms[:termCount])
 }
 
 // newLendingFilter has every borrow, repayment and liquidation of the built-in protocols. Transfers of rarely used
@@ -117,9 +167,7 @@ func (g *scopeGenerator) newLendingFilter(termCount int) *claim.Filter {
 	for rank := 10_000; len(terms) < termCount; rank++ {
 		terms = append(terms, claim.Term{Contract: g.chain.Token(rank), Topic0: simulated.TransferTopic, Slot: claim.Topic1})
 	}
-	filter, err := claim.NewFilter(terms)
-	require.NoError(g.b, err)
-	return filter
+	return g.newFilter(terms)
 }
 
 func (g *scopeGenerator) newScope(subject *common.Address, filter *claim.Filter) claim.Scope {
@@ -259,7 +307,7 @@ func BenchmarkNewFilter(b *testing.B) {
 	generator := newScopeGenerator(b)
 	for b.Loop() {
 		b.StopTimer()
-		scope := generator.newScope(generator.drawZipfWallet(), generator.newTransferFilter(generator.random.IntN(100_000), 256, claim.Topic1))
+		scope := generator.newScope(generator.drawZipfWallet(), generator.newTransferFilter(listRanks(generator.random.IntN(100_000), 256), claim.Topic1))
 		b.StartTimer()
 		generator.countEvents(scope)
 	}
