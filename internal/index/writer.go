@@ -76,6 +76,9 @@ func OpenWriter(config WriterConfig) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := migrateSegments(config.Directory, config.Logger); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	reader, err := OpenReader(config.Directory)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -201,7 +204,7 @@ func (w *Writer) writeMerged(ctx context.Context, task mergeTask) (name string, 
 		inputs, inputNames = append(inputs, input), append(inputNames, info.Name)
 	}
 	inputs = append(inputs, task.runs...)
-	merged, err := newMerger(inputs)
+	merged, err := newMerger(currentFormat{}, inputs)
 	if err != nil {
 		return "", err
 	}
