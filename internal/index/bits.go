@@ -58,7 +58,7 @@ func (r *segmentReader) verifyBits(position, size uint64) {
 	}
 }
 
-var zeroEntry [max(keyEntrySize, slotSize, partitionEntrySize)]byte
+var zeroEntry [max(keySize, slotSize, partitionEntrySize)]byte
 
 // readBytes returns size bytes at offset, or zeroEntry after a failure.
 func (r *segmentReader) readBytes(offset, size uint64) []byte {

@@ -2,91 +2,112 @@ package index
 
 import "math"
 
-// candidate is a range of keys of which a record may have some. The record's skip table is verified.
-type candidate struct {
-	keys   *keyRange
-	lookup *recordLookup
-	// keys.first belongs in one of groupCount groups from the skip table entry at position.
-	position, groupCount, entrySize uint64
+const (
+	laneCount = 8
+	// maxProbedKeys is the most candidates that one step adds to a batch.
+	maxProbedKeys = 256
+	// candidateCapacity includes room for a vector store at the last candidate.
+	candidateCapacity = 2*maxProbedKeys + laneCount
+	// unresolved marks a result that a vector function leaves to the scalar code.
+	unresolved = math.MaxUint64
+)
+
+// candidateBatch holds keys that a record may have, as arrays for vector loads. The skip tables of their records are
+// verified.
+type candidateBatch struct {
+	queryIndexes [candidateCapacity]int
+	keyIDs       [candidateCapacity]uint64
+	// offsetWidths and groupsStarts are those of the records.
+	offsetWidths, groupsStarts [candidateCapacity]uint64
+	// A key is in one of groupCounts groups from the skip table entry at positions. entryCounts is the number of the
+	// record's lists from the first of those groups on. findGroups moves positions to the group, and sets firstKeyIDs.
+	positions, groupCounts, entryCounts, firstKeyIDs [candidateCapacity]uint64
+	// listStarts and listCounts are the results of findListsVector. An absent key has the count 0.
+	listStarts, listCounts [candidateCapacity]uint64
+	length                 int
 }
 
-// candidateGroup is a group whose range of key ids includes one of keys.
-type candidateGroup struct {
-	keys                 *keyRange
-	position, firstKeyID uint64
-	queryIndex           int
+func (b *candidateBatch) add(lookup *recordLookup, keyID uint64) {
+	i := b.length
+	b.queryIndexes[i], b.keyIDs[i] = lookup.queryIndex, keyID
+	b.offsetWidths[i], b.groupsStarts[i] = lookup.offsetWidth, lookup.groupsStart
+	b.positions[i], b.groupCounts[i], b.entryCounts[i] = lookup.tableStart, lookup.groupCount, lookup.listCount
+	b.length++
 }
 
-// findGroups sets s.candidateGroups from s.candidates.
-func (s *searcher) findGroups() {
-	s.bisectSkipTables()
-	s.candidateGroups = s.candidateGroups[:0]
-	for i := range s.candidates {
-		s.scanSkipTable(&s.candidates[i])
+// probeFilter adds those of the keys [firstKey, endKey) of plan that pass the key filter of lookup.
+func (b *candidateBatch) probeFilter(target *segment, lookup *recordLookup, plan *queryPlan, firstKey, endKey int) {
+	if hasVectors {
+		probeFilterVector(b, target, lookup, plan, firstKey, endKey)
+		return
 	}
-	s.prefetches.flush(s.segment, 1)
+	filter, shift := target.data[lookup.filterStart/8:], lookup.filterStart%8
+	for i := firstKey; i < endKey; i++ {
+		position := 64 * selectFilterWord(plan.keyHashes[i], lookup.filterWordCount)
+		if plan.keyMasks[i]&^(filter.loadBits(position)>>shift|filter.loadBits(position+8)<<(8-shift)) == 0 {
+			b.add(lookup, plan.keyIDs[i])
+		}
+	}
 }
 
-// bisectSkipTables narrows each candidate to one group. The searches run in lockstep, so that their cache misses overlap.
-func (s *searcher) bisectSkipTables() {
-	data, keyWidth := s.data, s.keyWidth
+// scanOnlyGroup adds the keys of plan that the record of lookup has. The record has one group.
+func (b *candidateBatch) scanOnlyGroup(reader *segmentReader, lookup *recordLookup, plan *queryPlan) {
+	data := reader.data
+	keyID, _ := reader.readTableEntry(lookup.tableStart, 0)
+	group := reader.openGroup(lookup.groupsStart, lookup.listCount)
+	for i := range group.length {
+		keyID += group.readKeyGap(data, i)
+		if plan.mayHaveKey(keyID+i) && plan.hasKey(keyID+i) {
+			b.add(lookup, keyID+i)
+		}
+	}
+}
+
+// findGroups bisects the skip tables in lockstep until each candidate has one group.
+func (b *candidateBatch) findGroups(target *segment, prefetches *prefetchQueue) {
+	if hasVectors {
+		findGroupsVector(b, target)
+		return
+	}
 	for isSearching := true; isSearching; {
 		isSearching = false
-		for i := range s.candidates {
-			current := &s.candidates[i]
-			if half := current.groupCount / 2; half > 0 {
-				distance := half * current.entrySize
-				current.position += distance &^ maskIfLess(current.keys.first, truncateBits(data.loadBits(current.position+distance), keyWidth))
-				current.groupCount, isSearching = current.groupCount-half, true
+		for i, groupCount := range b.groupCounts[:b.length] {
+			if half := groupCount / 2; half > 0 {
+				distance := half * (target.keyWidth + b.offsetWidths[i])
+				isBefore := maskIfLess(b.keyIDs[i], truncateBits(target.data.loadBits(b.positions[i]+distance), target.keyWidth))
+				b.positions[i] += distance &^ isBefore
+				b.entryCounts[i] -= half * groupLength &^ isBefore
+				b.groupCounts[i], isSearching = groupCount-half, true
 			}
 		}
 	}
+	for i, position := range b.positions[:b.length] {
+		firstKeyID, groupOffset := target.readTableEntry(position, b.offsetWidths[i])
+		b.firstKeyIDs[i], b.positions[i] = firstKeyID, b.groupsStarts[i]+groupOffset
+		prefetches.add(b.positions[i])
+	}
+	prefetches.flush(target, 2*cacheLineSize)
 }
 
-// scanSkipTable adds the groups of a candidate, from the one at its position.
-func (s *searcher) scanSkipTable(current *candidate) {
-	keys, lookup := current.keys, current.lookup
-	firstKeyID, groupOffset := s.readTableEntry(current.position, lookup.offsetWidth)
-	for position := current.position + current.entrySize; firstKeyID <= keys.last; position += current.entrySize {
-		nextKeyID, nextOffset := uint64(math.MaxUint64), uint64(0)
-		if position < lookup.groupsStart {
-			nextKeyID, nextOffset = s.readTableEntry(position, lookup.offsetWidth)
+// flushCandidates appends to s.lists the list of each candidate that its record has, and empties the batch.
+func (s *searcher) flushCandidates() {
+	batch := &s.candidates
+	if batch.length == 0 {
+		return
+	}
+	s.prefetches.flush(s.segment, 1)
+	batch.findGroups(s.segment, &s.prefetches)
+	if hasVectors {
+		findListsVector(batch, s.segment)
+	}
+	for i, count := range batch.listCounts[:batch.length] {
+		start := batch.listStarts[i]
+		if !hasVectors || count == unresolved {
+			start, count = s.openGroup(batch.positions[i], batch.entryCounts[i]).findList(s.segment, batch.firstKeyIDs[i], batch.keyIDs[i])
 		}
-		if keys.findNextKey(firstKeyID) < nextKeyID {
-			s.candidateGroups = append(s.candidateGroups, candidateGroup{keys, lookup.groupsStart + groupOffset, firstKeyID, lookup.queryIndex})
-			s.prefetches.addRange(lookup.groupsStart+groupOffset, cacheLineBits)
+		if count > 0 {
+			s.lists = append(s.lists, selectedList{start, count, batch.queryIndexes[i]})
 		}
-		firstKeyID, groupOffset = nextKeyID, nextOffset
 	}
-}
-
-// matchGroups adds a selection for each of s.candidateGroups that has one of its keys.
-func (s *searcher) matchGroups() {
-	var group groupHeader
-	for i := range s.candidateGroups {
-		current := &s.candidateGroups[i]
-		group.open(&s.segmentReader, current.position)
-		s.addSelection(&group.listGroup, current.keys.matchGroup(s.data, &group, current.firstKeyID), current.queryIndex)
-	}
-}
-
-// matchOnlyGroup adds a selection for the keys of plan in the record of lookup, which has one group.
-func (s *searcher) matchOnlyGroup(lookup *recordLookup, plan *queryPlan) {
-	var group groupHeader
-	var tags tagSet
-	group.open(&s.segmentReader, lookup.groupsStart)
-	keyID, _ := s.readTableEntry(lookup.tableStart, 0)
-	for tag := range group.length {
-		if plan.mayHaveKey(keyID) && plan.hasKey(keyID) {
-			tags |= 1 << tag
-		}
-		keyID += group.readKeyGap(s.data, tag) + 1
-	}
-	s.addSelection(&group.listGroup, tags, lookup.queryIndex)
-}
-
-func (s *searcher) addSelection(group *listGroup, tags tagSet, queryIndex int) {
-	if tags != 0 {
-		s.selections = append(s.selections, selection{*group, tags, int32(queryIndex)})
-	}
+	batch.length = 0
 }

@@ -62,7 +62,7 @@ func buildByRandomMerges(t *rapid.T, chain *randomChain, heights HeightRange, de
 }
 
 func mergeInMemory(inputs ...*segment) (*segment, error) {
-	merged, err := newMerger(currentFormat{}, inputs)
+	merged, err := newMerger(inputs)
 	if err != nil {
 		return nil, err
 	}

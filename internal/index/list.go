@@ -108,6 +108,41 @@ func (r *segmentReader) searchLows(list *postingList, first, end, limit uint64) 
 	return first
 }
 
+// listCursor reads the values of a list in order.
+type listCursor struct {
+	postingList
+	index uint64
+	// word has the unread ones of the maxFieldWidth bits at wordStart, which is relative to bucketsStart.
+	word      uint64
+	wordStart uint64
+}
+
+// seek moves the cursor to the first value that is at least from, which must be below the height count.
+func (c *listCursor) seek(reader *segmentReader, from uint64) {
+	c.index = reader.countBelow(&c.postingList, from)
+	c.wordStart = c.selectBucket(from) + c.index
+	c.word = reader.readBits(c.bucketsStart+c.wordStart, maxFieldWidth)
+}
+
+// readValue returns the next value, which is below the height count. c.index must be below c.count.
+func (c *listCursor) readValue(reader *segmentReader) uint64 {
+	for c.word == 0 && reader.err == nil {
+		c.wordStart += maxFieldWidth
+		c.word = reader.readBits(c.bucketsStart+c.wordStart, maxFieldWidth)
+	}
+	value := c.wordStart + uint64(bits.TrailingZeros64(c.word)) - c.index
+	if c.lowWidth > 0 {
+		value = value<<(c.lowWidth%64) | reader.readBits(c.lowsStart+c.index*c.lowWidth, c.lowWidth)
+	}
+	c.word &= c.word - 1
+	c.index++
+	if value >= reader.heightCount {
+		reader.fail("a posting is outside the height range")
+		return 0
+	}
+	return value
+}
+
 // listEncoder writes the values of one list into its section of a bitBuffer.
 type listEncoder struct {
 	postingList

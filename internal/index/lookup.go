@@ -4,7 +4,7 @@ import "slices"
 
 // Sizes in bytes of prefetches.
 const (
-	// prefetchedRecordSize covers the key gaps of a record with one group, or a small key filter.
+	// prefetchedRecordSize covers the entries of a record with one group, or a small key filter.
 	prefetchedRecordSize = 2 * cacheLineSize
 	// prefetchedTableSize, for each candidate, is the size up to which a skip table is prefetched whole.
 	prefetchedTableSize = 4 * cacheLineSize
@@ -29,11 +29,10 @@ func (s *searcher) getLookupPlan(lookup *recordLookup) *queryPlan {
 	return s.plans[s.queries[lookup.queryIndex].filterIndex]
 }
 
-// runLookups appends to s.selections every list that the lookups find. Each step prefetches what the next one reads.
+// runLookups appends to s.lists every list that the lookups find. Each step prefetches what the next one reads.
 func (s *searcher) runLookups() {
 	for _, runStep := range [...]func(*searcher){
-		(*searcher).findHomeSlots, (*searcher).findRecords, (*searcher).openRecords, (*searcher).findCandidates,
-		(*searcher).findGroups, (*searcher).matchGroups,
+		(*searcher).findHomeSlots, (*searcher).findRecords, (*searcher).openRecords, (*searcher).findLists,
 	} {
 		if len(s.lookups) > 0 && s.err == nil {
 			runStep(s)
@@ -78,54 +77,83 @@ func (s *searcher) openRecords() {
 	for i := range s.lookups {
 		lookup := &s.lookups[i]
 		if lookup.open(&s.segmentReader, lookup.offset); s.err == nil && lookup.filterWordCount > 0 {
-			s.prefetchFilter(lookup, s.getLookupPlan(lookup).probes)
+			plan := s.getLookupPlan(lookup)
+			s.prefetchFilter(lookup, plan.keyHashes[:plan.countSampledKeys()])
 		}
 	}
 	s.prefetches.flush(s.segment, 1)
 }
 
 // prefetchFilter prefetches the whole key filter or the word of each key, whichever is fewer cache lines.
-func (s *searcher) prefetchFilter(lookup *recordLookup, probes []filterProbe) {
-	if 64*lookup.filterWordCount <= uint64(len(probes))*cacheLineBits {
+func (s *searcher) prefetchFilter(lookup *recordLookup, hashes []uint64) {
+	switch {
+	case 64*lookup.filterWordCount <= uint64(len(hashes))*cacheLineBits:
 		s.prefetches.addRange(lookup.filterStart, 64*lookup.filterWordCount)
-		return
-	}
-	for _, probe := range probes {
-		s.prefetches.addRange(lookup.filterStart+64*selectFilterWord(probe.hash, lookup.filterWordCount), 64)
+	case hasVectors:
+		prefetchFilterVector(&s.data[lookup.filterStart/8], lookup.filterWordCount, hashes)
+	default:
+		for _, hash := range hashes {
+			s.prefetches.addRange(lookup.filterStart+64*selectFilterWord(hash, lookup.filterWordCount), 64)
+		}
 	}
 }
 
-// findCandidates sets s.candidates from the records with several groups, and finishes the lookups of the others.
-func (s *searcher) findCandidates() {
-	s.candidates = s.candidates[:0]
+func (s *searcher) findLists() {
 	for i := range s.lookups {
-		if lookup := &s.lookups[i]; lookup.groupCount > 1 {
-			s.addCandidates(lookup, s.getLookupPlan(lookup))
+		if lookup := &s.lookups[i]; lookup.filterWordCount > 0 {
+			s.filterKeys(lookup, s.getLookupPlan(lookup))
 		} else {
-			s.matchOnlyGroup(lookup, s.getLookupPlan(lookup))
+			s.reserveCandidates()
+			s.candidates.scanOnlyGroup(&s.segmentReader, lookup, s.getLookupPlan(lookup))
 		}
 	}
-	s.prefetches.flush(s.segment, 1)
+	s.flushCandidates()
 }
 
-// addCandidates adds the ranges of plan, and those of its single keys that pass the key filter of lookup.
-func (s *searcher) addCandidates(lookup *recordLookup, plan *queryPlan) {
-	previousLength := len(s.candidates)
-	added := candidate{nil, lookup, lookup.tableStart, lookup.groupCount, s.keyWidth + lookup.offsetWidth}
-	filter, shift, wordCount := s.data[lookup.filterStart/8:], lookup.filterStart%8, lookup.filterWordCount
-	for i, probe := range plan.probes {
-		// A filter word spans nine bytes. The first eight reject nearly every absent key.
-		position := 64 * selectFilterWord(probe.hash, wordCount)
-		if probe.mask<<shift&^filter.loadBits(position) == 0 && probe.mask>>(8-shift)&^filter.loadBits(position+8) == 0 {
-			added.keys = &plan.singleKeys[i]
-			s.candidates = append(s.candidates, added)
+// filterKeys adds the keys of plan that the record of lookup may have. If most of a sample passes the key filter, the
+// other keys bypass it, which saves a cache miss for each.
+func (s *searcher) filterKeys(lookup *recordLookup, plan *queryPlan) {
+	sampleLength := plan.countSampledKeys()
+	useFilter := s.addCandidates(lookup, 0, sampleLength, true) <= sampleLength*3/4
+	if useFilter && sampleLength < len(plan.keyIDs) {
+		s.prefetchFilter(lookup, plan.keyHashes[sampleLength:])
+		s.prefetches.flush(s.segment, 1)
+	}
+	for firstKey := sampleLength; firstKey < len(plan.keyIDs); firstKey += maxProbedKeys {
+		s.addCandidates(lookup, firstKey, min(firstKey+maxProbedKeys, len(plan.keyIDs)), useFilter)
+	}
+}
+
+// addCandidates adds the keys [firstKey, endKey) of the plan of lookup, or with useFilter those that pass the record's
+// key filter, and returns their number.
+func (s *searcher) addCandidates(lookup *recordLookup, firstKey, endKey int, useFilter bool) int {
+	s.reserveCandidates()
+	plan, previousLength := s.getLookupPlan(lookup), s.candidates.length
+	if useFilter {
+		s.candidates.probeFilter(s.segment, lookup, plan, firstKey, endKey)
+	} else {
+		for _, keyID := range plan.keyIDs[firstKey:endKey] {
+			s.candidates.add(lookup, keyID)
 		}
 	}
-	for i := range plan.ranges {
-		added.keys = &plan.ranges[i]
-		s.candidates = append(s.candidates, added)
-	}
-	if tableSize := lookup.groupsStart - lookup.tableStart; tableSize <= uint64(len(s.candidates)-previousLength)*prefetchedTableSize*8 {
+	addedCount := s.candidates.length - previousLength
+	if tableSize := lookup.groupsStart - lookup.tableStart; tableSize <= uint64(addedCount)*prefetchedTableSize*8 {
 		s.prefetches.addRange(lookup.tableStart, tableSize)
+	}
+	return addedCount
+}
+
+// countSampledKeys returns the number of keys that filterKeys probes first. A short plan is probed at once.
+func (p *queryPlan) countSampledKeys() int {
+	if len(p.keyIDs) < maxProbedKeys/2 {
+		return len(p.keyIDs)
+	}
+	return 2 * laneCount
+}
+
+// reserveCandidates makes room for maxProbedKeys more candidates.
+func (s *searcher) reserveCandidates() {
+	if s.candidates.length >= maxProbedKeys {
+		s.flushCandidates()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,10 +24,9 @@ const (
 
 // merger combines segments of adjacent height ranges into one.
 type merger struct {
-	format  inputFormat
 	inputs  []*segment
 	summary segmentSummary
-	keys    []tableKey
+	keys    []*listKey
 	// outputKeyIDs maps the key ids of each input to those of the output.
 	outputKeyIDs [][]uint32
 	encodedBytes atomic.Int64
@@ -39,8 +39,8 @@ type partitionJob struct {
 }
 
 // newMerger merges the summaries and key tables of inputs, which are in ascending order of height.
-func newMerger(format inputFormat, inputs []*segment) (*merger, error) {
-	merged := &merger{format: format, inputs: inputs, summary: inputs[0].Summary, outputKeyIDs: make([][]uint32, len(inputs))}
+func newMerger(inputs []*segment) (*merger, error) {
+	merged := &merger{inputs: inputs, summary: inputs[0].Summary, outputKeyIDs: make([][]uint32, len(inputs))}
 	for _, input := range inputs[1:] {
 		if err := input.checkIdentity(merged.summary.SourceID, merged.summary.Shard); err != nil {
 			return nil, err
@@ -53,16 +53,62 @@ func newMerger(format inputFormat, inputs []*segment) (*merger, error) {
 		merged.summary.PostingCount += input.Summary.PostingCount
 	}
 	var err error
-	if merged.keys, err = mergeKeys(format, inputs, merged.outputKeyIDs); err != nil {
+	merged.keys, err = mergeKeys(inputs, merged.outputKeyIDs)
+	return merged, err
+}
+
+// mergeKeys returns the union of the inputs' keys, and sets keyIDs[i] to the index in it of each key of inputs[i].
+func mergeKeys(inputs []*segment, keyIDs [][]uint32) (merged []*listKey, err error) {
+	if len(inputs) == 1 {
+		reader := segmentReader{segment: inputs[0]}
+		merged, keyIDs[0] = make([]*listKey, reader.KeyCount), make([]uint32, reader.KeyCount)
+		for keyID := range reader.KeyCount {
+			merged[keyID] = reader.readKey(keyID)
+			keyIDs[0][keyID] = uint32(keyID)
+		}
+		return merged, reader.err
+	}
+	middle := len(inputs) / 2
+	var left, right []*listKey
+	var group errgroup.Group
+	group.Go(func() (err error) { left, err = mergeKeys(inputs[:middle], keyIDs[:middle]); return err })
+	group.Go(func() (err error) { right, err = mergeKeys(inputs[middle:], keyIDs[middle:]); return err })
+	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	assignKeyIDs(merged.keys)
-	keyIDs := make([]uint32, len(merged.keys))
-	for keyIndex, key := range merged.keys {
-		keyIDs[keyIndex] = key.keyID
-	}
-	translateKeyIDs(merged.outputKeyIDs, keyIDs)
+	merged, leftIDs, rightIDs := mergeKeyPair(left, right)
+	translateKeyIDs(keyIDs[:middle], leftIDs)
+	translateKeyIDs(keyIDs[middle:], rightIDs)
 	return merged, nil
+}
+
+// mergeKeyPair returns the union of two sorted key tables, and the index in it of each of their entries.
+func mergeKeyPair(left, right []*listKey) (merged []*listKey, leftIDs, rightIDs []uint32) {
+	merged = make([]*listKey, 0, len(left)+len(right))
+	leftIDs, rightIDs = make([]uint32, 0, len(left)), make([]uint32, 0, len(right))
+	for len(left) > 0 || len(right) > 0 {
+		order := len(right) - len(left)
+		if len(left) > 0 && len(right) > 0 {
+			order = left[0].compare(right[0])
+		}
+		var key *listKey
+		if order <= 0 {
+			key, left, leftIDs = left[0], left[1:], append(leftIDs, uint32(len(merged)))
+		}
+		if order >= 0 {
+			key, right, rightIDs = right[0], right[1:], append(rightIDs, uint32(len(merged)))
+		}
+		merged = append(merged, key)
+	}
+	return merged, leftIDs, rightIDs
+}
+
+func translateKeyIDs(keyIDs [][]uint32, translation []uint32) {
+	for _, inputIDs := range keyIDs {
+		for i, keyID := range inputIDs {
+			inputIDs[i] = translation[keyID]
+		}
+	}
 }
 
 // writeSegment encodes the partitions on workerCount goroutines and writes the merged segment to output.
@@ -106,6 +152,19 @@ func (m *merger) writeSegment(ctx context.Context, output io.Writer, workerCount
 	return encoder.finish(m.keys, &m.summary)
 }
 
+// inputRecord locates a record in an input of a merge.
+type inputRecord struct {
+	inputIndex int
+	offset     uint64
+}
+
+// inputList locates a list in an input of a merge.
+type inputList struct {
+	inputIndex int
+	start      uint64
+	count      uint64
+}
+
 // mergeWorker encodes partitions of a merge. It belongs to one goroutine.
 type mergeWorker struct {
 	*merger
@@ -113,15 +172,9 @@ type mergeWorker struct {
 	readers []segmentReader
 	records []owned[inputRecord]
 	sorter  ownerSorter[inputRecord]
-	// visitList is addList, bound once because a method value allocates.
-	visitList listVisitor
-
-	// The fields below describe the current record. inputIndex is the input whose lists are being added.
-	inputIndex   int
-	postingCount uint64
-	lists        []inputList
-	// listKeys has the output key id and the index of each element of lists, and sortedKeys has them in order.
-	listKeys, sortedKeys []keyedValue
+	lists   []inputList
+	// listKeys has the output key id and the index of each element of lists.
+	listKeys []keyedValue
 }
 
 func (m *merger) newWorker() *mergeWorker {
@@ -129,7 +182,6 @@ func (m *merger) newWorker() *mergeWorker {
 	for _, input := range m.inputs {
 		worker.readers = append(worker.readers, segmentReader{segment: input})
 	}
-	worker.visitList = worker.addList
 	return worker
 }
 
@@ -161,11 +213,10 @@ func (m *merger) releaseInputPages(partitionBytes int64) {
 }
 
 func (w *mergeWorker) mergePartition(partitionIndex uint64) error {
-	w.records = append(w.records[:0], w.format.listMovedRecords(partitionIndex)...)
+	w.records = w.records[:0]
 	for inputIndex := range w.readers {
-		reader := &w.readers[inputIndex]
-		if w.records = reader.appendRecords(w.records, inputIndex, partitionIndex, w.encoder.partitionBits); reader.err != nil {
-			return reader.err
+		if err := w.collectRecords(inputIndex, partitionIndex); err != nil {
+			return err
 		}
 	}
 	for records := w.sorter.sortStably(w.records, w.encoder.partitionBits); len(records) > 0; {
@@ -181,48 +232,85 @@ func (w *mergeWorker) mergePartition(partitionIndex uint64) error {
 	return nil
 }
 
+// collectRecords adds to w.records the records of one input that belong to a partition of the output. They are all in
+// one partition of the input, because an input never has more partitions than the output.
+func (w *mergeWorker) collectRecords(inputIndex int, partitionIndex uint64) error {
+	reader := &w.readers[inputIndex]
+	firstHash := partitionIndex << (64 - w.encoder.partitionBits)
+	partitions := reader.readPartitionTable()
+	if reader.err != nil {
+		return reader.err
+	}
+	table := partitions.getEntry(selectPartition(firstHash, reader.partitionBits))
+	slotIndex := selectHomeSlot(firstHash, reader.partitionBits, table.homeSlotCount)
+	for ; slotIndex < table.slotCount && reader.err == nil; slotIndex++ {
+		current := reader.readSlot(table, slotIndex)
+		if current.isEmpty() {
+			continue
+		}
+		owner := newHashedAddress(current.address())
+		if selectPartition(owner.hash, w.encoder.partitionBits) > partitionIndex {
+			break
+		}
+		if owner.hash >= firstHash {
+			w.records = append(w.records, owned[inputRecord]{owner, inputRecord{inputIndex, table.locateRecord(current)}})
+		}
+	}
+	return reader.err
+}
+
 // mergeRecord concatenates the lists of one address. records is in order of input, and thus of height.
 func (w *mergeWorker) mergeRecord(records []owned[inputRecord]) error {
-	w.lists, w.listKeys, w.postingCount = w.lists[:0], w.listKeys[:0], 0
+	w.lists, w.listKeys = w.lists[:0], w.listKeys[:0]
 	for i := range records {
-		w.inputIndex = records[i].value.inputIndex
-		reader := &w.readers[w.inputIndex]
-		if w.format.visitLists(reader, records[i].value.offset, w.visitList); reader.err != nil {
+		if err := w.collectLists(records[i].value); err != nil {
+			return err
+		}
+	}
+	listKeys := w.encoder.sortByKey(w.listKeys, w.encoder.keyWidth)
+	for _, key := range listKeys {
+		w.encoder.addCount(key.keyID(), w.lists[key.value()].count)
+	}
+	if err := w.encoder.beginRecord(records[0].owner); err != nil {
+		return err
+	}
+	for _, key := range listKeys {
+		list := &w.lists[key.value()]
+		reader := &w.readers[list.inputIndex]
+		heightShift := reader.Summary.From - w.summary.From
+		cursor := listCursor{postingList: layOutList(list.start, list.count, reader.heightCount)}
+		for cursor.seek(reader, 0); cursor.index < list.count; {
+			w.encoder.appendPosting(cursor.readValue(reader) + heightShift)
+		}
+		if reader.err != nil {
 			return reader.err
 		}
 	}
-	if len(w.lists) == 0 {
-		return nil // A migration has moved all lists of the record.
-	}
-	w.sortedKeys = w.encoder.sortByKey(w.listKeys, w.encoder.keyWidth)
-	for _, key := range w.sortedKeys {
-		w.encoder.addCount(key.keyID(), w.lists[key.value()].postingCount)
-	}
-	err := w.encoder.addRecord(records[0].owner, w)
-	for i := 0; i < len(records) && err == nil; i++ {
-		err = w.readers[records[i].value.inputIndex].err
-	}
-	return err
+	return nil
 }
 
-func (w *mergeWorker) addList(keyID uint64, list inputList) {
-	if w.postingCount += list.postingCount; w.postingCount > w.summary.PostingCount {
-		w.readers[w.inputIndex].fail("a record's posting count is out of range")
+func (w *mergeWorker) collectLists(input inputRecord) error {
+	reader, outputKeyIDs := &w.readers[input.inputIndex], w.outputKeyIDs[input.inputIndex]
+	var layout record
+	var postingCount uint64
+	layout.open(reader, input.offset)
+	for groupIndex := uint64(0); groupIndex < layout.groupCount && reader.err == nil; groupIndex++ {
+		keyID, groupOffset := reader.readTableEntry(layout.tableStart+groupIndex*(reader.keyWidth+layout.offsetWidth), layout.offsetWidth)
+		group := reader.openGroup(layout.groupsStart+groupOffset, layout.listCount-groupIndex*groupLength)
+		for i, start := uint64(0), group.locateLists(); i < group.length; i, keyID = i+1, keyID+1 {
+			keyID += group.readKeyGap(reader.data, i)
+			count := group.readCount(reader.data, i)
+			if keyID >= reader.KeyCount || count > reader.Summary.PostingCount {
+				reader.fail("a list's key id or count is out of range")
+				break
+			}
+			w.listKeys = append(w.listKeys, newKeyedValue(outputKeyIDs[keyID], uint32(len(w.lists))))
+			w.lists = append(w.lists, inputList{input.inputIndex, start, count})
+			start, postingCount = start+computeListSize(count, reader.heightCount), postingCount+count
+		}
 	}
-	list.inputIndex = uint32(w.inputIndex)
-	w.listKeys = append(w.listKeys, newKeyedValue(w.outputKeyIDs[w.inputIndex][keyID], uint32(len(w.lists))))
-	w.lists = append(w.lists, list)
-}
-
-// readHeights implements heightSource. Each list of an input is a part.
-func (w *mergeWorker) readHeights(stream *listStream) {
-	if stream.partCount == 0 {
-		list := &w.lists[w.sortedKeys[stream.nextPart].value()]
-		group := listGroup{list.start, list.groupPostingCount, uint64(list.groupLength)}
-		stream.reader, stream.partCount, stream.nextPart = &w.readers[list.inputIndex], list.postingCount, stream.nextPart+1
-		stream.cursor.seek(stream.reader, group, 1<<list.tag, 0)
+	if postingCount == 0 || postingCount > reader.Summary.PostingCount {
+		reader.fail("a record's posting count is out of range")
 	}
-	stream.heights = stream.buffer[:min(stream.partCount, uint64(len(stream.buffer)))]
-	stream.partCount -= uint64(len(stream.heights))
-	stream.cursor.readHeights(stream.reader, stream.heights, stream.reader.Summary.From-w.summary.From)
+	return reader.err
 }

@@ -182,13 +182,13 @@ func newPartitionEncoder(keyCount int, summary *segmentSummary) *partitionEncode
 	}
 }
 
-// addRecord encodes the record of owner from the counts added since the last call. Owners must ascend.
-func (e *partitionEncoder) addRecord(owner hashedAddress, source heightSource) error {
+// beginRecord lays out the record of owner from the counts added since the last call. Owners must ascend.
+func (e *partitionEncoder) beginRecord(owner hashedAddress) error {
 	var added slot
 	*added.address() = *owner.address
 	binary.LittleEndian.PutUint32(added[common.AddressLength:], uint32(e.byteCount+1))
 	e.slots, e.hashes = append(e.slots, added), append(e.hashes, owner.hash)
-	return e.encodeRecord(source)
+	return e.layOutRecord()
 }
 
 // finishPartition returns the records added since the last call, padded to a multiple of slotSize.

@@ -18,47 +18,26 @@ const (
 	planCacheWays = 4
 )
 
-const (
-	keySetBits = 8192
-	// minRangeKeys is the number of close keys from which one search of a skip table is cheaper than a probe of the key
-	// filter for each.
-	minRangeKeys = 16
-)
+const keySetBits = 8192
 
 // queryPlan is a filter resolved against the key table of one segment. It is immutable.
 type queryPlan struct {
 	filterHash common.Hash
-	// keyIDs are the keys that a filter with slots selects, in ascending order. Each is in ranges or in singleKeys.
-	keyIDs             []uint64
-	ranges, singleKeys []keyRange
-	// probes has an element for each of singleKeys.
-	probes []filterProbe
-	// selections are the lists that a filter without slots selects.
-	selections []selection
-	// keySet has a bit for the low bits of each of keyIDs.
+	// keyIDs are the keys that a filter with slots selects, in ascending order, with their results of hashKey.
+	keyIDs, keyHashes, keyMasks []uint64
+	// keySet has a bit for the low bits of each of those ids.
 	keySet [keySetBits / 64]uint64
+	// lists are the lists that a filter without slots selects.
+	lists []selectedList
 }
 
-// filterProbe holds the results of hashKey.
-type filterProbe struct{ hash, mask uint64 }
-
 // newQueryPlan takes ownership of keyIDs.
-func newQueryPlan(keyIDs []uint64) *queryPlan {
+func newQueryPlan(keyIDs ...uint64) *queryPlan {
 	slices.Sort(keyIDs)
-	plan := &queryPlan{keyIDs: keyIDs}
-	for _, keyID := range keyIDs {
+	plan := &queryPlan{keyIDs: keyIDs, keyHashes: make([]uint64, len(keyIDs)), keyMasks: make([]uint64, len(keyIDs))}
+	for i, keyID := range keyIDs {
+		plan.keyHashes[i], plan.keyMasks[i] = hashKey(keyID)
 		plan.keySet[keyID%keySetBits/64] |= 1 << (keyID % 64)
-	}
-	for len(keyIDs) > 0 {
-		keys, length := newKeyRange(keyIDs)
-		if length >= minRangeKeys {
-			plan.ranges = append(plan.ranges, keys)
-		} else {
-			keys, length = newKeyRange(keyIDs[:1])
-			hash, mask := hashKey(keys.first)
-			plan.singleKeys, plan.probes = append(plan.singleKeys, keys), append(plan.probes, filterProbe{hash, mask})
-		}
-		keyIDs = keyIDs[length:]
 	}
 	return plan
 }
@@ -101,36 +80,32 @@ func (r *segmentReader) getPlan(filter *claim.Filter) *queryPlan {
 
 func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
 	var keyIDs []uint64
-	keyIDsByOwner := make(map[common.Address][]uint64)
+	var lists []selectedList
+	contracts := searcherPool.Get().(*searcher)
+	defer searcherPool.Put(contracts)
 	groups := filter.Groups()
 	prefixes := make([]listKey, len(groups))
 	for i := range groups {
 		prefixes[i] = newListKey(&groups[i].Topic0, &groups[i].Contract)
 	}
-	for i, keyIndex := range r.searchKeys(prefixes) {
-		for ; keyIndex < r.KeyCount; keyIndex++ {
-			entry := r.readKeyEntry(keyIndex)
-			key := entry.key()
+	for i, keyID := range r.searchKeys(prefixes) {
+		for ; keyID < r.KeyCount; keyID++ {
+			key := r.readKey(keyID)
 			if [keyPrefixSize]byte(key[:]) != [keyPrefixSize]byte(prefixes[i][:]) {
 				break
 			}
 			switch {
 			case key.slots()&groups[i].Slots == 0:
 			case filter.HasSlots():
-				keyIDs = append(keyIDs, uint64(entry.keyID()))
+				keyIDs = append(keyIDs, keyID)
 			default:
-				owner := key.deriveOwner()
-				keyIDsByOwner[owner] = append(keyIDsByOwner[owner], uint64(entry.keyID()))
+				var err error
+				lists, err = contracts.appendOwnList(lists, r.segment, key.contract(), keyID)
+				r.err = cmp.Or(r.err, err)
 			}
 		}
 	}
-	plan := newQueryPlan(keyIDs)
-	plan.filterHash = filter.Hash()
-	search := searcherPool.Get().(*searcher)
-	defer searcherPool.Put(search)
-	for owner, ownerKeyIDs := range keyIDsByOwner {
-		plan.selections = append(plan.selections, search.selectInRecord(r.segment, owner, newQueryPlan(ownerKeyIDs))...)
-		r.err = cmp.Or(r.err, search.err)
-	}
+	plan := newQueryPlan(keyIDs...)
+	plan.filterHash, plan.lists = filter.Hash(), lists
 	return plan
 }

@@ -18,26 +18,25 @@ const (
 // searcher runs a stage of queries together, on one segment at a time. It belongs to one goroutine.
 //
 // A query is a chain of dependent loads, most of which miss the cache: slot, record header, key filter, skip table,
-// group, rank sample, buckets, low bits, tags. So the searcher takes all its queries through one step before it starts
-// the next, and the misses of a step overlap.
+// group, rank sample, buckets, low bits. So the searcher takes all its queries through one step before it starts the
+// next, and the misses of a step overlap.
 type searcher struct {
-	// ranks comes first, which aligns its arrays for vector loads.
-	ranks rankBatch
+	// The batches come first and are padded, which aligns their arrays for vector loads.
+	candidates candidateBatch
+	_          [laneCount - 1]uint64
+	ranks      rankBatch
 
 	segmentReader
 	prefetches prefetchQueue
 	queries    [maxStageScopes]query
 	// filters has the distinct filters of the queries, and plans their plans in the segment, or nil until one is needed.
-	filters         []*claim.Filter
-	plans           []*queryPlan
-	lookups         []recordLookup
-	candidates      []candidate
-	candidateGroups []candidateGroup
-	selections      []selection
-	// limits has the half-open range of height offsets of query i at 2i and 2i+1.
-	limits [2 * maxStageScopes]uint64
-	// bounds has the half-open range of the indexes of the postings within those limits, for selection i at 2i and 2i+1.
-	bounds []uint64
+	filters []*claim.Filter
+	plans   []*queryPlan
+	lookups []recordLookup
+	lists   []selectedList
+	// limits has the half-open range of height offsets of query i at 2i and 2i+1. rankSums has the number of the
+	// query's events below each limit.
+	limits, rankSums [2 * maxStageScopes]uint64
 }
 
 // query is the part of the search for a scope that is the same in every segment.
@@ -47,11 +46,10 @@ type query struct {
 	filterIndex int
 }
 
-// selection is the lists of one group that a query selects.
-type selection struct {
-	listGroup
-	tags       tagSet
-	queryIndex int32
+// selectedList is the position and the count of a list that a query selects.
+type selectedList struct {
+	start, count uint64
+	queryIndex   int
 }
 
 var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
@@ -72,58 +70,28 @@ func (s *searcher) addCounts(scopes []claim.Scope, results []CountResult, segmen
 	s.prepareQueries(scopes)
 	for _, target := range segments {
 		s.selectLists(target, scopes, results)
-		s.findBounds()
-		s.prefetchTags()
-		for i := range s.selections {
-			results[s.selections[i].queryIndex].Count += s.countSelection(i)
-		}
-		for i := 0; i < len(scopes) && s.err != nil; i++ {
-			if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
+		clear(s.rankSums[:2*len(scopes)])
+		s.sumRanks()
+		for i := range scopes {
+			if s.err == nil {
+				results[i].Count += s.rankSums[2*i+1] - s.rankSums[2*i]
+			} else if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
 				results[i] = CountResult{Err: s.err}
 			}
 		}
 	}
 }
 
-// prefetchTags prefetches what countSelection reads.
-func (s *searcher) prefetchTags() {
-	for i := range s.selections {
-		selected, first, end := &s.selections[i], s.bounds[2*i], s.bounds[2*i+1]
-		if first >= end || selected.count <= chunkLength || selected.tags == selected.getAllTags() {
-			continue
-		}
-		if first/rowInterval == (end-1)/rowInterval {
-			s.prefetches.addRange(selected.locateChunk(first/chunkLength), (end-first+chunkLength)*tagWidth)
-			continue
-		}
-		for _, index := range [2]uint64{first, end} {
-			if index < selected.count {
-				start := selected.locateChunk(index / chunkLength)
-				s.prefetches.addRange(start, selected.locateChunk((index/rowInterval+1)*(rowInterval/chunkLength))-start)
-			}
-		}
-	}
-	s.prefetches.flush(s.segment, 1)
-}
-
-func (s *searcher) countSelection(selectionIndex int) uint64 {
-	selected := &s.selections[selectionIndex]
-	return s.countTags(&selected.listGroup, selected.tags, s.bounds[2*selectionIndex], s.bounds[2*selectionIndex+1])
-}
-
-// appendHeights appends the height of each event of scope in target, group by group, but stops at maxLength.
+// appendHeights appends the height of each event of scope in target, list by list, but stops at maxLength.
 func (s *searcher) appendHeights(heights []uint64, target *segment, scope *claim.Scope, maxLength int) ([]uint64, error) {
 	scopes := []claim.Scope{*scope}
 	s.prepareQueries(scopes)
 	s.selectLists(target, scopes, make([]CountResult, 1))
-	s.findBounds()
-	var cursor groupCursor
-	for i, selected := range s.selections {
-		length := len(heights)
-		if count := int(min(s.countSelection(i), uint64(maxLength-length))); count > 0 && s.err == nil {
-			heights = slices.Grow(heights, count)[:length+count]
-			cursor.seek(&s.segmentReader, selected.listGroup, selected.tags, s.limits[0])
-			cursor.readHeights(&s.segmentReader, heights[length:], target.Summary.From)
+	for _, list := range s.lists {
+		cursor := listCursor{postingList: layOutList(list.start, list.count, s.heightCount)}
+		endIndex := s.countBelow(&cursor.postingList, s.limits[1])
+		for cursor.seek(&s.segmentReader, s.limits[0]); cursor.index < endIndex && len(heights) < maxLength; {
+			heights = append(heights, target.Summary.From+cursor.readValue(&s.segmentReader))
 		}
 	}
 	return heights, s.err
@@ -143,10 +111,10 @@ func (s *searcher) prepareQueries(scopes []claim.Scope) {
 }
 
 func (s *searcher) begin(target *segment) {
-	s.segmentReader, s.plans, s.lookups, s.selections = segmentReader{segment: target}, s.plans[:0], s.lookups[:0], s.selections[:0]
+	s.segmentReader, s.plans, s.lookups, s.lists = segmentReader{segment: target}, s.plans[:0], s.lookups[:0], s.lists[:0]
 }
 
-// selectLists sets s.selections and s.limits for the prepared scopes that overlap target and whose results have no error.
+// selectLists sets s.lists and s.limits for the prepared scopes that overlap target and whose results have no error.
 func (s *searcher) selectLists(target *segment, scopes []claim.Scope, results []CountResult) {
 	s.begin(target)
 	s.plans = append(s.plans, make([]*queryPlan, len(s.filters))...)
@@ -162,8 +130,8 @@ func (s *searcher) selectLists(target *segment, scopes []claim.Scope, results []
 		}
 		s.limits[2*i], s.limits[2*i+1] = max(scope.FromHeight, first)-first, min(scope.ThroughHeight, last)-first+1
 		plan := s.plans[filterIndex]
-		for j := range plan.selections {
-			s.addSelection(&plan.selections[j].listGroup, plan.selections[j].tags, i)
+		for _, list := range plan.lists {
+			s.lists = append(s.lists, selectedList{list.start, list.count, i})
 		}
 		if len(plan.keyIDs) > 0 && passedOwners>>i&1 != 0 {
 			s.addLookup(i)
@@ -172,13 +140,13 @@ func (s *searcher) selectLists(target *segment, scopes []claim.Scope, results []
 	s.runLookups()
 }
 
-// selectInRecord returns the lists of plan in the record of owner. The result is valid until the next search.
-func (s *searcher) selectInRecord(target *segment, owner common.Address, plan *queryPlan) []selection {
+// appendOwnList appends to lists the list of one key in the record of owner, if there is one.
+func (s *searcher) appendOwnList(lists []selectedList, target *segment, owner *common.Address, keyID uint64) ([]selectedList, error) {
 	s.begin(target)
-	s.queries[0], s.plans = query{owner, hashAddress(&owner), 0}, append(s.plans, plan)
+	s.queries[0], s.plans = query{*owner, hashAddress(owner), 0}, append(s.plans, newQueryPlan(keyID))
 	s.addLookup(0)
 	s.runLookups()
-	return s.selections
+	return append(lists, s.lists...), s.err
 }
 
 func (s *segment) overlapsScope(scope *claim.Scope) bool {

@@ -1,36 +1,29 @@
 package index
 
-import "math"
-
-const (
-	// rankCapacity is the number of ranks that a searcher takes through each step together.
-	rankCapacity = 128
-	// unresolved marks a rank that computeRanksVector leaves to the scalar code.
-	unresolved = math.MaxUint64
-)
+// rankCapacity is the number of ranks that a searcher takes through each step together.
+const rankCapacity = 128
 
 // rankBatch holds the arguments and results of calls of countBelow, as arrays for vector loads.
 type rankBatch struct {
 	listStarts, listCounts, limits, ranks [rankCapacity]uint64
-	// boundIndexes has the index in searcher.bounds of each rank.
-	boundIndexes [rankCapacity]int
-	scratch      [7][rankCapacity]uint64 //nolint:unused // computeRanksVector uses it.
-	length       int
+	// sumIndexes has the index in searcher.rankSums to which each rank is added.
+	sumIndexes [rankCapacity]int
+	scratch    [7][rankCapacity]uint64 //nolint:unused // computeRanksVector uses it.
+	length     int
 }
 
-// findBounds sets s.bounds to the rank of each of s.selections at both s.limits of its query.
-func (s *searcher) findBounds() {
+// sumRanks adds to s.rankSums the rank of each of s.lists at both s.limits of its query.
+func (s *searcher) sumRanks() {
 	batch := &s.ranks
-	s.bounds = s.bounds[:0]
-	for i := range s.selections {
-		selected := &s.selections[i]
-		s.bounds = append(s.bounds, 0, selected.count)
-		start := selected.locateHeights()
-		if from := s.limits[2*selected.queryIndex]; from > 0 {
-			batch.add(start, selected.count, from, 2*i)
+	for _, list := range s.lists {
+		sumIndex := 2 * list.queryIndex
+		if from := s.limits[sumIndex]; from > 0 {
+			batch.add(list, from, sumIndex)
 		}
-		if end := s.limits[2*selected.queryIndex+1]; end < s.heightCount {
-			batch.add(start, selected.count, end, 2*i+1)
+		if end := s.limits[sumIndex+1]; end < s.heightCount {
+			batch.add(list, end, sumIndex+1)
+		} else {
+			s.rankSums[sumIndex+1] += list.count
 		}
 		if batch.length > rankCapacity-2 {
 			s.flushRanks()
@@ -39,13 +32,13 @@ func (s *searcher) findBounds() {
 	s.flushRanks()
 }
 
-func (b *rankBatch) add(start, count, limit uint64, boundIndex int) {
+func (b *rankBatch) add(list selectedList, limit uint64, sumIndex int) {
 	i := uint(b.length) % rankCapacity
-	b.listStarts[i], b.listCounts[i], b.limits[i], b.boundIndexes[i] = start, count, limit, boundIndex
+	b.listStarts[i], b.listCounts[i], b.limits[i], b.sumIndexes[i] = list.start, list.count, limit, sumIndex
 	b.length++
 }
 
-// flushRanks stores the ranks of the batch in s.bounds, and empties it.
+// flushRanks adds the ranks of the batch to s.rankSums, and empties it.
 func (s *searcher) flushRanks() {
 	batch := &s.ranks
 	if batch.length == 0 {
@@ -61,7 +54,7 @@ func (s *searcher) flushRanks() {
 			list := layOutList(batch.listStarts[i], batch.listCounts[i], s.heightCount)
 			rank = s.countBelow(&list, batch.limits[i])
 		}
-		s.bounds[batch.boundIndexes[i]] = rank
+		s.rankSums[batch.sumIndexes[i]] += rank
 	}
 	batch.length = 0
 }

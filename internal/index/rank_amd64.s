@@ -110,13 +110,6 @@
 	VPSUBQ   ONE, REMAINING, REMAINING;     \
 	VPTESTMQ REMAINING, REMAINING, K2, K2
 
-// The 32-bit integers from 0 to 7.
-DATA ·laneIndexes+0(SB)/8, $0x0000000100000000
-DATA ·laneIndexes+8(SB)/8, $0x0000000300000002
-DATA ·laneIndexes+16(SB)/8, $0x0000000500000004
-DATA ·laneIndexes+24(SB)/8, $0x0000000700000006
-GLOBL ·laneIndexes(SB), RODATA|NOPTR, $32
-
 // func computeRanksVector(batch *rankBatch, target *segment)
 TEXT ·computeRanksVector(SB), NOSPLIT, $64-16
 	MOVQ         batch+0(FP), DI

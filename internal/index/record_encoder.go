@@ -1,24 +1,28 @@
 package index
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // listSummary is what a record's layout needs to know about one list.
 type listSummary struct {
 	keyID uint64
 	count uint64
-	// firstPart is the number of the record's calls of addCount before the first one for this list.
-	firstPart int
+	// start is the list's position in the buffer, which layOutRecord sets.
+	start uint64
 }
 
 type groupLayout struct {
-	groupHeader
-	lists  []listSummary
-	offset uint64
+	lists      []listSummary
+	offset     uint64
+	gapWidth   uint64
+	countWidth uint64
 }
 
-// recordEncoder appends records to a buffer. For each record, the caller declares the parts of its lists with addCount,
-// in order of key id and then of height, and calls encodeRecord. Knowing the counts first lets a merge stream a list of
-// any length without holding it decoded.
+// recordEncoder appends records to a buffer. For each record, the caller declares the postings with addCount, calls
+// layOutRecord, and passes the postings to appendPosting, both times in order of key id and then of height. Knowing
+// the counts first lets a merge stream a list of any length without holding it decoded.
 type recordEncoder struct {
 	keyWidth    uint64
 	heightCount uint64
@@ -26,91 +30,87 @@ type recordEncoder struct {
 	// byteCount is the size of the records in buffer.
 	byteCount uint64
 
-	declared  []listSummary
-	partCount int
-	groups    []groupLayout
-	postings  groupEncoder
+	declared []listSummary
+	groups   []groupLayout
+	// unwritten shares its array with declared, and has the lists after current.
+	unwritten []listSummary
+	current   listEncoder
 }
 
 func (e *recordEncoder) addCount(keyID, count uint64) {
 	if last := len(e.declared) - 1; last >= 0 && e.declared[last].keyID == keyID {
 		e.declared[last].count += count
 	} else {
-		e.declared = append(e.declared, listSummary{keyID, count, e.partCount})
+		e.declared = append(e.declared, listSummary{keyID: keyID, count: count})
 	}
-	e.partCount++
 }
 
-// encodeRecord appends the record of the declared lists.
-func (e *recordEncoder) encodeRecord(source heightSource) error {
+func (e *recordEncoder) appendPosting(heightOffset uint64) {
+	if e.current.index == e.current.count {
+		e.current = listEncoder{postingList: layOutList(e.unwritten[0].start, e.unwritten[0].count, e.heightCount)}
+		e.unwritten = e.unwritten[1:]
+	}
+	e.current.appendValue(e.buffer, heightOffset)
+}
+
+// layOutRecord writes all of a record except its postings.
+func (e *recordEncoder) layOutRecord() error {
 	groupsSize := e.layOutGroups()
-	listCount, groupCount := uint64(len(e.declared)), uint64(len(e.groups))
-	start, countWidth := e.byteCount*8, countBits(listCount)
-	layout := record{groupCount: groupCount, offsetWidth: countBits(e.groups[groupCount-1].offset)}
-	layout.locateSections(start+widthPairSize+2*countWidth, listCount, e.keyWidth)
-	e.byteCount = (layout.groupsStart + groupsSize + 7) / 8
+	listCount := uint64(len(e.declared))
+	keyWidth, offsetWidth := e.keyWidth, countBits(e.groups[len(e.groups)-1].offset)
+	start := e.byteCount * 8
+	filterStart, filterWordCount := start+widthPairSize+countBits(listCount), countFilterWords(uint64(len(e.groups)))
+	tableStart := filterStart + 64*filterWordCount
+	groupsStart := tableStart + uint64(len(e.groups))*(keyWidth+offsetWidth)
+	e.byteCount = (groupsStart + groupsSize + 7) / 8
 	if e.byteCount > maxPartitionSize {
 		return fmt.Errorf("a partition of %d bytes exceeds the limit of %d", e.byteCount, uint64(maxPartitionSize))
 	}
 	e.buffer.grow(e.byteCount * 8)
-	e.buffer.put(start, packWidths(countWidth, layout.offsetWidth)|listCount<<widthPairSize)
-	e.buffer.put(start+widthPairSize+countWidth, groupCount)
-	for i := 0; i < len(e.declared) && layout.filterWordCount > 0; i++ {
-		hash, mask := hashKey(e.declared[i].keyID)
-		e.buffer.put(layout.filterStart+64*selectFilterWord(hash, layout.filterWordCount), mask)
-	}
+	e.buffer.put(start, packWidths(countBits(listCount), offsetWidth)|listCount<<widthPairSize)
 	for i := range e.groups {
 		group := &e.groups[i]
-		e.buffer.put(layout.tableStart+uint64(i)*(e.keyWidth+layout.offsetWidth), group.lists[0].keyID|group.offset<<e.keyWidth)
-		e.writeGroupHeader(group, layout.groupsStart+group.offset)
-		e.postings.writeGroup(e.buffer, group, e.heightCount, source)
+		e.buffer.put(tableStart+uint64(i)*(keyWidth+offsetWidth), group.lists[0].keyID|group.offset<<keyWidth)
+		e.writeGroup(group, groupsStart+group.offset)
 	}
-	e.declared, e.partCount = e.declared[:0], 0
+	for i := 0; i < len(e.declared) && filterWordCount > 0; i++ {
+		hash, mask := hashKey(e.declared[i].keyID)
+		e.buffer.put(filterStart+64*selectFilterWord(hash, filterWordCount), mask)
+	}
+	e.unwritten, e.declared = e.declared, e.declared[:0]
 	return nil
 }
 
-// layOutGroups fills e.groups, with positions from the first group, and returns their total size in bits.
+// layOutGroups fills e.groups and returns their total size in bits.
 func (e *recordEncoder) layOutGroups() (size uint64) {
 	e.groups = e.groups[:0]
-	for lists := e.declared; len(lists) > 0; {
-		e.groups = append(e.groups, groupLayout{offset: size})
-		group := &e.groups[len(e.groups)-1]
-		group.length, group.count = measureGroup(lists)
-		group.lists, lists = lists[:group.length], lists[group.length:]
-		var gaps uint64
-		for i := range group.length - 1 {
-			gaps |= group.computeKeyGap(i)
+	for lists := range slices.Chunk(e.declared, groupLength) {
+		var gaps, counts, listsSize uint64
+		for i, list := range lists {
+			gaps |= computeKeyGap(lists, i)
+			counts |= list.count - 1
+			lists[i].start = listsSize
+			listsSize += computeListSize(list.count, e.heightCount)
 		}
-		group.gapWidth = countBits(gaps)
-		group.locateSections(size, countBits(group.count-1))
-		size = group.locateHeights() + computeListSize(group.count, e.heightCount)
+		e.groups = append(e.groups, groupLayout{lists, size, countBits(gaps), countBits(counts)})
+		size += widthPairSize + uint64(len(lists))*(countBits(gaps)+countBits(counts)) + listsSize
 	}
 	return size
 }
 
-// measureGroup returns the length and the posting count of the longest prefix of lists that minShareDivisor allows in
-// one group.
-func measureGroup(lists []listSummary) (length, count uint64) {
-	var total, largest uint64
-	for i, list := range lists[:min(len(lists), maxGroupLength)] {
-		total, largest = total+list.count, max(largest, list.count)
-		if i == 0 || total <= chunkLength || largest <= total/minShareDivisor {
-			length, count = uint64(i+1), total
-		}
-	}
-	return length, count
-}
-
-// writeGroupHeader also moves the positions of group to start.
-func (e *recordEncoder) writeGroupHeader(group *groupLayout, start uint64) {
-	countWidth := countBits(group.count - 1)
-	group.locateSections(start, countWidth)
-	e.buffer.put(start, packWidths(group.gapWidth, countWidth)|(group.length-1)<<widthPairSize|(group.count-1)<<groupPrefixSize)
-	for i := range group.length - 1 {
-		e.buffer.put(group.gapsStart+i*group.gapWidth, group.computeKeyGap(i))
+// writeGroup also turns the start of each list from an offset among the group's lists into a position.
+func (e *recordEncoder) writeGroup(group *groupLayout, start uint64) {
+	e.buffer.put(start, packWidths(group.gapWidth, group.countWidth))
+	entriesStart, entrySize := start+widthPairSize, group.gapWidth+group.countWidth
+	for i, list := range group.lists {
+		e.buffer.put(entriesStart+uint64(i)*entrySize, computeKeyGap(group.lists, i)|(list.count-1)<<group.gapWidth)
+		group.lists[i].start += entriesStart + uint64(len(group.lists))*entrySize
 	}
 }
 
-func (g *groupLayout) computeKeyGap(tag uint64) uint64 {
-	return g.lists[tag+1].keyID - g.lists[tag].keyID - 1
+func computeKeyGap(lists []listSummary, index int) uint64 {
+	if index == 0 {
+		return 0
+	}
+	return lists[index].keyID - lists[index-1].keyID - 1
 }

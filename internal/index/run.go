@@ -61,8 +61,6 @@ type runBuilder struct {
 	sorter    ownerSorter[uint32]
 	grouped   []keyedValue
 	output    bytes.Buffer
-	// sorted has the postings of the record that is being encoded.
-	sorted []keyedValue
 }
 
 // begin starts an empty run at a height.
@@ -95,7 +93,7 @@ func (b *runBuilder) addEvent(event *ledger.Event) {
 	key := newListKey(&event.Topics[0], &event.Contract)
 	if b.summary.Shard.contains(nil) {
 		key.setSlots(claim.NoSlot.Mask())
-		b.addPosting(new(key.deriveOwner()), &key)
+		b.addPosting(&event.Contract, &key)
 	}
 	b.matches = claim.AppendMatches(b.matches[:0], event)
 	for i := range b.matches {
@@ -135,26 +133,16 @@ func (b *runBuilder) finish() (*segment, error) {
 }
 
 // sortKeys returns the key table, and the id in it of each key of the dictionary.
-func (b *runBuilder) sortKeys() (table []tableKey, sortedKeyIDs []uint32) {
+func (b *runBuilder) sortKeys() (table []*listKey, sortedKeyIDs []uint32) {
 	keys := b.keys.values
 	order := make([]uint32, len(keys))
 	for i := range order {
 		order[i] = uint32(i)
 	}
 	slices.SortFunc(order, func(left, right uint32) int { return keys[left].compare(&keys[right]) })
-	postingCounts := make([]uint32, len(keys))
-	for i := range b.buckets {
-		for j := range b.buckets[i] {
-			postingCounts[b.buckets[i][j].keyID]++
-		}
-	}
-	table, sortedKeyIDs = make([]tableKey, len(keys)), make([]uint32, len(keys))
-	for keyIndex, dictionaryID := range order {
-		table[keyIndex] = tableKey{listKey: &keys[dictionaryID], postingCount: uint64(postingCounts[dictionaryID])}
-	}
-	assignKeyIDs(table)
-	for keyIndex, dictionaryID := range order {
-		sortedKeyIDs[dictionaryID] = table[keyIndex].keyID
+	table, sortedKeyIDs = make([]*listKey, len(keys)), make([]uint32, len(keys))
+	for sortedID, dictionaryID := range order {
+		table[sortedID], sortedKeyIDs[dictionaryID] = &keys[dictionaryID], uint32(sortedID)
 	}
 	return table, sortedKeyIDs
 }
@@ -166,24 +154,18 @@ func (b *runBuilder) encodeBucket(encoder *partitionEncoder, postings []posting,
 		b.owners = append(b.owners, owned[uint32]{newHashedAddress(&b.addresses.values[ownerID]), uint32(ownerID)})
 	}
 	for _, record := range b.sorter.sortStably(b.owners, bucketBits) {
-		b.sorted = encoder.sortByKey(b.grouped[starts[record.value]:starts[record.value+1]], encoder.keyWidth)
-		for _, keyedHeight := range b.sorted {
+		sorted := encoder.sortByKey(b.grouped[starts[record.value]:starts[record.value+1]], encoder.keyWidth)
+		for _, keyedHeight := range sorted {
 			encoder.addCount(keyedHeight.keyID(), 1)
 		}
-		if err := encoder.addRecord(record.owner, b); err != nil {
+		if err := encoder.beginRecord(record.owner); err != nil {
 			return err
+		}
+		for _, keyedHeight := range sorted {
+			encoder.appendPosting(keyedHeight.value())
 		}
 	}
 	return nil
-}
-
-// readHeights implements heightSource. Each posting is a part.
-func (b *runBuilder) readHeights(stream *listStream) {
-	stream.heights = stream.buffer[:min(stream.unreadCount, uint64(len(stream.buffer)))]
-	for i := range stream.heights {
-		stream.heights[i] = b.sorted[stream.nextPart+i].value()
-	}
-	stream.nextPart += len(stream.heights)
 }
 
 // groupByOwner fills b.addresses, and b.grouped by a counting sort. The owner with id i has the postings from

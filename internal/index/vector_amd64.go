@@ -9,6 +9,21 @@ import "golang.org/x/sys/cpu"
 var hasVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512CD && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL &&
 	cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VPOPCNTDQ && cpu.X86.HasBMI2
 
+//go:noescape
+func prefetchFilterVector(filter *byte, wordCount uint64, hashes []uint64)
+
+//go:noescape
+func probeFilterVector(batch *candidateBatch, target *segment, lookup *recordLookup, plan *queryPlan, firstKey, endKey int)
+
+//go:noescape
+func findGroupsVector(batch *candidateBatch, target *segment)
+
+// findListsVector leaves a count unresolved if its group is on an unverified page, near the end of the segment, or
+// too wide for 32-bit lanes.
+//
+//go:noescape
+func findListsVector(batch *candidateBatch, target *segment)
+
 // computeRanksVector leaves a rank unresolved if it depends on an unverified page, on a bucket with maxFieldWidth
 // values or more, or on low bits wider than half of maxFieldWidth.
 //

@@ -6,4 +6,10 @@ var hasVectors = false
 
 const noVectors = "index: the vector functions need AVX-512"
 
-func computeRanksVector(*rankBatch, *segment) { panic(noVectors) }
+func prefetchFilterVector(*byte, uint64, []uint64) { panic(noVectors) }
+func probeFilterVector(*candidateBatch, *segment, *recordLookup, *queryPlan, int, int) {
+	panic(noVectors)
+}
+func findGroupsVector(*candidateBatch, *segment) { panic(noVectors) }
+func findListsVector(*candidateBatch, *segment)  { panic(noVectors) }
+func computeRanksVector(*rankBatch, *segment)    { panic(noVectors) }

@@ -38,31 +38,28 @@ type syntheticRecord struct {
 func newSyntheticRecord(t require.TestingT, seed, heightCount uint64, keyCount, maxListLength int) *syntheticRecord {
 	synthetic := &syntheticRecord{random: rand.New(rand.NewPCG(seed, 0)), subject: common.Address{1}}
 	summary := segmentSummary{Shard: Shard{Count: 1}, HeightRange: HeightRange{0, heightCount - 1}}
-	keys, records := make([]tableKey, keyCount), newPartitionEncoder(keyCount, &summary)
-	var source sliceSource
+	keys, records := make([]*listKey, keyCount), newPartitionEncoder(keyCount, &summary)
 	for keyID := range keys {
 		term := claim.Term{Contract: common.Address{byte(keyID >> 8), byte(keyID)}, Slot: claim.Topic1}
-		keys[keyID] = tableKey{listKey: new(newListKey(&term.Topic0, &term.Contract)), keyID: uint32(keyID)}
+		keys[keyID] = new(newListKey(&term.Topic0, &term.Contract))
 		keys[keyID].setSlots(term.Slot.Mask())
 		var heights []uint64
 		if keyID == keyCount/2 || synthetic.random.Uint64N(4) <= seed%4 {
 			heights = synthetic.drawHeights(heightCount, maxListLength)
 			records.addCount(uint64(keyID), uint64(len(heights)))
-			source, summary.PostingCount = append(source, heights), summary.PostingCount+uint64(len(heights))
 		}
 		synthetic.terms, synthetic.lists = append(synthetic.terms, term), append(synthetic.lists, heights)
 	}
-	require.NoError(t, records.addRecord(newHashedAddress(&synthetic.subject), source))
+	require.NoError(t, records.beginRecord(newHashedAddress(&synthetic.subject)))
+	for _, height := range slices.Concat(synthetic.lists...) {
+		records.appendPosting(height)
+		summary.PostingCount++
+	}
 	synthetic.segment = encodeSingleRecord(t, records, keys, &summary)
 	return synthetic
 }
 
-// sliceSource is a heightSource in which each list is one part.
-type sliceSource [][]uint64
-
-func (s sliceSource) readHeights(stream *listStream) { stream.heights = s[stream.nextPart] }
-
-func encodeSingleRecord(t require.TestingT, records *partitionEncoder, keys []tableKey, summary *segmentSummary) *segment {
+func encodeSingleRecord(t require.TestingT, records *partitionEncoder, keys []*listKey, summary *segmentSummary) *segment {
 	partitionBits := computePartitionBits(summary.PostingCount)
 	partitions, partitionIndex := make([]encodedPartition, 1<<partitionBits), selectPartition(records.hashes[0], partitionBits)
 	partitions[partitionIndex] = records.finishPartition()

@@ -76,9 +76,6 @@ func OpenWriter(config WriterConfig) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := migrateSegments(config.Directory, config.Logger); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
 	reader, err := OpenReader(config.Directory)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -204,7 +201,7 @@ func (w *Writer) writeMerged(ctx context.Context, task mergeTask) (name string, 
 		inputs, inputNames = append(inputs, input), append(inputNames, info.Name)
 	}
 	inputs = append(inputs, task.runs...)
-	merged, err := newMerger(currentFormat{}, inputs)
+	merged, err := newMerger(inputs)
 	if err != nil {
 		return "", err
 	}
