@@ -40,6 +40,8 @@ type scopeGenerator struct {
 	oneToken, manyTokens, manyContracts *claim.Filter
 	// The Transfer events of 256 tokens drawn from the busiest 4,000, from a subject and from anyone.
 	sampledTokens, sampledContracts *claim.Filter
+	// The Transfer events of every 256th token, which fall into 256 different groups, from a subject and from anyone.
+	scatteredTokens, scatteredContracts *claim.Filter
 	// manySignatures has 256 terms, each with another topic 0.
 	manySignatures *claim.Filter
 }
@@ -78,6 +80,12 @@ var scopeClasses = []struct {
 	{"256-sampled-tokens-no-subject", warmScopeCount / 256, func(g *scopeGenerator) claim.Scope {
 		return g.drawRange(g.newScope(nil, g.sampledContracts), claim.MaxMembers)
 	}},
+	{"256-scattered-tokens-any-range", warmScopeCount / 64, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(g.drawZipfWallet(), g.scatteredTokens), claim.MaxMembers)
+	}},
+	{"256-scattered-tokens-no-subject", warmScopeCount / 256, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(nil, g.scatteredContracts), claim.MaxMembers)
+	}},
 	{"256-signatures-any-range", warmScopeCount / 64, func(g *scopeGenerator) claim.Scope {
 		return g.drawRange(g.newScope(g.drawZipfWallet(), g.manySignatures), claim.MaxMembers)
 	}},
@@ -109,6 +117,12 @@ func newScopeGenerator(b *testing.B) *scopeGenerator {
 	sampledRanks := rand.New(rand.NewPCG(3, 4)).Perm(4000)[:256]
 	generator.sampledTokens = generator.newTransferFilter(sampledRanks, claim.Topic1)
 	generator.sampledContracts = generator.newTransferFilter(sampledRanks, claim.NoSlot)
+	scatteredRanks := listRanks(0, 256)
+	for i := range scatteredRanks {
+		scatteredRanks[i] *= 256
+	}
+	generator.scatteredTokens = generator.newTransferFilter(scatteredRanks, claim.Topic1)
+	generator.scatteredContracts = generator.newTransferFilter(scatteredRanks, claim.NoSlot)
 	generator.manySignatures = generator.newSignatureFilter(256)
 	return generator
 }

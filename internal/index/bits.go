@@ -26,6 +26,11 @@ func (b bitBuffer) put(position, value uint64) {
 	b[word] |= value << shift
 }
 
+func (b bitBuffer) get(position, width uint64) uint64 {
+	word, shift := position/64, position%64
+	return truncateBits(b[word]>>shift|b[word+1]<<1<<(63-shift), width)
+}
+
 // bitString is a little-endian bit string. Its loads are inlined, for the innermost loops.
 type bitString []byte
 
@@ -58,7 +63,7 @@ func (r *segmentReader) verifyBits(position, size uint64) {
 	}
 }
 
-var zeroEntry [max(keySize, slotSize, partitionEntrySize)]byte
+var zeroEntry [max(keyEntrySize, slotSize, partitionEntrySize)]byte
 
 // readBytes returns size bytes at offset, or zeroEntry after a failure.
 func (r *segmentReader) readBytes(offset, size uint64) []byte {

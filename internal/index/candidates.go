@@ -1,41 +1,34 @@
 package index
 
-import "math"
-
 const (
 	laneCount = 8
 	// maxProbedKeys is the most candidates that one step adds to a batch.
 	maxProbedKeys = 256
 	// candidateCapacity includes room for a vector store at the last candidate.
 	candidateCapacity = 2*maxProbedKeys + laneCount
-	// unresolved marks a result that a vector function leaves to the scalar code.
-	unresolved = math.MaxUint64
 )
 
-// candidateBatch holds keys that a record may have, as arrays for vector loads. The skip tables of their records are
-// verified.
+// candidateBatch holds key ranges of which a record may have a key, as arrays for vector loads. The skip tables of their
+// records are verified.
 type candidateBatch struct {
 	queryIndexes [candidateCapacity]int
-	keyIDs       [candidateCapacity]uint64
+	references   [candidateCapacity]rangeReference
 	// offsetWidths and groupsStarts are those of the records.
 	offsetWidths, groupsStarts [candidateCapacity]uint64
-	// A key is in one of groupCounts groups from the skip table entry at positions. entryCounts is the number of the
-	// record's lists from the first of those groups on. findGroups moves positions to the group, and sets firstKeyIDs.
-	positions, groupCounts, entryCounts, firstKeyIDs [candidateCapacity]uint64
-	// listStarts and listCounts are the results of findListsVector. An absent key has the count 0.
-	listStarts, listCounts [candidateCapacity]uint64
+	// The first key of a range belongs in one of groupCounts groups from the skip table entry at positions.
+	positions, groupCounts [candidateCapacity]uint64
 	length                 int
 }
 
-func (b *candidateBatch) add(lookup *recordLookup, keyID uint64) {
+func (b *candidateBatch) add(lookup *recordLookup, reference rangeReference) {
 	i := b.length
-	b.queryIndexes[i], b.keyIDs[i] = lookup.queryIndex, keyID
+	b.queryIndexes[i], b.references[i] = lookup.queryIndex, reference
 	b.offsetWidths[i], b.groupsStarts[i] = lookup.offsetWidth, lookup.groupsStart
-	b.positions[i], b.groupCounts[i], b.entryCounts[i] = lookup.tableStart, lookup.groupCount, lookup.listCount
+	b.positions[i], b.groupCounts[i] = lookup.tableStart, lookup.groupCount
 	b.length++
 }
 
-// probeFilter adds those of the keys [firstKey, endKey) of plan that pass the key filter of lookup.
+// probeFilter adds the range of each of the probed keys [firstKey, endKey) of plan that passes the key filter of lookup.
 func (b *candidateBatch) probeFilter(target *segment, lookup *recordLookup, plan *queryPlan, firstKey, endKey int) {
 	if hasVectors {
 		probeFilterVector(b, target, lookup, plan, firstKey, endKey)
@@ -45,26 +38,13 @@ func (b *candidateBatch) probeFilter(target *segment, lookup *recordLookup, plan
 	for i := firstKey; i < endKey; i++ {
 		position := 64 * selectFilterWord(plan.keyHashes[i], lookup.filterWordCount)
 		if plan.keyMasks[i]&^(filter.loadBits(position)>>shift|filter.loadBits(position+8)<<(8-shift)) == 0 {
-			b.add(lookup, plan.keyIDs[i])
-		}
-	}
-}
-
-// scanOnlyGroup adds the keys of plan that the record of lookup has. The record has one group.
-func (b *candidateBatch) scanOnlyGroup(reader *segmentReader, lookup *recordLookup, plan *queryPlan) {
-	data := reader.data
-	keyID, _ := reader.readTableEntry(lookup.tableStart, 0)
-	group := reader.openGroup(lookup.groupsStart, lookup.listCount)
-	for i := range group.length {
-		keyID += group.readKeyGap(data, i)
-		if plan.mayHaveKey(keyID+i) && plan.hasKey(keyID+i) {
-			b.add(lookup, keyID+i)
+			b.add(lookup, plan.probedRanges[i])
 		}
 	}
 }
 
 // findGroups bisects the skip tables in lockstep until each candidate has one group.
-func (b *candidateBatch) findGroups(target *segment, prefetches *prefetchQueue) {
+func (b *candidateBatch) findGroups(target *segment) {
 	if hasVectors {
 		findGroupsVector(b, target)
 		return
@@ -74,40 +54,56 @@ func (b *candidateBatch) findGroups(target *segment, prefetches *prefetchQueue) 
 		for i, groupCount := range b.groupCounts[:b.length] {
 			if half := groupCount / 2; half > 0 {
 				distance := half * (target.keyWidth + b.offsetWidths[i])
-				isBefore := maskIfLess(b.keyIDs[i], truncateBits(target.data.loadBits(b.positions[i]+distance), target.keyWidth))
+				isBefore := maskIfLess(b.references[i].getFirstKeyID(), target.readFirstKeyID(b.positions[i]+distance))
 				b.positions[i] += distance &^ isBefore
-				b.entryCounts[i] -= half * groupLength &^ isBefore
 				b.groupCounts[i], isSearching = groupCount-half, true
 			}
 		}
 	}
-	for i, position := range b.positions[:b.length] {
-		firstKeyID, groupOffset := target.readTableEntry(position, b.offsetWidths[i])
-		b.firstKeyIDs[i], b.positions[i] = firstKeyID, b.groupsStarts[i]+groupOffset
-		prefetches.add(b.positions[i])
-	}
-	prefetches.flush(target, 2*cacheLineSize)
 }
 
-// flushCandidates appends to s.lists the list of each candidate that its record has, and empties the batch.
+// flushCandidates appends to s.selections the groups that have keys of a candidate, and empties the batch.
 func (s *searcher) flushCandidates() {
-	batch := &s.candidates
+	batch, selectionCount := &s.candidates, len(s.selections)
 	if batch.length == 0 {
 		return
 	}
 	s.prefetches.flush(s.segment, 1)
-	batch.findGroups(s.segment, &s.prefetches)
-	if hasVectors {
-		findListsVector(batch, s.segment)
-	}
-	for i, count := range batch.listCounts[:batch.length] {
-		start := batch.listStarts[i]
-		if !hasVectors || count == unresolved {
-			start, count = s.openGroup(batch.positions[i], batch.entryCounts[i]).findList(s.segment, batch.firstKeyIDs[i], batch.keyIDs[i])
-		}
-		if count > 0 {
-			s.lists = append(s.lists, selectedList{start, count, batch.queryIndexes[i]})
+	batch.findGroups(s.segment)
+	for i := range batch.length {
+		if i == 0 || batch.references[i] != batch.references[i-1] || batch.queryIndexes[i] != batch.queryIndexes[i-1] {
+			s.scanSkipTable(i)
 		}
 	}
+	s.openSelections(selectionCount)
 	batch.length = 0
+}
+
+// scanSkipTable adds a selection for each group that may have a key of a candidate.
+func (s *searcher) scanSkipTable(candidateIndex int) {
+	batch := &s.candidates
+	queryIndex, position := batch.queryIndexes[candidateIndex], batch.positions[candidateIndex]
+	offsetWidth, groupsStart := batch.offsetWidths[candidateIndex], batch.groupsStarts[candidateIndex]
+	keys := s.getQueryPlan(queryIndex).getRange(batch.references[candidateIndex])
+	for entrySize := s.keyWidth + offsetWidth; ; {
+		firstKeyID, groupOffset := s.readTableEntry(position, offsetWidth)
+		s.addSelection(queryIndex, keys, firstKeyID, groupsStart+groupOffset)
+		if position += entrySize; position >= groupsStart || s.readFirstKeyID(position) > keys.last {
+			return
+		}
+		position = s.skipGroups(position, groupsStart, entrySize, keys.findNextKey(s.readFirstKeyID(position)))
+	}
+}
+
+// skipGroups returns the last skip table entry in [position, end) whose first key id is at most keyID. The entry at
+// position is such an entry, and usually the last.
+func (s *segment) skipGroups(position, end, entrySize, keyID uint64) uint64 {
+	for distance := entrySize; distance >= entrySize; {
+		if position+distance < end && s.readFirstKeyID(position+distance) <= keyID {
+			position, distance = position+distance, 2*distance
+		} else {
+			distance /= 2
+		}
+	}
+	return position
 }

@@ -94,7 +94,10 @@ func (d *download) copySegments(ctx context.Context) error {
 			return err
 		}
 	}
-	return removeFiles(d.directory, obsolete)
+	if err := removeFiles(d.directory, obsolete); err != nil {
+		return err
+	}
+	return migrateSegments(ctx, d.directory, slog.Default())
 }
 
 // adoptAttestorEpoch empties a directory of an earlier epoch than the peer's, since it may be of another chain.

@@ -31,14 +31,15 @@ func (e *segmentEncoder) addPartition(encoded encodedPartition) error {
 }
 
 // finish writes everything that follows the partitions.
-func (e *segmentEncoder) finish(keys []*listKey, summary *segmentSummary) error {
+func (e *segmentEncoder) finish(keys []tableKey, summary *segmentSummary) error {
 	if len(keys) > maxKeyCount {
 		return fmt.Errorf("a segment with %d keys exceeds the limit of %d", len(keys), maxKeyCount)
 	}
 	fields := footer{Summary: *summary, KeyCount: uint64(len(keys)), Magic: segmentMagic, Version: formatVersion}
 	fields.KeysOffset = e.size
 	for _, key := range keys {
-		e.writeData(key[:])
+		entry := encodeKeyEntry(key)
+		e.writeData(entry[:])
 	}
 	fields.PartitionsOffset = e.size
 	e.writeData(e.partitionTable)

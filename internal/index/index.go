@@ -2,9 +2,10 @@
 //
 // An index is a directory of immutable, checksummed, memory-mapped segments, each for one height range. A segment
 // maps an address to a record, and a record holds one posting list for each (topic 0, contract, slot mask) under
-// which the address occurs. A posting list is the sorted heights of its events, with multiplicity. The list of all
-// events of a (contract, topic 0) is in the contract's own record, under the mask of claim.NoSlot. The lists that a
-// scope selects are disjoint, so their counts add. Addresses and keys are stored in full, so counts are exact.
+// which the address occurs. A posting list is the sorted heights of its events, with multiplicity, and neighboring lists
+// are stored merged. The list of all events of a (contract, topic 0) is in a record of the topic, under the mask of
+// claim.NoSlot. The lists that a scope selects are disjoint, so their counts add. Addresses and keys are stored in full,
+// so counts are exact.
 //
 // docs/index.md describes the file format.
 package index

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"context"
+	"hash/crc32"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,24 @@ func TestQueriesMatchANaiveScanAcrossPartitions(t *testing.T) {
 	require.True(t, bytes.Equal(chain.buildRun(t, writer.segments[0].Summary.HeightRange).data, writer.segments[0].data))
 }
 
+func TestQueriesMatchANaiveScanWithInfrequentKeys(t *testing.T) {
+	chain := newRandomChain(1, chainShape{blockCount: 2500, maxBlockEvents: 200, addressCount: 3000, topicCount: 60})
+	writer := chain.buildIndex(t, t.TempDir(), Shard{})
+	require.Greater(t, writer.segments[0].KeyCount, uint64(frequentKeyCount*5/4))
+	runInBothModes(t, func(t *testing.T) { chain.requireAnswers(t, writer) })
+	require.True(t, bytes.Equal(chain.buildRun(t, writer.segments[0].Summary.HeightRange).data, writer.segments[0].data))
+	require.Equal(t, uint32(0x586ed89e), crc32.ChecksumIEEE(writer.segments[0].data), "see TestSegmentFormatIsStable")
+}
+
+func TestMergeInWindowsReproducesASegmentOfAnyHeightCount(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		synthetic := drawUniformRecord(t)
+		merged, err := mergeInMemory(rapid.Uint64Range(1, 100_000).Draw(t, "windowPostings"), synthetic.segment)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(synthetic.data, merged.data))
+	})
+}
+
 func TestSegmentBytesDoNotDependOnMergeOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		chain := drawChain(t)
@@ -56,16 +75,17 @@ func buildByRandomMerges(t *rapid.T, chain *randomChain, heights HeightRange, de
 		inputs = append(inputs, buildByRandomMerges(t, chain, HeightRange{heights.From, through}, depth-1))
 		heights.From = through + 1
 	}
-	merged, err := mergeInMemory(inputs...)
+	merged, err := mergeInMemory(1<<chain.random.IntN(12), inputs...)
 	require.NoError(t, err)
 	return merged
 }
 
-func mergeInMemory(inputs ...*segment) (*segment, error) {
-	merged, err := newMerger(inputs)
+func mergeInMemory(windowPostings uint64, inputs ...*segment) (*segment, error) {
+	merged, err := newMerger(currentFormat{}, inputs)
 	if err != nil {
 		return nil, err
 	}
+	merged.windowPostings = windowPostings
 	var output bytes.Buffer
 	if err := merged.writeSegment(context.Background(), &output, 2, nil); err != nil {
 		return nil, err

@@ -117,11 +117,21 @@ type listCursor struct {
 	wordStart uint64
 }
 
-// seek moves the cursor to the first value that is at least from, which must be below the height count.
-func (c *listCursor) seek(reader *segmentReader, from uint64) {
-	c.index = reader.countBelow(&c.postingList, from)
+// seek moves the cursor to the first value that is at least from, which must be below the height count. index is the
+// number of values below from.
+func (c *listCursor) seek(reader *segmentReader, from, index uint64) {
+	c.index = index
 	c.wordStart = c.selectBucket(from) + c.index
 	c.word = reader.readBits(c.bucketsStart+c.wordStart, maxFieldWidth)
+}
+
+// skipTo moves the cursor forward to the value at index, which must be below c.count.
+func (c *listCursor) skipTo(reader *segmentReader, index uint64) {
+	for c.index+uint64(bits.OnesCount64(c.word)) <= index && reader.err == nil {
+		c.index, c.wordStart = c.index+uint64(bits.OnesCount64(c.word)), c.wordStart+maxFieldWidth
+		c.word = reader.readBits(c.bucketsStart+c.wordStart, maxFieldWidth)
+	}
+	c.word, c.index = c.word&-(1<<selectBit(c.word, index-c.index)), index
 }
 
 // readValue returns the next value, which is below the height count. c.index must be below c.count.

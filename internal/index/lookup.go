@@ -4,7 +4,7 @@ import "slices"
 
 // Sizes in bytes of prefetches.
 const (
-	// prefetchedRecordSize covers the entries of a record with one group, or a small key filter.
+	// prefetchedRecordSize covers a small key filter.
 	prefetchedRecordSize = 2 * cacheLineSize
 	// prefetchedTableSize, for each candidate, is the size up to which a skip table is prefetched whole.
 	prefetchedTableSize = 4 * cacheLineSize
@@ -25,14 +25,14 @@ func (s *searcher) addLookup(queryIndex int) {
 	s.lookups[len(s.lookups)-1].queryIndex = queryIndex
 }
 
-func (s *searcher) getLookupPlan(lookup *recordLookup) *queryPlan {
-	return s.plans[s.queries[lookup.queryIndex].filterIndex]
+func (s *searcher) getQueryPlan(queryIndex int) *queryPlan {
+	return s.plans[s.queries[queryIndex].filterIndex]
 }
 
-// runLookups appends to s.lists every list that the lookups find. Each step prefetches what the next one reads.
+// runLookups appends to s.selections every group that the lookups find. Each step prefetches what the next one reads.
 func (s *searcher) runLookups() {
 	for _, runStep := range [...]func(*searcher){
-		(*searcher).findHomeSlots, (*searcher).findRecords, (*searcher).openRecords, (*searcher).findLists,
+		(*searcher).findHomeSlots, (*searcher).findRecords, (*searcher).openRecords, (*searcher).findSelections,
 	} {
 		if len(s.lookups) > 0 && s.err == nil {
 			runStep(s)
@@ -77,8 +77,7 @@ func (s *searcher) openRecords() {
 	for i := range s.lookups {
 		lookup := &s.lookups[i]
 		if lookup.open(&s.segmentReader, lookup.offset); s.err == nil && lookup.filterWordCount > 0 {
-			plan := s.getLookupPlan(lookup)
-			s.prefetchFilter(lookup, plan.keyHashes[:plan.countSampledKeys()])
+			s.prefetchFilter(lookup, s.getQueryPlan(lookup.queryIndex).keyHashes)
 		}
 	}
 	s.prefetches.flush(s.segment, 1)
@@ -87,6 +86,7 @@ func (s *searcher) openRecords() {
 // prefetchFilter prefetches the whole key filter or the word of each key, whichever is fewer cache lines.
 func (s *searcher) prefetchFilter(lookup *recordLookup, hashes []uint64) {
 	switch {
+	case len(hashes) == 0:
 	case 64*lookup.filterWordCount <= uint64(len(hashes))*cacheLineBits:
 		s.prefetches.addRange(lookup.filterStart, 64*lookup.filterWordCount)
 	case hasVectors:
@@ -98,57 +98,47 @@ func (s *searcher) prefetchFilter(lookup *recordLookup, hashes []uint64) {
 	}
 }
 
-func (s *searcher) findLists() {
+func (s *searcher) findSelections() {
 	for i := range s.lookups {
-		if lookup := &s.lookups[i]; lookup.filterWordCount > 0 {
-			s.filterKeys(lookup, s.getLookupPlan(lookup))
-		} else {
+		lookup := &s.lookups[i]
+		plan := s.getQueryPlan(lookup.queryIndex)
+		if lookup.filterWordCount > 0 {
+			s.addCandidates(lookup, plan)
+			continue
+		}
+		onlyKeyID, _ := s.readTableEntry(lookup.tableStart, 0)
+		if reference, ok := plan.findRange(onlyKeyID); ok {
 			s.reserveCandidates()
-			s.candidates.scanOnlyGroup(&s.segmentReader, lookup, s.getLookupPlan(lookup))
+			s.candidates.add(lookup, reference)
 		}
 	}
 	s.flushCandidates()
 }
 
-// filterKeys adds the keys of plan that the record of lookup may have. If most of a sample passes the key filter, the
-// other keys bypass it, which saves a cache miss for each.
-func (s *searcher) filterKeys(lookup *recordLookup, plan *queryPlan) {
-	sampleLength := plan.countSampledKeys()
-	useFilter := s.addCandidates(lookup, 0, sampleLength, true) <= sampleLength*3/4
-	if useFilter && sampleLength < len(plan.keyIDs) {
-		s.prefetchFilter(lookup, plan.keyHashes[sampleLength:])
-		s.prefetches.flush(s.segment, 1)
-	}
-	for firstKey := sampleLength; firstKey < len(plan.keyIDs); firstKey += maxProbedKeys {
-		s.addCandidates(lookup, firstKey, min(firstKey+maxProbedKeys, len(plan.keyIDs)), useFilter)
-	}
-}
-
-// addCandidates adds the keys [firstKey, endKey) of the plan of lookup, or with useFilter those that pass the record's
-// key filter, and returns their number.
-func (s *searcher) addCandidates(lookup *recordLookup, firstKey, endKey int, useFilter bool) int {
-	s.reserveCandidates()
-	plan, previousLength := s.getLookupPlan(lookup), s.candidates.length
-	if useFilter {
-		s.candidates.probeFilter(s.segment, lookup, plan, firstKey, endKey)
-	} else {
-		for _, keyID := range plan.keyIDs[firstKey:endKey] {
-			s.candidates.add(lookup, keyID)
+// addCandidates adds the ranges of plan of which the record of lookup may have a key.
+func (s *searcher) addCandidates(lookup *recordLookup, plan *queryPlan) {
+	// Each group has at least one key, so frequent keys are near the start of even the longest skip table.
+	lookup.groupCount = min(lookup.groupCount, plan.lastKeyID+1)
+	var addedCount int
+	for firstKey, endKey := 0, 0; firstKey < len(plan.probedRanges); firstKey = endKey {
+		// All keys of a range go into one batch, which drops the repetitions of a candidate.
+		endKey = min(firstKey+maxProbedKeys, len(plan.probedRanges))
+		for endKey < len(plan.probedRanges) && plan.probedRanges[endKey] == plan.probedRanges[endKey-1] {
+			endKey--
 		}
+		s.reserveCandidates()
+		addedCount -= s.candidates.length
+		s.candidates.probeFilter(s.segment, lookup, plan, firstKey, endKey)
+		addedCount += s.candidates.length
 	}
-	addedCount := s.candidates.length - previousLength
-	if tableSize := lookup.groupsStart - lookup.tableStart; tableSize <= uint64(addedCount)*prefetchedTableSize*8 {
+	for _, reference := range plan.unprobedRanges {
+		s.reserveCandidates()
+		s.candidates.add(lookup, reference)
+		addedCount++
+	}
+	if tableSize := lookup.groupCount * (s.keyWidth + lookup.offsetWidth); tableSize <= uint64(addedCount)*prefetchedTableSize*8 {
 		s.prefetches.addRange(lookup.tableStart, tableSize)
 	}
-	return addedCount
-}
-
-// countSampledKeys returns the number of keys that filterKeys probes first. A short plan is probed at once.
-func (p *queryPlan) countSampledKeys() int {
-	if len(p.keyIDs) < maxProbedKeys/2 {
-		return len(p.keyIDs)
-	}
-	return 2 * laneCount
 }
 
 // reserveCandidates makes room for maxProbedKeys more candidates.

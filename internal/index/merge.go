@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -17,19 +16,23 @@ const (
 	lookaheadBytes = 1 << 30
 	// releaseInterval is the number of output bytes after which a merge unmaps the input pages that it has read.
 	releaseInterval = 256 << 20
-	// maxRetainedLists bounds the buffers that a worker keeps. Every worker meets a very busy address sooner or later,
+	// maxRetainedPostings bounds the buffers that a worker keeps. Every worker meets a very busy address sooner or later,
 	// and would otherwise hold hundreds of megabytes from then on.
-	maxRetainedLists = 1 << 19
+	maxRetainedPostings = 1 << 19
+	// defaultWindowPostings is about the most postings that a worker holds decoded.
+	defaultWindowPostings = 1 << 20
 )
 
 // merger combines segments of adjacent height ranges into one.
 type merger struct {
+	format  inputFormat
 	inputs  []*segment
 	summary segmentSummary
-	keys    []*listKey
+	keys    []tableKey
 	// outputKeyIDs maps the key ids of each input to those of the output.
-	outputKeyIDs [][]uint32
-	encodedBytes atomic.Int64
+	outputKeyIDs   [][]uint32
+	windowPostings uint64
+	encodedBytes   atomic.Int64
 }
 
 // partitionJob asks a worker for one partition. result has capacity 1.
@@ -39,8 +42,11 @@ type partitionJob struct {
 }
 
 // newMerger merges the summaries and key tables of inputs, which are in ascending order of height.
-func newMerger(inputs []*segment) (*merger, error) {
-	merged := &merger{inputs: inputs, summary: inputs[0].Summary, outputKeyIDs: make([][]uint32, len(inputs))}
+func newMerger(format inputFormat, inputs []*segment) (*merger, error) {
+	merged := &merger{
+		format: format, inputs: inputs, summary: inputs[0].Summary,
+		outputKeyIDs: make([][]uint32, len(inputs)), windowPostings: defaultWindowPostings,
+	}
 	for _, input := range inputs[1:] {
 		if err := input.checkIdentity(merged.summary.SourceID, merged.summary.Shard); err != nil {
 			return nil, err
@@ -53,62 +59,16 @@ func newMerger(inputs []*segment) (*merger, error) {
 		merged.summary.PostingCount += input.Summary.PostingCount
 	}
 	var err error
-	merged.keys, err = mergeKeys(inputs, merged.outputKeyIDs)
-	return merged, err
-}
-
-// mergeKeys returns the union of the inputs' keys, and sets keyIDs[i] to the index in it of each key of inputs[i].
-func mergeKeys(inputs []*segment, keyIDs [][]uint32) (merged []*listKey, err error) {
-	if len(inputs) == 1 {
-		reader := segmentReader{segment: inputs[0]}
-		merged, keyIDs[0] = make([]*listKey, reader.KeyCount), make([]uint32, reader.KeyCount)
-		for keyID := range reader.KeyCount {
-			merged[keyID] = reader.readKey(keyID)
-			keyIDs[0][keyID] = uint32(keyID)
-		}
-		return merged, reader.err
-	}
-	middle := len(inputs) / 2
-	var left, right []*listKey
-	var group errgroup.Group
-	group.Go(func() (err error) { left, err = mergeKeys(inputs[:middle], keyIDs[:middle]); return err })
-	group.Go(func() (err error) { right, err = mergeKeys(inputs[middle:], keyIDs[middle:]); return err })
-	if err := group.Wait(); err != nil {
+	if merged.keys, err = mergeKeys(format, inputs, merged.outputKeyIDs); err != nil {
 		return nil, err
 	}
-	merged, leftIDs, rightIDs := mergeKeyPair(left, right)
-	translateKeyIDs(keyIDs[:middle], leftIDs)
-	translateKeyIDs(keyIDs[middle:], rightIDs)
+	assignKeyIDs(merged.keys)
+	keyIDs := make([]uint32, len(merged.keys))
+	for keyIndex, key := range merged.keys {
+		keyIDs[keyIndex] = key.keyID
+	}
+	translateKeyIDs(merged.outputKeyIDs, keyIDs)
 	return merged, nil
-}
-
-// mergeKeyPair returns the union of two sorted key tables, and the index in it of each of their entries.
-func mergeKeyPair(left, right []*listKey) (merged []*listKey, leftIDs, rightIDs []uint32) {
-	merged = make([]*listKey, 0, len(left)+len(right))
-	leftIDs, rightIDs = make([]uint32, 0, len(left)), make([]uint32, 0, len(right))
-	for len(left) > 0 || len(right) > 0 {
-		order := len(right) - len(left)
-		if len(left) > 0 && len(right) > 0 {
-			order = left[0].compare(right[0])
-		}
-		var key *listKey
-		if order <= 0 {
-			key, left, leftIDs = left[0], left[1:], append(leftIDs, uint32(len(merged)))
-		}
-		if order >= 0 {
-			key, right, rightIDs = right[0], right[1:], append(rightIDs, uint32(len(merged)))
-		}
-		merged = append(merged, key)
-	}
-	return merged, leftIDs, rightIDs
-}
-
-func translateKeyIDs(keyIDs [][]uint32, translation []uint32) {
-	for _, inputIDs := range keyIDs {
-		for i, keyID := range inputIDs {
-			inputIDs[i] = translation[keyID]
-		}
-	}
 }
 
 // writeSegment encodes the partitions on workerCount goroutines and writes the merged segment to output.
@@ -152,35 +112,22 @@ func (m *merger) writeSegment(ctx context.Context, output io.Writer, workerCount
 	return encoder.finish(m.keys, &m.summary)
 }
 
-// inputRecord locates a record in an input of a merge.
-type inputRecord struct {
-	inputIndex int
-	offset     uint64
-}
-
-// inputList locates a list in an input of a merge.
-type inputList struct {
-	inputIndex int
-	start      uint64
-	count      uint64
-}
-
 // mergeWorker encodes partitions of a merge. It belongs to one goroutine.
 type mergeWorker struct {
 	*merger
 	encoder *partitionEncoder
-	readers []segmentReader
+	readers []mergeInput
 	records []owned[inputRecord]
 	sorter  ownerSorter[inputRecord]
-	lists   []inputList
-	// listKeys has the output key id and the index of each element of lists.
-	listKeys []keyedValue
+	// groups are those of the current record, and postings those of its current window.
+	groups   []inputGroup
+	postings []keyedValue
 }
 
 func (m *merger) newWorker() *mergeWorker {
 	worker := &mergeWorker{merger: m, encoder: newPartitionEncoder(len(m.keys), &m.summary)}
-	for _, input := range m.inputs {
-		worker.readers = append(worker.readers, segmentReader{segment: input})
+	for i, input := range m.inputs {
+		worker.readers = append(worker.readers, mergeInput{segmentReader{segment: input}, m.outputKeyIDs[i], input.Summary.From - m.summary.From})
 	}
 	return worker
 }
@@ -196,7 +143,7 @@ func (w *mergeWorker) runJobs(ctx context.Context, jobs <-chan partitionJob) err
 		encoded := w.encoder.finishPartition()
 		job.result <- encoded
 		w.releaseInputPages(int64(len(encoded.data)))
-		if cap(w.lists) > maxRetainedLists {
+		if cap(w.postings) > maxRetainedPostings {
 			w = w.newWorker()
 		}
 	}
@@ -213,10 +160,11 @@ func (m *merger) releaseInputPages(partitionBytes int64) {
 }
 
 func (w *mergeWorker) mergePartition(partitionIndex uint64) error {
-	w.records = w.records[:0]
+	w.records = append(w.records[:0], w.format.listMovedRecords(partitionIndex)...)
 	for inputIndex := range w.readers {
-		if err := w.collectRecords(inputIndex, partitionIndex); err != nil {
-			return err
+		reader := &w.readers[inputIndex]
+		if w.records = reader.appendRecords(w.records, inputIndex, partitionIndex, w.encoder.partitionBits); reader.err != nil {
+			return reader.err
 		}
 	}
 	for records := w.sorter.sortStably(w.records, w.encoder.partitionBits); len(records) > 0; {
@@ -230,87 +178,4 @@ func (w *mergeWorker) mergePartition(partitionIndex uint64) error {
 		records = records[end:]
 	}
 	return nil
-}
-
-// collectRecords adds to w.records the records of one input that belong to a partition of the output. They are all in
-// one partition of the input, because an input never has more partitions than the output.
-func (w *mergeWorker) collectRecords(inputIndex int, partitionIndex uint64) error {
-	reader := &w.readers[inputIndex]
-	firstHash := partitionIndex << (64 - w.encoder.partitionBits)
-	partitions := reader.readPartitionTable()
-	if reader.err != nil {
-		return reader.err
-	}
-	table := partitions.getEntry(selectPartition(firstHash, reader.partitionBits))
-	slotIndex := selectHomeSlot(firstHash, reader.partitionBits, table.homeSlotCount)
-	for ; slotIndex < table.slotCount && reader.err == nil; slotIndex++ {
-		current := reader.readSlot(table, slotIndex)
-		if current.isEmpty() {
-			continue
-		}
-		owner := newHashedAddress(current.address())
-		if selectPartition(owner.hash, w.encoder.partitionBits) > partitionIndex {
-			break
-		}
-		if owner.hash >= firstHash {
-			w.records = append(w.records, owned[inputRecord]{owner, inputRecord{inputIndex, table.locateRecord(current)}})
-		}
-	}
-	return reader.err
-}
-
-// mergeRecord concatenates the lists of one address. records is in order of input, and thus of height.
-func (w *mergeWorker) mergeRecord(records []owned[inputRecord]) error {
-	w.lists, w.listKeys = w.lists[:0], w.listKeys[:0]
-	for i := range records {
-		if err := w.collectLists(records[i].value); err != nil {
-			return err
-		}
-	}
-	listKeys := w.encoder.sortByKey(w.listKeys, w.encoder.keyWidth)
-	for _, key := range listKeys {
-		w.encoder.addCount(key.keyID(), w.lists[key.value()].count)
-	}
-	if err := w.encoder.beginRecord(records[0].owner); err != nil {
-		return err
-	}
-	for _, key := range listKeys {
-		list := &w.lists[key.value()]
-		reader := &w.readers[list.inputIndex]
-		heightShift := reader.Summary.From - w.summary.From
-		cursor := listCursor{postingList: layOutList(list.start, list.count, reader.heightCount)}
-		for cursor.seek(reader, 0); cursor.index < list.count; {
-			w.encoder.appendPosting(cursor.readValue(reader) + heightShift)
-		}
-		if reader.err != nil {
-			return reader.err
-		}
-	}
-	return nil
-}
-
-func (w *mergeWorker) collectLists(input inputRecord) error {
-	reader, outputKeyIDs := &w.readers[input.inputIndex], w.outputKeyIDs[input.inputIndex]
-	var layout record
-	var postingCount uint64
-	layout.open(reader, input.offset)
-	for groupIndex := uint64(0); groupIndex < layout.groupCount && reader.err == nil; groupIndex++ {
-		keyID, groupOffset := reader.readTableEntry(layout.tableStart+groupIndex*(reader.keyWidth+layout.offsetWidth), layout.offsetWidth)
-		group := reader.openGroup(layout.groupsStart+groupOffset, layout.listCount-groupIndex*groupLength)
-		for i, start := uint64(0), group.locateLists(); i < group.length; i, keyID = i+1, keyID+1 {
-			keyID += group.readKeyGap(reader.data, i)
-			count := group.readCount(reader.data, i)
-			if keyID >= reader.KeyCount || count > reader.Summary.PostingCount {
-				reader.fail("a list's key id or count is out of range")
-				break
-			}
-			w.listKeys = append(w.listKeys, newKeyedValue(outputKeyIDs[keyID], uint32(len(w.lists))))
-			w.lists = append(w.lists, inputList{input.inputIndex, start, count})
-			start, postingCount = start+computeListSize(count, reader.heightCount), postingCount+count
-		}
-	}
-	if postingCount == 0 || postingCount > reader.Summary.PostingCount {
-		reader.fail("a record's posting count is out of range")
-	}
-	return reader.err
 }

@@ -182,6 +182,20 @@ func newPartitionEncoder(keyCount int, summary *segmentSummary) *partitionEncode
 	}
 }
 
+// addRecord encodes the record of owner from key ids with their height offsets. Those of one key must ascend. It
+// overwrites postings.
+func (e *partitionEncoder) addRecord(owner hashedAddress, postings []keyedValue) error {
+	sorted := e.sortByKey(postings, e.keyWidth)
+	for _, current := range sorted {
+		e.addCount(current.key(), 1)
+	}
+	if err := e.beginRecord(owner); err != nil {
+		return err
+	}
+	e.appendPostings(sorted, 0)
+	return nil
+}
+
 // beginRecord lays out the record of owner from the counts added since the last call. Owners must ascend.
 func (e *partitionEncoder) beginRecord(owner hashedAddress) error {
 	var added slot

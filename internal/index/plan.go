@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,37 +19,68 @@ const (
 	planCacheWays = 4
 )
 
-const keySetBits = 8192
+// maxProbedRangeKeys is the most keys of a range for which probes of the key filter are cheaper than one search of a
+// skip table.
+const maxProbedRangeKeys = 16
+
+// rangeReference is the first key id of a range of a plan, with the index of the range in the upper 32 bits.
+type rangeReference uint64
+
+func (r rangeReference) getFirstKeyID() uint64 { return uint64(uint32(r)) }
 
 // queryPlan is a filter resolved against the key table of one segment. It is immutable.
 type queryPlan struct {
 	filterHash common.Hash
-	// keyIDs are the keys that a filter with slots selects, in ascending order, with their results of hashKey.
-	keyIDs, keyHashes, keyMasks []uint64
-	// keySet has a bit for the low bits of each of those ids.
-	keySet [keySetBits / 64]uint64
-	// lists are the lists that a filter without slots selects.
-	lists []selectedList
+	// ranges has the keys that a filter with slots selects, in ascending order through lastKeyID.
+	ranges    []keyRange
+	lastKeyID uint64
+	// unprobedRanges are searched in every record.
+	unprobedRanges []rangeReference
+	// For each key of the other ranges, probedRanges has its range, and keyHashes and keyMasks its results of hashKey.
+	probedRanges        []rangeReference
+	keyHashes, keyMasks []uint64
+	// selections are the postings that a filter without slots selects.
+	selections []selection
 }
 
-// newQueryPlan takes ownership of keyIDs.
-func newQueryPlan(keyIDs ...uint64) *queryPlan {
+// newQueryPlan sorts keyIDs.
+func newQueryPlan(keyIDs []uint64) *queryPlan {
 	slices.Sort(keyIDs)
-	plan := &queryPlan{keyIDs: keyIDs, keyHashes: make([]uint64, len(keyIDs)), keyMasks: make([]uint64, len(keyIDs))}
-	for i, keyID := range keyIDs {
-		plan.keyHashes[i], plan.keyMasks[i] = hashKey(keyID)
-		plan.keySet[keyID%keySetBits/64] |= 1 << (keyID % 64)
+	plan := new(queryPlan)
+	for len(keyIDs) > 0 {
+		keys, length := newKeyRange(keyIDs)
+		plan.addRange(keys, keyIDs[:length])
+		keyIDs = keyIDs[length:]
 	}
 	return plan
 }
 
-func (p *queryPlan) mayHaveKey(keyID uint64) bool {
-	return p.keySet[keyID%keySetBits/64]>>(keyID%64)&1 != 0
+func (p *queryPlan) addRange(keys keyRange, keyIDs []uint64) {
+	p.ranges, p.lastKeyID = append(p.ranges, keys), keys.last
+	reference := p.getReference(len(p.ranges) - 1)
+	if len(keyIDs) > maxProbedRangeKeys {
+		p.unprobedRanges = append(p.unprobedRanges, reference)
+		return
+	}
+	for _, keyID := range keyIDs {
+		hash, mask := hashKey(keyID)
+		p.probedRanges, p.keyHashes, p.keyMasks = append(p.probedRanges, reference), append(p.keyHashes, hash), append(p.keyMasks, mask)
+	}
 }
 
-func (p *queryPlan) hasKey(keyID uint64) bool {
-	_, isFound := slices.BinarySearch(p.keyIDs, keyID)
-	return isFound
+func (p *queryPlan) getReference(rangeIndex int) rangeReference {
+	return rangeReference(uint64(rangeIndex)<<32 | p.ranges[rangeIndex].first)
+}
+
+func (p *queryPlan) getRange(reference rangeReference) *keyRange { return &p.ranges[reference>>32] }
+
+// findRange returns the range that has keyID, if there is one.
+func (p *queryPlan) findRange(keyID uint64) (reference rangeReference, ok bool) {
+	rangeIndex := sort.Search(len(p.ranges), func(i int) bool { return p.ranges[i].last >= keyID })
+	if rangeIndex == len(p.ranges) || !p.ranges[rangeIndex].hasKey(keyID) {
+		return 0, false
+	}
+	return p.getReference(rangeIndex), true
 }
 
 // planCache is a lock-free, set-associative cache with random replacement. A hit writes no shared memory, so the
@@ -80,32 +112,36 @@ func (r *segmentReader) getPlan(filter *claim.Filter) *queryPlan {
 
 func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
 	var keyIDs []uint64
-	var lists []selectedList
-	contracts := searcherPool.Get().(*searcher)
-	defer searcherPool.Put(contracts)
+	keyIDsByOwner := make(map[common.Address][]uint64)
 	groups := filter.Groups()
 	prefixes := make([]listKey, len(groups))
 	for i := range groups {
 		prefixes[i] = newListKey(&groups[i].Topic0, &groups[i].Contract)
 	}
-	for i, keyID := range r.searchKeys(prefixes) {
-		for ; keyID < r.KeyCount; keyID++ {
-			key := r.readKey(keyID)
-			if [keyPrefixSize]byte(key[:]) != [keyPrefixSize]byte(prefixes[i][:]) {
+	for i, keyIndex := range r.searchKeys(prefixes) {
+		for ; keyIndex < r.KeyCount; keyIndex++ {
+			entry := r.readKeyEntry(keyIndex)
+			key := entry.key()
+			if !key.hasPrefix(&prefixes[i]) {
 				break
 			}
 			switch {
 			case key.slots()&groups[i].Slots == 0:
 			case filter.HasSlots():
-				keyIDs = append(keyIDs, keyID)
+				keyIDs = append(keyIDs, uint64(entry.keyID()))
 			default:
-				var err error
-				lists, err = contracts.appendOwnList(lists, r.segment, key.contract(), keyID)
-				r.err = cmp.Or(r.err, err)
+				owner := key.deriveOwner()
+				keyIDsByOwner[owner] = append(keyIDsByOwner[owner], uint64(entry.keyID()))
 			}
 		}
 	}
-	plan := newQueryPlan(keyIDs...)
-	plan.filterHash, plan.lists = filter.Hash(), lists
+	plan := newQueryPlan(keyIDs)
+	plan.filterHash = filter.Hash()
+	search := searcherPool.Get().(*searcher)
+	defer searcherPool.Put(search)
+	for owner, ownerKeyIDs := range keyIDsByOwner {
+		plan.selections = append(plan.selections, search.selectInRecord(r.segment, owner, newQueryPlan(ownerKeyIDs))...)
+		r.err = cmp.Or(r.err, search.err)
+	}
 	return plan
 }

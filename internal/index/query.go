@@ -18,8 +18,8 @@ const (
 // searcher runs a stage of queries together, on one segment at a time. It belongs to one goroutine.
 //
 // A query is a chain of dependent loads, most of which miss the cache: slot, record header, key filter, skip table,
-// group, rank sample, buckets, low bits. So the searcher takes all its queries through one step before it starts the
-// next, and the misses of a step overlap.
+// group, rank sample, buckets, low bits, tags. So the searcher takes all its queries through one step before it starts
+// the next, and the misses of a step overlap.
 type searcher struct {
 	// The batches come first and are padded, which aligns their arrays for vector loads.
 	candidates candidateBatch
@@ -30,13 +30,12 @@ type searcher struct {
 	prefetches prefetchQueue
 	queries    [maxStageScopes]query
 	// filters has the distinct filters of the queries, and plans their plans in the segment, or nil until one is needed.
-	filters []*claim.Filter
-	plans   []*queryPlan
-	lookups []recordLookup
-	lists   []selectedList
-	// limits has the half-open range of height offsets of query i at 2i and 2i+1. rankSums has the number of the
-	// query's events below each limit.
-	limits, rankSums [2 * maxStageScopes]uint64
+	filters    []*claim.Filter
+	plans      []*queryPlan
+	lookups    []recordLookup
+	selections []selection
+	// limits has the half-open range of height offsets of query i at 2i and 2i+1.
+	limits [2 * maxStageScopes]uint64
 }
 
 // query is the part of the search for a scope that is the same in every segment.
@@ -44,12 +43,6 @@ type query struct {
 	owner       common.Address
 	ownerHash   uint64
 	filterIndex int
-}
-
-// selectedList is the position and the count of a list that a query selects.
-type selectedList struct {
-	start, count uint64
-	queryIndex   int
 }
 
 var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
@@ -69,30 +62,28 @@ func computeStageLength(scopes []claim.Scope) (length int) {
 func (s *searcher) addCounts(scopes []claim.Scope, results []CountResult, segments ...*segment) {
 	s.prepareQueries(scopes)
 	for _, target := range segments {
-		s.selectLists(target, scopes, results)
-		clear(s.rankSums[:2*len(scopes)])
-		s.sumRanks()
-		for i := range scopes {
-			if s.err == nil {
-				results[i].Count += s.rankSums[2*i+1] - s.rankSums[2*i]
-			} else if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
+		s.selectPostings(target, scopes, results)
+		s.findBounds()
+		s.prefetchTags()
+		for i := range s.selections {
+			results[s.selections[i].queryIndex].Count += s.countSelection(&s.selections[i])
+		}
+		for i := 0; i < len(scopes) && s.err != nil; i++ {
+			if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
 				results[i] = CountResult{Err: s.err}
 			}
 		}
 	}
 }
 
-// appendHeights appends the height of each event of scope in target, list by list, but stops at maxLength.
+// appendHeights appends the height of each event of scope in target, group by group, but stops at maxLength.
 func (s *searcher) appendHeights(heights []uint64, target *segment, scope *claim.Scope, maxLength int) ([]uint64, error) {
 	scopes := []claim.Scope{*scope}
 	s.prepareQueries(scopes)
-	s.selectLists(target, scopes, make([]CountResult, 1))
-	for _, list := range s.lists {
-		cursor := listCursor{postingList: layOutList(list.start, list.count, s.heightCount)}
-		endIndex := s.countBelow(&cursor.postingList, s.limits[1])
-		for cursor.seek(&s.segmentReader, s.limits[0]); cursor.index < endIndex && len(heights) < maxLength; {
-			heights = append(heights, target.Summary.From+cursor.readValue(&s.segmentReader))
-		}
+	s.selectPostings(target, scopes, make([]CountResult, 1))
+	s.findBounds()
+	for _, selected := range s.selections {
+		heights = s.appendSelectedHeights(heights, selected, maxLength)
 	}
 	return heights, s.err
 }
@@ -111,11 +102,11 @@ func (s *searcher) prepareQueries(scopes []claim.Scope) {
 }
 
 func (s *searcher) begin(target *segment) {
-	s.segmentReader, s.plans, s.lookups, s.lists = segmentReader{segment: target}, s.plans[:0], s.lookups[:0], s.lists[:0]
+	s.segmentReader, s.plans, s.lookups, s.selections = segmentReader{segment: target}, s.plans[:0], s.lookups[:0], s.selections[:0]
 }
 
-// selectLists sets s.lists and s.limits for the prepared scopes that overlap target and whose results have no error.
-func (s *searcher) selectLists(target *segment, scopes []claim.Scope, results []CountResult) {
+// selectPostings sets s.selections and s.limits for the prepared scopes that overlap target and whose results have no error.
+func (s *searcher) selectPostings(target *segment, scopes []claim.Scope, results []CountResult) {
 	s.begin(target)
 	s.plans = append(s.plans, make([]*queryPlan, len(s.filters))...)
 	first, last := target.Summary.From, target.Summary.Through
@@ -130,23 +121,24 @@ func (s *searcher) selectLists(target *segment, scopes []claim.Scope, results []
 		}
 		s.limits[2*i], s.limits[2*i+1] = max(scope.FromHeight, first)-first, min(scope.ThroughHeight, last)-first+1
 		plan := s.plans[filterIndex]
-		for _, list := range plan.lists {
-			s.lists = append(s.lists, selectedList{list.start, list.count, i})
+		for _, selected := range plan.selections {
+			s.selections = append(s.selections, selected)
+			s.selections[len(s.selections)-1].queryIndex = uint32(i)
 		}
-		if len(plan.keyIDs) > 0 && passedOwners>>i&1 != 0 {
+		if len(plan.ranges) > 0 && passedOwners>>i&1 != 0 {
 			s.addLookup(i)
 		}
 	}
 	s.runLookups()
 }
 
-// appendOwnList appends to lists the list of one key in the record of owner, if there is one.
-func (s *searcher) appendOwnList(lists []selectedList, target *segment, owner *common.Address, keyID uint64) ([]selectedList, error) {
+// selectInRecord returns the selections of plan in the record of owner. The result is valid until the next search.
+func (s *searcher) selectInRecord(target *segment, owner common.Address, plan *queryPlan) []selection {
 	s.begin(target)
-	s.queries[0], s.plans = query{*owner, hashAddress(owner), 0}, append(s.plans, newQueryPlan(keyID))
+	s.queries[0], s.plans = query{owner, hashAddress(&owner), 0}, append(s.plans, plan)
 	s.addLookup(0)
 	s.runLookups()
-	return append(lists, s.lists...), s.err
+	return s.selections
 }
 
 func (s *segment) overlapsScope(scope *claim.Scope) bool {

@@ -1,29 +1,35 @@
 package index
 
-// rankCapacity is the number of ranks that a searcher takes through each step together.
-const rankCapacity = 128
+import "math"
+
+const (
+	// rankCapacity is the number of ranks that a searcher takes through each step together.
+	rankCapacity = 128
+	// unresolved marks a rank that computeRanksVector leaves to the scalar code.
+	unresolved = math.MaxUint64
+)
 
 // rankBatch holds the arguments and results of calls of countBelow, as arrays for vector loads.
 type rankBatch struct {
 	listStarts, listCounts, limits, ranks [rankCapacity]uint64
-	// sumIndexes has the index in searcher.rankSums to which each rank is added.
-	sumIndexes [rankCapacity]int
-	scratch    [7][rankCapacity]uint64 //nolint:unused // computeRanksVector uses it.
-	length     int
+	// boundIndexes has 2i+j for a rank that is bound j of selection i.
+	boundIndexes [rankCapacity]int
+	scratch      [7][rankCapacity]uint64 //nolint:unused // computeRanksVector uses it.
+	length       int
 }
 
-// sumRanks adds to s.rankSums the rank of each of s.lists at both s.limits of its query.
-func (s *searcher) sumRanks() {
+// findBounds sets the bounds of each of s.selections to its ranks at both s.limits of its query.
+func (s *searcher) findBounds() {
 	batch := &s.ranks
-	for _, list := range s.lists {
-		sumIndex := 2 * list.queryIndex
-		if from := s.limits[sumIndex]; from > 0 {
-			batch.add(list, from, sumIndex)
+	for i := range s.selections {
+		selected := &s.selections[i]
+		selected.bounds = [2]uint64{0, selected.count}
+		start := selected.locateHeights()
+		if from := s.limits[2*selected.queryIndex]; from > 0 {
+			batch.add(start, selected.count, from, 2*i)
 		}
-		if end := s.limits[sumIndex+1]; end < s.heightCount {
-			batch.add(list, end, sumIndex+1)
-		} else {
-			s.rankSums[sumIndex+1] += list.count
+		if end := s.limits[2*selected.queryIndex+1]; end < s.heightCount {
+			batch.add(start, selected.count, end, 2*i+1)
 		}
 		if batch.length > rankCapacity-2 {
 			s.flushRanks()
@@ -32,13 +38,13 @@ func (s *searcher) sumRanks() {
 	s.flushRanks()
 }
 
-func (b *rankBatch) add(list selectedList, limit uint64, sumIndex int) {
+func (b *rankBatch) add(start, count, limit uint64, boundIndex int) {
 	i := uint(b.length) % rankCapacity
-	b.listStarts[i], b.listCounts[i], b.limits[i], b.sumIndexes[i] = list.start, list.count, limit, sumIndex
+	b.listStarts[i], b.listCounts[i], b.limits[i], b.boundIndexes[i] = start, count, limit, boundIndex
 	b.length++
 }
 
-// flushRanks adds the ranks of the batch to s.rankSums, and empties it.
+// flushRanks stores the ranks of the batch in s.selections, and empties it.
 func (s *searcher) flushRanks() {
 	batch := &s.ranks
 	if batch.length == 0 {
@@ -54,7 +60,7 @@ func (s *searcher) flushRanks() {
 			list := layOutList(batch.listStarts[i], batch.listCounts[i], s.heightCount)
 			rank = s.countBelow(&list, batch.limits[i])
 		}
-		s.rankSums[batch.sumIndexes[i]] += rank
+		s.selections[batch.boundIndexes[i]>>1].bounds[batch.boundIndexes[i]&1] = rank
 	}
 	batch.length = 0
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,8 +44,12 @@ type Reader struct {
 	isClosed bool
 }
 
-// OpenReader maps the segments of an existing directory. A file that it cannot open counts as a gap.
+// OpenReader maps the segments of an existing directory, after it has migrated those of format 2. A file that it cannot
+// open counts as a gap.
 func OpenReader(directory string) (*Reader, error) {
+	if err := migrateDirectory(directory, slog.Default()); err != nil {
+		return nil, err
+	}
 	reader := &Reader{directory: directory}
 	if err := reader.refresh(); err != nil {
 		return nil, err
@@ -93,7 +98,7 @@ func (r *Reader) openSegments(names []string, epoch uint64) (segments []*segment
 		isReusable := func(opened *segment) bool { return opened.name == name && !opened.isCorrupt.Load() }
 		if i := slices.IndexFunc(r.segments, isReusable); i >= 0 && epoch == r.attestorEpoch {
 			segments = append(segments, r.segments[i])
-		} else if opened, err := openSegment(r.directory, name); err == nil {
+		} else if opened, err := openMigratedSegment(r.directory, name); err == nil {
 			segments = append(segments, opened)
 		} else {
 			openErr = errors.Join(openErr, err)

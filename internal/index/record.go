@@ -4,20 +4,17 @@ import (
 	"math/bits"
 )
 
-// A record holds the posting lists of one address, in ascending order of key id, in groups of groupLength:
+// A record holds the posting lists of one address, in ascending order of key id, in groups:
 //
-//	header      width of the list count, width of a group offset, list count
-//	key filter  a Bloom filter of the key ids; absent if there is only one group
+//	header      width of a count, width of a group offset, list count, group count
+//	key filter  a Bloom filter of the key ids; absent if there is only one list
 //	skip table  for each group, its first key id and its offset from the end of the table
-//	groups      width of a key gap, width of a count; for each list its key gap and count - 1; the lists
+//	groups      for each, its tag width, the width of its posting count, that count - 1, and a postingGroup
 //
-// A key gap is the number of unused key ids between a list and the previous one of its group. A lookup of an absent
-// key nearly always ends at one word of the filter. Otherwise it reads the skip table and one group, whose lists
-// usually share cache lines with its entries.
+// A lookup of an absent key nearly always ends at one word of the filter. Otherwise it reads the skip table and one group.
 const (
-	groupLength = 16
-	// filterWordsPerGroup gives each list 12 bits, for about 1% false positives.
-	filterWordsPerGroup = 3
+	// filterBitsPerList gives about 0.5% false positives.
+	filterBitsPerList = 16
 	// widthFieldSize is the size in bits of a field that holds the width of other fields.
 	widthFieldSize = 6
 	widthPairSize  = 2 * widthFieldSize
@@ -43,82 +40,51 @@ func selectFilterWord(hash, wordCount uint64) uint64 {
 }
 
 // countFilterWords returns the number of 64-bit words of a record's key filter.
-func countFilterWords(groupCount uint64) uint64 {
-	if groupCount <= 1 {
+func countFilterWords(listCount uint64) uint64 {
+	if listCount == 1 {
 		return 0
 	}
-	return groupCount * filterWordsPerGroup
+	return (listCount*filterBitsPerList + 63) / 64
 }
 
 // record is the layout of one record. All positions and sizes are in bits.
 type record struct {
-	listCount, groupCount                uint64
-	filterStart, tableStart, groupsStart uint64
-	filterWordCount, offsetWidth         uint64
+	groupCount, offsetWidth, filterWordCount uint64
+	filterStart, tableStart, groupsStart     uint64
 }
 
 // open reads the header of the record at a byte offset, and verifies the key filter and the skip table.
 func (c *record) open(reader *segmentReader, offset uint64) {
 	header := reader.data.loadBits(offset * 8)
-	listCountWidth, offsetWidth := unpackWidths(header)
-	listCount := truncateBits(header>>widthPairSize, listCountWidth)
-	if listCount == 0 || listCount > reader.KeyCount {
-		reader.fail("a record's list count is out of range")
-		listCount = 1
+	countWidth, offsetWidth := unpackWidths(header)
+	listCount := truncateBits(header>>widthPairSize, countWidth)
+	c.groupCount, c.offsetWidth = truncateBits(reader.data.loadBits(offset*8+widthPairSize+countWidth), countWidth), offsetWidth
+	if c.groupCount == 0 || c.groupCount > listCount || listCount > reader.KeyCount {
+		reader.fail("a record's list count or group count is out of range")
+		listCount, c.groupCount = 1, 1
 	}
-	c.listCount, c.groupCount, c.offsetWidth = listCount, (listCount+groupLength-1)/groupLength, offsetWidth
-	c.filterStart, c.filterWordCount = offset*8+widthPairSize+listCountWidth, countFilterWords(c.groupCount)
-	c.tableStart = c.filterStart + 64*c.filterWordCount
-	c.groupsStart = c.tableStart + c.groupCount*(reader.keyWidth+offsetWidth)
+	c.filterWordCount = countFilterWords(listCount)
+	c.locateSections(offset*8+widthPairSize+2*countWidth, reader.keyWidth)
 	reader.verifyBits(offset*8, c.groupsStart-offset*8)
+}
+
+// locateSections derives the positions from the other fields.
+func (c *record) locateSections(filterStart, keyWidth uint64) {
+	c.filterStart, c.tableStart = filterStart, filterStart+64*c.filterWordCount
+	c.groupsStart = c.tableStart + c.groupCount*(keyWidth+c.offsetWidth)
+}
+
+// locateGroup reads an entry of the verified skip table.
+func (c *record) locateGroup(target *segment, groupIndex uint64) (firstKeyID, position uint64) {
+	firstKeyID, groupOffset := target.readTableEntry(c.tableStart+groupIndex*(target.keyWidth+c.offsetWidth), c.offsetWidth)
+	return firstKeyID, c.groupsStart + groupOffset
 }
 
 // readTableEntry decodes the entry at a bit position of a verified skip table.
 func (s *segment) readTableEntry(position, offsetWidth uint64) (firstKeyID, groupOffset uint64) {
-	return truncateBits(s.data.loadBits(position), s.keyWidth), truncateBits(s.data.loadBits(position+s.keyWidth), offsetWidth)
+	return s.readFirstKeyID(position), truncateBits(s.data.loadBits(position+s.keyWidth), offsetWidth)
 }
 
-// listGroup is the layout of the entries of one group.
-type listGroup struct {
-	entriesStart, length, gapWidth, countWidth uint64
-}
-
-// openGroup verifies the entries of the group at a bit position. entryCount is the number of the record's lists from
-// that group on.
-func (r *segmentReader) openGroup(position, entryCount uint64) listGroup {
-	gapWidth, countWidth := unpackWidths(r.data.loadBits(position))
-	group := listGroup{position + widthPairSize, min(entryCount, groupLength), gapWidth, countWidth}
-	r.verifyBits(position, group.locateLists()-position)
-	return group
-}
-
-func (g listGroup) locateEntry(index uint64) uint64 {
-	return g.entriesStart + index*(g.gapWidth+g.countWidth)
-}
-
-func (g listGroup) locateLists() uint64 { return g.locateEntry(g.length) }
-
-func (g listGroup) readKeyGap(data bitString, index uint64) uint64 {
-	return truncateBits(data.loadBits(g.locateEntry(index)), g.gapWidth)
-}
-
-func (g listGroup) readCount(data bitString, index uint64) uint64 {
-	return truncateBits(data.loadBits(g.locateEntry(index)+g.gapWidth), g.countWidth) + 1
-}
-
-// findList returns the position and the count of the list of keyID, or the count 0 if the group has none.
-func (g listGroup) findList(target *segment, firstKeyID, keyID uint64) (start, count uint64) {
-	index, current := uint64(0), firstKeyID
-	for current < keyID && index+1 < g.length {
-		index++
-		current += g.readKeyGap(target.data, index) + 1
-	}
-	if current != keyID {
-		return 0, 0
-	}
-	start = g.locateLists()
-	for i := range index {
-		start += computeListSize(g.readCount(target.data, i), target.heightCount)
-	}
-	return start, g.readCount(target.data, index)
+func (s *segment) readFirstKeyID(position uint64) uint64 {
+	return truncateBits(s.data.loadBits(position), s.keyWidth)
 }

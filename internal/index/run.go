@@ -93,7 +93,7 @@ func (b *runBuilder) addEvent(event *ledger.Event) {
 	key := newListKey(&event.Topics[0], &event.Contract)
 	if b.summary.Shard.contains(nil) {
 		key.setSlots(claim.NoSlot.Mask())
-		b.addPosting(&event.Contract, &key)
+		b.addPosting(new(key.deriveOwner()), &key)
 	}
 	b.matches = claim.AppendMatches(b.matches[:0], event)
 	for i := range b.matches {
@@ -133,16 +133,26 @@ func (b *runBuilder) finish() (*segment, error) {
 }
 
 // sortKeys returns the key table, and the id in it of each key of the dictionary.
-func (b *runBuilder) sortKeys() (table []*listKey, sortedKeyIDs []uint32) {
+func (b *runBuilder) sortKeys() (table []tableKey, sortedKeyIDs []uint32) {
 	keys := b.keys.values
 	order := make([]uint32, len(keys))
 	for i := range order {
 		order[i] = uint32(i)
 	}
 	slices.SortFunc(order, func(left, right uint32) int { return keys[left].compare(&keys[right]) })
-	table, sortedKeyIDs = make([]*listKey, len(keys)), make([]uint32, len(keys))
-	for sortedID, dictionaryID := range order {
-		table[sortedID], sortedKeyIDs[dictionaryID] = &keys[dictionaryID], uint32(sortedID)
+	postingCounts := make([]uint32, len(keys))
+	for i := range b.buckets {
+		for j := range b.buckets[i] {
+			postingCounts[b.buckets[i][j].keyID]++
+		}
+	}
+	table, sortedKeyIDs = make([]tableKey, len(keys)), make([]uint32, len(keys))
+	for keyIndex, dictionaryID := range order {
+		table[keyIndex] = tableKey{listKey: &keys[dictionaryID], postingCount: uint64(postingCounts[dictionaryID])}
+	}
+	assignKeyIDs(table)
+	for keyIndex, dictionaryID := range order {
+		sortedKeyIDs[dictionaryID] = table[keyIndex].keyID
 	}
 	return table, sortedKeyIDs
 }
@@ -154,15 +164,8 @@ func (b *runBuilder) encodeBucket(encoder *partitionEncoder, postings []posting,
 		b.owners = append(b.owners, owned[uint32]{newHashedAddress(&b.addresses.values[ownerID]), uint32(ownerID)})
 	}
 	for _, record := range b.sorter.sortStably(b.owners, bucketBits) {
-		sorted := encoder.sortByKey(b.grouped[starts[record.value]:starts[record.value+1]], encoder.keyWidth)
-		for _, keyedHeight := range sorted {
-			encoder.addCount(keyedHeight.keyID(), 1)
-		}
-		if err := encoder.beginRecord(record.owner); err != nil {
+		if err := encoder.addRecord(record.owner, b.grouped[starts[record.value]:starts[record.value+1]]); err != nil {
 			return err
-		}
-		for _, keyedHeight := range sorted {
-			encoder.appendPosting(keyedHeight.value())
 		}
 	}
 	return nil

@@ -25,7 +25,7 @@ import (
 //
 // Its bytes depend only on the source id, the shard and the blocks, not on how it was built or merged.
 const (
-	formatVersion = 2
+	formatVersion = 3
 	pageSize      = pageBits / 8
 	pageBits      = 1 << pageBitsLog2
 	pageBitsLog2  = 15
@@ -127,7 +127,7 @@ func decodeSegment(name string, data []byte) (*segment, error) {
 	switch {
 	case decoded.Magic != segmentMagic:
 		return nil, decoded.markCorrupt("it does not end with a footer")
-	case decoded.Version != formatVersion:
+	case decoded.Version != formatVersion && decoded.Version != format2Version:
 		return nil, fmt.Errorf("index segment %s has format version %d, expected %d", name, decoded.Version, formatVersion)
 	case !matchesChecksum(data[footerStart:][:footerSize], data[footerStart+footerSize:]):
 		return nil, decoded.markCorrupt("the footer does not match its checksum")

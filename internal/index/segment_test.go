@@ -20,7 +20,7 @@ import (
 // A change of these bytes needs a new formatVersion: stored segments would be misread, and would fail verification.
 func TestSegmentFormatIsStable(t *testing.T) {
 	run := newRandomChain(1, defaultShape).buildRun(t, HeightRange{1000, 1199})
-	require.Equal(t, uint32(0x5726eed9), crc32.ChecksumIEEE(run.data))
+	require.Equal(t, uint32(0x4501b014), crc32.ChecksumIEEE(run.data))
 }
 
 func countInSegment(target *segment, scope claim.Scope) (uint64, error) {
@@ -85,6 +85,18 @@ func TestAddressesWithOneHomeSlotAreDistinguished(t *testing.T) {
 	}
 }
 
+func TestSubjectWithTheAddressOfADerivedOwnerIsCountedSeparately(t *testing.T) {
+	key := newListKey(&common.Hash{}, &common.Address{1})
+	subject := key.deriveOwner()
+	chain, scope := newSingleTermChain(t, [][]common.Address{{subject, {9}, {10}}})
+	run := chain.buildRun(t, HeightRange{scope.FromHeight, scope.ThroughHeight})
+	for _, scope.Subject = range []*common.Address{nil, &subject} {
+		count, err := countInSegment(run, scope)
+		require.NoError(t, err)
+		require.Equal(t, chain.scanCount(scope), count)
+	}
+}
+
 func TestFlippedBitNeverChangesACount(t *testing.T) {
 	chain, heights := newRandomChain(2, defaultShape), HeightRange{1000, 1199}
 	data, scope := chain.buildRun(t, heights).data, chain.drawNonEmptyScope(t, HeightRange{1010, 1190})
@@ -116,6 +128,30 @@ func FuzzSegment(f *testing.F) {
 	for range 8 {
 		scopes = append(scopes, chain.drawNonEmptyScope(f, HeightRange{1130, 1270}))
 	}
+	fuzzPatchedSegment(f, original, func(patched *segment) { readArbitrarySegments(scopes, patched, next) })
+}
+
+// FuzzDenseGroups is FuzzSegment for a record with count rows.
+func FuzzDenseGroups(f *testing.F) {
+	synthetic := newUniformRecord(f, 3, 1000, 80, 60)
+	scopes, _ := synthetic.drawScopes(f)
+	fuzzPatchedSegment(f, synthetic.segment, func(patched *segment) { readArbitrarySegments(scopes[:16], patched) })
+}
+
+// readArbitrarySegments queries the first of segments and merges all, and ignores the results.
+func readArbitrarySegments(scopes []claim.Scope, segments ...*segment) {
+	var search searcher
+	for range 2 { // computeRanksVector reads only the pages that the first pass has verified.
+		search.addCounts(scopes, make([]CountResult, len(scopes)), segments[0])
+	}
+	for i := range scopes {
+		_, _ = search.appendHeights(nil, segments[0], &scopes[i], 1000)
+	}
+	_, _ = mergeInMemory(defaultWindowPostings, segments...)
+	_, _ = mergeInMemory(1, segments...)
+}
+
+func fuzzPatchedSegment(f *testing.F, original *segment, read func(patched *segment)) {
 	for offset := 0; offset < len(original.data); offset += 61 {
 		f.Add(uint16(offset), bytes.Repeat([]byte{0xff}, 1+offset%9))
 	}
@@ -128,16 +164,8 @@ func FuzzSegment(f *testing.F) {
 		}
 		footerEnd := len(data) - crc32.Size
 		patched, err := decodeSegment("patched", appendChecksum(data[:footerEnd], data[footerEnd-footerSize:footerEnd]))
-		if err != nil {
-			return
+		if err == nil {
+			read(patched)
 		}
-		var search searcher
-		for range 2 { // The vector functions read only the pages that the first pass has verified.
-			search.addCounts(scopes, make([]CountResult, len(scopes)), patched)
-		}
-		for i := range scopes {
-			_, _ = search.appendHeights(nil, patched, &scopes[i], 1000)
-		}
-		_, _ = mergeInMemory(patched, next)
 	})
 }

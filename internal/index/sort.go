@@ -50,23 +50,23 @@ func convertCountsToStarts(counts []uint32) {
 	}
 }
 
-// keyedValue packs a key id and a 32-bit value so that they sort in that order.
+// keyedValue packs a 32-bit key and a 32-bit value so that they sort in that order.
 type keyedValue uint64
 
-func newKeyedValue(keyID, value uint32) keyedValue { return keyedValue(keyID)<<32 | keyedValue(value) }
+func newKeyedValue(key, value uint32) keyedValue { return keyedValue(key)<<32 | keyedValue(value) }
 
-func (v keyedValue) keyID() uint64 { return uint64(v >> 32) }
+func (v keyedValue) key() uint64   { return uint64(v >> 32) }
 func (v keyedValue) value() uint64 { return uint64(uint32(v)) }
 
 // minRadixSortLength is the length from which a radix sort is faster than a comparison sort.
 const minRadixSortLength = 48
 
-// keySorter sorts the postings or lists of one record, and reuses its buffer between calls.
+// keySorter sorts the postings of one record, and reuses its buffer between calls.
 type keySorter struct {
 	scratch []keyedValue
 }
 
-// sortByKey returns values in ascending order. Their value parts must already ascend, and their key ids must fit
+// sortByKey returns values in ascending order. Those with one key must already ascend, and the keys must fit
 // keyWidth bits. It overwrites values, and the result is valid until the next call.
 func (s *keySorter) sortByKey(values []keyedValue, keyWidth uint64) []keyedValue {
 	if len(values) < minRadixSortLength {

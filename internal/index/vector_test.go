@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -35,31 +36,45 @@ type syntheticRecord struct {
 	lists [][]uint64
 }
 
+// newSyntheticRecord returns a record with lists of any order of magnitude of length.
 func newSyntheticRecord(t require.TestingT, seed, heightCount uint64, keyCount, maxListLength int) *syntheticRecord {
+	return encodeSyntheticRecord(t, seed, heightCount, keyCount, func(random *rand.Rand) int {
+		return 1 + random.IntN(maxListLength)>>random.IntN(16)
+	})
+}
+
+func encodeSyntheticRecord(t require.TestingT, seed, heightCount uint64, keyCount int, drawLength func(*rand.Rand) int) *syntheticRecord {
 	synthetic := &syntheticRecord{random: rand.New(rand.NewPCG(seed, 0)), subject: common.Address{1}}
 	summary := segmentSummary{Shard: Shard{Count: 1}, HeightRange: HeightRange{0, heightCount - 1}}
-	keys, records := make([]*listKey, keyCount), newPartitionEncoder(keyCount, &summary)
+	keys, records := make([]tableKey, keyCount), newPartitionEncoder(keyCount, &summary)
 	for keyID := range keys {
 		term := claim.Term{Contract: common.Address{byte(keyID >> 8), byte(keyID)}, Slot: claim.Topic1}
-		keys[keyID] = new(newListKey(&term.Topic0, &term.Contract))
+		keys[keyID] = tableKey{listKey: new(newListKey(&term.Topic0, &term.Contract)), keyID: uint32(keyID)}
 		keys[keyID].setSlots(term.Slot.Mask())
 		var heights []uint64
 		if keyID == keyCount/2 || synthetic.random.Uint64N(4) <= seed%4 {
-			heights = synthetic.drawHeights(heightCount, maxListLength)
+			heights = synthetic.drawHeights(heightCount, drawLength(synthetic.random))
 			records.addCount(uint64(keyID), uint64(len(heights)))
 		}
 		synthetic.terms, synthetic.lists = append(synthetic.terms, term), append(synthetic.lists, heights)
 	}
 	require.NoError(t, records.beginRecord(newHashedAddress(&synthetic.subject)))
-	for _, height := range slices.Concat(synthetic.lists...) {
-		records.appendPosting(height)
-		summary.PostingCount++
+	windows := make(map[uint64][]keyedValue)
+	for keyID, heights := range synthetic.lists {
+		for _, height := range heights {
+			base := height >> 32 << 32
+			windows[base] = append(windows[base], newKeyedValue(uint32(keyID), uint32(height)))
+			summary.PostingCount++
+		}
+	}
+	for _, base := range slices.Sorted(maps.Keys(windows)) {
+		records.appendPostings(windows[base], base)
 	}
 	synthetic.segment = encodeSingleRecord(t, records, keys, &summary)
 	return synthetic
 }
 
-func encodeSingleRecord(t require.TestingT, records *partitionEncoder, keys []*listKey, summary *segmentSummary) *segment {
+func encodeSingleRecord(t require.TestingT, records *partitionEncoder, keys []tableKey, summary *segmentSummary) *segment {
 	partitionBits := computePartitionBits(summary.PostingCount)
 	partitions, partitionIndex := make([]encodedPartition, 1<<partitionBits), selectPartition(records.hashes[0], partitionBits)
 	partitions[partitionIndex] = records.finishPartition()
@@ -74,9 +89,9 @@ func encodeSingleRecord(t require.TestingT, records *partitionEncoder, keys []*l
 	return decoded
 }
 
-// drawHeights returns a sorted list of any order of magnitude of length, in a cluster of any order of magnitude of width.
-func (r *syntheticRecord) drawHeights(heightCount uint64, maxLength int) []uint64 {
-	heights := make([]uint64, 1+r.random.IntN(maxLength)>>r.random.IntN(16))
+// drawHeights returns a sorted list in a cluster of any order of magnitude of width.
+func (r *syntheticRecord) drawHeights(heightCount uint64, length int) []uint64 {
+	heights := make([]uint64, length)
 	width := 1 + (heightCount-1)>>max(r.random.IntN(20)-10, 0)
 	from := r.random.Uint64N(heightCount - width + 1)
 	for i := range heights {
@@ -94,38 +109,67 @@ func (r *syntheticRecord) drawLimit(list []uint64) uint64 {
 	return max(list[r.random.IntN(len(list))]+r.random.Uint64N(2), 1) - 1
 }
 
+// drawScope returns a scope and the heights of its events.
+func (r *syntheticRecord) drawScope(t require.TestingT) (scope claim.Scope, heights []uint64) {
+	keyIDs := r.random.Perm(len(r.terms))[:1+r.random.IntN(min(len(r.terms), claim.MaxTerms))>>r.random.IntN(16)]
+	first, second := r.drawLimit(r.lists[keyIDs[0]]), r.drawLimit(r.lists[keyIDs[0]])
+	scope = claim.Scope{Subject: &r.subject, FromHeight: min(first, second), ThroughHeight: max(first, second)}
+	var terms []claim.Term
+	for _, keyID := range keyIDs {
+		fromIndex, _ := slices.BinarySearch(r.lists[keyID], scope.FromHeight)
+		endIndex, _ := slices.BinarySearch(r.lists[keyID], scope.ThroughHeight+1)
+		terms, heights = append(terms, r.terms[keyID]), append(heights, r.lists[keyID][fromIndex:endIndex]...)
+	}
+	var err error
+	scope.Filter, err = claim.NewFilter(terms)
+	require.NoError(t, err)
+	return scope, heights
+}
+
 // drawScopes returns one stage of scopes and their counts.
 func (r *syntheticRecord) drawScopes(t require.TestingT) (scopes []claim.Scope, expected []CountResult) {
 	for range maxStageScopes {
-		keyIDs := r.random.Perm(len(r.terms))[:1+r.random.IntN(min(len(r.terms), claim.MaxTerms))>>r.random.IntN(16)]
-		first, second := r.drawLimit(r.lists[keyIDs[0]]), r.drawLimit(r.lists[keyIDs[0]])
-		scope := claim.Scope{Subject: &r.subject, FromHeight: min(first, second), ThroughHeight: max(first, second)}
-		var terms []claim.Term
-		var count uint64
-		for _, keyID := range keyIDs {
-			fromIndex, _ := slices.BinarySearch(r.lists[keyID], scope.FromHeight)
-			endIndex, _ := slices.BinarySearch(r.lists[keyID], scope.ThroughHeight+1)
-			terms, count = append(terms, r.terms[keyID]), count+uint64(endIndex-fromIndex)
-		}
-		var err error
-		scope.Filter, err = claim.NewFilter(terms)
-		require.NoError(t, err)
-		scopes, expected = append(scopes, scope), append(expected, CountResult{Count: count})
+		scope, heights := r.drawScope(t)
+		scopes, expected = append(scopes, scope), append(expected, CountResult{Count: uint64(len(heights))})
 	}
 	return scopes, expected
+}
+
+func (r *syntheticRecord) requireExactCounts(t require.TestingT) {
+	// computeRanksVector leaves unverified pages to the scalar code.
+	require.NoError(t, r.verifyChecksums())
+	scopes, expected := r.drawScopes(t)
+	results := make([]CountResult, len(scopes))
+	new(searcher).addCounts(scopes, results, r.segment)
+	require.Equal(t, expected, results)
+}
+
+// requireUnchangedOrCorrupt corrupts one page at a time, while all others are verified, and calls read.
+func (r *syntheticRecord) requireUnchangedOrCorrupt(t *testing.T, read func() (isUnchanged bool, err error)) {
+	for page := range countPages(r.DataSize) {
+		require.NoError(t, r.verifyChecksums())
+		r.togglePage(page)
+		isUnchanged, err := read()
+		require.True(t, isUnchanged || apierror.ReasonOf(err) == apierror.StorageFailure, "page %d", page)
+		r.togglePage(page)
+	}
+}
+
+func (r *syntheticRecord) requireCorruptPagesDetected(t *testing.T) {
+	scopes, expected := r.drawScopes(t)
+	for i, scope := range scopes {
+		r.requireUnchangedOrCorrupt(t, func() (bool, error) {
+			count, err := countInSegment(r.segment, scope)
+			return count == expected[i].Count, err
+		})
+	}
 }
 
 func TestCountsAreExactInListsOfAnyDensity(t *testing.T) {
 	runInBothModes(t, rapid.MakeCheck(func(t *rapid.T) {
 		heightCount := 1 + rapid.Uint64Range(ledger.MaxHeight/2, ledger.MaxHeight).Draw(t, "lastHeight")>>rapid.IntRange(0, 48).Draw(t, "shift")
 		keyCount := rapid.IntRange(1, 2000).Draw(t, "keyCount")
-		synthetic := newSyntheticRecord(t, rapid.Uint64().Draw(t, "seed"), heightCount, keyCount, 400_000/keyCount)
-		// The vector functions leave unverified pages to the scalar code.
-		require.NoError(t, synthetic.verifyChecksums())
-		scopes, expected := synthetic.drawScopes(t)
-		results := make([]CountResult, len(scopes))
-		new(searcher).addCounts(scopes, results, synthetic.segment)
-		require.Equal(t, expected, results)
+		newSyntheticRecord(t, rapid.Uint64().Draw(t, "seed"), heightCount, keyCount, 400_000/keyCount).requireExactCounts(t)
 	}))
 }
 
@@ -133,17 +177,7 @@ func TestCorruptPageAmongVerifiedOnesNeverChangesACount(t *testing.T) {
 	runInBothModes(t, func(t *testing.T) {
 		for seed := range uint64(6) {
 			keyCount := 1000 >> (seed % 2 * 6)
-			synthetic := newSyntheticRecord(t, seed, 1000<<(2*seed), keyCount, 4_000_000/keyCount)
-			scopes, expected := synthetic.drawScopes(t)
-			for page := range countPages(synthetic.DataSize) {
-				require.NoError(t, synthetic.verifyChecksums())
-				synthetic.togglePage(page)
-				for i, scope := range scopes {
-					count, err := countInSegment(synthetic.segment, scope)
-					require.True(t, count == expected[i].Count || apierror.ReasonOf(err) == apierror.StorageFailure, "page %d", page)
-				}
-				synthetic.togglePage(page)
-			}
+			newSyntheticRecord(t, seed, 1000<<(2*seed), keyCount, 4_000_000/keyCount).requireCorruptPagesDetected(t)
 		}
 	})
 }

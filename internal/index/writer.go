@@ -68,10 +68,14 @@ type Writer struct {
 	mergeLoop     sync.WaitGroup
 }
 
-// OpenWriter creates and locks config.Directory, removes what a crash left there, and starts background merges.
+// OpenWriter creates or migrates config.Directory, locks it, removes what a crash left there, and starts background
+// merges.
 func OpenWriter(config WriterConfig) (*Writer, error) {
 	config.Shard.Count = max(config.Shard.Count, 1)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if err := migrateDirectory(config.Directory, config.Logger); err != nil {
+		return nil, err
+	}
 	lock, err := lockDirectory(config.Directory, config.Logger)
 	if err != nil {
 		return nil, err
@@ -194,14 +198,14 @@ func (w *Writer) writeMerged(ctx context.Context, task mergeTask) (name string, 
 	defer func() { err = errors.Join(err, closeSegments(inputs)) }()
 	var inputNames []string
 	for _, info := range task.files {
-		input, err := openSegment(w.directory, info.Name)
+		input, err := openMigratedSegment(w.directory, info.Name)
 		if err != nil {
 			return "", err
 		}
 		inputs, inputNames = append(inputs, input), append(inputNames, info.Name)
 	}
 	inputs = append(inputs, task.runs...)
-	merged, err := newMerger(inputs)
+	merged, err := newMerger(currentFormat{}, inputs)
 	if err != nil {
 		return "", err
 	}

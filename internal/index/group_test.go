@@ -1,0 +1,126 @@
+package index
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// newUniformRecord returns a record whose lists have similar lengths, and so form dense groups.
+func newUniformRecord(t require.TestingT, seed, heightCount uint64, keyCount, maxListLength int) *syntheticRecord {
+	return encodeSyntheticRecord(t, seed, heightCount, keyCount, func(random *rand.Rand) int {
+		return maxListLength - random.IntN(maxListLength)/2
+	})
+}
+
+func drawUniformRecord(t *rapid.T) *syntheticRecord {
+	heightCount := uint64(1) << rapid.IntRange(0, 40).Draw(t, "heightCountLog2")
+	return newUniformRecord(t, rapid.Uint64().Draw(t, "seed"), heightCount,
+		rapid.IntRange(1, 700).Draw(t, "keyCount"), rapid.IntRange(1, 200).Draw(t, "maxListLength"))
+}
+
+func TestCountsAreExactInDenseGroups(t *testing.T) {
+	runInBothModes(t, rapid.MakeCheck(func(t *rapid.T) { drawUniformRecord(t).requireExactCounts(t) }))
+}
+
+func TestHeightsAreExactInDenseGroups(t *testing.T) {
+	runInBothModes(t, rapid.MakeCheck(func(t *rapid.T) {
+		synthetic := drawUniformRecord(t)
+		for range 4 {
+			scope, expected := synthetic.drawScope(t)
+			actual, err := new(searcher).appendHeights(nil, synthetic.segment, &scope, MaxListedEvents)
+			require.NoError(t, err)
+			slices.Sort(actual)
+			slices.Sort(expected)
+			require.True(t, slices.Equal(expected, actual))
+		}
+	}))
+}
+
+func TestCorruptPageOfADenseGroupNeverChangesACount(t *testing.T) {
+	runInBothModes(t, func(t *testing.T) { newUniformRecord(t, 3, 1000, 300, 1500).requireCorruptPagesDetected(t) })
+}
+
+func TestCorruptPageOfADenseGroupNeverChangesHeights(t *testing.T) {
+	synthetic := newUniformRecord(t, 3, 1000, 40, 3000)
+	for range 8 {
+		scope, expected := synthetic.drawScope(t)
+		slices.Sort(expected)
+		synthetic.requireUnchangedOrCorrupt(t, func() (bool, error) {
+			actual, err := new(searcher).appendHeights(nil, synthetic.segment, &scope, MaxListedEvents)
+			slices.Sort(actual)
+			return slices.Equal(expected, actual), err
+		})
+	}
+}
+
+func TestCorruptPageOfADenseGroupNeverChangesAMerge(t *testing.T) {
+	synthetic := newUniformRecord(t, 3, 1000, 256, 300)
+	expected := bytes.Clone(synthetic.data)
+	for _, windowPostings := range []uint64{10_000, defaultWindowPostings} {
+		synthetic.requireUnchangedOrCorrupt(t, func() (bool, error) {
+			merged, err := mergeInMemory(windowPostings, synthetic.segment)
+			return err == nil && bytes.Equal(expected, merged.data), err
+		})
+	}
+}
+
+func TestSparseTagsOnACorruptPageFail(t *testing.T) {
+	reader := segmentReader{segment: newUniformRecord(t, 0, 1<<40, 1, 4000).segment}
+	reader.togglePage(1)
+	keys, _ := newKeyRange([]uint64{0})
+	reader.matchPostings(&postingGroup{start: pageBits - 8, count: 2, tagWidth: 8}, &keys)
+	require.ErrorContains(t, reader.err, "page 1 does not match its checksum")
+}
+
+func TestSparseTagsOfEveryWidthMatchAtEveryBitOffset(t *testing.T) {
+	reader := segmentReader{segment: newUniformRecord(t, 0, 1<<40, 1, 1000).segment} // Its low bits serve as random tags.
+	runInBothModes(t, rapid.MakeCheck(func(t *rapid.T) {
+		group := postingGroup{
+			start: rapid.Uint64Range(8000, 9000).Draw(t, "start"), count: rapid.Uint64Range(1, maxSparseCount).Draw(t, "count"),
+			firstKeyID: rapid.Uint64Range(0, 1<<20).Draw(t, "firstKeyID"), tagWidth: rapid.Uint64Range(1, maxSparseTagWidth).Draw(t, "tagWidth"),
+		}
+		keyIDs := make([]uint64, group.count)
+		for i := range group.count {
+			keyIDs[i] = group.firstKeyID + reader.readBits(group.start+i*group.tagWidth, group.tagWidth)
+		}
+		for _, keyID := range keyIDs {
+			var expected uint32
+			for i := range keyIDs {
+				if keyIDs[i] == keyID {
+					expected |= 1 << i
+				}
+			}
+			keys, _ := newKeyRange([]uint64{keyID})
+			require.Equal(t, expected, reader.matchPostings(&group, &keys))
+		}
+	}))
+}
+
+func TestFormGroup(t *testing.T) {
+	newLists := func(firstKeyID, keyDistance, count uint64) (lists []listSummary) {
+		for i := range uint64(300) {
+			lists = append(lists, listSummary{firstKeyID + i*keyDistance, count})
+		}
+		return lists
+	}
+	for name, test := range map[string]struct {
+		lists            []listSummary
+		expectedLength   int
+		expectedTagWidth uint64
+	}{
+		"similar lists":      {newLists(0, 1, 100), 256, maxDenseTagWidth},
+		"dominant list":      {append([]listSummary{{0, 10_000}}, newLists(1, 1, 100)...), 1, 0},
+		"infrequent keys":    {newLists(frequentKeyCount, 1, 100), 1, 0},
+		"short lists":        {newLists(0, 1000, 2), 16, 14},
+		"very distant lists": {newLists(0, 1<<22, 1), 4, maxSparseTagWidth},
+	} {
+		group, length := formGroup(test.lists)
+		require.Equal(t, test.expectedLength, length, name)
+		require.Equal(t, test.expectedTagWidth, group.tagWidth, name)
+	}
+}

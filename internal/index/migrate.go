@@ -1,0 +1,80 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"slices"
+
+	"github.com/gofrs/flock"
+)
+
+// migrateDirectory locks directory and migrates it, if it has segments of format 2. Processes that open it together wait
+// for the first one, on a lock of the directory itself.
+func migrateDirectory(directory string, logger *slog.Logger) error {
+	if len(listFormat2Segments(directory)) == 0 {
+		return nil
+	}
+	migrationLock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	defer migrationLock.Close()
+	if err := migrationLock.Lock(); err != nil || len(listFormat2Segments(directory)) == 0 {
+		return err
+	}
+	writerLock, err := lockDirectory(directory, logger)
+	if err != nil {
+		return fmt.Errorf("migrate index %s from format version 2: %w", directory, err)
+	}
+	defer writerLock.Close()
+	return migrateSegments(context.Background(), directory, logger)
+}
+
+// listFormat2Segments omits what it cannot read, which the Reader reports.
+func listFormat2Segments(directory string) []string {
+	names, _, _ := listSegmentFiles(directory)
+	return slices.DeleteFunc(names, func(name string) bool {
+		opened, err := openSegment(directory, name)
+		return err != nil || opened.close() != nil || opened.Version != format2Version
+	})
+}
+
+// migrateSegments replaces each segment of format 2 atomically. The caller is the writer of directory.
+func migrateSegments(ctx context.Context, directory string, logger *slog.Logger) error {
+	for _, name := range listFormat2Segments(directory) {
+		logger.Info("migrating an index segment", "directory", directory, "name", name, "format_version", formatVersion)
+		input, err := openSegment(directory, name)
+		if err == nil {
+			err = errors.Join(migrateSegment(ctx, directory, input), input.close())
+		}
+		if err != nil {
+			return fmt.Errorf("migrate index segment %s from format version 2: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func migrateSegment(ctx context.Context, directory string, input *segment) error {
+	// The two formats differ in size by a few percent.
+	if err := checkFreeBytes(directory, uint64(len(input.data))*9/8); err != nil {
+		return err
+	}
+	merged, err := newFormat2Merger(ctx, input)
+	if err != nil {
+		return err
+	}
+	return publishSegment(directory, input.name, func(output *os.File) error {
+		return merged.writeSegment(ctx, output, runtime.GOMAXPROCS(0), nil)
+	})
+}
+
+// openMigratedSegment is openSegment for queries and merges, which read only the current format.
+func openMigratedSegment(directory, name string) (*segment, error) {
+	opened, err := openSegment(directory, name)
+	if err == nil && opened.Version != formatVersion {
+		err = fmt.Errorf("index segment %s has format version %d; opening the directory again migrates it", name, opened.Version)
+		return nil, errors.Join(err, opened.close())
+	}
+	return opened, err
+}

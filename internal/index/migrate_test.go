@@ -1,0 +1,125 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/apierror"
+)
+
+// format2Directory has an index of newFormat2Chain, written by the last version with format 2.
+const format2Directory = "testdata/format2"
+
+var format2Names = []string{"000000000001000-000000000001296.segment", "000000000001297-000000000001299.tail"}
+
+func newFormat2Chain() *randomChain {
+	return newRandomChain(1, chainShape{blockCount: 300, maxBlockEvents: 900, addressCount: 8, topicCount: 3})
+}
+
+func copyFormat2Index(t *testing.T) (directory string) {
+	directory = t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(format2Directory)))
+	return directory
+}
+
+// requireMigrated requires that reader has the bytes of a new build of the heights of format2Directory.
+func requireMigrated(t *testing.T, reader *Reader) {
+	chain := newFormat2Chain()
+	require.Len(t, reader.segments, len(format2Names))
+	for _, migrated := range reader.segments {
+		require.True(t, bytes.Equal(chain.buildRun(t, migrated.Summary.HeightRange).data, migrated.data), migrated.name)
+	}
+}
+
+func TestOpenWriterMigratesFormat2(t *testing.T) {
+	requireMigrated(t, openTestWriter(t, copyFormat2Index(t), Shard{}).Reader)
+}
+
+func TestConcurrentReadersWaitForOneMigration(t *testing.T) {
+	directory, readers := copyFormat2Index(t), make([]*Reader, 4)
+	var group errgroup.Group
+	for i := range readers {
+		group.Go(func() (err error) { readers[i], err = OpenReader(directory); return err })
+	}
+	require.NoError(t, group.Wait())
+	for _, reader := range readers {
+		requireMigrated(t, reader)
+		require.NoError(t, reader.Close())
+	}
+}
+
+func TestInterruptedMigrationResumes(t *testing.T) {
+	directory := copyFormat2Index(t)
+	newFormat2Chain().writeSegments(t, directory, HeightRange{1000, 1296})
+	require.NoError(t, os.WriteFile(filepath.Join(directory, temporaryPrefix+format2Names[1]), []byte("partial"), 0o600))
+	requireMigrated(t, openTestReader(t, directory))
+}
+
+func TestMigrationLeavesTheDirectoryOfAnotherWriterUnchanged(t *testing.T) {
+	directory := copyFormat2Index(t)
+	lock, err := lockDirectory(directory, slog.Default())
+	require.NoError(t, err)
+	defer lock.Close()
+	_, err = OpenReader(directory)
+	require.ErrorContains(t, err, "in use by another process")
+	require.Equal(t, format2Names, listFormat2Segments(directory))
+}
+
+func TestMigrationKeepsACorruptSegment(t *testing.T) {
+	directory := copyFormat2Index(t)
+	corruptFirstPage(t, filepath.Join(directory, format2Names[0]))
+	_, err := OpenReader(directory)
+	require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(err))
+	require.Equal(t, format2Names, listFormat2Segments(directory))
+}
+
+func TestFormat2SegmentThatAppearsAfterOpeningIsAGap(t *testing.T) {
+	directory := t.TempDir()
+	reader := openTestReader(t, directory)
+	require.NoError(t, os.CopyFS(directory, os.DirFS(format2Directory)))
+	requireRefusal(t, reader, newFormat2Chain().drawScope(t), apierror.RangeNotCovered, "has format version 2")
+}
+
+// format2Peer serves format2Directory.
+type format2Peer struct{}
+
+func (format2Peer) GetCoverage(context.Context) (Coverage, error) {
+	segments := []SegmentInfo{{Name: format2Names[0]}, {Name: format2Names[1]}}
+	return Coverage{SourceID: testSource.ID, Shard: Shard{Count: 1}, Segments: segments}, nil
+}
+
+func (format2Peer) CopySegment(_ context.Context, info SegmentInfo, output io.Writer) error {
+	data, err := os.ReadFile(filepath.Join(format2Directory, info.Name))
+	if err == nil {
+		_, err = output.Write(data)
+	}
+	return err
+}
+
+func TestDownloadMigratesTheSegmentsOfAnOlderPeer(t *testing.T) {
+	reader := openTestReader(t, t.TempDir())
+	_, err := Download(t.Context(), reader.directory, format2Peer{}, nil)
+	require.NoError(t, err)
+	require.NoError(t, reader.refresh())
+	requireMigrated(t, reader)
+}
+
+// FuzzFormat2Segment is FuzzSegment for a migration.
+func FuzzFormat2Segment(f *testing.F) {
+	original, err := openSegment(format2Directory, format2Names[1])
+	require.NoError(f, err)
+	f.Cleanup(func() { require.NoError(f, original.close()) })
+	fuzzPatchedSegment(f, original, func(patched *segment) {
+		if merged, err := newFormat2Merger(context.Background(), patched); err == nil {
+			_ = merged.writeSegment(context.Background(), io.Discard, 1, nil)
+		}
+	})
+}
