@@ -21,6 +21,8 @@ type format2 struct {
 	// postingCounts and contractLists have an element for each key id. A key with a subject has no contract list.
 	postingCounts []atomic.Uint64
 	contractLists []postingGroup
+	// scannedCount is the total of postingCounts.
+	scannedCount atomic.Uint64
 	// movedRecords has for each partition a record for each contract list that moves there. Its offset is the data
 	// size plus the key id.
 	movedRecords [][]owned[inputRecord]
@@ -51,8 +53,11 @@ func newFormat2Merger(ctx context.Context, input *segment) (*merger, error) {
 
 // scanPartition adds the lists of one partition to f.postingCounts and f.contractLists.
 func (f *format2) scanPartition(reader *segmentReader, partitionIndex uint64) error {
+	tally := postingTally{total: &f.scannedCount, limit: reader.Summary.PostingCount}
+	defer tally.flush()
 	for _, current := range reader.appendRecords(nil, 0, partitionIndex, reader.partitionBits) {
 		visitFormat2Record(reader, current.value.offset, func(list postingGroup) {
+			tally.add(reader, list.count)
 			f.postingCounts[list.firstKeyID].Add(list.count)
 			if key := readFormat2Key(reader, list.firstKeyID); key.slots() == claim.NoSlot.Mask() && *key.contract() == *current.owner.address {
 				f.contractLists[list.firstKeyID] = list

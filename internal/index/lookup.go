@@ -6,6 +6,8 @@ import "slices"
 const (
 	// prefetchedRecordSize covers a small key filter.
 	prefetchedRecordSize = 2 * cacheLineSize
+	// prefetchedGroupSize covers the header and the tags of a sparse group.
+	prefetchedGroupSize = 3 * cacheLineSize
 	// prefetchedTableSize, for each candidate, is the size up to which a skip table is prefetched whole.
 	prefetchedTableSize = 4 * cacheLineSize
 )
@@ -117,8 +119,6 @@ func (s *searcher) findSelections() {
 
 // addCandidates adds the ranges of plan of which the record of lookup may have a key.
 func (s *searcher) addCandidates(lookup *recordLookup, plan *queryPlan) {
-	// Each group has at least one key, so frequent keys are near the start of even the longest skip table.
-	lookup.groupCount = min(lookup.groupCount, plan.lastKeyID+1)
 	var addedCount int
 	for firstKey, endKey := 0, 0; firstKey < len(plan.probedRanges); firstKey = endKey {
 		// All keys of a range go into one batch, which drops the repetitions of a candidate.
@@ -136,7 +136,7 @@ func (s *searcher) addCandidates(lookup *recordLookup, plan *queryPlan) {
 		s.candidates.add(lookup, reference)
 		addedCount++
 	}
-	if tableSize := lookup.groupCount * (s.keyWidth + lookup.offsetWidth); tableSize <= uint64(addedCount)*prefetchedTableSize*8 {
+	if tableSize := lookup.groupsStart - lookup.tableStart; tableSize <= uint64(addedCount)*prefetchedTableSize*8 {
 		s.prefetches.addRange(lookup.tableStart, tableSize)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wuyan-lending/bcr/apierror"
 )
 
 const (
@@ -33,6 +35,7 @@ type merger struct {
 	outputKeyIDs   [][]uint32
 	windowPostings uint64
 	encodedBytes   atomic.Int64
+	postingCount   atomic.Uint64
 }
 
 // partitionJob asks a worker for one partition. result has capacity 1.
@@ -109,7 +112,15 @@ func (m *merger) writeSegment(ctx context.Context, output io.Writer, workerCount
 		}
 		onProgress.report(Progress{PhaseMerge, writtenCount + 1, partitionCount})
 	}
+	if m.postingCount.Load() != m.summary.PostingCount {
+		return m.newInputError("the posting counts of the records and of the footer differ")
+	}
 	return encoder.finish(m.keys, &m.summary)
+}
+
+// newInputError reports a defect that may be in any of the inputs.
+func (m *merger) newInputError(cause string) error {
+	return apierror.New(apierror.StorageFailure, "an index segment within %s is corrupt: %s", m.summary.HeightRange, cause)
 }
 
 // mergeWorker encodes partitions of a merge. It belongs to one goroutine.
@@ -117,6 +128,7 @@ type mergeWorker struct {
 	*merger
 	encoder *partitionEncoder
 	readers []mergeInput
+	tally   postingTally
 	records []owned[inputRecord]
 	sorter  ownerSorter[inputRecord]
 	// groups are those of the current record, and postings those of its current window.
@@ -126,6 +138,7 @@ type mergeWorker struct {
 
 func (m *merger) newWorker() *mergeWorker {
 	worker := &mergeWorker{merger: m, encoder: newPartitionEncoder(len(m.keys), &m.summary)}
+	worker.tally = postingTally{total: &m.postingCount, limit: m.summary.PostingCount}
 	for i, input := range m.inputs {
 		worker.readers = append(worker.readers, mergeInput{segmentReader{segment: input}, m.outputKeyIDs[i], input.Summary.From - m.summary.From})
 	}
@@ -160,6 +173,7 @@ func (m *merger) releaseInputPages(partitionBytes int64) {
 }
 
 func (w *mergeWorker) mergePartition(partitionIndex uint64) error {
+	defer w.tally.flush()
 	w.records = append(w.records[:0], w.format.listMovedRecords(partitionIndex)...)
 	for inputIndex := range w.readers {
 		reader := &w.readers[inputIndex]

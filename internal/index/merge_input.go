@@ -1,5 +1,7 @@
 package index
 
+import "sync/atomic"
+
 // inputFormat reads the keys and the records of the inputs of a merge.
 type inputFormat interface {
 	readKey(reader *segmentReader, keyIndex uint64) tableKey
@@ -13,6 +15,25 @@ type inputFormat interface {
 type inputRecord struct {
 	inputIndex int
 	offset     uint64
+}
+
+// postingTally fails a pass over segments that reads more postings than their footers state. Malformed slots could
+// otherwise refer to one record any number of times. Each goroutine has its own tally, with a shared total.
+type postingTally struct {
+	total          *atomic.Uint64
+	pending, limit uint64
+}
+
+func (t *postingTally) add(reader *segmentReader, count uint64) {
+	if t.pending += count; t.total.Load()+t.pending > t.limit {
+		reader.fail("the records have more postings than the footer")
+	}
+}
+
+// flush must be called after each partition.
+func (t *postingTally) flush() {
+	t.total.Add(t.pending)
+	t.pending = 0
 }
 
 // currentFormat is the inputFormat of segments with formatVersion.

@@ -3,6 +3,8 @@ package index
 import (
 	"maps"
 	"slices"
+
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 const (
@@ -10,6 +12,8 @@ const (
 	windowPostingsPerGroup = 4
 	// maxWindowHeights lets a height offset in a window fit a keyedValue.
 	maxWindowHeights = 1 << 32
+	// maxHeightPostings is for a record whose address is both the subject and the derived owner of every event.
+	maxHeightPostings = 2 * ledger.MaxBlockEvents
 )
 
 // inputGroup is a group in an input of a merge.
@@ -34,18 +38,8 @@ type mergeInput struct {
 // Key ids, and so groups, differ between the inputs and the output, so the postings are decoded and sorted again. A long
 // record is decoded in windows of heights, after a pass that counts its tags.
 func (w *mergeWorker) mergeRecord(records []owned[inputRecord]) error {
-	w.groups = w.groups[:0]
-	for i := range records {
-		input := &w.readers[records[i].value.inputIndex]
-		if w.groups = w.format.appendGroups(w.groups, input, records[i].value.offset); input.err != nil {
-			return input.err
-		}
-	}
-	if len(w.groups) == 0 {
-		return nil // A migration has moved all lists of the record.
-	}
-	postingCount, err := w.countPostings()
-	if err != nil {
+	postingCount, err := w.collectGroups(records)
+	if err != nil || postingCount == 0 { // A migration can move all lists of a record.
 		return err
 	}
 	heightCount, windowPostings := w.summary.countHeights(), w.windowPostings+uint64(len(w.groups))*windowPostingsPerGroup
@@ -65,10 +59,18 @@ func (w *mergeWorker) mergeRecord(records []owned[inputRecord]) error {
 	return w.mergeWindows(windowPostings, heightCount/(postingCount/windowPostings+1))
 }
 
-func (w *mergeWorker) countPostings() (postingCount uint64, err error) {
-	for i := range w.groups {
-		if postingCount += w.groups[i].count; postingCount > w.summary.PostingCount {
-			return 0, w.groups[i].input.markCorrupt("a record's posting count is out of range")
+// collectGroups sets w.groups, and returns their number of postings.
+func (w *mergeWorker) collectGroups(records []owned[inputRecord]) (postingCount uint64, err error) {
+	w.groups = w.groups[:0]
+	for i := range records {
+		input, firstGroup := &w.readers[records[i].value.inputIndex], len(w.groups)
+		w.groups = w.format.appendGroups(w.groups, input, records[i].value.offset)
+		for _, group := range w.groups[firstGroup:] {
+			postingCount += group.count
+			w.tally.add(&input.segmentReader, group.count)
+		}
+		if input.err != nil {
+			return 0, input.err
 		}
 	}
 	return postingCount, nil
@@ -105,6 +107,9 @@ func (w *mergeWorker) mergeWindows(windowPostings, length uint64) error {
 		if postingCount > 2*windowPostings && length > 1 {
 			length /= 2
 			continue
+		}
+		if length == 1 && postingCount > maxHeightPostings {
+			return w.newInputError("a record has more postings at one height than a block allows")
 		}
 		if err := w.decodeWindow(from); err != nil {
 			return err
@@ -162,7 +167,7 @@ func (g *inputGroup) appendPostings(postings []keyedValue, from uint64) []keyedV
 	reader, shift, tagsStart := &g.input.segmentReader, g.input.heightShift, g.locateTags()
 	reader.verifyBits(tagsStart+g.decodedCount*g.tagWidth, (g.endIndex-g.decodedCount)*g.tagWidth)
 	cursor := listCursor{postingList: layOutList(g.locateHeights(), g.count, reader.heightCount)}
-	for cursor.seek(reader, max(from, shift)-shift, g.decodedCount); cursor.index < g.endIndex; {
+	for cursor.seek(reader, max(from, shift)-shift, g.decodedCount); cursor.index < g.endIndex && reader.err == nil; {
 		keyID := g.readOutputKeyID(tagsStart, cursor.index)
 		offset := cursor.readValue(reader) + shift
 		if offset < from {

@@ -31,9 +31,8 @@ func (r rangeReference) getFirstKeyID() uint64 { return uint64(uint32(r)) }
 // queryPlan is a filter resolved against the key table of one segment. It is immutable.
 type queryPlan struct {
 	filterHash common.Hash
-	// ranges has the keys that a filter with slots selects, in ascending order through lastKeyID.
-	ranges    []keyRange
-	lastKeyID uint64
+	// ranges has the keys that a filter with slots selects, in ascending order.
+	ranges []keyRange
 	// unprobedRanges are searched in every record.
 	unprobedRanges []rangeReference
 	// For each key of the other ranges, probedRanges has its range, and keyHashes and keyMasks its results of hashKey.
@@ -56,7 +55,7 @@ func newQueryPlan(keyIDs []uint64) *queryPlan {
 }
 
 func (p *queryPlan) addRange(keys keyRange, keyIDs []uint64) {
-	p.ranges, p.lastKeyID = append(p.ranges, keys), keys.last
+	p.ranges = append(p.ranges, keys)
 	reference := p.getReference(len(p.ranges) - 1)
 	if len(keyIDs) > maxProbedRangeKeys {
 		p.unprobedRanges = append(p.unprobedRanges, reference)

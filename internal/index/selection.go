@@ -26,7 +26,7 @@ func (s *searcher) addSelection(queryIndex int, keys *keyRange, firstKeyID, posi
 
 // openSelections opens the groups of the selections from firstIndex, and drops those that lack their keys.
 func (s *searcher) openSelections(firstIndex int) {
-	s.prefetches.flush(s.segment, 2*cacheLineSize)
+	s.prefetches.flush(s.segment, prefetchedGroupSize)
 	keptCount := firstIndex
 	for i := firstIndex; i < len(s.selections); i++ {
 		current, kept := &s.selections[i], &s.selections[keptCount]
