@@ -45,6 +45,10 @@ func (b *candidateBatch) probeFilter(target *segment, lookup *recordLookup, plan
 
 // findGroups bisects the skip tables in lockstep until each candidate has one group.
 func (b *candidateBatch) findGroups(target *segment) {
+	for i, reference := range b.references[:b.length] {
+		// Each group has at least one key, so the busiest keys need no search even in the longest table.
+		b.groupCounts[i] = min(b.groupCounts[i], reference.getFirstKeyID()+1)
+	}
 	if hasVectors {
 		findGroupsVector(b, target)
 		return
