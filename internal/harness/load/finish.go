@@ -46,13 +46,13 @@ func (d *Driver) Finish(ctx context.Context) *history.History {
 	// This read follows all others, so the feed reaches the commit index of every response.
 	replicaIndex := 0
 	err := retryUntilAnswered(ctx, func() history.Call {
-		replicaIndex++
-		attempt := d.readClock(ctx, d.chooseReplica(replicaIndex), d.getElapsed())
+		replicaIndex = d.chooseReplica(replicaIndex + 1).index
+		attempt := d.readClock(ctx, d.replicas[replicaIndex], d.getElapsed())
 		d.history.Setup.FinalCommitIndex = attempt.CommitIndex
 		return attempt
 	})
 	if err == nil {
-		err = d.readFeeds(ctx)
+		err = d.readFeeds(ctx, replicaIndex)
 	}
 	d.RecordFailure("read the decision feed", err)
 	return d.history
@@ -105,10 +105,11 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 	}
 }
 
-// readFeeds stores the first replica's decision feed, and requires every other replica's to have the same digest.
-func (d *Driver) readFeeds(ctx context.Context) error {
+// readFeeds stores the decision feed of the replica at storedIndex, and requires every other one to have the same digest.
+func (d *Driver) readFeeds(ctx context.Context, storedIndex int) error {
 	readers := make([]feedReader, len(d.replicas))
-	readers[0].decisions = make([]history.Decision, 0, 2*len(d.plan.Claims)+len(d.plan.Transfers)+2*len(d.plan.Accounts))
+	stored := &readers[storedIndex]
+	stored.decisions = make([]history.Decision, 0, 2*len(d.plan.Claims)+len(d.plan.Transfers)+2*len(d.plan.Accounts))
 	var group errgroup.Group
 	for index, target := range d.replicas {
 		group.Go(func() error {
@@ -116,9 +117,9 @@ func (d *Driver) readFeeds(ctx context.Context) error {
 		})
 	}
 	err := group.Wait()
-	d.history.Decisions = readers[0].decisions
-	if index := slices.IndexFunc(readers, func(reader feedReader) bool { return reader.digest != readers[0].digest }); index >= 0 && err == nil {
-		return fmt.Errorf("the feed of %s differs from that of %s", d.replicas[index].url, d.replicas[0].url)
+	d.history.Decisions = stored.decisions
+	if index := slices.IndexFunc(readers, func(reader feedReader) bool { return reader.digest != stored.digest }); index >= 0 && err == nil {
+		return fmt.Errorf("the feed of %s differs from that of %s", d.replicas[index].url, d.replicas[storedIndex].url)
 	}
 	return err
 }
