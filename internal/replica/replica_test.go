@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -96,6 +97,9 @@ func TestMemberIsAddedAndLeaderIsRemoved(t *testing.T) {
 		return err
 	})
 	cluster.requireReplicated(3, 4)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.ErrorContains(t, cluster.replicas[1].GetStatus().Refusal, "was removed")
+	}, time.Minute, 10*time.Millisecond)
 	cluster.replicas[1].stop()
 	cluster.replicas[2].stop()
 	cluster.requireReplicated(3, 4)

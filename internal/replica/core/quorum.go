@@ -45,5 +45,8 @@ func (c *Core) getContactAge(followerID uint64) time.Duration {
 }
 
 func (c *Core) createNoQuorumError() error {
+	if _, isMember := c.state.membership.FindMember(c.config.ID); !isMember {
+		return apierror.New(apierror.NoQuorum, "replica %d was removed from the cluster", c.config.ID)
+	}
 	return apierror.New(apierror.NoQuorum, "replica %d has had no leader with a quorum for %v", c.config.ID, c.getProgressTimeout())
 }
