@@ -5,9 +5,9 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/jsonfile"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -41,5 +41,5 @@ func newClaimSignCommand(flags *clientFlags) *cobra.Command {
 func readPreparedClaim(input io.Reader) (*bcrv1.PrepareClaimResponse, error) {
 	content, err := io.ReadAll(io.LimitReader(input, maxPreparedClaimSize))
 	prepared := new(bcrv1.PrepareClaimResponse)
-	return prepared, cmp.Or(err, protojson.Unmarshal(content, prepared))
+	return prepared, cmp.Or(err, jsonfile.Unmarshal(content, prepared))
 }

@@ -7,10 +7,9 @@ import (
 	"context"
 	"io"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/jsonfile"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -64,7 +63,7 @@ func ReadBundle(input io.Reader) (*bcrv1.EvidenceBundle, error) {
 		return nil, apierror.New(apierror.LimitExceeded, "the evidence bundle is larger than the limit of %d bytes", maxBundleSize)
 	}
 	bundle := new(bcrv1.EvidenceBundle)
-	if err := protojson.Unmarshal(content, bundle); err != nil {
+	if err := jsonfile.Unmarshal(content, bundle); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "the file is not an evidence bundle: %v", err)
 	}
 	return bundle, nil

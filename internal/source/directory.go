@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wuyan-lending/bcr/internal/filesystem"
+	"github.com/wuyan-lending/bcr/internal/jsonfile"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -116,7 +117,7 @@ func LoadDescriptor(path string) (descriptor Descriptor, err error) {
 		return descriptor, err
 	}
 	var message bcrv1.SourceDescriptor
-	if err = protojson.Unmarshal(text, &message); err == nil {
+	if err = jsonfile.Unmarshal(text, &message); err == nil {
 		descriptor.Source, descriptor.Attestors, err = ledger.SourceFromProto(&message)
 	}
 	if err != nil {

@@ -7,8 +7,7 @@ import (
 	"os"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
+	"github.com/wuyan-lending/bcr/internal/jsonfile"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -27,7 +26,7 @@ func LoadProposal(path string) (*Proposal, error) {
 		return nil, err
 	}
 	var message bcrv1.RotationProposal
-	syntaxErr := protojson.Unmarshal(text, &message)
+	syntaxErr := jsonfile.Unmarshal(text, &message)
 	rotation, rotationErr := ledger.RotationFromProto(message.GetRotation())
 	current, currentErr := ledger.AttestorSetFromProto(message.GetCurrent())
 	if err := cmp.Or(syntaxErr, rotationErr, currentErr); err != nil {
