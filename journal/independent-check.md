@@ -15,15 +15,15 @@ Requests go over gRPC, and over Connect with protobuf and JSON on HTTP/1.1 and H
 
 ## Promises listed
 
-`test/blackbox/report.go` has the 44 rules. A unit test makes each one fail on a tampered history.
+`test/blackbox/report.go` has the 48 rules. A unit test makes each one fail on a tampered history.
 
 | Promise | Checked consequences |
 |---|---|
-| P1 | An acknowledged seal is in the feed at its commit index. Its digest, sequence, checkpoint and members never change. Positions and absence proofs are those of its members. Every replica serves it at the end. |
-| P2 | An acknowledged refutation is the settlement, and a valid one loses only to an earlier settlement. A final claim had its whole window, on the clock and in real time outside outages. The clock gains at most 500 ms. With designated watchers no false claim is final. |
+| P1 | An acknowledged seal is in the feed at its commit index. Its digest, sequence, checkpoint and members never change. Bodies, positions and absence proofs are those of its members. Every replica serves it at the end. |
+| P2 | An acknowledged refutation is the settlement, and a valid one loses only to an earlier settlement. A final claim had its whole window, on the clock and in real time outside outages. The clock gains at most 500 ms. With designated watchers no false claim is final, and their watermarks have passed every final claim. |
 | P3 | Each transfer, seal and settlement applies once. Each bond settles, with the right split. No overdraft. Balances, supply and refusals for funds equal a replay of the feed. |
-| P4 | Forged claims, refutations and evidence are refused. Members and omissions are source events in scope. |
-| P5 | Feeds agree and resume without gap or repeat. Sweep records equal the seals and skip no open claim. Statuses, lists, verdicts (single and batched) and gaps equal the replay, and the claims that a verdict names cover its range. Each consistency level holds, and no replica's reads go back, even on an old disk. Acknowledged writes are in the feed and refused ones are not. Errors have a reason. A responsive replica answers every request, and a ready one causes no transport error. |
+| P4 | Forged claims, transfers, refutations, evidence, checkpoints and conflicts are refused, as are requests that have expired or name another registry or epoch. A claim's checkpoint has the threshold of valid attestations. Members and omissions are source events in scope. |
+| P5 | Feeds agree and resume without gap or repeat. Sweep records equal the seals and skip no open claim. Statuses, claim counts, lists, verdicts (single and batched) and gaps equal the replay, and the claims that a verdict names cover its range. Each consistency level holds, and no replica's reads go back, even on an old disk. Acknowledged writes are in the feed and refused ones are not. Errors have a reason. A responsive replica answers every request, and a ready one causes no transport error. |
 
 ## Runs
 
@@ -66,6 +66,25 @@ profile of that run's replicas shows that they reach the separate server path.
 
 Not checked: freezes, restores, the sweep feed's message intervals, and that a replica assigns a record to only one subscriber. The
 built-in filter is taken from the source. 50 scenarios a second do not overload admission.
+
+## Bodies, checkpoints and authorization
+
+Another model, which had not read the product's Go code either, compared the API with the rules. It added:
+
+| Unchecked until then | Check |
+|---|---|
+| `GetBody` | Decoded from `docs/formats.md`; every replica serves every body at the end |
+| `GetClaim` by sequence; `ListClaims` by account, status and `from_sequence` | Equal to the replay |
+| `GetRegistry`'s counts and watermarks | Equal to the replay; the threshold has passed every final claim |
+| `GetCheckpoint` | The claim's checkpoint, with the threshold of distinct Ed25519 signatures |
+| Forged transfers, checkpoints and conflicts; expiry, wrong registry and wrong epoch | Refused, and no such claim or transfer reaches the feed |
+
+A 60 s run at `bba9d18` (5 replicas, threshold 2, seed 41) had 13 faults: SIGKILL of 1, 2, 3 or 5 replicas, twice with an empty disk.
+It sealed 2,180 claims, with 4.4 s of outage, and made 608,630 checks without a violation. The unit tests' history was recorded again,
+because the old one lacked these calls.
+
+Still not checked: `AdminService`, rotations, forged watermarks, `member_index` in errors, and bodies that v0.1.0 stored. The new rules
+assume that the attestors and designated watchers do not change.
 
 ## On separate machines
 

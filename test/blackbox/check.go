@@ -21,6 +21,8 @@ type checker struct {
 	requiresSweep bool
 	// attestedHeight is the highest checkpoint height in any reading.
 	attestedHeight uint64
+	// attestors is the attestor set of the last reading.
+	attestors *bcrv1.AttestorSet
 	// attempts has the attempts of each write, by getWriteKey.
 	attempts map[string][]*operation
 	// knownIndex is the highest commit index that any response had shown at each time.
@@ -68,6 +70,8 @@ func (c *checker) indexOperations() {
 		}
 		if response, ok := op.Response.Message.(*bcrv1.GetRegistryResponse); ok {
 			c.requiresSweep = c.requiresSweep && response.GetSweepThreshold() > 0
+			c.attestors = response.GetSource().GetAttestors()
+			c.checkpoints[response.GetCheckpoint().GetHeight()] = response.GetCheckpoint()
 			c.attestedHeight = max(c.attestedHeight, response.GetCheckpoint().GetHeight())
 		}
 	}

@@ -24,6 +24,16 @@ type state struct {
 	balances         map[string]timeline[uint64, funds]
 	supply           timeline[uint64, funds]
 	genesisSupply    uint64
+	totals           timeline[uint64, claimTotals]
+	// checkpoints has the checkpoints that seals and GetRegistry name, by height.
+	checkpoints map[uint64]*bcrv1.Checkpoint
+}
+
+// claimTotals summarizes the claims at one commit index.
+type claimTotals struct {
+	sealedCount, openCount uint64
+	// finalSealIndex is the highest seal index of a final claim.
+	finalSealIndex uint64
 }
 
 func newState() state {
@@ -33,6 +43,7 @@ func newState() state {
 		claimsBySequence: map[uint64]*claimState{},
 		transfers:        map[string]*bcrv1.Decision{},
 		balances:         map[string]timeline[uint64, funds]{},
+		checkpoints:      map[uint64]*bcrv1.Checkpoint{},
 	}
 }
 
@@ -181,6 +192,9 @@ func (c *checker) applySeal(index, clockMs uint64, seal *bcrv1.SealedClaim) {
 	claim := &claimState{seal: seal, sealClockMs: clockMs, omissions: map[*event]uint64{}}
 	claim.encodedFilter = encodeFilter(signed.GetScope().GetFilter())
 	c.claimsBySequence[sequence] = claim
+	c.checkpoints[seal.GetCheckpoint().GetHeight()] = seal.GetCheckpoint()
+	totals := c.totals.getLast()
+	c.totals = c.totals.appendValue(index, claimTotals{sequence, totals.openCount + 1, totals.finalSealIndex})
 	subject := signed.GetScope().GetSubject()
 	c.claims[id], c.claimsBySubject[subject] = claim, append(c.claimsBySubject[subject], claim)
 	c.debitAccount(index, signed.GetAuthorization().GetAccount(), signed.GetBond())
@@ -214,6 +228,12 @@ func (c *checker) applySettlement(index uint64, settlement *bcrv1.Settlement) {
 		return
 	}
 	claim.settlement = settlement
+	totals := c.totals.getLast()
+	totals.openCount--
+	if settlement.GetStatus() == statusFinal {
+		totals.finalSealIndex = max(totals.finalSealIndex, claim.seal.GetSealIndex())
+	}
+	c.totals = c.totals.appendValue(index, totals)
 	c.coverage["settlement "+settlement.GetStatus().String()]++
 	bond, owner := claim.seal.GetClaim().GetBond(), claim.seal.GetClaim().GetAuthorization().GetAccount()
 	expected := &bcrv1.Settlement{

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,16 +37,27 @@ func (c *checker) checkReads() {
 	c.checkReadBack()
 }
 
+type claimRequest interface{ GetClaimId() string }
+
+// getRequestedClaimID returns the id of the claim that request names by id or by sequence.
+func (c *checker) getRequestedClaimID(request claimRequest) string {
+	bySequence, _ := request.(*bcrv1.GetClaimRequest)
+	if claim := c.claimsBySequence[bySequence.GetSequence()]; claim != nil {
+		return claim.seal.GetClaimId()
+	}
+	return request.GetClaimId()
+}
+
 func (c *checker) checkReadRefusal(op *operation, index uint64) {
 	if request, ok := op.Request.Message.(*bcrv1.GetAbsenceProofRequest); ok &&
 		op.getErrorDetail().GetReason() == bcrv1.Reason_REASON_EVENT_IS_MEMBER {
 		c.checkAbsenceProof(op, request, nil)
 		return
 	}
-	request, hasClaimID := op.Request.Message.(interface{ GetClaimId() string })
+	request, hasClaimID := op.Request.Message.(claimRequest)
 	isNotFound := hasClaimID && op.getErrorDetail().GetReason() == bcrv1.Reason_REASON_NOT_FOUND
 	if c.expect(ruleValidAccepted, op, isNotFound, "%s", op.Error) {
-		id := request.GetClaimId()
+		id := c.getRequestedClaimID(request)
 		c.expect(ruleStatusRead, op, !c.claims[id].isSealedAt(index), "claim %s is sealed at commit index %d", id, index)
 	}
 }
@@ -55,11 +67,21 @@ func (c *checker) checkReadResponse(op *operation) {
 	switch response := op.Response.Message.(type) {
 	case *bcrv1.GetClaimResponse:
 		request := op.Request.Message.(*bcrv1.GetClaimRequest)
-		c.checkClaim(op, request.GetClaimId(), response.GetClaim())
-		if claim := c.claims[request.GetClaimId()]; claim != nil && request.GetIncludePositions() {
+		id := c.getRequestedClaimID(request)
+		c.checkClaim(op, id, response.GetClaim())
+		if claim := c.claims[id]; claim != nil && request.GetIncludePositions() {
 			c.expect(rulePositionsRead, op, bytes.Equal(response.GetPositions(), packPositions(claim.members)),
-				"the positions of claim %s differ", request.GetClaimId())
+				"the positions of claim %s differ", id)
 		}
+	case *bcrv1.GetBodyResponse:
+		id := op.Request.Message.(*bcrv1.GetBodyRequest).GetClaimId()
+		packed, isValid := decodeBody(response.GetBody())
+		c.expect(ruleBodyRead, op, isValid && c.claims[id].isSealedAt(index) && bytes.Equal(packed, packEvents(c.claims[id].members)),
+			"the body of claim %s differs", id)
+	case *bcrv1.GetRegistryResponse:
+		c.checkRegistry(op, response)
+	case *bcrv1.GetCheckpointResponse:
+		c.checkCheckpoint(op, op.Request.Message.(*bcrv1.GetCheckpointRequest), response.GetCheckpoint())
 	case *bcrv1.GetAbsenceProofResponse:
 		c.checkAbsenceProof(op, op.Request.Message.(*bcrv1.GetAbsenceProofRequest), response)
 	case *bcrv1.ListClaimsResponse:
@@ -107,20 +129,30 @@ func (c *checker) checkClaim(op *operation, id string, actual *bcrv1.SealedClaim
 	}
 }
 
-// checkClaimList checks the first page of a subject's claims.
+// checkClaimList checks one page, which may be short but must advance.
 func (c *checker) checkClaimList(op *operation, request *bcrv1.ListClaimsRequest, response *bcrv1.ListClaimsResponse) {
 	var actual, expected []uint64
 	for _, listed := range response.GetClaims() {
 		actual = append(actual, listed.GetSequence())
 		c.checkClaim(op, listed.GetClaimId(), listed)
 	}
-	for _, claim := range c.claimsBySubject[request.GetSubject()] {
-		sequence, next := claim.seal.GetSequence(), response.GetNextSequence()
-		if claim.isSealedAt(op.getCommitIndex()) && (next == 0 || sequence < next) {
+	index, first, next := op.getCommitIndex(), max(request.GetFromSequence(), 1), response.GetNextSequence()
+	for sequence := first; sequence != next && c.claimsBySequence[sequence].isSealedAt(index); sequence++ {
+		claim := c.claimsBySequence[sequence]
+		if meetsCondition(request.GetSubject(), claim.seal.GetClaim().GetScope().GetSubject()) &&
+			meetsCondition(request.GetAccount(), claim.seal.GetClaim().GetAuthorization().GetAccount()) &&
+			meetsCondition(request.GetStatus(), cmp.Or(claim.getSettlementAt(index).GetStatus(), statusOpen)) {
 			expected = append(expected, sequence)
 		}
 	}
-	c.expect(ruleListRead, op, slices.Equal(actual, expected), "got sequences %v, expected %v", actual, expected)
+	isPage := len(actual) <= int(request.GetPageSize()) && (next == 0 || next > first)
+	c.expect(ruleListRead, op, isPage && slices.Equal(actual, expected),
+		"got sequences %v and next_sequence %d, expected %v", actual, next, expected)
+}
+
+// meetsCondition reports whether condition is unset or equals value.
+func meetsCondition[Value comparable](condition, value Value) bool {
+	return cmp.Or(condition, value) == value
 }
 
 func (c *checker) checkMembers(op *operation, request *bcrv1.ListMembersRequest, response *bcrv1.ListMembersResponse) {
@@ -170,7 +202,7 @@ func (c *checker) checkReadBack() {
 		claimID string
 		replica int
 	}
-	hasRecord, hasMembers := map[location]bool{}, map[location]bool{}
+	hasRecord, hasMembers, hasBody := map[location]bool{}, map[location]bool{}, map[location]bool{}
 	for _, op := range c.operations {
 		markServed := func(served map[location]bool, id string) {
 			if op.isSuccess() && c.claims[id].getSettlementAt(op.getCommitIndex()) != nil {
@@ -182,6 +214,8 @@ func (c *checker) checkReadBack() {
 			markServed(hasRecord, request.GetClaimId())
 		case *bcrv1.ListMembersRequest:
 			markServed(hasMembers, request.GetClaimId())
+		case *bcrv1.GetBodyRequest:
+			markServed(hasBody, request.GetClaimId())
 		}
 	}
 	for id, claim := range c.claims {
@@ -190,7 +224,8 @@ func (c *checker) checkReadBack() {
 			continue
 		}
 		for replica := range c.replicaCount {
-			c.expect(ruleReadEverywhere, nil, hasRecord[location{id, replica}] && hasMembers[location{id, replica}],
+			key := location{id, replica}
+			c.expect(ruleReadEverywhere, nil, hasRecord[key] && hasMembers[key] && hasBody[key],
 				"replica index %d did not serve claim %s", replica, id)
 		}
 	}

@@ -41,6 +41,26 @@ func editResponses[Response proto.Message](edit func(Response)) tampering {
 	}
 }
 
+func editRequests[Request proto.Message](edit func(Request)) tampering {
+	return func(op *operation) {
+		if request, ok := op.Request.Message.(Request); ok {
+			edit(request)
+		}
+	}
+}
+
+func acceptForgeries[Request proto.Message](op *operation) {
+	if _, ok := op.Request.Message.(Request); ok && op.Forgery != "" {
+		op.Error = ""
+	}
+}
+
+func flipLastBit(data []byte) {
+	if len(data) > 0 {
+		data[len(data)-1] ^= 1
+	}
+}
+
 func editDecisions[Kind any](edit func(Kind)) tampering {
 	return editResponses(func(response *bcrv1.StreamDecisionsResponse) {
 		for _, decision := range response.GetDecisions() {
@@ -101,6 +121,7 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 		ruleSealDurable:    dropDecisions[*bcrv1.Decision_Seal](),
 		ruleClaimUnchanged: editResponses(func(response *bcrv1.GetClaimResponse) { response.Claim.Claim.Bond++ }),
 		ruleMembersRead:    editResponses(func(response *bcrv1.ListMembersResponse) { slices.Reverse(response.Members) }),
+		ruleBodyRead:       editResponses(func(response *bcrv1.GetBodyResponse) { response.Body = nil }),
 		rulePositionsRead:  editResponses(func(response *bcrv1.GetClaimResponse) { slices.Reverse(response.Positions) }),
 		ruleAbsenceProof:   editResponses(func(response *bcrv1.GetAbsenceProofResponse) { response.Proof.Successor = nil }),
 		ruleReadEverywhere: func(op *operation) {
@@ -115,6 +136,10 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 		ruleRealWindow:     insertOutage,
 		ruleClockRate:      insertOutage,
 		ruleFalseNotFinal:  editResponses(func(response *bcrv1.GetRegistryResponse) { response.SweepThreshold = 2 }),
+		ruleWatermarkPassed: editResponses(func(response *bcrv1.GetRegistryResponse) {
+			response.SweepThreshold = 2
+			response.DesignatedWatchers = []*bcrv1.WatcherProgress{{CommitIndex: response.CommitIndex}, {CommitIndex: 1}}
+		}),
 
 		ruleAppliedOnce:  editDecisions(func(kind *bcrv1.Decision_Transfer) { kind.Transfer.TransferId = "0x01" }),
 		ruleBondSplit:    editDecisions(func(kind *bcrv1.Decision_Settlement) { kind.Settlement.PaidAmount *= 2 }),
@@ -124,11 +149,11 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 		ruleBalanceRead:  editResponses(func(response *bcrv1.GetBalanceResponse) { response.Escrowed = 0 }),
 		ruleSupplyRead:   editResponses(func(response *bcrv1.GetSupplyResponse) { response.Total++ }),
 
-		ruleForgeryRefused: func(op *operation) {
-			if op.Forgery != "" {
-				op.Error = ""
-			}
-		},
+		ruleForgeryRefused: acceptForgeries[*bcrv1.SubmitClaimRequest],
+		ruleCheckpointAttested: editResponses(func(response *bcrv1.GetCheckpointResponse) {
+			attestations := response.Checkpoint.Attestations
+			response.Checkpoint.Attestations = slices.Repeat(attestations[:1], len(attestations))
+		}),
 		ruleMembersReal: func(op *operation) {
 			if request, ok := op.Request.Message.(*bcrv1.SubmitClaimRequest); ok && len(request.ProvenMembers) > 0 {
 				request.ProvenMembers[4+eventHeaderSize]++
@@ -148,6 +173,7 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 		ruleSweepRefuted:  editResponses(func(response *bcrv1.StreamSweepResponse) { response.RefutedSequences = []uint64{1} }),
 		ruleSweepComplete: refuseResponses[*bcrv1.StreamSweepResponse](bcrv1.Reason_REASON_UNAVAILABLE, true),
 		ruleStatusRead:    editResponses(func(response *bcrv1.GetClaimResponse) { response.Claim.Status = statusFinal }),
+		ruleCountsRead:    editResponses(func(response *bcrv1.GetRegistryResponse) { response.OpenClaimCount = 0 }),
 		ruleListRead:      editResponses(func(response *bcrv1.ListClaimsResponse) { response.Claims = nil }),
 		ruleVerdictRead: editResponses(func(response *bcrv1.GetVerdictResponse) {
 			response.Verdict.Kind = bcrv1.VerdictKind_VERDICT_KIND_CLEAN
@@ -196,14 +222,22 @@ func TestCompoundRulesDetectEachDefect(t *testing.T) {
 			"absent position called a member", ruleAbsenceProof,
 			refuseResponses[*bcrv1.GetAbsenceProofResponse](bcrv1.Reason_REASON_EVENT_IS_MEMBER, false),
 		},
+		{"altered body", ruleBodyRead, editResponses(func(response *bcrv1.GetBodyResponse) { flipLastBit(response.Body) })},
+		{"body never served", ruleReadEverywhere, refuseResponses[*bcrv1.GetBodyResponse](bcrv1.Reason_REASON_UNAVAILABLE, true)},
+		{"claim of another sequence", ruleClaimUnchanged, editRequests(func(request *bcrv1.GetClaimRequest) { request.Sequence *= 2 })},
+		{"listed claim of another account", ruleListRead, editRequests(func(request *bcrv1.ListClaimsRequest) { request.Account = "0x01" })},
+		{"listed claim in another status", ruleListRead, editRequests(func(request *bcrv1.ListClaimsRequest) { request.Status = statusOpen })},
+		{"signature of another attestor", ruleCheckpointAttested, editResponses(func(response *bcrv1.GetCheckpointResponse) {
+			for _, attestation := range response.Checkpoint.Attestations {
+				attestation.Signature = response.Checkpoint.Attestations[0].Signature
+			}
+		})},
+		{"forged transfer accepted", ruleForgeryRefused, acceptForgeries[*bcrv1.SubmitTransferRequest]},
+		{"forged checkpoint accepted", ruleForgeryRefused, acceptForgeries[*bcrv1.SubmitCheckpointRequest]},
 		{"undefined filter id", ruleSweepRecords, editResponses(func(response *bcrv1.StreamSweepResponse) {
 			response.Filters = nil
 		})},
-		{"altered sweep record", ruleSweepRecords, editResponses(func(response *bcrv1.StreamSweepResponse) {
-			if size := len(response.Records); size > 0 {
-				response.Records[size-1] ^= 1
-			}
-		})},
+		{"altered sweep record", ruleSweepRecords, editResponses(func(response *bcrv1.StreamSweepResponse) { flipLastBit(response.Records) })},
 		{"wrong verdict in a batch", ruleVerdictRead, editResponses(func(response *bcrv1.BatchGetVerdictsResponse) {
 			response.Verdicts[1].Kind = kindClean
 		})},
@@ -233,6 +267,15 @@ func FuzzDecodeSweepRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, packed []byte) {
 		if records, isValid := decodeSweepRecords(packed, sweepRecord{}); isValid {
 			require.LessOrEqual(t, len(records)*minRecordSize, len(packed))
+		}
+	})
+}
+
+func FuzzDecodeBody(f *testing.F) {
+	f.Add([]byte{bodyEncoding, 2 * eventHeaderSize, 1, 0, 0, 0, 1, 0, 0, previousEventTag})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if packed, isValid := decodeBody(body); isValid {
+			require.Equal(t, len(body) > 0, len(packed) >= eventHeaderSize)
 		}
 	})
 }

@@ -194,6 +194,16 @@ func sendWithRetry[Request, Response proto.Message](
 	}
 }
 
+// sendUntilDefinitive resends request to one replica until the answer is definitive or ctx ends.
+func sendUntilDefinitive[Request, Response proto.Message](
+	ctx context.Context, to endpoint, call method[Request, Response], request Request,
+) {
+	retryUntil(ctx, func() bool {
+		_, op := sendOnce(ctx, to, call, request)
+		return op.isDefinitive()
+	})
+}
+
 // probeReplica records the replica's applied index until ctx ends. findOutages needs these operations.
 func (c *cluster) probeReplica(ctx context.Context, replica int) {
 	for sleepFor(ctx, retryInterval/2) {

@@ -155,15 +155,21 @@ func buildMultiproof(block []*event, indexes []int) []byte {
 	return proof
 }
 
+func packEvents(events []*event) (packed []byte) {
+	for _, item := range events {
+		packed = append(packed, item.packed...)
+	}
+	return packed
+}
+
 // packProvenMembers returns the proven_members encoding of members.
 func (c *chain) packProvenMembers(members []*event) []byte {
 	if len(members) == 0 {
 		return nil
 	}
-	packed := binary.BigEndian.AppendUint32(nil, uint32(len(members)))
+	packed := append(binary.BigEndian.AppendUint32(nil, uint32(len(members))), packEvents(members)...)
 	indexesByHeight := map[uint64][]int{}
 	for _, member := range members {
-		packed = append(packed, member.packed...)
 		indexesByHeight[member.height] = append(indexesByHeight[member.height], int(member.logIndex))
 	}
 	var proofs []byte
@@ -232,6 +238,13 @@ func decodeSweepRecords(packed []byte, previous sweepRecord) (records []sweepRec
 		records, previous = append(records, record), record
 	}
 	return records, isValid
+}
+
+// encodeCheckpoint returns the message that attestors sign.
+func encodeCheckpoint(checkpoint *bcrv1.Checkpoint) []byte {
+	return slices.Concat([]byte("bcr checkpoint v1\x00"), parseWord(checkpoint.GetSourceId()),
+		binary.BigEndian.AppendUint64(nil, checkpoint.GetAttestorEpoch()), binary.BigEndian.AppendUint64(nil, checkpoint.GetHeight()),
+		parseWord(checkpoint.GetHeaderHash()), parseWord(checkpoint.GetHeadersRoot()))
 }
 
 // encodeWord returns value as a big-endian u256.

@@ -158,7 +158,7 @@ func (l *load) runScenarios(ctx context.Context, cfg config) {
 	_ = group.Wait() // Scenarios return no error.
 }
 
-// readBackClaims waits until each acknowledged claim is settled on each replica, and reads its members there.
+// readBackClaims waits until each acknowledged claim is settled on each replica, and reads its members and body there.
 func (l *load) readBackClaims(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(readBackConcurrency)
@@ -172,10 +172,8 @@ func (l *load) readBackClaims(ctx context.Context) {
 					response, op := sendOnce(ctx, to, registry.GetClaim, &bcrv1.GetClaimRequest{ClaimId: claimID})
 					return op.isDefinitive() && response.GetClaim().GetStatus() != statusOpen
 				})
-				retryUntil(ctx, func() bool {
-					_, op := sendOnce(ctx, to, registry.ListMembers, lastPage)
-					return op.isDefinitive()
-				})
+				sendUntilDefinitive(ctx, to, registry.ListMembers, lastPage)
+				sendUntilDefinitive(ctx, to, registry.GetBody, &bcrv1.GetBodyRequest{ClaimId: claimID})
 				return nil
 			})
 		}

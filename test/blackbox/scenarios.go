@@ -51,7 +51,29 @@ func (s *scenario) sealClaim(ctx context.Context, scope *bcrv1.Scope, members []
 		return nil
 	}
 	s.addSealedClaim(request.GetClaim())
-	return s.getClaim(ctx, response.GetClaimId())
+	sealed := s.getClaim(ctx, response.GetClaimId())
+	if sealed != nil && s.random.IntN(4) == 0 {
+		s.readSeal(ctx, sealed)
+	}
+	return sealed
+}
+
+// readSeal reads a new claim by sequence, its body, its checkpoint, and a page of recent claims under random conditions.
+func (s *scenario) readSeal(ctx context.Context, sealed *bcrv1.SealedClaim) {
+	sequence, checkpoint := sealed.GetSequence(), sealed.GetCheckpoint()
+	sendOnce(ctx, s.pickEndpoint(), registry.GetBody,
+		&bcrv1.GetBodyRequest{Consistency: s.pickConsistency(), ClaimId: sealed.GetClaimId()})
+	sendOnce(ctx, s.pickEndpoint(), registry.GetClaim, &bcrv1.GetClaimRequest{Consistency: s.pickConsistency(), Sequence: sequence})
+	sendOnce(ctx, s.pickEndpoint(), registry.GetCheckpoint,
+		&bcrv1.GetCheckpointRequest{AttestorEpoch: checkpoint.GetAttestorEpoch(), Height: checkpoint.GetHeight()})
+	sendOnce(ctx, s.pickEndpoint(), registry.ListClaims, &bcrv1.ListClaimsRequest{
+		Consistency:  s.pickConsistency(),
+		Subject:      pickElement(s.random, []string{"", sealed.GetClaim().GetScope().GetSubject()}),
+		Account:      pickElement(s.random, []string{"", s.pickSealedClaim(meanReadAge).GetAuthorization().GetAccount()}),
+		Status:       pickElement(s.random, []bcrv1.ClaimStatus{0, statusOpen, statusFinal, statusRefuted}),
+		FromSequence: sequence - s.random.Uint64N(min(sequence, 10*pageSize)),
+		PageSize:     1 + s.random.Uint32N(pageSize),
+	})
 }
 
 func (s *scenario) addSealedClaim(claim *bcrv1.Claim) {
@@ -140,6 +162,7 @@ func (s *scenario) runLargeClaim(ctx context.Context) {
 	}
 	if sealed := s.sealClaim(ctx, scope, s.chain.selectEvents(scope)); sealed != nil {
 		sendWithRetry(ctx, s.pickEndpoint(), registry.ListMembers, &bcrv1.ListMembersRequest{ClaimId: sealed.GetClaimId()})
+		sendWithRetry(ctx, s.pickEndpoint(), registry.GetBody, &bcrv1.GetBodyRequest{ClaimId: sealed.GetClaimId()})
 		sendWithRetry(ctx, s.pickEndpoint(), registry.GetAbsenceProof,
 			&bcrv1.GetAbsenceProofRequest{ClaimId: sealed.GetClaimId(), Position: s.pickPosition(scope)})
 	}
@@ -208,7 +231,7 @@ func (s *scenario) forgeProof(proof *bcrv1.EventProof) (forgery string, forged *
 	}
 }
 
-// runForgedClaim submits a claim with exactly one defect.
+// runForgedClaim submits a claim with exactly one defect, and then the other invalid writes.
 func (s *scenario) runForgedClaim(ctx context.Context) {
 	scope, signer := s.pickNonEmptyScope(), s.funded
 	members := s.chain.selectEvents(scope)
@@ -232,6 +255,46 @@ func (s *scenario) runForgedClaim(ctx context.Context) {
 		request.ProvenMembers = s.flipBit(request.GetProvenMembers())
 	}
 	sendWithRetry(ctx, s.pickEndpoint().withForgery(forgery), registry.SubmitClaim, request)
+	s.sendUnauthorizedWrites(ctx)
+	s.sendForgedAttestations(ctx)
+}
+
+// sendUnauthorizedWrites sends a transfer signed by another key, and a claim and a transfer that are correctly signed
+// but expired, or for another registry or epoch.
+func (s *scenario) sendUnauthorizedWrites(ctx context.Context) {
+	sendOnce(ctx, s.pickEndpoint().withForgery("wrong signer"), registry.SubmitTransfer,
+		s.buildTransfer(account{generateAccount().key, s.funded.address}, generateAddress(), 1))
+	forgery, authorization := "wrong epoch", s.buildAuthorization(s.funded)
+	switch choice, clockMs := s.random.IntN(3), s.clockMs.Load(); {
+	case choice == 0 && clockMs > 0:
+		forgery, authorization.ExpiryClockMs = "expired", clockMs-1
+	case choice == 1:
+		forgery, authorization.RegistryId = "wrong registry", authorization.GetSalt()
+	default:
+		authorization.RegistryEpoch++
+	}
+	claim := s.buildClaim(s.funded, s.buildScope(generateAddress(), s.pickMatch().term), nil)
+	transfer := s.buildTransfer(s.funded, generateAddress(), 1)
+	claim.Claim.Authorization, transfer.Transfer.Authorization = authorization, authorization
+	claim.Signature = s.funded.signDigest(computeClaimID(claim.GetClaim()))
+	transfer.Signature = s.funded.signDigest(computeTransferID(transfer.GetTransfer()))
+	sendOnce(ctx, s.pickEndpoint().withForgery(forgery), registry.SubmitClaim, claim)
+	sendOnce(ctx, s.pickEndpoint().withForgery(forgery), registry.SubmitTransfer, transfer)
+}
+
+// sendForgedAttestations sends an altered checkpoint with the attestations of the original. Accepting it would freeze
+// the registry.
+func (s *scenario) sendForgedAttestations(ctx context.Context) {
+	initial := s.initial.GetCheckpoint()
+	response, op := sendOnce(ctx, s.pickEndpoint(), registry.GetCheckpoint,
+		&bcrv1.GetCheckpointRequest{AttestorEpoch: initial.GetAttestorEpoch(), Height: initial.GetHeight()})
+	if !op.isSuccess() {
+		return
+	}
+	forged, to := proto.CloneOf(response.GetCheckpoint()), s.pickEndpoint().withForgery("altered checkpoint")
+	forged.Checkpoint.HeadersRoot = hexutil.Encode(s.flipBit(parseWord(initial.GetHeadersRoot())))
+	sendOnce(ctx, to, registry.SubmitCheckpoint, &bcrv1.SubmitCheckpointRequest{Checkpoint: forged})
+	sendOnce(ctx, to, registry.SubmitConflict, &bcrv1.SubmitConflictRequest{First: response.GetCheckpoint(), Second: forged})
 }
 
 // runOverdraft races a claim and a transfer for funds that cover only one. It then adds funds and resends
