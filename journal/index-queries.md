@@ -2,7 +2,7 @@
 
 Two problems, both from profiles. Counting was 45% of a watcher's CPU at peak, and about 66% once the feed was cheaper.
 And a 256-term filter with many matches took 33 to 209 µs, against a target of 10. The file format stayed as it is:
-v0.1.0 shipped it, so another layout would have meant two query paths.
+v0.1.0 shipped it, so another layout would have meant two query paths. [Format 3](index-groups.md) came later, with a migration.
 
 The machine (AMD EPYC, family 26, 32 virtual cores) was shared, at load averages of 30 to 400. The same code ran up to twice as
 fast on one core as on another. So each comparison below links both versions into one process, checks that their counts agree,

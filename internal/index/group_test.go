@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/wuyan-lending/bcr/claim"
 )
 
 // newUniformRecord returns a record whose lists have similar lengths, and so form dense groups.
@@ -123,4 +125,41 @@ func TestFormGroup(t *testing.T) {
 		require.Equal(t, test.expectedLength, length, name)
 		require.Equal(t, test.expectedTagWidth, group.tagWidth, name)
 	}
+}
+
+// selectKeys returns the scope of all heights of the given keys, and its count.
+func (r *syntheticRecord) selectKeys(t *testing.T, keyIDs ...int) (scope claim.Scope, count uint64) {
+	var terms []claim.Term
+	for _, keyID := range keyIDs {
+		terms, count = append(terms, r.terms[keyID]), count+uint64(len(r.lists[keyID]))
+	}
+	filter, err := claim.NewFilter(terms)
+	require.NoError(t, err)
+	return claim.Scope{Subject: &r.subject, ThroughHeight: r.Summary.Through, Filter: filter}, count
+}
+
+func (r *syntheticRecord) requireCountOfKeys(t *testing.T, keyIDs ...int) {
+	scope, expected := r.selectKeys(t, keyIDs...)
+	runInBothModes(t, func(t *testing.T) {
+		count, err := countInSegment(r.segment, scope)
+		require.NoError(t, err)
+		require.Equal(t, expected, count)
+	})
+}
+
+func TestKeyRangeAtABatchBoundaryIsCountedOnce(t *testing.T) {
+	var keyIDs []int
+	for keyID := 0; keyID < 30_000; keyID += 300 {
+		keyIDs = append(keyIDs, keyID, keyID+1, keyID+2)
+	}
+	newUniformRecord(t, 3, 1000, 30_000, 1).requireCountOfKeys(t, keyIDs...)
+}
+
+func TestCorruptPageOfAKeyFilterNeverChangesACount(t *testing.T) {
+	synthetic := newUniformRecord(t, 3, 1000, 30_000, 1)
+	scope, expected := synthetic.selectKeys(t, 5000, 15_000, 25_000)
+	synthetic.requireUnchangedOrCorrupt(t, func() (bool, error) {
+		count, err := countInSegment(synthetic.segment, scope)
+		return count == expected, err
+	})
 }

@@ -102,9 +102,9 @@ func (w *mergeWorker) declareCounts() error {
 // is an estimate of the number of heights that have windowPostings.
 func (w *mergeWorker) mergeWindows(windowPostings, length uint64) error {
 	for from, heightCount := uint64(0), w.summary.countHeights(); from < heightCount; {
-		length = min(max(length, 1), heightCount-from, maxWindowHeights)
+		length = min(max(length, 1), heightCount-from)
 		postingCount := w.measureWindow(from + length)
-		if postingCount > 2*windowPostings && length > 1 {
+		if postingCount > 2*windowPostings && length > 1 || postingCount > 0 && length > maxWindowHeights {
 			length /= 2
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"runtime"
@@ -15,12 +16,13 @@ import (
 // migrateDirectory locks directory and migrates it, if it has segments of format 2. Processes that open it together wait
 // for the first one, on a lock of the directory itself.
 func migrateDirectory(directory string, logger *slog.Logger) error {
-	if len(listFormat2Segments(directory)) == 0 {
-		return nil
-	}
 	migrationLock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
 	defer migrationLock.Close()
-	if err := migrationLock.Lock(); err != nil || len(listFormat2Segments(directory)) == 0 {
+	err := migrationLock.Lock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil || len(listFormat2Segments(directory)) == 0 {
 		return err
 	}
 	writerLock, err := lockDirectory(directory, logger)
@@ -56,8 +58,8 @@ func migrateSegments(ctx context.Context, directory string, logger *slog.Logger)
 }
 
 func migrateSegment(ctx context.Context, directory string, input *segment) error {
-	// The two formats differ in size by a few percent.
-	if err := checkFreeBytes(directory, uint64(len(input.data))*9/8); err != nil {
+	// A segment of 3B events grows by 1%, and a small one by up to about 13%.
+	if err := checkFreeBytes(directory, uint64(len(input.data))*5/4); err != nil {
 		return err
 	}
 	merged, err := newFormat2Merger(ctx, input)

@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -54,6 +56,17 @@ func TestConcurrentReadersWaitForOneMigration(t *testing.T) {
 		requireMigrated(t, reader)
 		require.NoError(t, reader.Close())
 	}
+}
+
+func TestWriterWaitsForAMigrationThatHasReplacedItsLastSegment(t *testing.T) {
+	directory := copyFormat2Index(t)
+	migrationLock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	require.NoError(t, migrationLock.Lock())
+	writerLock, err := lockDirectory(directory, slog.Default())
+	require.NoError(t, err)
+	require.NoError(t, migrateSegments(t.Context(), directory, slog.Default()))
+	time.AfterFunc(100*time.Millisecond, func() { _, _ = writerLock.Close(), migrationLock.Close() })
+	openTestWriter(t, directory, Shard{})
 }
 
 func TestInterruptedMigrationResumes(t *testing.T) {

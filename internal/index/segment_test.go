@@ -90,10 +90,14 @@ func TestSubjectWithTheAddressOfADerivedOwnerIsCountedSeparately(t *testing.T) {
 	subject := key.deriveOwner()
 	chain, scope := newSingleTermChain(t, [][]common.Address{{subject, {9}, {10}}})
 	run := chain.buildRun(t, HeightRange{scope.FromHeight, scope.ThroughHeight})
-	for _, scope.Subject = range []*common.Address{nil, &subject} {
+	withSubject, withoutSubject := scope, scope
+	filter, err := claim.NewFilter([]claim.Term{{Contract: common.Address{1}}})
+	require.NoError(t, err)
+	withSubject.Subject, withoutSubject.Filter = &subject, filter
+	for expected, scope := range map[uint64]claim.Scope{1: withSubject, 3: withoutSubject} {
 		count, err := countInSegment(run, scope)
 		require.NoError(t, err)
-		require.Equal(t, chain.scanCount(scope), count)
+		require.Equal(t, expected, count)
 	}
 }
 
