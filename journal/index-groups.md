@@ -80,7 +80,7 @@ contracts. It also checks the hardest of those filters, on the 16 busiest wallet
 |---|---|---|
 | Build of `full`, one run each: wall; CPU; resident memory | 6 min 45 s; 6,368 s; 10.3 GiB | 9 min 54 s beside test runs; 7,719 s; 11.2 GiB |
 | Peak disk of that build | 39.7 GB (an earlier run) | 41.0 GB |
-| Bytes an event on 1M blocks | 8.4 | 8.9 |
+| Bytes an event on 1M blocks; on 6M | 8.4; 6.61 | 8.9; 6.74 |
 | Median time until a reader covers a new block | 3.4 to 4.2 ms | 4.8 to 5.5 ms |
 | First use of a 256-term filter | 0.28 to 0.36 ms | 0.38 to 0.41 ms |
 | `ListHeights` of 10,000 events of one key in a dense group | 0.2 to 1.2 ms | 5.5 to 8.7 ms |
