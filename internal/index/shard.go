@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"sync"
 
@@ -51,6 +52,20 @@ type ShardSet struct {
 
 // NewShardSet returns the union of shards, in which shards[i] is shard i of len(shards). It needs at least one.
 func NewShardSet(shards []Index) *ShardSet { return &ShardSet{shards: shards} }
+
+// SampleShardSubjects returns one subject of each shard of whole, which has one shard unless it is a ShardSet.
+func SampleShardSubjects(whole Index) []common.Address {
+	subjects := make([]common.Address, 1)
+	if set, isSharded := whole.(*ShardSet); isSharded {
+		subjects = make([]common.Address, len(set.shards))
+	}
+	for i := range subjects {
+		for candidate := uint64(1); selectShard(&subjects[i], uint32(len(subjects))) != uint32(i); candidate++ {
+			binary.BigEndian.PutUint64(subjects[i][:], candidate)
+		}
+	}
+	return subjects
+}
 
 // CountEvents implements Index. It queries the shards concurrently, and a failed shard affects only its own scopes.
 func (s *ShardSet) CountEvents(ctx context.Context, scopes []claim.Scope, results []CountResult) {

@@ -43,9 +43,9 @@ func (c Config) probeSources(ctx context.Context) (failures error) {
 	return failures
 }
 
-// probeIndexes counts an arbitrary term in the source's first block.
+// probeIndexes counts an arbitrary term in the source's first block, on every shard.
 func (c Config) probeIndexes(ctx context.Context) error {
-	filter, err := claim.NewFilter([]claim.Term{{}})
+	filter, err := claim.NewFilter([]claim.Term{{Slot: claim.Topic1}})
 	if err != nil {
 		return err
 	}
@@ -54,8 +54,11 @@ func (c Config) probeIndexes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	for _, probed := range c.Indexes.indexes {
-		if probed.CountEvents(ctx, scopes, results); results[0].Err != nil {
-			return fmt.Errorf("index %s: %w", probed.name, results[0].Err)
+		for shardIndex, subject := range index.SampleShardSubjects(probed.Index) {
+			scopes[0].Subject = &subject
+			if probed.CountEvents(ctx, scopes, results); results[0].Err != nil {
+				return fmt.Errorf("index %s, shard %d: %w", probed.name, shardIndex, results[0].Err)
+			}
 		}
 	}
 	return nil

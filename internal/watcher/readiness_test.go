@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/ledgertest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -32,6 +33,13 @@ func TestReadinessNeedsEveryIndex(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.addIndex().headHeight.Store(0)
 		require.ErrorContains(f, f.config.CheckReady(f.Context()), "index fake")
+	})
+}
+
+func TestReadinessNeedsEveryShard(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.config.Indexes.Add("sharded", index.NewShardSet([]index.Index{f.addIndex(), &fakeIndex{chain: f.chain}}))
+		require.ErrorContains(f, f.config.CheckReady(f.Context()), "index sharded, shard 1")
 	})
 }
 
