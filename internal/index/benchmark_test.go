@@ -42,6 +42,8 @@ type scopeGenerator struct {
 	sampledTokens, sampledContracts *claim.Filter
 	// The Transfer events of every 256th token, which fall into 256 different groups, from a subject and from anyone.
 	scatteredTokens, scatteredContracts *claim.Filter
+	// The same for 256 tokens drawn from the busiest 20,000, which is the slowest filter known.
+	rareTokens, rareContracts *claim.Filter
 	// manySignatures has 256 terms, each with another topic 0.
 	manySignatures *claim.Filter
 }
@@ -86,6 +88,12 @@ var scopeClasses = []struct {
 	{"256-scattered-tokens-no-subject", warmScopeCount / 256, func(g *scopeGenerator) claim.Scope {
 		return g.drawRange(g.newScope(nil, g.scatteredContracts), claim.MaxMembers)
 	}},
+	{"256-rare-tokens-any-range", warmScopeCount / 64, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(g.drawZipfWallet(), g.rareTokens), claim.MaxMembers)
+	}},
+	{"256-rare-tokens-no-subject", warmScopeCount / 256, func(g *scopeGenerator) claim.Scope {
+		return g.drawRange(g.newScope(nil, g.rareContracts), claim.MaxMembers)
+	}},
 	{"256-signatures-any-range", warmScopeCount / 64, func(g *scopeGenerator) claim.Scope {
 		return g.drawRange(g.newScope(g.drawZipfWallet(), g.manySignatures), claim.MaxMembers)
 	}},
@@ -123,6 +131,9 @@ func newScopeGenerator(b *testing.B) *scopeGenerator {
 	}
 	generator.scatteredTokens = generator.newTransferFilter(scatteredRanks, claim.Topic1)
 	generator.scatteredContracts = generator.newTransferFilter(scatteredRanks, claim.NoSlot)
+	rareRanks := rand.New(rand.NewPCG(5, 6)).Perm(20_000)[:256]
+	generator.rareTokens = generator.newTransferFilter(rareRanks, claim.Topic1)
+	generator.rareContracts = generator.newTransferFilter(rareRanks, claim.NoSlot)
 	generator.manySignatures = generator.newSignatureFilter(256)
 	return generator
 }
