@@ -30,6 +30,14 @@ func newAuditCommand() *cobra.Command {
 			if config.Client, err = flags.getClientConfig(); err != nil {
 				return err
 			}
+			registry, err := flags.newClient()
+			if err != nil {
+				return err
+			}
+			defer registry.Close()
+			if err := flags.checkRegistryID(command.Context(), registry); err != nil {
+				return err
+			}
 			if flags.tokenPath != "" {
 				if config.OperatorToken, err = flags.readToken(); err != nil {
 					return err

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -174,6 +175,26 @@ func TestOutageIsAnErrorAndNotAViolation(t *testing.T) {
 	config := startMock(t, func(message proto.Message) error {
 		if _, ok := message.(*bcrv1.GetClaimResponse); ok {
 			return apierror.New(apierror.Unavailable, "the replica is shutting down")
+		}
+		return nil
+	})
+	config.Client.RetryTimeout = time.Millisecond
+	_, err := audit.Run(t.Context(), config)
+	require.ErrorContains(t, err, "read claim")
+}
+
+func TestOutageThatBeginsAtABodyIsNotAViolation(t *testing.T) {
+	var isDown atomic.Bool
+	config := startMock(t, func(message proto.Message) error {
+		if _, ok := message.(*bcrv1.GetBodyResponse); ok {
+			time.Sleep(100 * time.Millisecond) // The other reads finish first.
+			isDown.Store(true)
+		}
+		switch message.(type) {
+		case *bcrv1.GetBodyResponse, *bcrv1.GetClaimResponse:
+			if isDown.Load() {
+				return apierror.New(apierror.Unavailable, "the replica is shutting down")
+			}
 		}
 		return nil
 	})

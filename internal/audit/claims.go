@@ -25,12 +25,16 @@ type claimCheck func(ctx context.Context, decision *bcrv1.Decision, stored *bcrv
 // because an outage is not a violation.
 func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision, claimID string, check claimCheck) {
 	a.claimCheckers.Go(func() error {
-		stored, err := a.registry.GetClaim(ctx, &bcrv1.GetClaimRequest{Consistency: requireIndex(decision), ClaimId: claimID, IncludePositions: true})
-		if apierror.IsRetryable(err) {
-			return fmt.Errorf("read claim %s: %w", claimID, err)
-		}
+		request := &bcrv1.GetClaimRequest{Consistency: requireIndex(decision), ClaimId: claimID, IncludePositions: true}
+		stored, readErr := a.registry.GetClaim(ctx, request)
+		err := readErr
 		if err == nil {
-			err = check(ctx, decision, stored)
+			if err = check(ctx, decision, stored); apierror.IsRetryable(err) {
+				_, readErr = a.registry.GetClaim(ctx, request) // This distinguishes an outage from a lost body.
+			}
+		}
+		if apierror.IsRetryable(readErr) {
+			return fmt.Errorf("read claim %s: %w", claimID, readErr)
 		}
 		a.addViolation(decision.GetCursor().GetCommitIndex(), err)
 		return nil
