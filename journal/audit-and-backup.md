@@ -58,3 +58,8 @@ Restore then still verified the file once for each replica. With five replicas, 
 
 By the old code, a claim that no replica answered for was a violation, after 15 s of retries each. The audit now reads the
 claim first, and stops with an error if that read is unavailable. With the cluster stopped in mid-audit, it exited 1 after 15 s.
+A review found that an outage which began between that read and `GetBody` still counted, so the audit then reads the claim again.
+
+## At full size
+
+On separate machines, the audit of 500M members took 127 s, of which about 12 s were the state hashes. The roofline was 52 s.

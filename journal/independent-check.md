@@ -97,7 +97,7 @@ The product code of 97d60db, five replicas on their own machines, and the checke
 
 After the speed work, the extended checker ran twice more at each threshold, for 5 minutes each. The faults were power loss of one
 replica and of all, full and one-way partitions, quorum loss, pauses, slow disks, delay with packet loss and, in the last pair,
-empty disks. No run had a violation. 1b1f675 is the final product code.
+empty disks. No run had a violation.
 
 | Commit | Sweep threshold | Claims | Faults during the load | Checks |
 |---|---|---|---|---|
@@ -112,6 +112,20 @@ check does not take, and fixed each with a test that failed first:
 - After an unfreeze revoked a claim's last match, another, false final claim could make the wallet `CLEAN` (60e64ce). We had known of
   the case, and wrongly believed that it gave only `UNKNOWN`.
 - After an unrequested 1xx response from a proxy, the Go client's new connection pool returned the previous call's verdict (18d4d5d).
+
+### The final code
+
+7c1beb7 is the final product code. The checker, with all 48 rules, ran for 5 minutes in each row, against five replicas on their own
+machines. No run had a violation, and no fix followed.
+
+| Sweep threshold | Seed | Faults | Claims | Checks |
+|---|---|---|---|---|
+| 2, with watchers | 71 | 26: power loss of one replica and of all, empty disks, full and one-way partitions, pauses, slow disks, delay with packet loss | 10,866 | 4,216,196 |
+| 0, without watchers | 72 | The same | 10,867 | 3,918,483 |
+| 2, with watchers | 81 | 17 outages, 120 s in all: three-way partitions, and a pause or power loss of every replica | 10,839 | 3,734,211 |
+| 0, without watchers | 82 | The same | 10,904 | 3,526,128 |
+
+### Deployment
 
 The deployment guide was followed on five other machines, from the release archive of ec1b5b2. Each booted Debian 12 with
 systemd 252 in a container on the host's network, because the machines themselves have another init. All units started without

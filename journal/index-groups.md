@@ -74,6 +74,18 @@ They are medians of three rounds, format 2 → format 3. A sample of 20,000 is t
 group of tokens, and its other keys need a group each. Format 3 was kept on the assumption that real filters name popular
 contracts. It also checks the hardest of those filters, on the 16 busiest wallets, in 6 to 7 µs instead of 39 to 58.
 
+That sample is now the `rare-tokens` class. Its profile has no dominant part, and every large one loads from the segment:
+
+| Case | Key filter | Skip tables | Sparse groups | Ranks | Tag scans | Prefetches |
+|---|---|---|---|---|---|---|
+| Any range | 15% | 17% | 12% | 13% | 11% | 5% |
+| No subject | | | | 33% | 22% | 12% |
+
+Two random pages for each of 256 unrelated lists cost 19 µs at this machine's 37 ns, so we know of no layout that meets 10 µs for every filter.
+
+The main job did not lose. In three alternating runs of `peak.json --rate 9000 --duration 15s` on an idle machine, the 300 watchers used
+6.12, 6.18 and 6.01 cores at a843f2b, and 5.63, 5.76 and 5.94 at 7c1beb7.
+
 ## Other costs
 
 | Figure | Format 2 | Format 3 |
