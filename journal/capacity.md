@@ -41,6 +41,13 @@ better one. etcd stored 2,866 submissions a second right after it.
 | 0 | 11,321 | 12,000 (11,740) |
 | 2 | 7,531; 8,519 | 9,507 (9,215); 10,681 (9,745); 11,321 (9,854) |
 
+A complete search of 7c1beb7 on that machine reversed the order of the thresholds, which points to the host:
+
+| Threshold | Passed | Failed (sealed) |
+|---|---|---|
+| 0 | 8,397; 8,916 | 9,434 (9,431, with a seal p99 of 2,062 ms); 10,000 (9,277) |
+| 2 | 8,916; 9,451; 10,620 | 10,969 (10,964, with a seal p99 of 2,063 ms); 11,317 (11,011); 12,014 (11,224); 13,408 (10,127) |
+
 All the optimizations together, in three alternating runs of `peak.json --rate 9000 --duration 15s` on family 25. The host was most
 contended during the first pair.
 
