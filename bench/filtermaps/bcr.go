@@ -17,7 +17,7 @@ type bcrIndex struct {
 }
 
 func (b *bcrIndex) build(ctx context.Context, directory string) (err error) {
-	if b.writer, err = index.OpenWriter(index.WriterConfig{Directory: directory}); err != nil {
+	if b.writer, err = index.OpenWriter(ctx, index.WriterConfig{Directory: directory}); err != nil {
 		return err
 	}
 	return b.writer.Build(ctx, b.chain.Config().BlockCount-1, b.scanBlocks, nil)

@@ -65,7 +65,7 @@ func newIndexCommand() *cobra.Command {
 }
 
 func (f *indexFlags) buildIndex(command *cobra.Command, _ []string) error {
-	upstream, writer, err := f.openWriter()
+	upstream, writer, err := f.openWriter(command.Context())
 	if err != nil {
 		return err
 	}
@@ -87,14 +87,14 @@ func (f *indexFlags) buildIndex(command *cobra.Command, _ []string) error {
 func (f *indexFlags) serveIndex(command *cobra.Command, _ []string) error {
 	// BCR_SOURCE alone does not make the server a writer.
 	if !command.Flags().Changed("source") {
-		reader, err := index.OpenReader(f.directory)
+		reader, err := index.OpenReader(command.Context(), f.directory)
 		if err != nil {
 			return err
 		}
 		defer reader.Close()
 		return f.serveReader(command.Context(), reader)
 	}
-	upstream, writer, err := f.openWriter()
+	upstream, writer, err := f.openWriter(command.Context())
 	if err != nil {
 		return err
 	}
@@ -137,7 +137,7 @@ func (f *indexFlags) verifyIndex(command *cobra.Command, _ []string) error {
 		return err
 	}
 	// The segments are mapped before the checkpoint is fetched, so a growing index cannot overtake the checkpoint.
-	reader, err := index.OpenReader(f.directory)
+	reader, err := index.OpenReader(command.Context(), f.directory)
 	if err != nil {
 		return err
 	}
@@ -153,12 +153,12 @@ func (f *indexFlags) verifyIndex(command *cobra.Command, _ []string) error {
 	return printIndexCoverage(command, coverage)
 }
 
-func (f *indexFlags) openWriter() (*remote.Upstream, *index.Writer, error) {
+func (f *indexFlags) openWriter(ctx context.Context) (*remote.Upstream, *index.Writer, error) {
 	upstream, err := f.newUpstream()
 	if err != nil {
 		return nil, nil, err
 	}
-	writer, err := index.OpenWriter(index.WriterConfig{Directory: f.directory, Source: upstream.Source, Shard: f.shard})
+	writer, err := index.OpenWriter(ctx, index.WriterConfig{Directory: f.directory, Source: upstream.Source, Shard: f.shard})
 	return upstream, writer, err
 }
 

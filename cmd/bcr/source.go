@@ -81,7 +81,7 @@ func newSourceBuildCommand(dataDirectory *string) *cobra.Command {
 		Short: "Build the headers, index and checkpoint up to the chain's head; run it again to resume",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			opened, err := chain.openSource(source.Config{DataDirectory: *dataDirectory, Logger: slog.Default()})
+			opened, err := chain.openSource(command.Context(), source.Config{DataDirectory: *dataDirectory, Logger: slog.Default()})
 			if err != nil {
 				return err
 			}
@@ -110,7 +110,7 @@ func newSourceImportCommand(dataDirectory *string) *cobra.Command {
 			openChain := func(identity ledger.Source, _ uint64) (source.Chain, error) {
 				return openEVMChain(*dataDirectory, identity, "")
 			}
-			opened, err := source.Open(source.Config{DataDirectory: *dataDirectory, OpenChain: openChain, Logger: slog.Default()})
+			opened, err := source.Open(command.Context(), source.Config{DataDirectory: *dataDirectory, OpenChain: openChain, Logger: slog.Default()})
 			if err != nil {
 				return err
 			}
@@ -192,7 +192,7 @@ func (f *sourceServeFlags) serveSource(command *cobra.Command, dataDirectory str
 	if err != nil {
 		return err
 	}
-	opened, err := f.chain.openSource(source.Config{DataDirectory: dataDirectory, RemoteSigners: signers, Logger: slog.Default()})
+	opened, err := f.chain.openSource(command.Context(), source.Config{DataDirectory: dataDirectory, RemoteSigners: signers, Logger: slog.Default()})
 	if err != nil {
 		return err
 	}

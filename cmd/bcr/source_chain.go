@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -66,7 +67,7 @@ func newShapeFlags(config *simulated.Config) *pflag.FlagSet {
 }
 
 // openSource opens the data directory of config with the chosen chain, and creates the source if need be.
-func (f *chainFlags) openSource(config source.Config) (*source.Source, error) {
+func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*source.Source, error) {
 	isEVM := f.rpcURL != "" || evm.HasChain(config.DataDirectory)
 	var err error
 	f.flags.Visit(func(flag *pflag.Flag) {
@@ -92,7 +93,7 @@ func (f *chainFlags) openSource(config source.Config) (*source.Source, error) {
 		}
 		return f.openSimulatedChain(config.DataDirectory, nextHeight)
 	}
-	return source.Open(config)
+	return source.Open(ctx, config)
 }
 
 func openEVMChain(dataDirectory string, identity ledger.Source, rpcURL string) (_ source.Chain, err error) {

@@ -112,7 +112,7 @@ func newScopeGenerator(b *testing.B) *scopeGenerator {
 		b: b, random: rand.New(rand.NewPCG(1, 2)), chain: chain,
 		directory: filepath.Join(sourceDirectory, "index"), neverLiquidated: builtin.Filter,
 	}
-	generator.reader, err = index.OpenReader(generator.directory)
+	generator.reader, err = index.OpenReader(b.Context(), generator.directory)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, generator.reader.Close()) })
 	coverage, err := generator.reader.GetCoverage(b.Context())
@@ -347,7 +347,7 @@ func BenchmarkFirstCheck(b *testing.B) {
 }
 
 func checkWithNewReader(b *testing.B, directory string, scopes []claim.Scope) {
-	reader, err := index.OpenReader(directory)
+	reader, err := index.OpenReader(b.Context(), directory)
 	require.NoError(b, err)
 	checkScopes(b, reader, scopes)
 	require.NoError(b, reader.Close())
@@ -356,10 +356,10 @@ func checkWithNewReader(b *testing.B, directory string, scopes []claim.Scope) {
 // BenchmarkTailLatency times each block from the call of Append until a separate Reader has counted it.
 func BenchmarkTailLatency(b *testing.B) {
 	generator, directory := newScopeGenerator(b), b.TempDir()
-	writer, err := index.OpenWriter(index.WriterConfig{Directory: directory, Source: ledger.Source{ID: generator.history.SourceID}})
+	writer, err := index.OpenWriter(b.Context(), index.WriterConfig{Directory: directory, Source: ledger.Source{ID: generator.history.SourceID}})
 	require.NoError(b, err)
 	defer writer.Close()
-	reader, err := index.OpenReader(directory)
+	reader, err := index.OpenReader(b.Context(), directory)
 	require.NoError(b, err)
 	defer reader.Close()
 	var block ledger.Block

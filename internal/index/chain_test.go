@@ -166,14 +166,14 @@ type cleanupT interface {
 }
 
 func openTestWriter(t cleanupT, directory string, shard Shard) *Writer {
-	writer, err := OpenWriter(WriterConfig{Directory: directory, Source: testSource, Shard: shard})
+	writer, err := OpenWriter(context.Background(), WriterConfig{Directory: directory, Source: testSource, Shard: shard})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, writer.Close()) })
 	return writer
 }
 
 func openTestReader(t cleanupT, directory string) *Reader {
-	reader, err := OpenReader(directory)
+	reader, err := OpenReader(context.Background(), directory)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, reader.Close()) })
 	return reader

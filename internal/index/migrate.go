@@ -9,16 +9,19 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/gofrs/flock"
 )
 
+const migrationPollInterval = 50 * time.Millisecond
+
 // migrateDirectory locks directory and migrates it, if it has segments of format 2. Processes that open it together wait
 // for the first one, on a lock of the directory itself.
-func migrateDirectory(directory string, logger *slog.Logger) error {
+func migrateDirectory(ctx context.Context, directory string, logger *slog.Logger) error {
 	migrationLock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
 	defer migrationLock.Close()
-	err := migrationLock.Lock()
+	_, err := migrationLock.TryLockContext(ctx, migrationPollInterval)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -30,7 +33,7 @@ func migrateDirectory(directory string, logger *slog.Logger) error {
 		return fmt.Errorf("migrate index %s from format version 2: %w", directory, err)
 	}
 	defer writerLock.Close()
-	return migrateSegments(context.Background(), directory, logger)
+	return migrateSegments(ctx, directory, logger)
 }
 
 // listFormat2Segments omits what it cannot read, which the Reader reports.

@@ -3,8 +3,10 @@ package index
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -49,7 +51,7 @@ func TestConcurrentReadersWaitForOneMigration(t *testing.T) {
 	directory, readers := copyFormat2Index(t), make([]*Reader, 4)
 	var group errgroup.Group
 	for i := range readers {
-		group.Go(func() (err error) { readers[i], err = OpenReader(directory); return err })
+		group.Go(func() (err error) { readers[i], err = OpenReader(t.Context(), directory); return err })
 	}
 	require.NoError(t, group.Wait())
 	for _, reader := range readers {
@@ -69,6 +71,34 @@ func TestWriterWaitsForAMigrationThatHasReplacedItsLastSegment(t *testing.T) {
 	openTestWriter(t, directory, Shard{})
 }
 
+func TestCanceledOpenStopsWaitingForAnotherMigration(t *testing.T) {
+	directory := copyFormat2Index(t)
+	migrationLock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	require.NoError(t, migrationLock.Lock())
+	defer migrationLock.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	_, err := OpenReader(ctx, directory)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+// cancelingWriter cancels a context at its first write.
+type cancelingWriter context.CancelFunc
+
+func (cancel cancelingWriter) Write(data []byte) (int, error) {
+	cancel()
+	return len(data), nil
+}
+
+func TestCanceledOpenStopsItsMigration(t *testing.T) {
+	directory := copyFormat2Index(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	_, err := OpenWriter(ctx, WriterConfig{Directory: directory, Logger: slog.New(slog.NewTextHandler(cancelingWriter(cancel), nil))})
+	require.ErrorIs(t, err, context.Canceled)
+	require.Equal(t, format2Names, listFormat2Segments(directory))
+	requireMigrated(t, openTestReader(t, directory))
+}
+
 func TestInterruptedMigrationResumes(t *testing.T) {
 	directory := copyFormat2Index(t)
 	newFormat2Chain().writeSegments(t, directory, HeightRange{1000, 1296})
@@ -81,7 +111,7 @@ func TestMigrationLeavesTheDirectoryOfAnotherWriterUnchanged(t *testing.T) {
 	lock, err := lockDirectory(directory, slog.Default())
 	require.NoError(t, err)
 	defer lock.Close()
-	_, err = OpenReader(directory)
+	_, err = OpenReader(t.Context(), directory)
 	require.ErrorContains(t, err, "in use by another process")
 	require.Equal(t, format2Names, listFormat2Segments(directory))
 }
@@ -89,9 +119,32 @@ func TestMigrationLeavesTheDirectoryOfAnotherWriterUnchanged(t *testing.T) {
 func TestMigrationKeepsACorruptSegment(t *testing.T) {
 	directory := copyFormat2Index(t)
 	corruptFirstPage(t, filepath.Join(directory, format2Names[0]))
-	_, err := OpenReader(directory)
+	_, err := OpenReader(t.Context(), directory)
 	require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(err))
 	require.Equal(t, format2Names, listFormat2Segments(directory))
+}
+
+// The skip table of a large record has pages of its own, which no other read verifies.
+func TestFormat2SkipTableIsVerifiedBeforeAnyListIsRead(t *testing.T) {
+	const listCount, listCountWidth, filterBytes = 1 << 14, 15, 3 * 8 << 10
+	directory := copyFormat2Index(t)
+	path := filepath.Join(directory, format2Names[0])
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	clear(data[:2*filterBytes])
+	binary.LittleEndian.PutUint64(data, packWidths(listCountWidth, 32)|listCount<<widthPairSize)
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	opened, err := openSegment(directory, format2Names[0])
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.close()) }()
+	opened.KeyCount = listCount
+	for i := range opened.verifiedPages {
+		opened.verifiedPages[i].Store(math.MaxUint64)
+	}
+	opened.verifiedPages[0].And(^uint64(1 << (8 * filterBytes / pageBits)))
+	reader := &segmentReader{segment: opened}
+	visitFormat2Record(reader, 0, func(postingGroup) { t.Fatal("a list was read through an unverified skip table") })
+	require.ErrorContains(t, reader.err, "checksum")
 }
 
 func TestFormat2SegmentThatAppearsAfterOpeningIsAGap(t *testing.T) {

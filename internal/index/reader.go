@@ -46,9 +46,9 @@ type Reader struct {
 
 // OpenReader maps the segments of an existing directory, after it has migrated those of format 2. A file that it cannot
 // open counts as a gap.
-func OpenReader(directory string) (*Reader, error) {
+func OpenReader(ctx context.Context, directory string) (*Reader, error) {
 	if len(listFormat2Segments(directory)) > 0 { // Otherwise a reader takes no lock, so a paused one blocks no process.
-		if err := migrateDirectory(directory, slog.Default()); err != nil {
+		if err := migrateDirectory(ctx, directory, slog.Default()); err != nil {
 			return nil, err
 		}
 	}

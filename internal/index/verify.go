@@ -48,7 +48,7 @@ func verifySegment(ctx context.Context, directory string, original *segment, sca
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(rebuildDirectory)) }()
 	source := ledger.Source{ID: summary.SourceID, FirstHeight: summary.From}
-	writer, err := OpenWriter(WriterConfig{Directory: rebuildDirectory, Source: source, Shard: summary.Shard})
+	writer, err := OpenWriter(ctx, WriterConfig{Directory: rebuildDirectory, Source: source, Shard: summary.Shard})
 	if err != nil {
 		return err
 	}

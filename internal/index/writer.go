@@ -69,18 +69,18 @@ type Writer struct {
 }
 
 // OpenWriter creates or migrates config.Directory, locks it, removes what a crash left there, and starts background
-// merges.
-func OpenWriter(config WriterConfig) (*Writer, error) {
+// merges, which outlive ctx.
+func OpenWriter(ctx context.Context, config WriterConfig) (*Writer, error) {
 	config.Shard.Count = max(config.Shard.Count, 1)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	if err := migrateDirectory(config.Directory, config.Logger); err != nil {
+	if err := migrateDirectory(ctx, config.Directory, config.Logger); err != nil {
 		return nil, err
 	}
 	lock, err := lockDirectory(config.Directory, config.Logger)
 	if err != nil {
 		return nil, err
 	}
-	reader, err := OpenReader(config.Directory)
+	reader, err := OpenReader(ctx, config.Directory)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -91,7 +91,7 @@ func OpenWriter(config WriterConfig) (*Writer, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open index %s: %w", config.Directory, err), reader.Close(), lock.Close())
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	writer := &Writer{
 		Reader: reader, config: config, tuning: defaultTuning, lock: lock,
 		mergeRequests: make(chan struct{}, 1), stopMerges: cancel,

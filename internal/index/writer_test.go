@@ -179,16 +179,16 @@ func TestOpenWriterKeepsUnrelatedFiles(t *testing.T) {
 
 func TestOpenWriterRefusesASecondWriter(t *testing.T) {
 	writer := openTestWriter(t, t.TempDir(), Shard{})
-	_, err := OpenWriter(writer.config)
+	_, err := OpenWriter(t.Context(), writer.config)
 	require.ErrorContains(t, err, "in use by another process")
 }
 
 func TestOpenWriterRefusesAnotherIndex(t *testing.T) {
 	directory := t.TempDir()
 	newRandomChain(9, defaultShape).writeSegments(t, directory, HeightRange{1000, 1009})
-	_, err := OpenWriter(WriterConfig{Directory: directory, Source: ledger.Source{ID: common.Hash{1}}})
+	_, err := OpenWriter(t.Context(), WriterConfig{Directory: directory, Source: ledger.Source{ID: common.Hash{1}}})
 	require.Equal(t, apierror.WrongSource, apierror.ReasonOf(err))
-	_, err = OpenWriter(WriterConfig{Directory: directory, Source: testSource, Shard: Shard{1, 2}})
+	_, err = OpenWriter(t.Context(), WriterConfig{Directory: directory, Source: testSource, Shard: Shard{1, 2}})
 	require.ErrorContains(t, err, "is of shard 0/1, not 1/2")
 }
 

@@ -162,7 +162,7 @@ func (f *fullRegistry) buildState(directory string, checkpoint ledger.SignedChec
 
 // listWalletsWithoutEvents returns the chain's wallets for which an empty claim over scope is true.
 func (f *fullRegistry) listWalletsWithoutEvents(chain *simulated.Chain, scope claim.Scope) (wallets []common.Address) {
-	reader, err := index.OpenReader(filepath.Join(f.sourceDirectory, "index"))
+	reader, err := index.OpenReader(f.b.Context(), filepath.Join(f.sourceDirectory, "index"))
 	require.NoError(f.b, err)
 	defer reader.Close()
 	results := make([]index.CountResult, 1)

@@ -59,15 +59,15 @@ type Source struct {
 }
 
 // Open locks and opens a data directory that Init created.
-func Open(config Config) (*Source, error) {
+func Open(ctx context.Context, config Config) (*Source, error) {
 	source := &Source{checkpointUpdates: make(chan struct{}, 1)}
-	if err := source.openComponents(config); err != nil {
+	if err := source.openComponents(ctx, config); err != nil {
 		return nil, errors.Join(err, source.Close())
 	}
 	return source, nil
 }
 
-func (s *Source) openComponents(config Config) error {
+func (s *Source) openComponents(ctx context.Context, config Config) error {
 	descriptor, err := LoadDescriptor(filepath.Join(config.DataDirectory, DescriptorFile))
 	if err != nil {
 		return err
@@ -93,14 +93,14 @@ func (s *Source) openComponents(config Config) error {
 		s.closers = append(s.closers, closer)
 	}
 	if nextHeight > descriptor.Source.FirstHeight {
-		if err := s.scanBlocks(context.Background(), nextHeight-1, nextHeight-1, func(*ledger.Block) error { return nil }); err != nil {
+		if err := s.scanBlocks(ctx, nextHeight-1, nextHeight-1, func(*ledger.Block) error { return nil }); err != nil {
 			return fmt.Errorf("compare the chain with the header log of %s: %w", config.DataDirectory, err)
 		}
 	} else if err := os.RemoveAll(filepath.Join(config.DataDirectory, indexDirectory)); err != nil {
 		return fmt.Errorf("discard an index that has no headers, and may be of another chain: %w", err)
 	}
 
-	s.Index, err = index.OpenWriter(index.WriterConfig{
+	s.Index, err = index.OpenWriter(ctx, index.WriterConfig{
 		Directory: filepath.Join(config.DataDirectory, indexDirectory),
 		Source:    descriptor.Source,
 		Shard:     config.Shard,

@@ -55,7 +55,7 @@ func RunHost(ctx context.Context, host HostConfig) error {
 	}
 	indexes := &IndexSet{}
 	for _, location := range host.IndexLocations {
-		opened, closeIndex, err := remote.Open(httpClient, location)
+		opened, closeIndex, err := remote.Open(ctx, httpClient, location)
 		if err != nil {
 			return fmt.Errorf("open index %s: %w", location, err)
 		}

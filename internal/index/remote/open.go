@@ -3,6 +3,7 @@
 package remote
 
 import (
+	"context"
 	"errors"
 	"strings"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // Open returns the index at location: a directory, a URL, or a comma-separated list of them with shard i at index i.
-func Open(httpClient connect.HTTPClient, location string) (opened index.Index, closeIndex func() error, err error) {
+func Open(ctx context.Context, httpClient connect.HTTPClient, location string) (opened index.Index, closeIndex func() error, err error) {
 	var shards []index.Index
 	var readers []*index.Reader
 	closeIndex = func() (err error) {
@@ -26,7 +27,7 @@ func Open(httpClient connect.HTTPClient, location string) (opened index.Index, c
 			shards = append(shards, NewClient(httpClient, shardLocation))
 			continue
 		}
-		reader, err := index.OpenReader(shardLocation)
+		reader, err := index.OpenReader(ctx, shardLocation)
 		if err != nil {
 			return nil, nil, errors.Join(err, closeIndex())
 		}

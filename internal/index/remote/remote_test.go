@@ -49,7 +49,7 @@ func newScope(t require.TestingT, chain *ledgertest.Chain, ordinal int) claim.Sc
 }
 
 func openWriter(t *testing.T, chain *ledgertest.Chain, directory string, shard index.Shard) *index.Writer {
-	writer, err := index.OpenWriter(index.WriterConfig{Directory: directory, Source: chain.Source, Shard: shard})
+	writer, err := index.OpenWriter(t.Context(), index.WriterConfig{Directory: directory, Source: chain.Source, Shard: shard})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, writer.Close()) })
 	return writer
@@ -96,7 +96,7 @@ func TestOpenJoinsLocalAndRemoteShards(t *testing.T) {
 	chain, directory := newChain(), t.TempDir()
 	buildIndex(t, chain, directory, index.Shard{Index: 0, Count: 2})
 	server, _ := serveIndex(t, buildIndex(t, chain, t.TempDir(), index.Shard{Index: 1, Count: 2}))
-	shards, closeIndex, err := Open(server.Client(), directory+","+server.URL)
+	shards, closeIndex, err := Open(t.Context(), server.Client(), directory+","+server.URL)
 	require.NoError(t, err)
 	for ordinal := range subjectCount {
 		heights, err := shards.ListHeights(t.Context(), newScope(t, chain, ordinal), index.Limit{EventCount: 1, Latest: true})
@@ -181,7 +181,7 @@ func (p interceptedPeer) CopySegment(ctx context.Context, info index.SegmentInfo
 }
 
 func requireCopy(t *testing.T, chain *ledgertest.Chain, directory string) {
-	reader, err := index.OpenReader(directory)
+	reader, err := index.OpenReader(t.Context(), directory)
 	require.NoError(t, err)
 	defer reader.Close()
 	count, err := index.CountScope(t.Context(), reader, newScope(t, chain, 0))

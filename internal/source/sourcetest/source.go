@@ -38,7 +38,7 @@ func Open(t testing.TB, dataDirectory string, chain source.Chain) (*source.Sourc
 	if _, err := source.Init(dataDirectory, source.InitOptions{}); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	opened, err := source.Open(source.Config{
+	opened, err := source.Open(t.Context(), source.Config{
 		DataDirectory: dataDirectory,
 		OpenChain:     func(ledger.Source, uint64) (source.Chain, error) { return chain, nil },
 		Logger:        slog.New(slog.DiscardHandler),
