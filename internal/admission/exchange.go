@@ -38,7 +38,7 @@ func (g *Gate) Admit(writer http.ResponseWriter, request *http.Request) (exchang
 	if request.ContentLength <= largeBytes || request.Header.Get("Expect") == "" {
 		return g.receiveRequest(writer, request)
 	}
-	err = g.uploads.runUpload(request.Context(), getHost(request.RemoteAddr), request.ContentLength, func() (err error) {
+	err = g.uploads.runUpload(request.Context(), GetHost(request.RemoteAddr), request.ContentLength, func() (err error) {
 		exchange, err = g.receiveRequest(writer, request)
 		return err
 	})

@@ -4,7 +4,6 @@ package admission
 
 import (
 	"container/list"
-	"strings"
 	"sync"
 	"time"
 
@@ -170,7 +169,7 @@ var (
 // that causes an overload is refused first.
 func (g *Gate) isBelowConcurrencyLimit(address string) bool {
 	maxCount := g.concurrency.maxCount
-	if g.hostBytes[getHost(address)] <= g.usedBytes/2 {
+	if g.hostBytes[GetHost(address)] <= g.usedBytes/2 {
 		maxCount += maxCount / 4
 	}
 	return g.countActiveRequests() < maxCount
@@ -193,7 +192,7 @@ func (g *Gate) hasCapacity(address string, bufferBytes int) bool {
 		return false
 	case g.connectionRequests[address] >= fairShareRequests:
 		return g.usedBytes < half
-	case g.hostBytes[getHost(address)] > half:
+	case g.hostBytes[GetHost(address)] > half:
 		return g.usedBytes < half+half/2
 	default:
 		return g.usedBytes < g.limits.CapacityBytes
@@ -221,7 +220,7 @@ func (g *Gate) evictUntil(timeout time.Duration, isDone func() bool) bool {
 func (g *Gate) charge(admitted *ticket, overheadBytes, bufferBytes int) {
 	admitted.chargedBytes += overheadBytes + bufferBytes
 	g.usedBytes += overheadBytes + bufferBytes
-	g.hostBytes[getHost(admitted.address)] += overheadBytes + bufferBytes
+	g.hostBytes[GetHost(admitted.address)] += overheadBytes + bufferBytes
 	if bufferBytes > largeBytes {
 		admitted.arrivingBytes += bufferBytes
 		g.arrivingBytes += bufferBytes
@@ -274,7 +273,7 @@ func (g *Gate) releaseLocked(admitted *ticket) {
 	admitted.released = true
 	g.requestCount--
 	g.usedBytes -= admitted.chargedBytes
-	subtractCount(g.hostBytes, getHost(admitted.address), admitted.chargedBytes)
+	subtractCount(g.hostBytes, GetHost(admitted.address), admitted.chargedBytes)
 	subtractCount(g.connectionRequests, admitted.address, 1)
 }
 
@@ -282,9 +281,4 @@ func subtractCount(counts map[string]int, key string, amount int) {
 	if counts[key] -= amount; counts[key] == 0 {
 		delete(counts, key)
 	}
-}
-
-// getHost removes the port from address.
-func getHost(address string) string {
-	return address[:max(0, strings.LastIndexByte(address, ':'))]
 }

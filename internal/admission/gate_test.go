@@ -32,9 +32,10 @@ func TestShareOfCapacity(t *testing.T) {
 		expectedCount int
 		countsAsShed  bool
 	}{
-		"one connection": {func(int) string { return "host:1" }, 50, false},
-		"one host":       {func(i int) string { return fmt.Sprint("host:", i) }, 75, true},
-		"many hosts":     {func(i int) string { return fmt.Sprint("host", i, ":1") }, 100, true},
+		"one connection":  {func(int) string { return "host:1" }, 50, false},
+		"one host":        {func(i int) string { return fmt.Sprint("host:", i) }, 75, true},
+		"one IPv6 subnet": {func(i int) string { return fmt.Sprintf("[2001:db8::%x]:1", i) }, 75, true},
+		"many hosts":      {func(i int) string { return fmt.Sprint("host", i, ":1") }, 100, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			gate := NewGate(Limits{CapacityBytes: 100, OverheadBytes: 1})

@@ -65,7 +65,7 @@ func (s *Scheduler) enqueueWaiter(address string) *waiter {
 		return nil
 	}
 	queued := &waiter{started: make(chan struct{})}
-	if backlog := s.waiting.push(queued, getHost(address), address); backlog <= fairShareRequests {
+	if backlog := s.waiting.push(queued, GetHost(address), address); backlog <= fairShareRequests {
 		queued.arrival = s.fairArrivals.PushBack(time.Now())
 	}
 	return queued

@@ -34,5 +34,5 @@ func newHandshakeLimiter(handshakesPerSecond, burst int) *handshakeLimiter {
 func (l *handshakeLimiter) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), maxHandshakeDelay)
 	defer cancel()
-	return nil, l.turns.Run(getHost(hello.Conn.RemoteAddr()).String()+":0", func() error { return l.tokens.Wait(ctx) })
+	return nil, l.turns.Run(hello.Conn.RemoteAddr().String(), func() error { return l.tokens.Wait(ctx) })
 }

@@ -3,12 +3,10 @@ package httpserver
 import (
 	"container/list"
 	"net"
-	"net/netip"
 	"sync"
-)
 
-// ipv6HostPrefixBits is the part of an IPv6 address that identifies a host, which can choose the rest freely.
-const ipv6HostPrefixBits = 64
+	"github.com/wuyan-lending/bcr/internal/admission"
+)
 
 // connectionLimits configures a fairListener.
 type connectionLimits struct {
@@ -31,15 +29,15 @@ type fairListener struct {
 	mutex     sync.Mutex
 	openCount int
 	// hosts holds each host's open connections, oldest first.
-	hosts map[netip.Prefix]*list.List
+	hosts map[string]*list.List
 	// excessHosts is the subset of hosts that exceed their fair share.
-	excessHosts map[netip.Prefix]*list.List
+	excessHosts map[string]*list.List
 }
 
 func newFairListener(listener *net.TCPListener, limits connectionLimits) *fairListener {
 	return &fairListener{
 		TCPListener: listener, limits: limits,
-		hosts: map[netip.Prefix]*list.List{}, excessHosts: map[netip.Prefix]*list.List{},
+		hosts: map[string]*list.List{}, excessHosts: map[string]*list.List{},
 	}
 }
 
@@ -50,7 +48,7 @@ func (l *fairListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		accepted := &countedConnection{TCPConn: socket, listener: l, host: getHost(socket.RemoteAddr())}
+		accepted := &countedConnection{TCPConn: socket, listener: l, host: admission.GetHost(socket.RemoteAddr().String())}
 		dropped := l.addConnection(accepted)
 		if dropped != nil {
 			// A reset tells a refusal from the orderly close of an accepted connection. Both calls fail only if
@@ -107,16 +105,11 @@ func (l *fairListener) removeLocked(removed *countedConnection) {
 	}
 }
 
-func getHost(address net.Addr) netip.Prefix {
-	ip := address.(*net.TCPAddr).AddrPort().Addr().Unmap()
-	return netip.PrefixFrom(ip, min(ip.BitLen(), ipv6HostPrefixBits)).Masked()
-}
-
 // countedConnection is a connection that counts against its listener's limit until it is closed.
 type countedConnection struct {
 	*net.TCPConn
 	listener *fairListener
-	host     netip.Prefix
+	host     string
 	// element is nil once the connection no longer counts. fairListener.mutex guards it.
 	element *list.Element
 }

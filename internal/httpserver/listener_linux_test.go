@@ -3,7 +3,6 @@ package httpserver
 import (
 	"io"
 	"net"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -84,14 +83,4 @@ func TestClosedConnectionNoLongerCounts(t *testing.T) {
 	address := startEchoServer(t)
 	require.NoError(t, openConnections(t, address, 2, testLimits.total)[0].Close())
 	require.Eventually(t, func() bool { return len(openConnections(t, address, 2, 1)) == 1 }, time.Minute, time.Millisecond)
-}
-
-func TestHostIsAnIPv4AddressOrAnIPv6Subnet(t *testing.T) {
-	for address, expected := range map[string]string{
-		"192.0.2.1:1":            "192.0.2.1/32",
-		"[::ffff:192.0.2.1]:1":   "192.0.2.1/32",
-		"[2001:db8:0:1::1234]:1": "2001:db8:0:1::/64",
-	} {
-		require.Equal(t, expected, getHost(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address))).String())
-	}
 }
