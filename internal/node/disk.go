@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// reservedDiskBytes is kept from new claims, so that open claims can still be refuted and settled.
+	// reservedDiskBytes is kept from new claims and transfers, so that open claims can still be refuted and settled.
 	reservedDiskBytes = 256 << 20
 	diskPollInterval  = time.Second
 )
@@ -57,7 +57,7 @@ func (m *diskMonitor) poll() {
 func (m *diskMonitor) checkSpace() error {
 	if available := m.availableBytes.Load(); available < reservedDiskBytes {
 		return apierror.New(apierror.StorageFailure,
-			"the replica's disk has %d bytes free, and new claims need %d", available, reservedDiskBytes)
+			"the replica's disk has %d bytes free, and new claims and transfers need %d", available, reservedDiskBytes)
 	}
 	return nil
 }

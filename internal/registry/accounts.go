@@ -15,6 +15,14 @@ import (
 // funds is an amount in each part of a balance.
 type funds struct{ available, escrowed uint64 }
 
+func (f funds) checkAvailable(account common.Address, amount uint64) error {
+	if f.available < amount {
+		return apierror.New(apierror.InsufficientFunds, "account %s has %d available, but %d is required",
+			ledger.FormatAddress(account), f.available, amount)
+	}
+	return nil
+}
+
 func (r *reader) loadBalance(account common.Address) (funds, error) {
 	var stored registrypb.Balance
 	_, err := r.getMessage(balanceTable.makeBytesKey(account[:]), &stored)
@@ -38,9 +46,8 @@ func (t *transaction) updateBalance(account common.Address, debit, credit funds)
 	if err != nil {
 		return err
 	}
-	if balance.available < debit.available {
-		return apierror.New(apierror.InsufficientFunds, "account %s has %d available, but %d is required",
-			ledger.FormatAddress(account), balance.available, debit.available)
+	if err := balance.checkAvailable(account, debit.available); err != nil {
+		return err
 	}
 	if balance.escrowed < debit.escrowed {
 		return t.database.failCorrupt("account %s has %d in escrow, less than its bond of %d", account, balance.escrowed, debit.escrowed)
@@ -92,6 +99,15 @@ func (v *View) GetBalance(account common.Address) (*bcrv1.GetBalanceResponse, er
 		return nil, err
 	}
 	return &bcrv1.GetBalanceResponse{CommitIndex: v.CommitIndex(), Available: balance.available, Escrowed: balance.escrowed}, nil
+}
+
+// CheckFunds returns the refusal that taking amount from account would get, if any.
+func (v *View) CheckFunds(account common.Address, amount uint64) error {
+	balance, err := v.loadBalance(account)
+	if err != nil {
+		return err
+	}
+	return balance.checkAvailable(account, amount)
 }
 
 // GetSupply returns the sums of all balances.

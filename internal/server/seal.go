@@ -73,8 +73,8 @@ func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven clai
 	return s.propose(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
 }
 
-// checkClaim refuses a claim that could not be sealed now, before any work is spent on its members. The
-// balance is left to apply, which stores an overdraft under the claim's id.
+// checkClaim refuses a claim that could not be sealed now, before any work is spent on its members. Within
+// its quota, an overdraft is left to apply, which stores it under the claim's id.
 func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
 	if err := statement.Check(s.config.Genesis.RegistryID, view.Epoch(), view.ClockMs()); err != nil {
 		return err
@@ -95,7 +95,14 @@ func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
 	if err := statement.CheckAttested(s.config.Genesis.Source, checkpoint.Height); err != nil {
 		return err
 	}
-	return s.config.CheckDiskSpace()
+	if err := s.config.CheckDiskSpace(); err != nil {
+		return err
+	}
+	err := view.CheckFunds(statement.Account, statement.Bond)
+	if apierror.ReasonOf(err) == apierror.InsufficientFunds {
+		return s.admitRefusal(err)
+	}
+	return err
 }
 
 // verifyMembers checks every proof against the header table, sets the members and the checkpoint of seal, and

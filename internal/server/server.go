@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/admission"
 	"github.com/wuyan-lending/bcr/internal/bodysync"
 	"github.com/wuyan-lending/bcr/internal/headerstore"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -36,18 +38,20 @@ type Config struct {
 	Classes *Classes
 	// InlineBodyBytes is the size of the largest compressed body that travels in its seal record.
 	InlineBodyBytes int
-	// CheckDiskSpace returns the refusal for new claims while the disk is nearly full. It must not block.
+	// CheckDiskSpace returns the refusal for new claims and transfers while the disk is nearly full. It must not block.
 	CheckDiskSpace func() error
 	Metrics        prometheus.Registerer
 }
 
 // Server serves the client API. It is safe for concurrent use.
 type Server struct {
-	config    Config
-	metrics   *metrics
-	verdicts  *verdict.Evaluator
-	stability stabilityTracker
-	sweepFeed *sweepFeed
+	config       Config
+	metrics      *metrics
+	verdicts     *verdict.Evaluator
+	stability    stabilityTracker
+	sweepFeed    *sweepFeed
+	refusalQuota *rate.Limiter
+	hostQuota    *admission.Quota
 	// proposals maps the key of each coalesced command in flight to a channel that is closed when it ends.
 	proposals sync.Map
 	draining  chan struct{}
@@ -58,10 +62,12 @@ type Server struct {
 // New returns a Server. Serve it with Register, and call Run.
 func New(config Config) *Server {
 	server := &Server{
-		config:    config,
-		metrics:   newMetrics(config.Metrics, config.Classes),
-		sweepFeed: newSweepFeed(config.State),
-		draining:  make(chan struct{}),
+		config:       config,
+		metrics:      newMetrics(config.Metrics, config.Classes),
+		sweepFeed:    newSweepFeed(config.State),
+		refusalQuota: rate.NewLimiter(refusalsPerSecond, refusalBurst),
+		hostQuota:    admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
+		draining:     make(chan struct{}),
 	}
 	server.verdicts = verdict.NewEvaluator(server.loadMembers)
 	return server

@@ -93,6 +93,8 @@ type unbondedWrite struct {
 	// key is equal for commands of which the first to commit probably makes the others redundant.
 	key     common.Hash
 	command []byte
+	// admit, unless nil, can refuse a command that would change the state.
+	admit func(ctx context.Context, simulated registry.Result) error
 }
 
 // submitUnbonded proposes write only if a simulation shows that it changes the state. It proposes one command
@@ -113,6 +115,11 @@ func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (regis
 		if _, isDuplicate := s.proposals.LoadOrStore(write.key, done); !isDuplicate {
 			defer close(done)
 			defer s.proposals.Delete(write.key)
+			if write.admit != nil {
+				if err := write.admit(ctx, result); err != nil {
+					return registry.Result{}, err
+				}
+			}
 			return s.propose(ctx, write.priority, write.command)
 		}
 	}

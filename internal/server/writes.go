@@ -42,7 +42,9 @@ func (s *Server) SubmitEvidence(ctx context.Context, request *bcrv1.SubmitEviden
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitCommand(ctx, s.config.Classes.control, registry.EncodeEvidence(claimID, &proof))
+	write := newNormalWrite(s.config.Classes.control, registry.EncodeEvidence(claimID, &proof))
+	write.admit = s.chargeHostQuota // Evidence can end a wrong verdict, so it may use the reserved disk space.
+	result, err := s.submitUnbonded(ctx, write)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +72,9 @@ func (s *Server) SubmitTransfer(ctx context.Context, request *bcrv1.SubmitTransf
 	if err := verifySignature(ctx, s.config.Classes.claims, &transfer, request.GetSignature()); err != nil {
 		return nil, err
 	}
-	result, err := s.submitCommand(ctx, s.config.Classes.claims, registry.EncodeTransfer(&transfer))
+	write := newNormalWrite(s.config.Classes.claims, registry.EncodeTransfer(&transfer))
+	write.admit = s.admitTransfer
+	result, err := s.submitUnbonded(ctx, write)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +90,7 @@ func (s *Server) ReportSweep(ctx context.Context, request *bcrv1.ReportSweepRequ
 	if err := verifySignature(ctx, s.config.Classes.control, &watermark, request.GetSignature()); err != nil {
 		return nil, err
 	}
-	result, err := s.submitCommand(ctx, s.config.Classes.control, registry.EncodeWatermark(&watermark))
+	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeWatermark(&watermark)))
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +107,7 @@ func (s *Server) SubmitCheckpoint(ctx context.Context, request *bcrv1.SubmitChec
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitCommand(ctx, s.config.Classes.control, registry.EncodeCheckpoint(checkpoint, proof))
+	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeCheckpoint(checkpoint, proof)))
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +124,7 @@ func (s *Server) SubmitConflict(ctx context.Context, request *bcrv1.SubmitConfli
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitCommand(ctx, s.config.Classes.control, registry.EncodeConflict(first, second))
+	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeConflict(first, second)))
 	if err != nil {
 		return nil, err
 	}
@@ -133,18 +137,16 @@ func (s *Server) SubmitRotation(ctx context.Context, request *bcrv1.SubmitRotati
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitCommand(ctx, s.config.Classes.control, registry.EncodeRotation(rotation))
+	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeRotation(rotation)))
 	if err != nil {
 		return nil, err
 	}
 	return &bcrv1.SubmitRotationResponse{CommitIndex: result.CommitIndex}, nil
 }
 
-// submitCommand submits an unbonded command of normal priority, coalesced with identical ones.
-func (s *Server) submitCommand(ctx context.Context, requestClass *class, command []byte) (registry.Result, error) {
-	return s.submitUnbonded(ctx, unbondedWrite{
-		class: requestClass, priority: replica.PriorityNormal, key: sha256.Sum256(command), command: command,
-	})
+// newNormalWrite returns a write of normal priority, which is coalesced with identical ones.
+func newNormalWrite(requestClass *class, command []byte) unbondedWrite {
+	return unbondedWrite{class: requestClass, priority: replica.PriorityNormal, key: sha256.Sum256(command), command: command}
 }
 
 // signedMessage is a claim, a transfer or a watermark.

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"context"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry"
+)
+
+// These limit the writes that lock no bond but are stored for ever. See journal/write-quotas.md.
+const (
+	// All hosts share the quota of refusals, since exhausting it delays only requests that cannot succeed.
+	refusalsPerSecond, refusalBurst = 10, 1000
+	// Each host has its own quota of transfers and evidence.
+	hostWritesPerSecond, hostWriteBurst = 100, 10_000
+)
+
+var errHostQuota = apierror.New(apierror.Overloaded,
+	"this host has exceeded its quota of %d transfers and pieces of evidence a second", hostWritesPerSecond)
+
+// admitRefusal decides whether a request may enter the log although apply is expected to store refusal for it.
+func (s *Server) admitRefusal(refusal error) error {
+	if !s.refusalQuota.Allow() {
+		return apierror.New(apierror.Overloaded, "the replica stores at most %d refusals a second, and would refuse this request: %v",
+			refusalsPerSecond, refusal)
+	}
+	return nil
+}
+
+func (s *Server) admitTransfer(ctx context.Context, simulated registry.Result) error {
+	if err := s.config.CheckDiskSpace(); err != nil {
+		return err
+	}
+	if simulated.Err != nil {
+		return s.admitRefusal(simulated.Err)
+	}
+	return s.chargeHostQuota(ctx, simulated)
+}
+
+func (s *Server) chargeHostQuota(ctx context.Context, _ registry.Result) error {
+	if !s.hostQuota.TakeToken(getExchange(ctx).GetAddress()) {
+		return errHostQuota
+	}
+	return nil
+}
