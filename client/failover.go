@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net/http"
 	"net/http/httptrace"
@@ -121,6 +122,7 @@ func (r retrier) retryCall(ctx context.Context, attempt attemptFunc) error {
 	attemptTimeout := r.attemptTimeout
 	rotation := r.replicas.startRotation()
 	anyMayBeApplied := false
+	isEveryReplicaMisconfigured := true
 	var overloadBackoff time.Duration // The first refusal fails over at once, since another replica may be idle.
 	for {
 		mayBeApplied, err := attempt(&rotation, attemptTimeout)
@@ -135,6 +137,10 @@ func (r retrier) retryCall(ctx context.Context, attempt attemptFunc) error {
 		if r.isClaim && failure.Reason == apierror.Overloaded {
 			_ = wait.SleepWithJitter(ctx, overloadBackoff) // failOver checks ctx.
 			overloadBackoff = min(max(2*overloadBackoff, minOverloadBackoff), maxOverloadBackoff)
+		}
+		isEveryReplicaMisconfigured = isEveryReplicaMisconfigured && isMisconfiguration(err)
+		if isEveryReplicaMisconfigured && rotation.failureCount == len(r.replicas.urls)-1 {
+			return getOutcome(failure, anyMayBeApplied)
 		}
 		if !apierror.IsRetryable(failure) || !rotation.failOver(ctx) || time.Now().After(retryDeadline) {
 			return getOutcome(failure, anyMayBeApplied)
@@ -153,6 +159,13 @@ func sendAttempt(ctx context.Context, next connect.UnaryFunc, request connect.An
 	}}
 	response, err = next(httptrace.WithClientTrace(ctx, trace), request)
 	return response, wasConnected.Load(), err
+}
+
+// isMisconfiguration reports whether err shows a wrong URL or certificate authority, which no retry overcomes.
+func isMisconfiguration(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch) || errors.As(err, new(tls.RecordHeaderError)) ||
+		connect.CodeOf(err) == connect.CodeUnimplemented
 }
 
 // isRefusal reports whether err is a replica's statement that the attempt never takes effect.

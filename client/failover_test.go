@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -119,6 +120,26 @@ func TestWriteThatNeverConnectedIsRefused(t *testing.T) {
 	registry := newClient(t, client.Config{ReplicaURLs: []string{server.URL}, RetryTimeout: time.Nanosecond})
 	_, err := registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+}
+
+func TestCallEndsAfterOneRoundOnlyIfEveryURLIsMisconfigured(t *testing.T) {
+	untrusted := httptest.NewTLSServer(nil)
+	defer untrusted.Close()
+	notFoundURL := startServer(t, http.NotFoundHandler())
+	urls := []string{untrusted.URL, strings.Replace(notFoundURL, "http:", "https:", 1), notFoundURL}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := client.Config{ReplicaURLs: urls, RetryTimeout: time.Hour}
+	_, err := newClient(t, config).GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	require.ErrorContains(t, err, "404")
+	_, err = newClient(t, config).GetVerdict(ctx, &bcrv1.GetVerdictRequest{})
+	require.ErrorContains(t, err, "404")
+	require.NoError(t, ctx.Err())
+
+	recoveringURL := startReplica(t, &fakeReplica{script: []error{newError(apierror.NoQuorum), nil}})
+	registry := newClient(t, client.Config{ReplicaURLs: append([]string{recoveringURL}, urls...)})
+	_, err = registry.SubmitTransfer(ctx, &bcrv1.SubmitTransferRequest{})
+	require.NoError(t, err)
 }
 
 func TestClientLeavesASilentReplica(t *testing.T) {

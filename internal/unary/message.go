@@ -42,7 +42,11 @@ func decodeResponse(response *http.Response, body []byte, message proto.Message)
 		Details []struct{ Type, Value string }
 	}
 	if json.Unmarshal(body, &fields) != nil || fields.Code == 0 {
-		return fmt.Errorf("unexpected HTTP status %d with content type %q", response.StatusCode, contentType)
+		err := fmt.Errorf("unexpected HTTP status %d with content type %q", response.StatusCode, contentType)
+		if response.StatusCode == http.StatusNotFound {
+			return connect.NewError(connect.CodeUnimplemented, err)
+		}
+		return err
 	}
 	failure := connect.NewWireError(fields.Code, errors.New(fields.Message))
 	for _, encoded := range fields.Details {
