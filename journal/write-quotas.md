@@ -1,0 +1,27 @@
+# Quotas on writes without a bond
+
+Nothing is pruned, and three kinds of write lock no funds: a stored refusal, a transfer and late evidence. The docs said that admission
+bounded their growth. That was true and useless, as a measurement showed. 200 clients on one host sent transfers of 1 to five replicas
+for 20 s, on a busy 32-core machine, one run each:
+
+| Sender | Stored before | State of a replica | Stored with quotas | State of a replica |
+|---|---|---|---|---|
+| An account without funds | 159,995 | 8.1 MB | 6,000, of which 5,000 are the burst | 0.8 MB |
+| A funded account | 246,930 | 44.6 MB | 60,004, of which 50,000 are the burst | 14.3 MB |
+
+At those sizes, a day of the first flood would have taken 35 GB on every replica, and the second 190 GB. With the quotas that is 0.2 GB, and
+8 GB for each host. Transfers also ignored the 256 MiB that a replica reserves for refutations.
+
+| Option | Result |
+|---|---|
+| Refuse an overdraft without storing it | Rejected. A client with an unknown outcome would have to wait for the expiry, and the released API says that it is stored. |
+| Delete a refusal at its expiry | Rejected. The sender chooses the expiry. |
+| A fee | Rejected. It changes the balances that P3 promises, and an empty account cannot pay it. |
+| One quota for all clients | Kept for refusals. For evidence, one client could have kept the watchers from ending a wrong `CLEAN`. |
+| A quota for each account | Rejected. Accounts are free, and evidence has none. |
+| A quota for each host | Kept for transfers and evidence. Many hosts multiply it. |
+
+A first burst of 100,000 refused nothing in the 20 s, so it became 10,000. The cost is that one host needs about an hour to fund 2M accounts,
+and that a claim now reads its account's balance once before it is verified.
+
+Writing the quota for each host showed that admission took each IPv6 address for a host, although the listener and the docs use the /64.
