@@ -16,7 +16,7 @@ const (
 	Overloaded = bcrv1.Reason_REASON_OVERLOADED
 	// StorageFailure means that a disk is full or failing. Retry on another replica.
 	StorageFailure = bcrv1.Reason_REASON_STORAGE_FAILURE
-	// Frozen means that conflicting checkpoints froze the registry. Retry after the operator unfreezes it.
+	// Frozen means that conflicting checkpoints or a restore froze the registry. Retry after the operator unfreezes it.
 	Frozen = bcrv1.Reason_REASON_FROZEN
 	// HeadersMissing means that the replica's header table lacks a height. Retry.
 	HeadersMissing = bcrv1.Reason_REASON_HEADERS_MISSING

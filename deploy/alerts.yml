@@ -13,7 +13,7 @@ groups:
         expr: max by (job) (bcr_frozen) == 1
         labels: {severity: critical}
         annotations:
-          summary: The attestors signed conflicting checkpoints, and the registry is frozen.
+          summary: The registry is frozen until the operator names new attestors.
       - alert: BcrCheckpointStale
         expr: max by (job) (changes(bcr_checkpoint_height[20m])) == 0
         for: 10m

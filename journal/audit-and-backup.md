@@ -63,3 +63,10 @@ A review found that an outage which began between that read and `GetBody` still 
 ## At full size
 
 On separate machines, the audit of 500M members took 127 s, of which about 12 s were the state hashes. The roofline was 52 s.
+
+## Replacing lost attestors
+
+A set that had lost its threshold of keys could neither sign a successor nor a conflict, so the registry could never advance again. An
+administrative `Freeze` call was the obvious fix. It was rejected: the operator token is in daily use, and with that call it alone could
+install attestors and forge a history. `bcr restore --freeze` needs the replicas' disks, and clients must accept a new genesis file. Its
+cost is the downtime of a restore.

@@ -68,6 +68,7 @@ func newRestoreCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar((*string)(&config.Layout), "dir", "", "cluster `directory` from bcr init whose replicas have never run (required)")
 	flags.Uint64Var(&config.Epoch, "epoch", 0, "new registry `epoch`, above every earlier one (default: the Unix time)")
+	flags.BoolVar(&config.Freeze, "freeze", false, "start frozen, so that bcr cluster unfreeze can replace lost or faulty attestors")
 	flags.BoolVar(&config.FirstReplicaOnly, "first-replica-only", false, "fill only the first replica's data directory, which you copy to the others")
 	requireFlags(command, "dir")
 	bindJSONFlag(command)

@@ -139,7 +139,7 @@ func formatRegistry(registry *bcrv1.GetRegistryResponse) string {
 		text += fmt.Sprintf("\n  %s has swept through commit index %d", watcher.GetWatcher(), watcher.GetCommitIndex())
 	}
 	if registry.GetFrozen() {
-		text += "\nFROZEN by conflicting checkpoints: see bcr cluster unfreeze."
+		text += "\nFROZEN until it has new attestors: see bcr cluster unfreeze."
 	}
 	return text
 }

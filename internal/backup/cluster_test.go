@@ -2,11 +2,13 @@ package backup_test
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
@@ -159,4 +161,36 @@ func TestRestoredClusterContinuesInANewEpoch(t *testing.T) {
 	require.EqualValues(t, 6, audited.GetClaimCount())
 	require.EqualValues(t, 4, audited.GetBodyCount())
 	require.Len(t, audited.GetStateHashes(), 3)
+}
+
+func TestFrozenRestoreReplacesLostAttestorKeys(t *testing.T) {
+	t.Parallel()
+	ctx, path := t.Context(), filepath.Join(t.TempDir(), "registry.backup")
+	original := startCluster(t, newClusterConfig(t, 3))
+	original.populate()
+	original.runAsOperator(new(bcrv1.BackupReport), "backup", path)
+	config := original.initializeSuccessor()
+	keyDirectory := filepath.Join(config.SourceDirectory, "attestors")
+	require.NoError(t, cmp.Or(os.RemoveAll(keyDirectory), os.Mkdir(keyDirectory, 0o700), os.Remove(filepath.Join(config.SourceDirectory, "signed.json"))))
+	publicKey, err := exec.CommandContext(ctx, devnettest.BuildBinary(t), "attestor", "new-key", filepath.Join(keyDirectory, "new.key")).Output()
+	require.NoError(t, err)
+
+	runCommand(t, new(bcrv1.BackupReport), "restore", "--freeze", "--dir", config.Directory, path)
+	restored := startCluster(t, config)
+	state, err := restored.registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	require.NoError(t, err)
+	require.True(t, state.GetFrozen())
+	restored.runAsOperator(new(bcrv1.UnfreezeResponse), "cluster", "unfreeze", "--epoch=2", "--threshold=1",
+		fmt.Sprint("--last-good-height=", state.GetCheckpoint().GetHeight()), strings.TrimSpace(string(publicKey)))
+	require.Eventually(t, func() bool {
+		state, _ := restored.registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+		return state.GetCheckpoint().GetAttestorEpoch() == 2
+	}, time.Minute, 25*time.Millisecond)
+
+	restored.populate()
+	require.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_OPEN, restored.getClaim(2).GetStatus())
+	require.EqualValues(t, 2, restored.getClaim(6).GetCheckpoint().GetAttestorEpoch())
+	var audited bcrv1.AuditReport
+	restored.runAsOperator(&audited, "audit")
+	require.EqualValues(t, 6, audited.GetClaimCount())
 }

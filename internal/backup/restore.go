@@ -37,6 +37,8 @@ type RestoreConfig struct {
 	Layout provision.Layout
 	// Epoch is the new registry epoch. It must be above every epoch that the registry has ever had.
 	Epoch uint64
+	// Freeze starts the registry frozen, so that an unfreeze can replace its attestors.
+	Freeze bool
 	// FirstReplicaOnly leaves it to the operator to copy the first replica's data directory to the others.
 	FirstReplicaOnly bool
 	// ReportProgress is optional.
@@ -61,7 +63,7 @@ func Restore(ctx context.Context, config RestoreConfig) (*bcrv1.BackupReport, er
 	if config.FirstReplicaOnly {
 		directories = directories[:1]
 	}
-	job := restoration{cluster: cluster, epoch: config.Epoch, fs: vfs.Default, directory: directories[0], reportProgress: config.ReportProgress}
+	job := restoration{RestoreConfig: config, cluster: cluster, fs: vfs.Default, directory: directories[0]}
 	if err = job.restoreFile(ctx, config.Path); err == nil {
 		err = copyDirectory(ctx, directories[0], directories[1:], config.ReportProgress)
 	}
@@ -80,11 +82,10 @@ func Restore(ctx context.Context, config RestoreConfig) (*bcrv1.BackupReport, er
 
 // restoration fills the data directory of one replica.
 type restoration struct {
-	cluster        *genesis.Genesis
-	epoch          uint64
-	fs             vfs.FS
-	directory      string
-	reportProgress progress.Func
+	RestoreConfig
+	cluster   *genesis.Genesis
+	fs        vfs.FS
+	directory string
 	// version is the format version of the stream.
 	version uint32
 
@@ -104,7 +105,7 @@ func (r *restoration) restoreFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	stream, err := zstd.NewReader(r.reportProgress.WrapReader(file, uint64(info.Size())))
+	stream, err := zstd.NewReader(r.ReportProgress.WrapReader(file, uint64(info.Size())))
 	if err != nil {
 		return err
 	}
@@ -137,7 +138,7 @@ func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err 
 	if err := state.RestoreSnapshot(stream); err != nil {
 		return err
 	}
-	if err := state.BeginEpoch(r.epoch); err != nil {
+	if err := state.BeginEpoch(r.Epoch, r.Freeze); err != nil {
 		return err
 	}
 	view, err := state.View()

@@ -162,7 +162,7 @@ func FuzzRestoreStream(f *testing.F) {
 		f.Add(stream[:size])
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		job := restoration{cluster: cluster, epoch: 2, fs: vfs.NewMem(), directory: "/data"}
+		job := restoration{cluster: cluster, RestoreConfig: RestoreConfig{Epoch: 2}, fs: vfs.NewMem(), directory: "/data"}
 		if job.restoreStream(t.Context(), bytes.NewReader(input)) == nil {
 			require.EqualValues(t, 1, job.report.GetClaimCount())
 		}

@@ -12,7 +12,7 @@ import (
 const maxListedItems = 5
 
 // FrozenNotice explains a verdict from a frozen registry.
-const FrozenNotice = "the registry is frozen by conflicting checkpoints, so no coverage counts"
+const FrozenNotice = "the registry is frozen until it has new attestors, so no coverage counts"
 
 // FormatVerdictKind returns a verdict's name, such as CLEAN.
 func FormatVerdictKind(kind bcrv1.VerdictKind) string {

@@ -54,15 +54,16 @@ func (s *Store) writeGenesis(db *database) error {
 }
 
 // BeginEpoch durably turns a state that was restored from a backup into the first state of a new cluster. The
-// commit index stays. Watermarks return to 0, and the window of every open claim starts again.
-func (s *Store) BeginEpoch(epoch uint64) error {
+// commit index stays. Watermarks return to 0, and the window of every open claim starts again. With shouldFreeze, the
+// epoch begins frozen.
+func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	txn := beginTransaction(s.database, s.latest.Load().state)
 	defer txn.close()
 	if epoch <= txn.settings.epoch {
 		return fmt.Errorf("registry epoch %d is not above the backup's epoch %d", epoch, txn.settings.epoch)
 	}
 	edited := txn.editSettings()
-	edited.epoch = epoch
+	edited.epoch, edited.frozen = epoch, edited.frozen || shouldFreeze
 	edited.watermarks = make([]uint64, len(edited.watermarks))
 	txn.applied = statemachine.Applied{Index: txn.counters.CommitIndex}
 	txn.counters.EpochStartMs = txn.counters.ClockMs

@@ -32,7 +32,7 @@ func (s *Store) registerMetrics() error {
 				checkpoint, _ := view.LatestCheckpoint()
 				return float64(checkpoint.Height)
 			}),
-		registerGauge("bcr_frozen", "1 if conflicting checkpoints have frozen the registry, else 0.",
+		registerGauge("bcr_frozen", "1 if the registry is frozen, else 0.",
 			func(view *View) float64 {
 				if view.IsFrozen() {
 					return 1

@@ -153,7 +153,7 @@ func (f *fullRegistry) buildState(directory string, checkpoint ledger.SignedChec
 	template.Subject = new(chain.Wallet(0))
 	template.Filter = state.NewFilter(claim.Term{Contract: chain.Token(0), Topic0: simulated.TransferTopic, Slot: claim.Topic1})
 	sealClaims(falseClaimCount, func(*claim.Claim) {})
-	require.NoError(f.b, state.Store.BeginEpoch(2))
+	require.NoError(f.b, state.Store.BeginEpoch(2, false))
 	state.Restart(func() {
 		require.NoError(f.b, os.Rename(state.Config.Directory, directory))
 		state.Config.FS = vfs.NewMem()

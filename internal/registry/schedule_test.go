@@ -137,7 +137,7 @@ func TestNewEpochRestartsWindowsAndWatermarks(t *testing.T) {
 	seal := state.Seal(state.NewClaim(0, 9))
 	reportSweep(state, 0, 1)
 	state.AdvanceClock(windowMs - 1)
-	require.NoError(t, state.Store.BeginEpoch(7))
+	require.NoError(t, state.Store.BeginEpoch(7, false))
 
 	require.Equal(t, windowMs, state.GetClaim(seal.ID).GetRemainingWindowMs())
 	state.AdvanceClock(windowMs)
@@ -150,8 +150,8 @@ func TestNewEpochRestartsWindowsAndWatermarks(t *testing.T) {
 func TestNewEpochRefusesOldRequestsAndCursors(t *testing.T) {
 	state := newRegistry(t)
 	transfer := encodeTransfer(state, watcher, 1)
-	require.Error(t, state.Store.BeginEpoch(1))
-	require.NoError(t, state.Store.BeginEpoch(2))
+	require.Error(t, state.Store.BeginEpoch(1, false))
+	require.NoError(t, state.Store.BeginEpoch(2, false))
 	requireRefusal(t, apierror.WrongEpoch, state.Apply(transfer))
 	_, _, err := state.View().ReadDecisions(&bcrv1.Cursor{RegistryEpoch: 1, CommitIndex: 1}, 0)
 	require.Equal(t, apierror.WrongEpoch, apierror.ReasonOf(err))

@@ -92,7 +92,7 @@ func (s *settings) getSweptIndex() uint64 {
 
 func (s *settings) checkNotFrozen() error {
 	if s.frozen {
-		return apierror.New(apierror.Frozen, "registry is frozen by conflicting checkpoints of attestor epoch %d", s.attestors.Epoch)
+		return apierror.New(apierror.Frozen, "registry is frozen until the operator replaces the attestors of epoch %d", s.attestors.Epoch)
 	}
 	return nil
 }

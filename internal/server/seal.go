@@ -83,7 +83,7 @@ func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
 		return err
 	}
 	if view.IsFrozen() {
-		return apierror.New(apierror.Frozen, "the registry is frozen by conflicting checkpoints")
+		return apierror.New(apierror.Frozen, "the registry is frozen until it has new attestors")
 	}
 	if err := view.Limits().Check(statement.Bond, statement.WindowMs); err != nil {
 		return err

@@ -89,7 +89,7 @@ function renderVerdict({ kind, coverage, event, eventClaimId, gaps, frozen }) {
     createElement("p", { class: "verdict" }, createBadge(kind)),
     createNote(explanations[kind]),
   );
-  if (frozen) section.append(createNote("The registry is frozen by conflicting checkpoints, so no coverage counts."));
+  if (frozen) section.append(createNote("The registry is frozen until it has new attestors, so no coverage counts."));
   if (coverage) {
     section.append(
       createFields({
