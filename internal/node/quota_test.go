@@ -1,15 +1,18 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/devnet"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -47,6 +50,39 @@ func TestOverdraftsPastTheQuotaAreNotStoredAndDelayNoFundedRequest(t *testing.T)
 		requireReason(t, apierror.InsufficientFunds, getError(cluster.client.SubmitTransfer(t.Context(), first)))
 		stop()
 	}
+}
+
+// exhaustRefusalQuota keeps the replica's quota of refusals exhausted until the test ends.
+func (c *testCluster) exhaustRefusalQuota(replica *devnet.Replica) {
+	var isExhausted atomic.Bool
+	key := c.fundAccount(1)
+	repeatInBackground(c.t, 8, func(int) {
+		_, err := replica.Client.SubmitTransfer(c.t.Context(), c.signTransfer(key, 2))
+		if strings.Contains(fmt.Sprint(err), "refusals a second") {
+			isExhausted.Store(true)
+			time.Sleep(pollInterval)
+		}
+	})
+	c.waitUntil(isExhausted.Load)
+}
+
+func TestRefusalQuotaIgnoresAnAccountThatWasFundedThroughAnotherReplica(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	_, followers := cluster.splitRoles()
+	follower := followers[len(followers)-1]
+	cluster.exhaustRefusalQuota(follower)
+	runConcurrently(32, func(int) {
+		for range 16 {
+			draft := cluster.draftClaim(emptyHistory)
+			draft.key = cluster.fundAccount(testBond)
+			draft.Authorization = cluster.newAuthorization(draft.key)
+			request, _ := draft.sign()
+			claimErr := getError(follower.Client.SubmitClaim(t.Context(), request))
+			transferErr := getError(follower.Client.SubmitTransfer(t.Context(), cluster.signTransfer(cluster.fundAccount(1), 1)))
+			assert.NotContains(t, fmt.Sprint(claimErr, transferErr), "has 0 available")
+		}
+	})
 }
 
 func TestTransfersPastTheHostQuotaAreRefusedAndMoveNoFunds(t *testing.T) {

@@ -28,6 +28,9 @@ func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 	}
 	seal := &registry.Seal{ID: statement.ID(), Claim: &statement}
 	stored, err := checkWrite(ctx, s, func(view *registry.View) (*registry.Result, error) { return s.checkSeal(view, seal) })
+	if apierror.ReasonOf(err) == apierror.InsufficientFunds {
+		err = s.admitRefusal(err) // Within its quota, an overdraft is left to apply, which stores it under the claim's id.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -73,8 +76,7 @@ func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven clai
 	return s.propose(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
 }
 
-// checkClaim refuses a claim that could not be sealed now, before any work is spent on its members. Within
-// its quota, an overdraft is left to apply, which stores it under the claim's id.
+// checkClaim refuses a claim that could not be sealed now, before any work is spent on its members.
 func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
 	if err := statement.Check(s.config.Genesis.RegistryID, view.Epoch(), view.ClockMs()); err != nil {
 		return err
@@ -98,11 +100,7 @@ func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
 	if err := s.config.CheckDiskSpace(); err != nil {
 		return err
 	}
-	err := view.CheckFunds(statement.Account, statement.Bond)
-	if apierror.ReasonOf(err) == apierror.InsufficientFunds {
-		return s.admitRefusal(err)
-	}
-	return err
+	return view.CheckFunds(statement.Account, statement.Bond)
 }
 
 // verifyMembers checks every proof against the header table, sets the members and the checkpoint of seal, and

@@ -131,11 +131,14 @@ func (s *Server) simulate(ctx context.Context, write unbondedWrite) (result regi
 			simulated, changesState, err = view.Simulate(write.command)
 			return err
 		})
-		if err != nil || changesState { // An overdraft changes the state too, because apply stores it.
-			return simulated, err
+		if err == nil && simulated.Err != nil {
+			err = simulated.Err
 		}
-		return splitResult(simulated)
+		return simulated, err
 	})
+	if changesState && result.Err != nil { // An overdraft changes the state too, because apply stores it.
+		return result, true, nil
+	}
 	return result, changesState, err
 }
 
