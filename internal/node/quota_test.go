@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/devnet"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -82,6 +84,26 @@ func TestRefusalQuotaIgnoresAnAccountThatWasFundedThroughAnotherReplica(t *testi
 			transferErr := getError(follower.Client.SubmitTransfer(t.Context(), cluster.signTransfer(cluster.fundAccount(1), 1)))
 			assert.NotContains(t, fmt.Sprint(claimErr, transferErr), "has 0 available")
 		}
+	})
+}
+
+// EXPIRED ends an unknown outcome, so another client's overdrafts must not withhold it.
+func TestExpiredTransferIsReportedEvenIfItCannotBeStored(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	replica := cluster.GetReplica(1)
+	cluster.waitForClock(2)
+	cluster.exhaustRefusalQuota(replica)
+	cluster.waitUntil(func() bool {
+		transfer := claim.Transfer{Authorization: cluster.newAuthorization(cluster.key), Recipient: common.HexToAddress(testPayee), Amount: 1}
+		transfer.ExpiryClockMs = 1
+		signature, err := transfer.Sign(cluster.key)
+		require.NoError(t, err)
+		_, err = replica.Client.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{Transfer: transfer.ToProto(), Signature: signature.Hex()})
+		require.Error(t, err)
+		refusal := apierror.From(err)
+		require.NotContains(t, refusal.Message, "refusals a second")
+		return refusal.Reason == apierror.Expired && !refusal.Stored
 	})
 }
 

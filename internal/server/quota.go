@@ -28,6 +28,14 @@ func (s *Server) admitRefusal(refusal error) error {
 }
 
 func (s *Server) admitTransfer(ctx context.Context, simulated registry.Result) error {
+	err := s.chargeTransfer(ctx, simulated)
+	if err != nil && simulated.Err != nil && simulated.Err.Reason == apierror.Expired {
+		return simulated.Err // An expiry ends an unknown outcome even if it is not stored.
+	}
+	return err
+}
+
+func (s *Server) chargeTransfer(ctx context.Context, simulated registry.Result) error {
 	if err := s.config.CheckDiskSpace(); err != nil {
 		return err
 	}
