@@ -134,6 +134,28 @@ func TestTransfersPastTheHostQuotaAreRefusedAndMoveNoFunds(t *testing.T) {
 	cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
 }
 
+func TestTransfersDoNotUseTheEvidenceQuotaOfTheirHost(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	replica := cluster.GetReplica(1).Client
+	var omissions []*bcrv1.RefuteRequest
+	for range 10 {
+		omissions = append(omissions, cluster.sealFalseClaim(minWindowMs))
+	}
+	var isExhausted atomic.Bool
+	repeatInBackground(t, 64, func(int) {
+		if strings.Contains(fmt.Sprint(getError(replica.SubmitTransfer(t.Context(), cluster.signTransfer(cluster.key, 1)))), "quota") {
+			isExhausted.Store(true)
+		}
+	})
+	cluster.waitUntil(isExhausted.Load)
+	for _, omission := range omissions {
+		require.NoError(t, getError(cluster.client.WaitForSettlement(t.Context(), omission.GetClaimId())))
+		_, err := replica.SubmitEvidence(t.Context(), &bcrv1.SubmitEvidenceRequest{ClaimId: omission.GetClaimId(), Proof: omission.GetProof()})
+		require.NotContains(t, fmt.Sprint(err), "quota")
+	}
+}
+
 func TestNearlyFullDisksRefuseTransfersButAcceptEvidence(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

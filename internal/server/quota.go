@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/admission"
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
@@ -11,12 +12,9 @@ import (
 const (
 	// All hosts share the quota of refusals, since exhausting it delays only requests that cannot succeed.
 	refusalsPerSecond, refusalBurst = 10, 1000
-	// Each host has its own quota of transfers and evidence.
+	// Each host has one quota of transfers and one of evidence, so that its transfers never delay a watcher on it.
 	hostWritesPerSecond, hostWriteBurst = 100, 10_000
 )
-
-var errHostQuota = apierror.New(apierror.Overloaded,
-	"this host has exceeded its quota of %d transfers and pieces of evidence a second", hostWritesPerSecond)
 
 // admitRefusal decides whether a request may enter the log although apply is expected to store refusal for it.
 func (s *Server) admitRefusal(refusal error) error {
@@ -42,12 +40,16 @@ func (s *Server) chargeTransfer(ctx context.Context, simulated registry.Result) 
 	if simulated.Err != nil {
 		return s.admitRefusal(simulated.Err)
 	}
-	return s.chargeHostQuota(ctx, simulated)
+	return chargeHostQuota(ctx, s.transferQuota, "transfers")
 }
 
-func (s *Server) chargeHostQuota(ctx context.Context, _ registry.Result) error {
-	if !s.hostQuota.TakeToken(getExchange(ctx).GetAddress()) {
-		return errHostQuota
+func (s *Server) admitEvidence(ctx context.Context, _ registry.Result) error {
+	return chargeHostQuota(ctx, s.evidenceQuota, "pieces of evidence")
+}
+
+func chargeHostQuota(ctx context.Context, quota *admission.Quota, unitName string) error {
+	if !quota.TakeToken(getExchange(ctx).GetAddress()) {
+		return apierror.New(apierror.Overloaded, "this host has exceeded its quota of %d %s a second", hostWritesPerSecond, unitName)
 	}
 	return nil
 }

@@ -45,13 +45,14 @@ type Config struct {
 
 // Server serves the client API. It is safe for concurrent use.
 type Server struct {
-	config       Config
-	metrics      *metrics
-	verdicts     *verdict.Evaluator
-	stability    stabilityTracker
-	sweepFeed    *sweepFeed
-	refusalQuota *rate.Limiter
-	hostQuota    *admission.Quota
+	config        Config
+	metrics       *metrics
+	verdicts      *verdict.Evaluator
+	stability     stabilityTracker
+	sweepFeed     *sweepFeed
+	refusalQuota  *rate.Limiter
+	transferQuota *admission.Quota
+	evidenceQuota *admission.Quota
 	// proposals maps the key of each coalesced command in flight to a channel that is closed when it ends.
 	proposals sync.Map
 	draining  chan struct{}
@@ -62,12 +63,13 @@ type Server struct {
 // New returns a Server. Serve it with Register, and call Run.
 func New(config Config) *Server {
 	server := &Server{
-		config:       config,
-		metrics:      newMetrics(config.Metrics, config.Classes),
-		sweepFeed:    newSweepFeed(config.State),
-		refusalQuota: rate.NewLimiter(refusalsPerSecond, refusalBurst),
-		hostQuota:    admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
-		draining:     make(chan struct{}),
+		config:        config,
+		metrics:       newMetrics(config.Metrics, config.Classes),
+		sweepFeed:     newSweepFeed(config.State),
+		refusalQuota:  rate.NewLimiter(refusalsPerSecond, refusalBurst),
+		transferQuota: admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
+		evidenceQuota: admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
+		draining:      make(chan struct{}),
 	}
 	server.verdicts = verdict.NewEvaluator(server.loadMembers)
 	return server

@@ -43,7 +43,7 @@ func (s *Server) SubmitEvidence(ctx context.Context, request *bcrv1.SubmitEviden
 		return nil, err
 	}
 	write := newNormalWrite(s.config.Classes.control, registry.EncodeEvidence(claimID, &proof))
-	write.admit = s.chargeHostQuota // Evidence can end a wrong verdict, so it may use the reserved disk space.
+	write.admit = s.admitEvidence // Evidence can end a wrong verdict, so it may use the reserved disk space.
 	result, err := s.submitUnbonded(ctx, write)
 	if err != nil {
 		return nil, err
