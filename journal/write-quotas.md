@@ -25,3 +25,18 @@ A first burst of 100,000 refused nothing in the 20 s, so it became 10,000. The c
 and that a claim now reads its account's balance once before it is verified.
 
 Writing the quota for each host showed that admission took each IPv6 address for a host, although the listener and the docs use the /64.
+
+## What a review found
+
+"Exhausting the shared quota delays only requests that cannot succeed" was false, and one bucket for two kinds of write was a mistake:
+
+| Defect | Measured before the fix | Fix |
+|---|---|---|
+| The overdraft was predicted from a replica's local state. | With the quota exhausted, a follower refused 452 of 3,072 requests from accounts just funded through another replica. | A predicted refusal is checked again after a read barrier, like every other refusal that lag could explain. |
+| An expired transfer got `OVERLOADED`, so its unknown outcome never ended. | 3 of 3 runs | It gets `EXPIRED` without being stored. |
+| Transfers and evidence shared a host's bucket. | Evidence was refused during a flood of transfers in 3 of 3 runs. | A bucket for each |
+
+A guess that retries without a quorum drain a host's bucket was wrong: 12,000 of them met no quota.
+
+The quotas do not lighten the fault tests. In one run each with and without them, `faults.json` stored 116 and 108 overdrafts, and
+`race-refuters.json` 324 and 326, counted by attempt. Neither got an `OVERLOADED`, nor did 60 s of `test/blackbox` at its default rate.
