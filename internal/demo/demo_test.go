@@ -13,7 +13,7 @@ import (
 func TestDemoRunsOutsideTheCheckoutAndLeavesNoFile(t *testing.T) {
 	command := exec.Command(devnettest.BuildBinary(t), "demo")
 	command.Dir = t.TempDir()
-	command.Env = append(os.Environ(), "TMPDIR="+command.Dir)
+	command.Env = append(os.Environ(), "TMPDIR="+command.Dir, "BCR_GENESIS=of-another-registry.json", "BCR_KEY=of-another-registry.key")
 
 	output, err := command.CombinedOutput()
 

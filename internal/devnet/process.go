@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -42,6 +44,8 @@ func (p *Process) Start() error {
 	}
 	defer logFile.Close()
 	command := p.newCommand()
+	// The user's variables would connect the child to another registry.
+	command.Env = slices.DeleteFunc(command.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "BCR_") })
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
 	started, exited := make(chan error), make(chan struct{})
 	go p.runCommand(command, started, exited)
