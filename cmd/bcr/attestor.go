@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 
@@ -58,12 +57,7 @@ func (f *attestorFlags) runAttestor(command *cobra.Command, _ []string) error {
 
 	metrics := httpserver.NewMetrics()
 	opened.RegisterMetrics(metrics)
-	mux := httpserver.NewMux(metrics, func() error {
-		if reason := opened.GetStallReason(); reason != "" {
-			return errors.New(reason)
-		}
-		return nil
-	})
+	mux := httpserver.NewMux(metrics, opened.CheckReady)
 	mux.Handle(attestor.NewHandler(opened.Signer()))
 	slog.Info("attesting", "source_id", descriptor.Source.ID, "address", listener.Addr())
 	group, ctx := errgroup.WithContext(command.Context())

@@ -42,7 +42,9 @@ func (s *Source) Build(ctx context.Context, onProgress func(index.Progress)) (er
 // sees only backlogs.
 func (s *Source) Run(ctx context.Context, pollInterval time.Duration, onProgress func(index.Progress)) {
 	// A crash can lose the index's tail. Proofs need it, so it does not wait for a slow Chain.Sync.
-	s.recordStall(s.extendIndex(ctx, onProgress))
+	if err := s.extendIndex(ctx, onProgress); ctx.Err() == nil {
+		s.recordStall(err)
+	}
 	s.pollChain(ctx, pollInterval, func() (bool, error) {
 		isBehind, err := s.addBlocks(ctx, onProgress)
 		return isBehind, cmp.Or(err, s.publishCheckpoint(ctx))

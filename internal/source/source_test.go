@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -142,4 +143,35 @@ func TestRunAttestsUpToFailureAndResumes(t *testing.T) {
 
 func TestCheckFreeDiskRefusesOversizedChain(t *testing.T) {
 	require.ErrorContains(t, source.CheckFreeDisk(t.TempDir(), 1<<40, 1<<50), "free disk")
+}
+
+func TestStopDuringAnIndexBuildIsNotAStall(t *testing.T) {
+	chain := sourcetest.NewChain(100)
+	opened, err := sourcetest.Open(t, t.TempDir(), chain)
+	require.NoError(t, err)
+	require.NoError(t, opened.Headers.Extend(t.Context(), chain, chain.Head()+1, func() {}))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	opened.Run(ctx, pollInterval, sourcetest.IgnoreProgress)
+	require.Empty(t, opened.GetStallReason())
+}
+
+func TestAttestorIsReadyOnlyWithAHeaderAndWithoutAStall(t *testing.T) {
+	chain := sourcetest.NewChain(1)
+	opened, err := source.OpenAttestor(t.TempDir(), chain.Source, nil, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer opened.Close()
+	require.Error(t, opened.CheckReady())
+	require.NoError(t, opened.Headers.Append([]ledger.Header{chain.Header(0)}))
+	require.NoError(t, opened.CheckReady())
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	opened.Run(ctx, func(context.Context, uint64) ([]ledger.Block, bool, error) {
+		if opened.GetStallReason() != "" {
+			cancel()
+		}
+		return nil, false, errors.New("the endpoint is down")
+	}, pollInterval)
+	require.ErrorContains(t, opened.CheckReady(), "the endpoint is down")
 }

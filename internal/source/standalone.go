@@ -33,6 +33,14 @@ func OpenAttestor(dataDirectory string, source ledger.Source, keys []ed25519.Pri
 // Signer returns the signer of the headers that Run computes.
 func (a *StandaloneAttestor) Signer() attestor.Signer { return a.signer }
 
+// CheckReady returns an error while the attestor is stalled or has no header to sign.
+func (a *StandaloneAttestor) CheckReady() error {
+	if reason := a.GetStallReason(); reason != "" {
+		return errors.New(reason)
+	}
+	return a.Headers.CheckCovered(a.Headers.Source().FirstHeight)
+}
+
 // Run appends the headers of the fetched blocks until ctx ends.
 func (a *StandaloneAttestor) Run(ctx context.Context, fetch FetchFunc, pollInterval time.Duration) {
 	a.pollChain(ctx, pollInterval, func() (bool, error) {
