@@ -1,8 +1,10 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,6 +19,9 @@ import (
 
 // maxResponseBytes is above the size of a listing of index.MaxListedEvents blocks.
 const maxResponseBytes = 16 << 20
+
+// downloadStallTimeout bounds the wait for the coverage, and for each message of a segment.
+const downloadStallTimeout = time.Minute
 
 // Client is an index.Index and an index.Peer on one IndexService. It makes one attempt for each call.
 type Client struct {
@@ -96,6 +101,8 @@ func (c *Client) ListHeights(ctx context.Context, scope claim.Scope, limit index
 
 // GetCoverage implements index.Peer.
 func (c *Client) GetCoverage(ctx context.Context) (index.Coverage, error) {
+	ctx, cancel := context.WithTimeout(ctx, downloadStallTimeout)
+	defer cancel()
 	response, err := c.service.GetCoverage(ctx, &bcrv1.GetCoverageRequest{})
 	if err != nil {
 		return index.Coverage{}, err
@@ -116,6 +123,19 @@ func (c *Client) GetCoverage(ctx context.Context) (index.Coverage, error) {
 
 // CopySegment implements index.Peer.
 func (c *Client) CopySegment(ctx context.Context, info index.SegmentInfo, output io.Writer) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(downloadStallTimeout, func() {
+		cancel(apierror.New(apierror.Unavailable, "the index at %s sent no data for %v", c.url, downloadStallTimeout))
+	})
+	defer stallTimer.Stop()
+	if err := c.receiveSegment(ctx, info, output, stallTimer); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+func (c *Client) receiveSegment(ctx context.Context, info index.SegmentInfo, output io.Writer, stallTimer *time.Timer) error {
 	stream, err := c.service.DownloadSegment(ctx, &bcrv1.DownloadSegmentRequest{Name: info.Name})
 	if err != nil {
 		return err
@@ -128,6 +148,7 @@ func (c *Client) CopySegment(ctx context.Context, info index.SegmentInfo, output
 		if _, err := output.Write(stream.Msg().GetData()); err != nil {
 			return err
 		}
+		stallTimer.Reset(downloadStallTimeout)
 	}
 	if refusal := apierror.FromConnect(stream.Err()); refusal != nil {
 		return refusal
