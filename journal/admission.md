@@ -140,3 +140,32 @@ I read `handler.go`, `envelope.go`, `buffer_pool.go` and the unary path of `prot
 | Small and large messages share one pool of buffers, and decoding copies `bytes` fields out of them. | `proven_members` bypasses it: see [seal-pipeline.md](seal-pipeline.md). |
 | It answers an expired context itself, without an error detail. | A client takes any error without a detail for an unknown outcome. |
 | `Send` blocks while the client does not read, and has no timeout. | The gate wraps the response writer, and sets an expired write deadline on a stalled one. |
+
+## Sources, index servers and attestors
+
+These counted calls only inside their handlers, after the body was decoded and before the response was sent. They now put
+`httpserver.Budget`, built on the replica's gate, in front of each class. Peak resident MiB of one run each, with `prlimit --data` at 2 GiB,
+`GOMEMLIMIT=1536MiB`, 400,000 blocks, and the clients on the same 16 cores:
+
+| Load | Counts only | With budgets |
+|---|---|---|
+| 2,000 `GetHeaders` of 65,536, never read | Out of memory | 949 to 1,146, by protocol |
+| The same, read | 874 | 1,250 |
+| 3,000 bodies of 1 MiB without their last byte | Out of memory | 240 to 469 |
+| 500 filters of 500,000 empty clauses | Out of memory | 522 to 625 |
+| 3,000 gzip bodies that expand to 1 MiB | 1,625 | 77 |
+| 500 listings of 1,048,576 events | 1,199 | 275 |
+| 60,000 scrapes on HTTP/2, never read | Out of memory | 1,421 |
+
+A FIFO queue for large bodies bounded their decoded size, but held a request for up to 10 s behind one host's backlog. It now
+takes turns between hosts, with a timeout.
+
+Budgets alone left 60,000 HTTP/2 streams with 32 KB bodies and unread refusals able to exhaust the cap. `Serve` now closes the body
+and sets a write deadline when a handler returns, which gave 1,259 MiB. Nothing bounds the number of such streams within those 5 s.
+`GetSource` calls a second on HTTP/2 and 4 cores, in alternating runs:
+
+| Version | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Counts only | 15,886 | 17,511 | 17,856 |
+| Budgets | 15,717 | 17,099 | 17,461 |
+| Budgets and the deadline | 15,007 | 17,213 | 16,712 |

@@ -9,6 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/wuyan-lending/bcr/internal/admission"
 )
 
 // NewMetrics returns a registry with the Go runtime and process collectors.
@@ -21,9 +24,16 @@ func NewMetrics() *prometheus.Registry {
 // NewMux returns a mux that serves /metrics, /livez and /readyz, and /debug/pprof/ to local tools.
 func NewMux(metrics *prometheus.Registry, checkReady func() error) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	// The overhead of a scrape is mostly its gzip compressor.
+	scrapes := newBudget(admission.Limits{CapacityBytes: 64 << 20, OverheadBytes: 1 << 20})
+	mux.Handle("GET /metrics", scrapes.Wrap(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})))
 	mux.Handle("GET /livez", newProbeHandler(func() error { return nil }))
-	mux.Handle("GET /readyz", newProbeHandler(checkReady))
+	// A watcher's check calls other hosts, so concurrent probes share one.
+	var checks singleflight.Group
+	mux.Handle("GET /readyz", newProbeHandler(func() error {
+		_, err, _ := checks.Do("", func() (any, error) { return nil, checkReady() })
+		return err
+	}))
 	mux.Handle("GET /debug/pprof/", requireLocalTool(pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", requireLocalTool(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", requireLocalTool(pprof.Trace))

@@ -2,12 +2,15 @@ package httpserver_test
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/internal/admission"
 	"github.com/wuyan-lending/bcr/internal/httpserver"
 )
 
@@ -15,6 +18,14 @@ func TestListenRefusesPlaintextOffLoopback(t *testing.T) {
 	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
 		_, err := httpserver.Listen(httpserver.Config{Address: address})
 		require.ErrorContains(t, err, "needs TLS", address)
+	}
+}
+
+func TestListenRefusesAKeyOrCertificateWithoutTheOther(t *testing.T) {
+	for _, config := range []httpserver.Config{{KeyFile: "api.key"}, {CertificateFile: "api.crt"}} {
+		config.Address = "127.0.0.1:0"
+		_, err := httpserver.Listen(config)
+		require.ErrorContains(t, err, "must be set together")
 	}
 }
 
@@ -40,6 +51,25 @@ func TestServeSpeaksUnencryptedHTTP2AndAllowsOtherOrigins(t *testing.T) {
 		require.Equal(t, 2, response.ProtoMajor)
 		require.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"))
 	}
+}
+
+func TestServeResetsAnHTTP2StreamWhoseBufferedResponseIsNotRead(t *testing.T) {
+	t.Parallel()
+	listener, err := httpserver.Listen(httpserver.Config{Address: "127.0.0.1:0"})
+	require.NoError(t, err)
+	served := make(chan error)
+	go func() { served <- httpserver.Serve(t.Context(), listener, http.NotFoundHandler()) }()
+	t.Cleanup(func() { require.NoError(t, <-served) })
+
+	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	response, err := (&http.Client{Transport: transport}).Get("http://" + listener.Addr().String())
+	require.NoError(t, err)
+	defer response.Body.Close()
+	time.Sleep(admission.StallTimeout + 2*time.Second)
+	_, err = io.ReadAll(response.Body)
+	require.ErrorContains(t, err, "stream error")
 }
 
 func TestProfilesAreServedOnlyToLoopback(t *testing.T) {

@@ -20,25 +20,32 @@ import (
 
 // Each kind of call has its own concurrency limit, so that listings and downloads never displace a watcher's counts.
 const (
-	maxConcurrentCounts    = 1024
-	maxConcurrentListings  = 64
-	maxConcurrentDownloads = 16
-	downloadChunkSize      = 2 << 20
+	maxConcurrentCounts   = 1024
+	maxConcurrentListings = 64
+	// A listing of more events than a claim needs is large, and takes up to about 60 MiB.
+	maxConcurrentLargeListings = 4
+	maxConcurrentDownloads     = 16
+	downloadChunkSize          = 2 << 20
 )
 
 type handler struct {
-	reader                      *index.Reader
-	counts, listings, downloads *semaphore.Weighted
+	reader                                     *index.Reader
+	counts, listings, largeListings, downloads *semaphore.Weighted
 }
 
 // NewHandler returns the path and handler of an IndexService for reader.
 func NewHandler(reader *index.Reader) (string, http.Handler) {
-	return bcrv1connect.NewIndexServiceHandler(&handler{
-		reader:    reader,
-		counts:    semaphore.NewWeighted(maxConcurrentCounts),
-		listings:  semaphore.NewWeighted(maxConcurrentListings),
-		downloads: semaphore.NewWeighted(maxConcurrentDownloads),
-	}, httpserver.WithDefaults(maxRequestBytes))
+	path, methods := bcrv1connect.NewIndexServiceHandler(&handler{
+		reader:        reader,
+		counts:        semaphore.NewWeighted(maxConcurrentCounts),
+		listings:      semaphore.NewWeighted(maxConcurrentListings),
+		largeListings: semaphore.NewWeighted(maxConcurrentLargeListings),
+		downloads:     semaphore.NewWeighted(maxConcurrentDownloads),
+	}, httpserver.WithDefaults(maxRequestBytes), httpserver.WithBudget())
+	mux := http.NewServeMux()
+	mux.Handle(bcrv1connect.IndexServiceCountEventsProcedure, httpserver.NewBudget(maxRequestBytes).Wrap(methods))
+	mux.Handle(path, httpserver.NewBudget(maxRequestBytes).Wrap(methods))
+	return path, mux
 }
 
 func newOverloadError(limit int, calls string) error {
@@ -75,6 +82,12 @@ func (h *handler) ListHeights(ctx context.Context, request *bcrv1.ListHeightsReq
 		return nil, newOverloadError(maxConcurrentListings, "listings")
 	}
 	defer h.listings.Release(1)
+	if request.GetEventLimit() > claim.MaxMembers+1 {
+		if !h.largeListings.TryAcquire(1) {
+			return nil, newOverloadError(maxConcurrentLargeListings, "large listings")
+		}
+		defer h.largeListings.Release(1)
+	}
 	scope, err := claim.ScopeFromProto(request.GetScope())
 	if err != nil {
 		return nil, err

@@ -19,7 +19,8 @@ const maxMessageBytes = 32 << 10
 
 // NewHandler serves signer as AttestorService.
 func NewHandler(signer Signer) (path string, handler http.Handler) {
-	return bcrv1connect.NewAttestorServiceHandler(service{signer}, httpserver.WithDefaults(maxMessageBytes))
+	path, handler = bcrv1connect.NewAttestorServiceHandler(service{signer}, httpserver.WithDefaults(maxMessageBytes), httpserver.WithBudget())
+	return path, httpserver.NewSmallBudget().Wrap(handler)
 }
 
 type service struct{ signer Signer }

@@ -23,7 +23,7 @@ import (
 
 const (
 	maxRequestBytes = 1 << 20
-	// maxBulkRequests and maxOmissionRequests bound the requests in progress, and so their memory.
+	// maxBulkRequests and maxOmissionRequests bound the responses that are being computed.
 	maxBulkRequests     = 128
 	maxOmissionRequests = 1024
 )
@@ -41,7 +41,12 @@ type service struct {
 func NewHandler(served *source.Source, metrics *prometheus.Registry) http.Handler {
 	served.RegisterMetrics(metrics)
 	mux := httpserver.NewMux(metrics, served.CheckReady)
-	mux.Handle(bcrv1connect.NewSourceServiceHandler(newService(served, metrics), httpserver.WithDefaults(maxRequestBytes)))
+	path, methods := bcrv1connect.NewSourceServiceHandler(newService(served, metrics), httpserver.WithDefaults(maxRequestBytes), httpserver.WithBudget())
+	omissions := httpserver.NewBudget(maxRequestBytes).Wrap(methods)
+	mux.Handle(bcrv1connect.SourceServiceProveEventsProcedure, omissions)
+	mux.Handle(bcrv1connect.SourceServiceFindOmissionsProcedure, omissions)
+	mux.Handle(bcrv1connect.SourceServiceGetSourceProcedure, httpserver.NewSmallBudget().Wrap(methods))
+	mux.Handle(path, httpserver.NewBudget(maxRequestBytes).Wrap(methods))
 	mux.Handle(remote.NewHandler(served.Index.Reader))
 	return mux
 }
