@@ -161,7 +161,7 @@ A FIFO queue for large bodies bounded their decoded size, but held a request for
 takes turns between hosts, with a timeout.
 
 Budgets alone left 60,000 HTTP/2 streams with 32 KB bodies and unread refusals able to exhaust the cap. `Serve` now closes the body
-and sets a write deadline when a handler returns, which gave 1,259 MiB. Nothing bounds the number of such streams within those 5 s.
+and sets a write deadline when a handler returns, which gave 1,259 MiB. That left the number of such streams within those 5 s unbounded.
 `GetSource` calls a second on HTTP/2 and 4 cores, in alternating runs:
 
 | Version | Run 1 | Run 2 | Run 3 |
@@ -169,3 +169,8 @@ and sets a write deadline when a handler returns, which gave 1,259 MiB. Nothing 
 | Counts only | 15,886 | 17,511 | 17,856 |
 | Budgets | 15,717 | 17,099 | 17,461 |
 | Budgets and the deadline | 15,007 | 17,213 | 16,712 |
+
+So `Serve` also flushes the response itself, and counts the stream until that ends. Past 16,000, it resets the new streams of a host that
+has 64. With 198,000 unread scrapes on 200 connections, the peak fell from 1,760 MiB to 597 MiB (one run each). The flush costs 5 to 8% of
+small Connect calls on HTTP/2: 22,862, 23,249 and 21,761 a second before, and 21,251, 21,356 and 20,673 after. A hard cap was
+rejected, because it could refuse an honest refuter while the clock runs. Each further host can therefore add 64 streams.

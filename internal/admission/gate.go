@@ -160,7 +160,7 @@ func (g *Gate) adjust(admitted *ticket, byteCount int) (hadCapacity bool) {
 }
 
 var (
-	errFull     = apierror.New(apierror.Overloaded, "the replica is at its admission limit for this kind of request")
+	errFull     = apierror.New(apierror.Overloaded, "the server is at its admission limit for this kind of request")
 	errStalled  = apierror.New(apierror.Overloaded, "the request body arrived too slowly")
 	errQueueing = apierror.New(apierror.Overloaded, "the registry receives requests of this kind faster than it completes them")
 )

@@ -17,7 +17,7 @@ const (
 	uploadQueueTimeout = 750 * time.Millisecond
 )
 
-var errHostUploading = apierror.New(apierror.Overloaded, "this host is already uploading up to %d bytes to the replica", maxHostUploadBytes)
+var errHostUploading = apierror.New(apierror.Overloaded, "this host is already uploading up to %d bytes to the server", maxHostUploadBytes)
 
 // uploadQueues bounds the bodies that each host sends at once after "100 Continue". More would not arrive sooner:
 // they would fill the host's TCP memory and the queue of its link, until its other requests time out.

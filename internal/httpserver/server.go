@@ -14,8 +14,6 @@ import (
 
 	"github.com/rs/cors"
 	"github.com/spf13/pflag"
-
-	"github.com/wuyan-lending/bcr/internal/admission"
 )
 
 const (
@@ -83,19 +81,6 @@ func allowAllOrigins(handler http.Handler) http.Handler {
 	return cors.New(options).Handler(handler)
 }
 
-// limitFinishedStreams bounds what an HTTP/2 stream holds after its handler has returned, when no budget covers it. Flow
-// control can block the buffered end of the response, and net/http buffers an open request body meanwhile.
-func limitFinishedStreams(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		handler.ServeHTTP(writer, request)
-		if request.ProtoMajor == 2 {
-			// These calls fail only if the client has gone.
-			_ = request.Body.Close()
-			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(admission.StallTimeout))
-		}
-	})
-}
-
 // Serve serves HTTP/1.1 and HTTP/2 until ctx ends, and then gives active requests drainTimeout to finish.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	var protocols http.Protocols
@@ -103,7 +88,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler:   limitFinishedStreams(allowAllOrigins(handler)),
+		Handler:   limitStreams(allowAllOrigins(handler), maxConnections, fairShareConnections),
 		Protocols: &protocols,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxConcurrentStreams,
