@@ -113,10 +113,10 @@ check does not take, and fixed each with a test that failed first:
   the case, and wrongly believed that it gave only `UNKNOWN`.
 - After an unrequested 1xx response from a proxy, the Go client's new connection pool returned the previous call's verdict (18d4d5d).
 
-### The final code
+### With index format 3
 
-7c1beb7 is the final product code. The checker, with all 48 rules, ran for 5 minutes in each row, against five replicas on their own
-machines. No run had a violation, and no fix followed.
+At 7c1beb7, the checker, with all 48 rules, ran for 5 minutes in each row, against five replicas on their own
+machines. No run had a violation.
 
 | Sweep threshold | Seed | Faults | Claims | Checks |
 |---|---|---|---|---|
@@ -125,13 +125,28 @@ machines. No run had a violation, and no fix followed.
 | 2, with watchers | 81 | 17 outages, 120 s in all: three-way partitions, and a pause or power loss of every replica | 10,839 | 3,734,211 |
 | 0, without watchers | 82 | The same | 10,904 | 3,526,128 |
 
+### The final code
+
+A model that had not written the code then tried the sources, index servers and attestors under a memory cap, which until then only
+replicas had faced. Stalled clients crashed a source and an attestor: see [admission.md](admission.md). Another reviewed the new
+[quotas](write-quotas.md), and found three ways in which they delayed honest requests.
+
+bb8ab1a has those fixes, and is the final product code. The unchanged checker ran for 5 minutes against five replicas on their own machines,
+through 24 faults: power loss of one replica and of all, empty disks, two-way, three-way and one-way partitions, a pause, slow disks, and
+delay with packet loss. Neither run had a violation, and no fix followed. Its load is not designed to reach the quotas, which `internal/node` tests.
+
+| Sweep threshold | Seed | Claims | Checks |
+|---|---|---|---|
+| 2, with watchers | 91 | 10,880 | 4,042,929 |
+| 0, without watchers | 92 | 10,863 | 3,961,141 |
+
 ### Deployment
 
 The deployment guide was followed on five other machines, from the release archive of ec1b5b2. Each booted Debian 12 with
 systemd 252 in a container on the host's network, because the machines themselves have another init. All units started without
 a restart. Five clients then submitted 946 claims with `bcr claim submit` during `systemctl restart` of each replica in turn (137
 to 283 ms each) and one SIGKILL, and none failed. After a shutdown and boot of all five, the units came back by themselves and
-`bcr audit` found every claim.
+`bcr audit` found every claim. The archive of bb8ab1a repeated this without the SIGKILL: 2,086 claims, none failed, and restarts of 116 to 148 ms.
 
 ## Findings
 

@@ -40,3 +40,13 @@ A guess that retries without a quorum drain a host's bucket was wrong: 12,000 of
 
 The quotas do not lighten the fault tests. In one run each with and without them, `faults.json` stored 116 and 108 overdrafts, and
 `race-refuters.json` 324 and 326, counted by attempt. Neither got an `OVERLOADED`, nor did 60 s of `test/blackbox` at its default rate.
+
+## Cost to the main job
+
+Three alternating runs of `peak.json --rate 9000 --duration 15s` on an idle machine. bb8ab1a also has the source's memory budgets, which
+were not timed separately here. Its virtual CPUs waited longer for the host in each pair, so the higher p99 is not attributed.
+
+| Commit | Sealed a second | Seal p99, ms | Detection p99, ms | CPU of the run, s | Wait for the host, s |
+|---|---|---|---|---|---|
+| 1a3337a | 8,989, 8,987, 8,977 | 66, 55, 77 | 61, 54, 49 | 508, 511, 517 | 0.5, 1.8, 9.6 |
+| bb8ab1a | 8,993, 8,992, 8,971 | 119, 80, 96 | 70, 91, 87 | 517, 513, 525 | 2.5, 7.1, 12.7 |
