@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -57,14 +58,16 @@ func compareIndexes(ctx context.Context, blockCount uint64, queryCount int, pare
 	if err != nil {
 		return err
 	}
-	defer theirs.close()
+	closeTheirs := sync.OnceValue(theirs.close)
+	defer closeTheirs() //nolint:errcheck // Only an earlier error skips the call below.
 	// The compaction is not timed. It makes the database smaller and its reads faster.
 	if err := theirs.compactDatabase(theirBuild.directory); err != nil {
 		return err
 	}
 	eventCount := ours.eventCount.Load()
 	fmt.Printf("%d blocks, %d events, %d cores\n", blockCount, eventCount, runtime.GOMAXPROCS(0))
-	return errors.Join(ourBuild.print(eventCount), theirBuild.print(eventCount), compareQueries(ctx, ours, theirs, queryCount))
+	// Sizes come last, because an open database deletes obsolete files in the background.
+	return errors.Join(compareQueries(ctx, ours, theirs, queryCount), closeTheirs(), ourBuild.print(eventCount), theirBuild.print(eventCount))
 }
 
 type buildCost struct {
