@@ -125,3 +125,10 @@ took 387 s: it bisected for each window of heights, with a rank in each of a wal
 `download` now parses another host's records, and a review found that malformed ones could cost far more than their size. Slots that
 share a record turned 111 KiB into 125 MiB, one height with 2^26 postings took 1.25 GiB of heap, and 2^48 heights made each record
 walk 65,536 empty windows. A merge now checks its total against the footer, bounds one height by the size of a block, and lengthens empty windows.
+
+## A wrong size for filtermaps
+
+The comparison gave filtermaps 14.54 bytes an event on 6M blocks, twice, and we reported the size target as met. It measured the directory
+while the database was open, which a test exposed by failing on a file that Pebble had just deleted. After closing, the size is 13.45, as on 1M blocks.
+Format 2 (6.61) was thus 2.03 times smaller, and format 3 (6.74) is 1.99 times smaller, which misses the target. The run before the fix built in
+204 s against 1,525 s, and the one after it in 174 s against 1,748 s.
