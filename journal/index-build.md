@@ -61,7 +61,7 @@ with the query path of before [Index queries](index-queries.md):
 
 | 449.5M events | bcr | filtermaps |
 |---|---|---|
-| Bytes an event | 6.61 | 14.54 |
+| Bytes an event | 6.61 | 14.54, [later corrected to 13.45](index-groups.md#a-wrong-size-for-filtermaps) |
 | Build: wall; CPU | 364 s; 892 s | 2,132 s; 3,448 s |
 | A wallet's Aave v3 liquidations, counted on first access | 30 to 36 µs | 188 to 202 ms |
 | A wallet's transfers of one token (a mean of 2,245 to 5,369 events), fetched | 58 to 195 ms | 3.8 to 5.6 s |
