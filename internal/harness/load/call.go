@@ -103,7 +103,7 @@ func (d *Driver) chooseReplica(preferredIndex int) *replica {
 // sendWithRetries repeats attempt on successive replicas until the request is evaluated. It stops at the workload's
 // retry timeout, or later if an attempt left the outcome unknown.
 func (d *Driver) sendWithRetries(ctx context.Context, replicaIndex int, scheduled time.Duration, attempt attemptFunc) history.Call {
-	deadline := d.getElapsed() + d.workload.RetryTimeout.Duration
+	deadline := scheduled + d.workload.RetryTimeout.Duration
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		result := attempt(d.chooseReplica(replicaIndex))
 		if result.IsUnknown() {

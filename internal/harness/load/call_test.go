@@ -5,14 +5,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/harness/history"
-	"github.com/wuyan-lending/bcr/internal/harness/workload"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -48,19 +45,4 @@ func TestOnlyAFailedDialCountsAsNotSent(t *testing.T) {
 	requireReason(t, apierror.OutcomeUnknown, target, 1)
 	server.Close()
 	requireReason(t, apierror.Unavailable, target, 1)
-}
-
-func TestRequestThatWaitedInTheGeneratorIsStillRetried(t *testing.T) {
-	config := &workload.Workload{RetryTimeout: workload.Duration{Duration: time.Minute}}
-	driver := &Driver{Cluster: &Cluster{replicas: []*replica{{}}}, workload: config, history: &history.History{}}
-	driver.history.Setup.StartTime = time.Now().Add(-time.Hour)
-	attemptCount := 0
-	result := driver.sendWithRetries(t.Context(), 0, 0, func(*replica) (attempt history.Call) {
-		if attemptCount++; attemptCount == 1 {
-			attempt.Reason = apierror.Overloaded
-		}
-		attempt.End = driver.getElapsed()
-		return attempt
-	})
-	require.True(t, result.IsSuccess())
 }

@@ -33,7 +33,7 @@ type Workload struct {
 	// Rate is the number of claims offered each second.
 	Rate   float64  `json:"rate"`
 	Window Duration `json:"window"`
-	// RetryTimeout is the time after its first attempt began during which a refused request is resent.
+	// RetryTimeout is the time after its scheduled send time during which a refused request is resent.
 	RetryTimeout Duration `json:"retry_timeout"`
 	// MaxInFlight, unless it is 0, bounds the concurrent requests of each kind.
 	MaxInFlight int `json:"max_in_flight"`
