@@ -92,10 +92,14 @@ So hundreds of waiting uploads still cost a fifth of the goodput: with 24 in fli
 the queue refused 271 claims that were already past their retry timeout. At 80 offered a second all 50,000 were sealed, although
 one replica's machine was lost. `bcr audit` of those 500M members had not finished after 6 minutes, and was stopped.
 
-The generator counted its retry timeout from the scheduled time, so those 271 got no retry. It now counts from the first attempt, as
+The generator counted its retry timeout from the scheduled time, so those 271 got no retry. We changed it to count from the first attempt, as
 the Go client does (83d1aef). An independent review accepted that, and noted that it makes sealing all 50,000 easier. A longer wait in the
 replica would have delayed refusals, and two generators check no verdict on a wallet that they share. The next run of the unchanged
 workload did not depend on the change: its generator's link carried 100 a second, and no claim was refused.
+
+That change was a mistake, and c8cb28b reverts it: it relaxed a test after a failure. A run at bb8ab1a had it, on a slower link. It sealed all
+50,000 after 1,681 refusals, with a backlog of up to 210 s against a retry timeout of 30 s, so it does not count as a pass. The refusals
+behind a saturated link remain unfixed.
 
 ## Workers
 
