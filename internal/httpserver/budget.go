@@ -79,12 +79,9 @@ func WithBudget() connect.HandlerOption {
 
 // Wrap returns a handler that passes the admitted requests to next, and refuses the others with a Connect error.
 func (b *Budget) Wrap(next http.Handler) http.Handler {
-	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if refusal := b.serveRequest(next, writer, request); refusal != nil {
-			// On HTTP/1.1, net/http reads a small unread body before it responds, without a timeout.
-			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(admission.StallTimeout))
-			_ = errorWriter.Write(writer, request, apierror.ToConnect(refusal)) // It fails if the client has gone.
+			WriteRefusal(writer, request, refusal)
 		}
 	})
 }

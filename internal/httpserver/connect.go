@@ -3,13 +3,16 @@ package httpserver
 import (
 	"context"
 	"math"
+	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/admission"
 )
 
 // WithDefaults returns the options of every Connect handler: errors in the form of apierror.ToConnect,
@@ -22,6 +25,15 @@ func WithDefaults(maxRequestBytes int) connect.HandlerOption {
 		connect.WithCodec(strictJSONCodec("json")),
 		connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
 	)
+}
+
+var errorWriter = connect.NewErrorWriter()
+
+// WriteRefusal answers a request that has not reached its Connect handler, in the request's protocol.
+func WriteRefusal(writer http.ResponseWriter, request *http.Request, refusal error) {
+	// On HTTP/1.1, net/http reads a small unread body before it responds, without a timeout.
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(admission.StallTimeout))
+	_ = errorWriter.Write(writer, request, apierror.ToConnect(refusal)) // It fails if the client has gone.
 }
 
 // strictJSONCodec refuses unknown fields. Connect's own codec discards them, so a misspelled min_bond would

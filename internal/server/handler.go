@@ -5,12 +5,10 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/admission"
 	"github.com/wuyan-lending/bcr/internal/httpserver"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -34,16 +32,13 @@ func (s *Server) Register(mux *http.ServeMux) {
 }
 
 func (s *Server) registerService(mux *http.ServeMux, service protoreflect.ServiceDescriptor, next http.Handler, needsToken bool) {
-	errorWriter := connect.NewErrorWriter()
 	for i := range service.Methods().Len() {
 		procedure := "/" + string(service.FullName()) + "/" + string(service.Methods().Get(i).Name())
 		target := &route{procedure: procedure, class: s.config.Classes.getClass(procedure), needsToken: needsToken, next: next}
 		mux.HandleFunc(procedure, func(writer http.ResponseWriter, request *http.Request) {
 			if refusal := s.serveRoute(target, writer, request); refusal != nil {
 				s.metrics.countRequest(procedure, refusal)
-				// On HTTP/1.1, net/http reads a small unread body before it responds, without a timeout.
-				_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(admission.StallTimeout))
-				_ = errorWriter.Write(writer, request, apierror.ToConnect(refusal)) // It fails if the client has gone.
+				httpserver.WriteRefusal(writer, request, refusal)
 			}
 		})
 	}
