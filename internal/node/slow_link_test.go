@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 )
 
@@ -74,4 +75,26 @@ func TestCongestedLinkCarriesEachClaimAboutOnce(t *testing.T) {
 	copyCount := float64(link.sentBytes.Load()) / float64(claimCount*len(draft.proven))
 	t.Logf("the link carried each claim of %d bytes %.2f times in %v", len(draft.proven), copyCount, time.Since(start))
 	require.Less(t, copyCount, 1.75)
+}
+
+// The link needs 3 s for the claims, so most of them reach the timeout of the replica's upload queue.
+func TestUploadQueueAdmitsABoundedBacklogOnASaturatedLink(t *testing.T) {
+	t.Parallel()
+	const claimCount = 24
+	cluster := startCluster(t)
+	draft := cluster.draftClaim(largestHistory)
+	link := startSlowLink(t, cluster.GetReplica(1).ClientURL, rate.Limit(claimCount*len(draft.proven)/3))
+	sender, err := client.New(client.Config{ReplicaURLs: []string{link.url}, RetryTimeout: time.Nanosecond})
+	require.NoError(t, err)
+	defer sender.Close()
+	runConcurrently(claimCount, func(int) {
+		request, _ := draft.sign()
+		_, err := sender.SubmitClaim(t.Context(), request)
+		// A stalled disk causes other retryable errors.
+		for deadline := time.Now().Add(waitTimeout); apierror.IsRetryable(err) && time.Now().Before(deadline); time.Sleep(pollInterval) {
+			assert.NotContains(t, err.Error(), "this host")
+			_, err = sender.SubmitClaim(t.Context(), request)
+		}
+		assert.NoError(t, err)
+	})
 }
