@@ -49,10 +49,8 @@ func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host, request.Host = target.Scheme, target.Host, target.Host
 	request.URL.Path = strings.TrimSuffix(target.Path, "/") + request.URL.Path
-	if ctx, byteCount := request.Context(), request.ContentLength; byteCount > upload.LargeBytes {
-		request.Header.Set("Expect", "100-continue")
-		trace := &httptrace.ClientTrace{Got100Continue: func() { upload.ExtendTimeout(ctx, byteCount) }}
-		request = request.WithContext(httptrace.WithClientTrace(ctx, trace))
+	if request.ContentLength > upload.LargeBytes {
+		request = upload.AwaitAdmission(request)
 	}
 	return s.httpClient.Do(request)
 }

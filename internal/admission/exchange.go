@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/upload"
 )
 
 // expiredDeadline makes pending and future I/O fail.
@@ -38,11 +39,24 @@ func (g *Gate) Admit(writer http.ResponseWriter, request *http.Request) (exchang
 	if request.ContentLength <= largeBytes || request.Header.Get("Expect") == "" {
 		return g.receiveRequest(writer, request)
 	}
-	err = g.uploads.runUpload(request.Context(), GetHost(request.RemoteAddr), request.ContentLength, func() (err error) {
+	var sendHeartbeat func()
+	// On HTTP/2, a body that is sent too early would stay in uncharged memory during the wait.
+	if request.Proto == "HTTP/1.1" && request.Header.Get("Prefer") == upload.HeartbeatPreference {
+		sendHeartbeat = func() { writeProcessing(writer) }
+	}
+	err = g.uploads.runUpload(request.Context(), GetHost(request.RemoteAddr), request.ContentLength, sendHeartbeat, func() (err error) {
 		exchange, err = g.receiveRequest(writer, request)
 		return err
 	})
 	return exchange, err
+}
+
+// writeProcessing sends "102 Processing". If the write fails, net/http cancels the request's context.
+func writeProcessing(writer http.ResponseWriter) {
+	controller := http.NewResponseController(writer) // Its calls fail only if the connection is closed.
+	_ = controller.SetWriteDeadline(time.Now().Add(StallTimeout))
+	writer.WriteHeader(http.StatusProcessing)
+	_ = controller.SetWriteDeadline(time.Time{})
 }
 
 func (g *Gate) receiveRequest(writer http.ResponseWriter, request *http.Request) (*Exchange, error) {

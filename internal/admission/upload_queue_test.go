@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,73 +13,79 @@ import (
 )
 
 const (
-	testUploadBytes    = 4 << 20
-	testUploadDuration = time.Minute
-	immediateCount     = maxHostUploadBytes / testUploadBytes
-	maxBacklogCount    = maxHostBacklogBytes / testUploadBytes
+	testUploadBytes = 4 << 20
+	immediateCount  = maxHostUploadBytes / testUploadBytes
+	maxBacklogCount = maxHostBacklogBytes / testUploadBytes
 )
 
-// slowUploads counts the outcomes of uploads that each take testUploadDuration.
+// slowUploads runs uploads that each take duration, and counts their outcomes.
 type slowUploads struct {
 	sync.WaitGroup
+	duration                   time.Duration
+	sendHeartbeat              func()
 	startedCount, refusedCount atomic.Int64
 }
 
-func startSlowUploads(ctx context.Context, gate *Gate, host string, count int) *slowUploads {
-	uploads := new(slowUploads)
+func (u *slowUploads) startUploads(ctx context.Context, gate *Gate, host string, count int) {
 	receive := func() error {
-		uploads.startedCount.Add(1)
-		time.Sleep(testUploadDuration)
-		return nil
+		u.startedCount.Add(1)
+		time.Sleep(u.duration)
+		return ctx.Err()
 	}
 	for range count {
-		uploads.Go(func() {
-			if gate.uploads.runUpload(ctx, host, testUploadBytes, receive) != nil {
-				uploads.refusedCount.Add(1)
+		u.Go(func() {
+			if errors.Is(gate.uploads.runUpload(ctx, host, testUploadBytes, u.sendHeartbeat, receive), errHostUploading) {
+				u.refusedCount.Add(1)
 			}
 		})
-	}
-	synctest.Wait()
-	return uploads
-}
-
-func TestUploadsWithinTheBacklogLimitAreDelayedButNotRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		uploads := startSlowUploads(t.Context(), NewGate(Limits{}), "host", maxBacklogCount)
-		require.EqualValues(t, immediateCount, uploads.startedCount.Load())
-		time.Sleep(uploadQueueTimeout)
 		synctest.Wait()
-		require.EqualValues(t, maxBacklogCount, uploads.startedCount.Load())
-		uploads.Wait()
-	})
+	}
 }
 
-func TestHostPastTheBacklogLimitIsRefusedUntilItsQueueIsEmpty(t *testing.T) {
+func (u *slowUploads) requireCountsAfter(t *testing.T, delay time.Duration, startedCount, refusedCount int64) {
+	t.Helper()
+	time.Sleep(delay)
+	synctest.Wait()
+	require.Equal(t, startedCount, u.startedCount.Load(), "started")
+	require.Equal(t, refusedCount, u.refusedCount.Load(), "refused")
+}
+
+func TestUploadWithoutHeartbeatsIsRefusedBehindItsOwnHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(Limits{})
-		excessive := startSlowUploads(t.Context(), gate, "host", maxBacklogCount+1)
-		otherHost := startSlowUploads(t.Context(), gate, "other", maxBacklogCount)
-		time.Sleep(2 * uploadQueueTimeout)
-		require.EqualValues(t, maxBacklogCount+1-immediateCount, excessive.refusedCount.Load())
-		require.EqualValues(t, maxBacklogCount, otherHost.startedCount.Load())
-
-		beforeEmpty := startSlowUploads(t.Context(), gate, "host", 1)
-		excessive.Wait()
-		require.EqualValues(t, 1, beforeEmpty.refusedCount.Load())
-
-		afterEmpty := startSlowUploads(t.Context(), gate, "host", maxBacklogCount)
-		afterEmpty.Wait()
-		require.Zero(t, afterEmpty.refusedCount.Load())
+		gate, uploads := NewGate(Limits{}), slowUploads{duration: time.Second}
+		uploads.startUploads(t.Context(), gate, "host", immediateCount+1)
+		uploads.startUploads(t.Context(), gate, "other", immediateCount)
+		uploads.requireCountsAfter(t, uploadQueueTimeout, 2*immediateCount, 1)
+		uploads.Wait()
 		require.Empty(t, gate.uploads.hosts)
 	})
 }
 
-func TestCanceledUploadLeavesTheQueueWithoutStarting(t *testing.T) {
+func TestUploadsWithHeartbeatsWaitUpToTheBacklogLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
-		uploads := startSlowUploads(ctx, NewGate(Limits{}), "host", immediateCount+1)
-		cancel()
+		var heartbeatCount atomic.Int64
+		gate, uploads := NewGate(Limits{}), slowUploads{duration: 2 * uploadQueueTimeout, sendHeartbeat: func() { heartbeatCount.Add(1) }}
+		uploads.startUploads(t.Context(), gate, "host", maxBacklogCount+1)
+		uploads.requireCountsAfter(t, uploadQueueTimeout, immediateCount, 1)
+		require.EqualValues(t, maxBacklogCount-immediateCount, heartbeatCount.Load())
+
+		uploads.requireCountsAfter(t, uploadQueueTimeout, 2*immediateCount, 1)
+		uploads.startUploads(t.Context(), gate, "host", immediateCount)
 		uploads.Wait()
-		require.EqualValues(t, immediateCount, uploads.startedCount.Load())
+		uploads.requireCountsAfter(t, 0, maxBacklogCount+immediateCount, 1)
+	})
+}
+
+func TestWaitWithHeartbeatsEndsAtItsTimeoutOrWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, uploads := NewGate(Limits{}), slowUploads{duration: time.Hour, sendHeartbeat: func() {}}
+		uploads.startUploads(t.Context(), gate, "host", immediateCount+1)
+		uploads.requireCountsAfter(t, extendedQueueTimeout-time.Millisecond, immediateCount, 0)
+		uploads.requireCountsAfter(t, time.Millisecond, immediateCount, 1)
+
+		ctx, cancel := context.WithTimeoutCause(t.Context(), time.Second, errFull)
+		defer cancel()
+		require.ErrorIs(t, gate.uploads.runUpload(ctx, "host", 1, uploads.sendHeartbeat, nil), errFull)
+		uploads.Wait()
 	})
 }

@@ -1,8 +1,11 @@
 package node_test
 
 import (
+	"bufio"
+	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +17,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/devnet"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // slowLink is a TCP proxy whose connections share one upstream bandwidth.
@@ -77,13 +82,13 @@ func TestCongestedLinkCarriesEachClaimAboutOnce(t *testing.T) {
 	require.Less(t, copyCount, 1.75)
 }
 
-// The link needs 3 s for the claims, so most of them reach the timeout of the replica's upload queue.
+// The link needs 5 s for the claims, so the last ones are queued for longer than an attempt's timeout.
 func TestUploadQueueAdmitsABoundedBacklogOnASaturatedLink(t *testing.T) {
 	t.Parallel()
 	const claimCount = 24
 	cluster := startCluster(t)
 	draft := cluster.draftClaim(largestHistory)
-	link := startSlowLink(t, cluster.GetReplica(1).ClientURL, rate.Limit(claimCount*len(draft.proven)/3))
+	link := startSlowLink(t, cluster.GetReplica(1).ClientURL, rate.Limit(claimCount*len(draft.proven)/5))
 	sender, err := client.New(client.Config{ReplicaURLs: []string{link.url}, RetryTimeout: time.Nanosecond})
 	require.NoError(t, err)
 	defer sender.Close()
@@ -92,9 +97,55 @@ func TestUploadQueueAdmitsABoundedBacklogOnASaturatedLink(t *testing.T) {
 		_, err := sender.SubmitClaim(t.Context(), request)
 		// A stalled disk causes other retryable errors.
 		for deadline := time.Now().Add(waitTimeout); apierror.IsRetryable(err) && time.Now().Before(deadline); time.Sleep(pollInterval) {
-			assert.NotContains(t, err.Error(), "this host")
+			assert.NotRegexp(t, "this host|no answer", err.Error())
 			_, err = sender.SubmitClaim(t.Context(), request)
 		}
 		assert.NoError(t, err)
 	})
+}
+
+// announceUpload sends the header of a claim that fills its host's upload queue. It returns once the replica has
+// answered with expectedStatus.
+func (c *testCluster) announceUpload(expectedStatus int) (connection net.Conn, responses *bufio.Reader) {
+	c.waitUntil(func() bool {
+		opened, err := net.Dial("tcp", strings.TrimPrefix(c.GetReplica(1).ClientURL, "http://"))
+		require.NoError(c.t, err)
+		c.t.Cleanup(func() { opened.Close() })
+		connection, responses = opened, bufio.NewReader(opened)
+		fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: replica\r\nContent-Type: application/proto\r\nContent-Length: 16000000\r\n"+
+			"Expect: 100-continue\r\nPrefer: processing\r\n\r\n", bcrv1connect.RegistryServiceSubmitClaimProcedure)
+		response, err := http.ReadResponse(responses, nil)
+		require.NoError(c.t, err)
+		defer response.Body.Close()
+		return response.StatusCode == expectedStatus
+	})
+	return connection, responses
+}
+
+func TestQueuedUploadIsRefusedWhenItsReplicaCannotSeal(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func([]*devnet.Replica){
+		"shutdown": func(replicas []*devnet.Replica) { replicas[0].Stop() },
+		"no quorum": func(replicas []*devnet.Replica) {
+			for _, replica := range replicas[2:] {
+				replica.Kill()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			admitted, _ := cluster.announceUpload(http.StatusContinue)
+			repeatInBackground(t, 1, func(int) {
+				_, _ = admitted.Write(make([]byte, 16<<10))
+				time.Sleep(100 * time.Millisecond)
+			})
+			_, responses := cluster.announceUpload(http.StatusProcessing)
+			injectFault(cluster.ListReplicas())
+			received, err := io.ReadAll(responses)
+			require.NoError(t, err)
+			require.Contains(t, string(received), `{"code":`)
+			require.NotContains(t, string(received), "this host", "the request waited until the queue's timeout")
+		})
+	}
 }

@@ -64,13 +64,7 @@ func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *
 			return err
 		}
 	}
-	if target.class == s.config.Classes.claims {
-		// An upload, the worker queue or a state read on a slow disk could delay the refusal by seconds.
-		if refusal := s.config.Replica.GetStatus().Refusal; refusal != nil {
-			return refusal
-		}
-	}
-	exchange, err := target.class.gate.Admit(writer, request)
+	exchange, err := s.admitRequest(target.class, writer, request)
 	if err != nil {
 		return err
 	}
@@ -95,6 +89,30 @@ func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *
 	admitted.Body = io.NopCloser(bytes.NewReader(body))
 	target.next.ServeHTTP(exchange, admitted)
 	return nil
+}
+
+func (s *Server) admitRequest(target *class, writer http.ResponseWriter, request *http.Request) (*admission.Exchange, error) {
+	if target != s.config.Classes.claims {
+		return target.gate.Admit(writer, request)
+	}
+	// An upload, its queue, the worker queue or a state read on a slow disk could delay the refusal by seconds.
+	if refusal := s.config.Replica.GetStatus().Refusal; refusal != nil {
+		return nil, refusal
+	}
+	if request.Header.Get("Expect") != "" {
+		ctx, stop := s.config.Replica.CancelOnRefusal(request.Context())
+		defer stop()
+		ctx, cancel := context.WithCancelCause(ctx)
+		go func() {
+			select {
+			case <-s.draining:
+			case <-ctx.Done():
+			}
+			cancel(errDraining)
+		}()
+		request = request.WithContext(ctx)
+	}
+	return target.gate.Admit(writer, request)
 }
 
 type exchangeKey struct{}

@@ -3,6 +3,7 @@ package unary
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -128,4 +129,19 @@ func FuzzErrorStatusIsAlwaysAnError(f *testing.F) {
 		require.Error(t, err)
 		require.NotPanics(t, func() { _ = apierror.FromConnect(err) })
 	})
+}
+
+func TestHeartbeatsRestartTheTimeoutOfAQueuedUpload(t *testing.T) {
+	const timeout = 2 * time.Second
+	client := startHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		for start := time.Now(); time.Since(start) < timeout*5/4; time.Sleep(timeout / 20) {
+			if request.Header.Get("Prefer") == upload.HeartbeatPreference {
+				writer.WriteHeader(http.StatusProcessing)
+			}
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		writer.Header().Set("Content-Type", "application/proto")
+	}))
+	request := &bcrv1.SubmitClaimRequest{ProvenMembers: make([]byte, upload.LargeBytes)}
+	require.NoError(t, client.Call(t.Context(), procedure, timeout, request, &bcrv1.SubmitClaimResponse{}))
 }

@@ -48,20 +48,24 @@ func (c *connection) exchange(procedure string, timeout time.Duration, request p
 	if byteCount < upload.LargeBytes {
 		c.output = append(c.output, "\r\n"...)
 	} else {
-		c.output = append(c.output, "Expect: 100-continue\r\n\r\n"...)
-		if refusal, err := c.requestAdmission(); refusal != nil || err != nil {
+		c.output = append(c.output, "Expect: 100-continue\r\nPrefer: "+upload.HeartbeatPreference+"\r\n\r\n"...)
+		if refusal, err := c.requestAdmission(timeout); refusal != nil || err != nil {
 			return refusal, err
 		}
 		_ = c.SetDeadline(time.Now().Add(timeout + upload.GetTransferTime(int64(byteCount)))) // As in Call.
 		c.output = c.output[:0]
 	}
 	c.output = append(c.output, c.message...)
-	return c.roundTrip(suffix, false)
+	return c.roundTrip(suffix, func(int) bool { return false })
 }
 
 // requestAdmission sends the header in c.output, and returns the response unless it is "100 Continue".
-func (c *connection) requestAdmission() (*http.Response, error) {
-	response, err := c.roundTrip(nil, true)
+// Each other 1xx response restarts timeout.
+func (c *connection) requestAdmission(timeout time.Duration) (*http.Response, error) {
+	response, err := c.roundTrip(nil, func(statusCode int) bool {
+		_ = c.SetDeadline(time.Now().Add(timeout)) // As in Call.
+		return statusCode == http.StatusContinue
+	})
 	if err != nil || response.StatusCode == http.StatusContinue {
 		return nil, err
 	}
@@ -69,14 +73,14 @@ func (c *connection) requestAdmission() (*http.Response, error) {
 	return response, nil
 }
 
-// roundTrip sends c.output and suffix, and reads the final response or, if expectsContinue, "100 Continue". It skips
-// other 1xx responses, or the next call on the connection would read this call's answer.
-func (c *connection) roundTrip(suffix []byte, expectsContinue bool) (*http.Response, error) {
+// roundTrip sends c.output and suffix, and reads the final response or a 1xx response that acceptInterim accepts. It
+// skips other 1xx responses, or the next call on the connection would read this call's answer.
+func (c *connection) roundTrip(suffix []byte, acceptInterim func(statusCode int) bool) (*http.Response, error) {
 	c.hasSentRequest = true
 	// A server may answer and close before it has read everything, so only the read decides.
 	_, _ = (&net.Buffers{c.output, suffix}).WriteTo(c.Conn)
 	response, err := http.ReadResponse(c.reader, nil)
-	for err == nil && response.StatusCode < http.StatusOK && (!expectsContinue || response.StatusCode != http.StatusContinue) {
+	for err == nil && response.StatusCode < http.StatusOK && !acceptInterim(response.StatusCode) {
 		response, err = http.ReadResponse(c.reader, nil)
 	}
 	if err != nil {

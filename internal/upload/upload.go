@@ -10,6 +10,8 @@ import (
 const (
 	// LargeBytes is the body size above which a request carries "Expect: 100-continue".
 	LargeBytes = 256 << 10
+	// HeartbeatPreference is the Prefer header with which such a request asks for "102 Processing" while it is queued.
+	HeartbeatPreference = "processing"
 	// minBytesPerSecond is the slowest transfer that a client waits for.
 	minBytesPerSecond = 128 << 10
 )
