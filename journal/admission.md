@@ -98,8 +98,45 @@ replica would have delayed refusals, and two generators check no verdict on a wa
 workload did not depend on the change: its generator's link carried 100 a second, and no claim was refused.
 
 That change was a mistake, and c8cb28b reverts it: it relaxed a test after a failure. A run at bb8ab1a had it, on a slower link. It sealed all
-50,000 after 1,681 refusals, with a backlog of up to 210 s against a retry timeout of 30 s, so it does not count as a pass. The refusals
-behind a saturated link remain unfixed.
+50,000 after 1,681 refusals, with a backlog of up to 210 s against a retry timeout of 30 s, so it does not count as a pass.
+
+### Waiting instead of refusing
+
+A sender with a fixed number of uploads in flight accumulates them at the replica with its slowest path. They then wait for more than 750 ms,
+although the replica has capacity. The timeout could not simply grow: curl sends its body after 1 s, and the Go client sends it after 2 s and
+abandons the attempt after 3 s. We built two designs:
+
+- **Invite** (20cec49). After 750 ms the replica invites the body anyway, unless the host's backlog has passed 128 MiB. No client changes.
+- **Heartbeats** (757a0ea, chosen). A client that sends `Prefer: processing` keeps its position for up to 30 s, within a backlog of 128 MiB.
+  Each `102 Processing` restarts its timeout, so it still leaves a silent replica after 3 s.
+
+The setup is the one above, with the FIFO of 200 packets and a retry timeout of 120 s, so that every run sealed all 400. With 24 in flight, one replica had
+a separate path of 40 Mbit/s. Ranges are over three alternating runs.
+
+| In flight | Design | `OVERLOADED` | Unknown or unavailable | Dropped packets | Slowest verdict read, s | Claims/s |
+|---|---|---|---|---|---|---|
+| 24 | Refuse (e4eb7e5) | 17 to 18 | 0 | 253 to 296 | 0.2 | 14.3 to 14.7 |
+| 24 | Invite | 0 | 0 | 321 to 459 | 0.2 to 0.3 | 10.0 to 10.1 |
+| 24 | Heartbeats | 0 | 0 | 143 to 248 | 0.2 | 10.1 to 10.2 |
+| 100 | Refuse | 1,414 to 1,501 | 0 | 167 to 355 | 0.1 | 13.3 to 14.2 |
+| 100 | Invite | 0 to 2 | 17 to 28 | 9,206 to 9,595 | 5.2 to 6.2 | 13.6 to 14.1 |
+| 100 | Heartbeats | 0 | 0 | 328 to 465 | 0.1 | 13.7 to 14.3 |
+| 400 | Refuse | 3,524 to 3,652 | 0 | 2,770 to 3,137 | 1.0 to 1.9 | 13.4 to 14.2 |
+| 400 | Invite | 107 to 234 | 447 to 494 | 33,563 to 42,499 | 17 to 24 | 10.1 to 12.3 |
+| 400 | Heartbeats | 308 to 358 | 0 | 394 to 497 | 0.1 to 0.4 | 13.6 to 14.3 |
+
+I expected the backlog limit to protect the first design from congestion. It did not, probably because a backlog takes seconds to reach the limit,
+and everything is invited until then.
+
+Both designs have a cost, in the first three rows: a refusal used to move a claim to a replica with a faster path. A sender that rotates over the replicas
+now runs at seven times its slowest path, here 30% slower.
+
+Not built: sending `100 Continue` and leaving the body unread. The receive window of a reused connection can hold a whole claim, so the link
+would carry it anyway.
+
+`TestCongestedLinkCarriesEachClaimAboutOnce` failed once meanwhile, with 1.90 copies against a limit of 1.75. A build of the `full` chain was stalling the disk,
+and another test's replicas lost their quorum in the same seconds. A claim that is refused after its upload is sent again. The test does not reach the
+changed code: with an exit at the queue's timeout it carried 1.00 copies in three runs. It is unchanged.
 
 ## Workers
 
