@@ -37,7 +37,8 @@ type Config struct {
 	// each timeout. It restarts while a replica reports that a large claim is queued, and the time to upload an admitted
 	// one is added to it. Default 3 s.
 	AttemptTimeout time.Duration
-	// RetryTimeout is the time after which a call starts no further attempt. Default 15 s.
+	// RetryTimeout is the time after which a call starts no further attempt. The last attempt of a large claim may
+	// wait up to 30 s in a replica's upload queue. Default 15 s.
 	RetryTimeout time.Duration
 	// Interceptors see every attempt. With any, GetVerdict takes about twice the CPU time.
 	Interceptors []connect.Interceptor

@@ -60,6 +60,8 @@ type rotation struct {
 	replicas     *replicaSet
 	index        int64
 	failureCount int
+	// retryDeadline is set for a unary call.
+	retryDeadline time.Time
 }
 
 func (s *replicaSet) startRotation() rotation {
@@ -105,7 +107,8 @@ func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		call.isClaim = request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
 		err = call.retryCall(ctx, func(target *rotation, timeout time.Duration) (mayBeApplied bool, err error) {
 			var wasSent bool
-			response, wasSent, err = sendAttempt(target.bindContext(ctx), next, request, timeout)
+			attemptCtx := upload.WithRetryTime(target.bindContext(ctx), time.Until(target.retryDeadline))
+			response, wasSent, err = sendAttempt(attemptCtx, next, request, timeout)
 			return isWrite && wasSent && !isRefusal(err), err
 		})
 		return response, err
@@ -116,9 +119,9 @@ func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 type attemptFunc func(target *rotation, timeout time.Duration) (mayBeApplied bool, err error)
 
 func (r retrier) retryCall(ctx context.Context, attempt attemptFunc) error {
-	retryDeadline := time.Now().Add(r.retryTimeout)
 	attemptTimeout := r.attemptTimeout
 	rotation := r.replicas.startRotation()
+	rotation.retryDeadline = time.Now().Add(r.retryTimeout)
 	anyMayBeApplied := false
 	isEveryReplicaMisconfigured := true
 	var overloadBackoff time.Duration // The first refusal fails over at once, since another replica may be idle.
@@ -140,7 +143,7 @@ func (r retrier) retryCall(ctx context.Context, attempt attemptFunc) error {
 		if isEveryReplicaMisconfigured && rotation.failureCount == len(r.replicas.urls)-1 {
 			return getOutcome(failure, anyMayBeApplied)
 		}
-		if !apierror.IsRetryable(failure) || !rotation.failOver(ctx) || time.Now().After(retryDeadline) {
+		if !apierror.IsRetryable(failure) || !rotation.failOver(ctx) || time.Now().After(rotation.retryDeadline) {
 			return getOutcome(failure, anyMayBeApplied)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/upload"
 )
@@ -41,7 +43,7 @@ func (g *Gate) Admit(writer http.ResponseWriter, request *http.Request) (exchang
 	}
 	var sendHeartbeat func()
 	// On HTTP/2, a body that is sent too early would stay in uncharged memory during the wait.
-	if request.Proto == "HTTP/1.1" && request.Header.Get("Prefer") == upload.HeartbeatPreference {
+	if request.Proto == "HTTP/1.1" && httpguts.HeaderValuesContainsToken(request.Header["Prefer"], upload.HeartbeatPreference) {
 		sendHeartbeat = func() { writeProcessing(writer) }
 	}
 	err = g.uploads.runUpload(request.Context(), GetHost(request.RemoteAddr), request.ContentLength, sendHeartbeat, func() (err error) {

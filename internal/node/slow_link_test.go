@@ -104,6 +104,27 @@ func TestUploadQueueAdmitsABoundedBacklogOnASaturatedLink(t *testing.T) {
 	})
 }
 
+func TestQueuedUploadFailsOverToAnIdleReplica(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.fillUploadQueue()
+	sender, err := client.New(client.Config{ReplicaURLs: []string{cluster.GetReplica(1).ClientURL, cluster.GetReplica(2).ClientURL}})
+	require.NoError(t, err)
+	defer sender.Close()
+	request, _ := cluster.draftClaim(largestHistory).sign()
+	_, err = sender.SubmitClaim(t.Context(), request)
+	require.NoError(t, err)
+}
+
+// fillUploadQueue starts an upload to replica 1 that takes about 100 s.
+func (c *testCluster) fillUploadQueue() {
+	admitted, _ := c.announceUpload(http.StatusContinue)
+	repeatInBackground(c.t, 1, func(int) {
+		_, _ = admitted.Write(make([]byte, 16<<10))
+		time.Sleep(100 * time.Millisecond)
+	})
+}
+
 // announceUpload sends the header of a claim that fills its host's upload queue. It returns once the replica has
 // answered with expectedStatus.
 func (c *testCluster) announceUpload(expectedStatus int) (connection net.Conn, responses *bufio.Reader) {
@@ -135,11 +156,7 @@ func TestQueuedUploadIsRefusedWhenItsReplicaCannotSeal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t)
-			admitted, _ := cluster.announceUpload(http.StatusContinue)
-			repeatInBackground(t, 1, func(int) {
-				_, _ = admitted.Write(make([]byte, 16<<10))
-				time.Sleep(100 * time.Millisecond)
-			})
+			cluster.fillUploadQueue()
 			_, responses := cluster.announceUpload(http.StatusProcessing)
 			injectFault(cluster.ListReplicas())
 			received, err := io.ReadAll(responses)

@@ -62,7 +62,7 @@ func (c *Client) Call(ctx context.Context, procedure string, timeout time.Durati
 	}
 	_ = acquired.SetDeadline(time.Now().Add(timeout)) // It fails only on a closed connection, as the write then does.
 	stopWatching := context.AfterFunc(ctx, func() { acquired.Close() })
-	answer, err := acquired.exchange(procedure, timeout, request) //nolint:bodyclose // exchange has read and closed it.
+	answer, err := acquired.exchange(ctx, procedure, timeout, request) //nolint:bodyclose // exchange has read and closed it.
 	isOpen := stopWatching()
 	if err != nil {
 		acquired.Close()

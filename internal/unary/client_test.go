@@ -143,5 +143,5 @@ func TestHeartbeatsRestartTheTimeoutOfAQueuedUpload(t *testing.T) {
 		writer.Header().Set("Content-Type", "application/proto")
 	}))
 	request := &bcrv1.SubmitClaimRequest{ProvenMembers: make([]byte, upload.LargeBytes)}
-	require.NoError(t, client.Call(t.Context(), procedure, timeout, request, &bcrv1.SubmitClaimResponse{}))
+	require.NoError(t, client.Call(upload.WithRetryTime(t.Context(), 0), procedure, timeout, request, &bcrv1.SubmitClaimResponse{}))
 }

@@ -3,6 +3,7 @@ package unary
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -37,7 +38,7 @@ func (c *connection) markIdle() {
 }
 
 // exchange sends request and returns the response, whose body is in c.body.
-func (c *connection) exchange(procedure string, timeout time.Duration, request proto.Message) (_ *http.Response, err error) {
+func (c *connection) exchange(ctx context.Context, procedure string, timeout time.Duration, request proto.Message) (_ *http.Response, err error) {
 	var suffix []byte
 	if c.message, suffix, err = encodeRequest(c.message[:0], request); err != nil {
 		return nil, err
@@ -48,24 +49,24 @@ func (c *connection) exchange(procedure string, timeout time.Duration, request p
 	if byteCount < upload.LargeBytes {
 		c.output = append(c.output, "\r\n"...)
 	} else {
-		c.output = append(c.output, "Expect: 100-continue\r\nPrefer: "+upload.HeartbeatPreference+"\r\n\r\n"...)
+		if upload.PrefersHeartbeats(ctx) {
+			c.output = append(c.output, "Prefer: "+upload.HeartbeatPreference+"\r\n"...)
+		}
+		c.output = append(c.output, "Expect: 100-continue\r\n\r\n"...)
 		if refusal, err := c.requestAdmission(timeout); refusal != nil || err != nil {
 			return refusal, err
 		}
-		_ = c.SetDeadline(time.Now().Add(timeout + upload.GetTransferTime(int64(byteCount)))) // As in Call.
+		timeout += upload.GetTransferTime(int64(byteCount))
+		_ = c.SetDeadline(time.Now().Add(timeout)) // As in Call.
 		c.output = c.output[:0]
 	}
 	c.output = append(c.output, c.message...)
-	return c.roundTrip(suffix, func(int) bool { return false })
+	return c.roundTrip(suffix, false, timeout)
 }
 
 // requestAdmission sends the header in c.output, and returns the response unless it is "100 Continue".
-// Each other 1xx response restarts timeout.
 func (c *connection) requestAdmission(timeout time.Duration) (*http.Response, error) {
-	response, err := c.roundTrip(nil, func(statusCode int) bool {
-		_ = c.SetDeadline(time.Now().Add(timeout)) // As in Call.
-		return statusCode == http.StatusContinue
-	})
+	response, err := c.roundTrip(nil, true, timeout)
 	if err != nil || response.StatusCode == http.StatusContinue {
 		return nil, err
 	}
@@ -73,14 +74,17 @@ func (c *connection) requestAdmission(timeout time.Duration) (*http.Response, er
 	return response, nil
 }
 
-// roundTrip sends c.output and suffix, and reads the final response or a 1xx response that acceptInterim accepts. It
-// skips other 1xx responses, or the next call on the connection would read this call's answer.
-func (c *connection) roundTrip(suffix []byte, acceptInterim func(statusCode int) bool) (*http.Response, error) {
+// roundTrip sends c.output and suffix, and reads the final response or, if expectsContinue, "100 Continue". It skips
+// other 1xx responses, or the next call on the connection would read this call's answer. "102 Processing" restarts timeout.
+func (c *connection) roundTrip(suffix []byte, expectsContinue bool, timeout time.Duration) (*http.Response, error) {
 	c.hasSentRequest = true
 	// A server may answer and close before it has read everything, so only the read decides.
 	_, _ = (&net.Buffers{c.output, suffix}).WriteTo(c.Conn)
 	response, err := http.ReadResponse(c.reader, nil)
-	for err == nil && response.StatusCode < http.StatusOK && !acceptInterim(response.StatusCode) {
+	for err == nil && response.StatusCode < http.StatusOK && (!expectsContinue || response.StatusCode != http.StatusContinue) {
+		if response.StatusCode == http.StatusProcessing {
+			_ = c.SetDeadline(time.Now().Add(timeout)) // As in Call.
+		}
 		response, err = http.ReadResponse(c.reader, nil)
 	}
 	if err != nil {

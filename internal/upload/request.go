@@ -14,8 +14,10 @@ import (
 // response restarts the timeout of its context. It modifies request.Header, and the caller must cancel the context.
 func AwaitAdmission(request *http.Request) *http.Request {
 	request.Header.Set("Expect", "100-continue")
-	request.Header.Set("Prefer", HeartbeatPreference)
 	ctx := request.Context()
+	if PrefersHeartbeats(ctx) {
+		request.Header.Set("Prefer", HeartbeatPreference)
+	}
 	body := &queuedBody{ReadCloser: request.Body, admitted: make(chan struct{}), ctx: ctx}
 	var admittedBytes int64 // Both hooks run on the connection's reading goroutine.
 	traced := request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{

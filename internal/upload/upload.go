@@ -12,11 +12,28 @@ const (
 	LargeBytes = 256 << 10
 	// HeartbeatPreference is the Prefer header with which such a request asks for "102 Processing" while it is queued.
 	HeartbeatPreference = "processing"
+	// refusedAttemptDuration covers a refusal by the replica's upload queue and the longest backoff after it.
+	refusedAttemptDuration = 2500 * time.Millisecond
 	// minBytesPerSecond is the slowest transfer that a client waits for.
 	minBytesPerSecond = 128 << 10
 )
 
-type extenderKey struct{}
+type (
+	extenderKey   struct{}
+	heartbeatsKey struct{}
+)
+
+// WithRetryTime returns the context of an attempt whose call retries for remainingTime more. If a refusal could end
+// the call, the attempt asks to stay queued. Earlier ones prefer the refusal, since another replica's path may be faster.
+func WithRetryTime(ctx context.Context, remainingTime time.Duration) context.Context {
+	if remainingTime > refusedAttemptDuration {
+		return ctx
+	}
+	return context.WithValue(ctx, heartbeatsKey{}, true)
+}
+
+// PrefersHeartbeats reports whether a large request with ctx carries HeartbeatPreference.
+func PrefersHeartbeats(ctx context.Context) bool { return ctx.Value(heartbeatsKey{}) != nil }
 
 // WithTimeout is context.WithTimeout with a timeout that ExtendTimeout can restart. On expiry the context's
 // cause is context.DeadlineExceeded.

@@ -14,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/harness/history"
 	"github.com/wuyan-lending/bcr/internal/unary"
+	"github.com/wuyan-lending/bcr/internal/upload"
 	"github.com/wuyan-lending/bcr/internal/wait"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -62,7 +63,7 @@ func call[Message any, Response response[Message]](
 	answer := Response(new(Message))
 	attempt := history.Call{Scheduled: scheduled, ReplicaIndex: uint8(target.index)}
 	attempt.Start = driver.getElapsed()
-	err := target.sendRequest(ctx, request, answer)
+	err := target.sendRequest(upload.WithRetryTime(ctx, scheduled+driver.workload.RetryTimeout.Duration-attempt.Start), request, answer)
 	attempt.End = driver.getElapsed()
 	if err == nil {
 		attempt.CommitIndex = answer.GetCommitIndex()
