@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/upload"
 )
 
 const (
@@ -15,10 +16,9 @@ const (
 	maxHostUploadBytes = 16 << 20
 	// uploadQueueTimeout is below the 1 s after which common clients send a body without "100 Continue".
 	uploadQueueTimeout = 750 * time.Millisecond
-	// A request that accepts heartbeats has extendedQueueTimeout, if its host's backlog is within maxHostBacklogBytes.
-	extendedQueueTimeout = 30 * time.Second
-	maxHostBacklogBytes  = 128 << 20
-	heartbeatInterval    = 500 * time.Millisecond
+	// A request that accepts heartbeats has upload.MaxQueueTime, if its host's backlog is within maxHostBacklogBytes.
+	maxHostBacklogBytes = 128 << 20
+	heartbeatInterval   = 500 * time.Millisecond
 )
 
 var errHostUploading = apierror.New(apierror.Overloaded, "this host is already uploading up to %d bytes to the server", maxHostUploadBytes)
@@ -33,7 +33,7 @@ type uploadQueues struct {
 
 type uploadQueue struct {
 	bytes *semaphore.Weighted
-	// backlogBytes is the size of the waiting and arriving bodies with extendedQueueTimeout.
+	// backlogBytes is the size of the waiting and arriving bodies with upload.MaxQueueTime.
 	backlogBytes *semaphore.Weighted
 	// requestCount counts the waiting and the arriving bodies. uploadQueues.mutex guards it.
 	requestCount int
@@ -48,7 +48,7 @@ func (q *uploadQueues) runUpload(ctx context.Context, host string, byteCount int
 	var heartbeats <-chan time.Time
 	if sendHeartbeat != nil && queue.backlogBytes.TryAcquire(byteCount) {
 		defer queue.backlogBytes.Release(byteCount)
-		timeout, heartbeats = extendedQueueTimeout, time.Tick(heartbeatInterval)
+		timeout, heartbeats = upload.MaxQueueTime, time.Tick(heartbeatInterval)
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errHostUploading)
 	defer cancel()

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/upload"
 )
 
 const (
@@ -80,7 +82,7 @@ func TestWaitWithHeartbeatsEndsAtItsTimeoutOrWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, uploads := NewGate(Limits{}), slowUploads{duration: time.Hour, sendHeartbeat: func() {}}
 		uploads.startUploads(t.Context(), gate, "host", immediateCount+1)
-		uploads.requireCountsAfter(t, extendedQueueTimeout-time.Millisecond, immediateCount, 0)
+		uploads.requireCountsAfter(t, upload.MaxQueueTime-time.Millisecond, immediateCount, 0)
 		uploads.requireCountsAfter(t, time.Millisecond, immediateCount, 1)
 
 		ctx, cancel := context.WithTimeoutCause(t.Context(), time.Second, errFull)

@@ -75,3 +75,13 @@ func TestQueuedRequestTimesOutWhenHeartbeatsStop(t *testing.T) {
 		require.Equal(t, testTimeout/2, time.Since(start))
 	})
 }
+
+func TestOnlyALastAttemptWithTimeToWaitPrefersHeartbeats(t *testing.T) {
+	require.False(t, PrefersHeartbeats(WithRetryTime(t.Context(), time.Minute)))
+	require.True(t, PrefersHeartbeats(WithRetryTime(t.Context(), time.Second)))
+	for timeout, expected := range map[time.Duration]bool{MaxQueueTime: false, time.Hour: true} {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		require.Equal(t, expected, PrefersHeartbeats(WithRetryTime(ctx, -time.Second)))
+		cancel()
+	}
+}

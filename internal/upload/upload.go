@@ -12,6 +12,8 @@ const (
 	LargeBytes = 256 << 10
 	// HeartbeatPreference is the Prefer header with which such a request asks for "102 Processing" while it is queued.
 	HeartbeatPreference = "processing"
+	// MaxQueueTime is how long a replica keeps a request with HeartbeatPreference queued.
+	MaxQueueTime = 30 * time.Second
 	// refusedAttemptDuration covers a refusal by the replica's upload queue and the longest backoff after it.
 	refusedAttemptDuration = 2500 * time.Millisecond
 	// minBytesPerSecond is the slowest transfer that a client waits for.
@@ -28,6 +30,9 @@ type (
 func WithRetryTime(ctx context.Context, remainingTime time.Duration) context.Context {
 	if remainingTime > refusedAttemptDuration {
 		return ctx
+	}
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < MaxQueueTime+refusedAttemptDuration {
+		return ctx // A deadline during the wait would turn a refusal into an unknown outcome.
 	}
 	return context.WithValue(ctx, heartbeatsKey{}, true)
 }
