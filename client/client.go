@@ -34,8 +34,8 @@ type Config struct {
 	// CACertificate is the cluster's CA in PEM form, from genesis. It may be empty.
 	CACertificate string
 	// AttemptTimeout bounds a call's first attempt, once to connect and once to get the answer. It grows by half after
-	// each timeout. It restarts while a replica reports that a large claim is queued, and the time to upload an admitted
-	// one is added to it. Default 3 s.
+	// each timeout. It restarts with each 16 KiB of the response, and while a replica reports that a large claim is queued.
+	// The time to upload an admitted claim is added to it. Default 3 s.
 	AttemptTimeout time.Duration
 	// RetryTimeout is the time after which a call starts no further attempt. The last attempt of a large claim may
 	// wait up to 30 s in a replica's upload queue. Default 15 s.

@@ -52,7 +52,11 @@ func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
 	if request.ContentLength > upload.LargeBytes {
 		request = upload.AwaitAdmission(request)
 	}
-	return s.httpClient.Do(request)
+	response, err := s.httpClient.Do(request)
+	if err == nil {
+		response.Body = upload.WatchResponse(response.Body, func() { upload.ExtendTimeout(request.Context(), 0) })
+	}
+	return response, err
 }
 
 // rotation is one call's round-robin iteration over the replicas.

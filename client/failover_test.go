@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
@@ -209,4 +210,32 @@ func TestOverloadedClaimBacksOffAfterEachAttempt(t *testing.T) {
 	_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})
 	require.Equal(t, apierror.Overloaded, apierror.ReasonOf(err))
 	require.LessOrEqual(t, attemptCount.Load(), int64(4)) // The shortest backoffs are 0, 40, 80 and 160 ms.
+}
+
+func TestDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
+	const timeout, chunkBytes, chunkCount = 2 * time.Second, 32 << 10, 25
+	// Both responses take the padding for an unknown field.
+	body := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, chunkCount*chunkBytes))
+	for _, isStalled := range []bool{false, true} {
+		url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Content-Type", "application/proto")
+			for chunk := range slices.Chunk(body, chunkBytes) {
+				_, _ = writer.Write(chunk)
+				if isStalled {
+					<-request.Context().Done()
+					return
+				}
+				time.Sleep(timeout * 5 / 4 / chunkCount)
+			}
+		}))
+		reader := newClient(t, client.Config{ReplicaURLs: []string{url}, AttemptTimeout: timeout, RetryTimeout: time.Nanosecond})
+		var errs [2]error
+		var calls sync.WaitGroup
+		calls.Go(func() { _, errs[0] = reader.ListMembers(t.Context(), &bcrv1.ListMembersRequest{}) })
+		calls.Go(func() { _, errs[1] = reader.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{}) })
+		calls.Wait()
+		for _, err := range errs {
+			require.Equal(t, isStalled, err != nil, "error: %v", err)
+		}
+	}
 }

@@ -50,7 +50,8 @@ func NewClient(baseURL *url.URL, dialer *http.Transport) *Client {
 
 // Call sends request to procedure and fills in response. The server's error is a *connect.Error; any other
 // error means that there is no answer. timeout applies to the wait for a connection and again to its use, because a
-// call that times out closes its connection. The time to upload a large claim that the server has admitted is added.
+// call that times out closes its connection. The time to upload a large claim that the server has admitted is added, and
+// the progress of a large response restarts it.
 func (c *Client) Call(ctx context.Context, procedure string, timeout time.Duration, request, response proto.Message) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -60,7 +61,7 @@ func (c *Client) Call(ctx context.Context, procedure string, timeout time.Durati
 	if err != nil {
 		return err
 	}
-	_ = acquired.SetDeadline(time.Now().Add(timeout)) // It fails only on a closed connection, as the write then does.
+	acquired.restartTimeout(timeout)
 	stopWatching := context.AfterFunc(ctx, func() { acquired.Close() })
 	answer, err := acquired.exchange(ctx, procedure, timeout, request) //nolint:bodyclose // exchange has read and closed it.
 	isOpen := stopWatching()

@@ -37,6 +37,10 @@ func (c *connection) markIdle() {
 	}
 }
 
+func (c *connection) restartTimeout(timeout time.Duration) {
+	_ = c.SetDeadline(time.Now().Add(timeout)) // It fails only on a closed connection, as the next read or write then does.
+}
+
 // exchange sends request and returns the response, whose body is in c.body.
 func (c *connection) exchange(ctx context.Context, procedure string, timeout time.Duration, request proto.Message) (_ *http.Response, err error) {
 	var suffix []byte
@@ -57,7 +61,7 @@ func (c *connection) exchange(ctx context.Context, procedure string, timeout tim
 			return refusal, err
 		}
 		timeout += upload.GetTransferTime(int64(byteCount))
-		_ = c.SetDeadline(time.Now().Add(timeout)) // As in Call.
+		c.restartTimeout(timeout)
 		c.output = c.output[:0]
 	}
 	c.output = append(c.output, c.message...)
@@ -83,7 +87,7 @@ func (c *connection) roundTrip(suffix []byte, expectsContinue bool, timeout time
 	response, err := http.ReadResponse(c.reader, nil)
 	for err == nil && response.StatusCode < http.StatusOK && (!expectsContinue || response.StatusCode != http.StatusContinue) {
 		if response.StatusCode == http.StatusProcessing {
-			_ = c.SetDeadline(time.Now().Add(timeout)) // As in Call.
+			c.restartTimeout(timeout)
 		}
 		response, err = http.ReadResponse(c.reader, nil)
 	}
@@ -92,6 +96,6 @@ func (c *connection) roundTrip(suffix []byte, expectsContinue bool, timeout time
 	}
 	defer response.Body.Close()
 	c.body.Reset()
-	_, err = c.body.ReadFrom(response.Body)
+	_, err = c.body.ReadFrom(upload.WatchResponse(response.Body, func() { c.restartTimeout(timeout) }))
 	return response, err
 }

@@ -1,5 +1,6 @@
 // Package upload holds the client side of admission for large requests. Such a request sends its body only
-// after "100 Continue", so a refusal costs no bandwidth, and its timeout then allows for a slow link.
+// after "100 Continue", so a refusal costs no bandwidth, and its timeout then allows for a slow link. So does the
+// timeout of a large response.
 package upload
 
 import (
