@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -213,20 +214,24 @@ func TestOverloadedClaimBacksOffAfterEachAttempt(t *testing.T) {
 }
 
 func TestDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
-	const timeout, chunkBytes, chunkCount = 2 * time.Second, 32 << 10, 25
+	const timeout, partBytes, partCount = 2 * time.Second, 16 << 10, 25
 	// Both responses take the padding for an unknown field.
-	body := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, chunkCount*chunkBytes))
+	body := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 3<<20))
 	for _, isStalled := range []bool{false, true} {
-		url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			writer.Header().Set("Content-Type", "application/proto")
-			for chunk := range slices.Chunk(body, chunkBytes) {
-				_, _ = writer.Write(chunk)
-				if isStalled {
-					<-request.Context().Done()
-					return
+		url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			socket, _, _ := http.NewResponseController(writer).Hijack()
+			defer socket.Close()
+			// One HTTP chunk, whose end arrives slowly into a buffer that has already grown.
+			slowOffset := len(body) - partCount*partBytes
+			fmt.Fprintf(socket, "HTTP/1.1 200 OK\r\nContent-Type: application/proto\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s", len(body), body[:slowOffset])
+			if !isStalled {
+				for part := range slices.Chunk(body[slowOffset:], partBytes) {
+					time.Sleep(timeout * 5 / 4 / partCount)
+					_, _ = socket.Write(part)
 				}
-				time.Sleep(timeout * 5 / 4 / chunkCount)
+				fmt.Fprint(socket, "\r\n0\r\n\r\n")
 			}
+			<-t.Context().Done()
 		}))
 		reader := newClient(t, client.Config{ReplicaURLs: []string{url}, AttemptTimeout: timeout, RetryTimeout: time.Nanosecond})
 		var errs [2]error

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -28,11 +29,13 @@ type Exchange struct {
 	buffer *[]byte
 	// scheduler is set while the request holds one of its workers.
 	scheduler *Scheduler
+	// releaseDownload is set by WaitToRespond.
+	releaseDownload func()
 }
 
 // Admit charges the request by its Content-Length, and only then reads its body. A body of unknown length is
 // charged as it arrives. An error is a refusal. The caller must close the Exchange before its handler returns.
-func (g *Gate) Admit(writer http.ResponseWriter, request *http.Request) (exchange *Exchange, err error) {
+func (g *Gate) Admit(writer http.ResponseWriter, request *http.Request) (*Exchange, error) {
 	if err := g.checkLength(request.ContentLength); err != nil {
 		return nil, err
 	}
@@ -46,11 +49,12 @@ func (g *Gate) Admit(writer http.ResponseWriter, request *http.Request) (exchang
 	if request.Proto == "HTTP/1.1" && httpguts.HeaderValuesContainsToken(request.Header["Prefer"], upload.HeartbeatPreference) {
 		sendHeartbeat = func() { writeProcessing(writer) }
 	}
-	err = g.uploads.runUpload(request.Context(), GetHost(request.RemoteAddr), request.ContentLength, sendHeartbeat, func() (err error) {
-		exchange, err = g.receiveRequest(writer, request)
-		return err
-	})
-	return exchange, err
+	release, err := g.uploads.acquireBytes(request.Context(), GetHost(request.RemoteAddr), request.ContentLength, sendHeartbeat)
+	defer release()
+	if err != nil {
+		return nil, err
+	}
+	return g.receiveRequest(writer, request)
 }
 
 // writeProcessing sends "102 Processing". If the write fails, net/http cancels the request's context.
@@ -150,6 +154,15 @@ func (e *Exchange) Reserve(byteCount int) error {
 	return nil
 }
 
+// WaitToRespond waits until a response of byteCount bytes may be in transit to the client's host. An error is a
+// refusal. Call it at most once.
+func (e *Exchange) WaitToRespond(ctx context.Context, byteCount int) (err error) {
+	if byteCount > largeBytes {
+		e.releaseDownload, err = e.gate.downloads.acquireBytes(ctx, GetHost(e.ticket.address), int64(byteCount), nil)
+	}
+	return err
+}
+
 // Write implements http.ResponseWriter. Large data is charged until the client has received it.
 func (e *Exchange) Write(data []byte) (int, error) {
 	e.ReleaseWorker()
@@ -181,6 +194,9 @@ func (e *Exchange) Flush() {
 // Close returns the request's charge and recycles Body.
 func (e *Exchange) Close() {
 	e.ReleaseWorker()
+	if e.releaseDownload != nil {
+		e.releaseDownload()
+	}
 	e.gate.release(e.ticket)
 	putBuffer(e.buffer)
 }

@@ -36,7 +36,7 @@ type Limits struct {
 }
 
 // Gate admits one class of requests against a memory budget. A request is admitted or refused at once, unless
-// it waits in uploadQueues for earlier uploads of its host.
+// it waits in transferQueues for earlier bodies of its host.
 //
 // The budget is tiered so that no client can take all of it. Past one half, a connection that exceeds
 // fairShareRequests is refused. Past three quarters, so is a host that holds more than one half. Large bodies
@@ -45,8 +45,8 @@ type Limits struct {
 //
 // If the caller reports latencies with RecordLatency, the gate also refuses requests while the admitted ones queue.
 type Gate struct {
-	limits  Limits
-	uploads uploadQueues
+	limits             Limits
+	uploads, downloads transferQueues
 
 	mutex              sync.Mutex
 	requestCount       int
@@ -77,7 +77,8 @@ type ticket struct {
 func NewGate(limits Limits) *Gate {
 	return &Gate{
 		limits:             limits,
-		uploads:            uploadQueues{hosts: map[string]*uploadQueue{}},
+		uploads:            transferQueues{hosts: map[string]*transferQueue{}},
+		downloads:          transferQueues{hosts: map[string]*transferQueue{}},
 		concurrency:        newConcurrencyLimit(),
 		hostBytes:          map[string]int{},
 		connectionRequests: map[string]int{},

@@ -55,7 +55,7 @@ func Listen(config Config) (net.Listener, error) {
 	if (config.CertificateFile == "") != (config.KeyFile == "") {
 		return nil, errors.New("--tls-certificate and --tls-key must be set together")
 	}
-	socket, err := net.ListenTCP("tcp", address)
+	socket, err := listenTCP(address)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/wuyan-lending/bcr/internal/admission"
@@ -20,7 +21,7 @@ import (
 func (s *Server) Register(mux *http.ServeMux) {
 	options := connect.WithHandlerOptions(
 		httpserver.WithDefaults(maxClaimRequestBytes),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.scheduleCodec), connect.UnaryInterceptorFunc(s.metrics.observeUnary)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.metrics.observeUnary), connect.UnaryInterceptorFunc(s.scheduleCodec)),
 		// Admission charges the bytes on the wire, so a request must not expand after it.
 		connect.WithCompression("gzip", nil, nil),
 	)
@@ -130,6 +131,9 @@ func (s *Server) scheduleCodec(next connect.UnaryFunc) connect.UnaryFunc {
 		exchange.ReleaseWorker()
 		response, err := next(ctx, request)
 		if err == nil && s.config.Classes.getClass(request.Spec().Procedure) == bulkReads {
+			if err := exchange.WaitToRespond(ctx, proto.Size(response.Any().(proto.Message))); err != nil {
+				return nil, err
+			}
 			exchange.AcquireWorker(bulkReads.workers)
 		}
 		return response, err

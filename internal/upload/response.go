@@ -18,7 +18,7 @@ type watchedBody struct {
 }
 
 func (b *watchedBody) Read(buffer []byte) (int, error) {
-	byteCount, err := b.ReadCloser.Read(buffer)
+	byteCount, err := b.ReadCloser.Read(buffer[:min(len(buffer), progressBytes)]) // A chunked body blocks until it has filled the buffer.
 	if b.bytesSinceRestart += byteCount; b.bytesSinceRestart >= progressBytes {
 		b.bytesSinceRestart = 0
 		b.restartTimeout()

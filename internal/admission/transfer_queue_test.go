@@ -3,6 +3,8 @@ package admission
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +18,7 @@ import (
 
 const (
 	testUploadBytes = 4 << 20
-	immediateCount  = maxHostUploadBytes / testUploadBytes
+	immediateCount  = maxHostTransitBytes / testUploadBytes
 	maxBacklogCount = maxHostBacklogBytes / testUploadBytes
 )
 
@@ -29,14 +31,14 @@ type slowUploads struct {
 }
 
 func (u *slowUploads) startUploads(ctx context.Context, gate *Gate, host string, count int) {
-	receive := func() error {
-		u.startedCount.Add(1)
-		time.Sleep(u.duration)
-		return ctx.Err()
-	}
 	for range count {
 		u.Go(func() {
-			if errors.Is(gate.uploads.runUpload(ctx, host, testUploadBytes, u.sendHeartbeat, receive), errHostUploading) {
+			release, err := gate.uploads.acquireBytes(ctx, host, testUploadBytes, u.sendHeartbeat)
+			defer release()
+			if err == nil {
+				u.startedCount.Add(1)
+				time.Sleep(u.duration)
+			} else if errors.Is(err, errHostTransferring) {
 				u.refusedCount.Add(1)
 			}
 		})
@@ -57,7 +59,7 @@ func TestUploadWithoutHeartbeatsIsRefusedBehindItsOwnHost(t *testing.T) {
 		gate, uploads := NewGate(Limits{}), slowUploads{duration: time.Second}
 		uploads.startUploads(t.Context(), gate, "host", immediateCount+1)
 		uploads.startUploads(t.Context(), gate, "other", immediateCount)
-		uploads.requireCountsAfter(t, uploadQueueTimeout, 2*immediateCount, 1)
+		uploads.requireCountsAfter(t, transferQueueTimeout, 2*immediateCount, 1)
 		uploads.Wait()
 		require.Empty(t, gate.uploads.hosts)
 	})
@@ -66,12 +68,12 @@ func TestUploadWithoutHeartbeatsIsRefusedBehindItsOwnHost(t *testing.T) {
 func TestUploadsWithHeartbeatsWaitUpToTheBacklogLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var heartbeatCount atomic.Int64
-		gate, uploads := NewGate(Limits{}), slowUploads{duration: 2 * uploadQueueTimeout, sendHeartbeat: func() { heartbeatCount.Add(1) }}
+		gate, uploads := NewGate(Limits{}), slowUploads{duration: 2 * transferQueueTimeout, sendHeartbeat: func() { heartbeatCount.Add(1) }}
 		uploads.startUploads(t.Context(), gate, "host", maxBacklogCount+1)
-		uploads.requireCountsAfter(t, uploadQueueTimeout, immediateCount, 1)
+		uploads.requireCountsAfter(t, transferQueueTimeout, immediateCount, 1)
 		require.EqualValues(t, maxBacklogCount-immediateCount, heartbeatCount.Load())
 
-		uploads.requireCountsAfter(t, uploadQueueTimeout, 2*immediateCount, 1)
+		uploads.requireCountsAfter(t, transferQueueTimeout, 2*immediateCount, 1)
 		uploads.startUploads(t.Context(), gate, "host", immediateCount)
 		uploads.Wait()
 		uploads.requireCountsAfter(t, 0, maxBacklogCount+immediateCount, 1)
@@ -87,7 +89,33 @@ func TestWaitWithHeartbeatsEndsAtItsTimeoutOrWithItsContext(t *testing.T) {
 
 		ctx, cancel := context.WithTimeoutCause(t.Context(), time.Second, errFull)
 		defer cancel()
-		require.ErrorIs(t, gate.uploads.runUpload(ctx, "host", 1, uploads.sendHeartbeat, nil), errFull)
+		release, err := gate.uploads.acquireBytes(ctx, "host", 1, uploads.sendHeartbeat)
+		release()
+		require.ErrorIs(t, err, errFull)
 		uploads.Wait()
+	})
+}
+
+func TestLargeResponseWaitsForTheEarlierOnesToItsHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Limits{CapacityBytes: 1 << 20})
+		startResponse := func(address string, byteCount int) (*Exchange, error) {
+			request := httptest.NewRequest(http.MethodPost, "/", nil)
+			request.RemoteAddr = address
+			exchange, err := gate.Admit(httptest.NewRecorder(), request)
+			require.NoError(t, err)
+			return exchange, exchange.WaitToRespond(t.Context(), byteCount)
+		}
+		first, err := startResponse("host:1", 2*maxHostTransitBytes)
+		require.NoError(t, err)
+		_, err = startResponse("host:2", largeBytes+1)
+		require.ErrorIs(t, err, errHostTransferring)
+		_, err = startResponse("host:3", largeBytes)
+		require.NoError(t, err)
+		_, err = startResponse("other:1", maxHostTransitBytes)
+		require.NoError(t, err)
+		time.AfterFunc(transferQueueTimeout/2, first.Close)
+		_, err = startResponse("host:4", maxHostTransitBytes)
+		require.NoError(t, err)
 	})
 }
