@@ -156,9 +156,17 @@ func (e *Exchange) Reserve(byteCount int) error {
 
 // WaitToRespond waits until a response of byteCount bytes may be in transit to the client's host. An error is a
 // refusal. Call it at most once.
-func (e *Exchange) WaitToRespond(ctx context.Context, byteCount int) (err error) {
-	if byteCount > largeBytes {
-		e.releaseDownload, err = e.gate.downloads.acquireBytes(ctx, GetHost(e.ticket.address), int64(byteCount), nil)
+func (e *Exchange) WaitToRespond(ctx context.Context, byteCount int) error {
+	if byteCount <= largeBytes {
+		return nil
+	}
+	release, err := e.gate.downloads.acquireBytes(ctx, GetHost(e.ticket.address), int64(byteCount), nil)
+	// A download counts for a limited time, or slow readers behind one proxy would exclude its other clients.
+	expiry := time.AfterFunc(StallTimeout, release)
+	e.releaseDownload = func() {
+		if expiry.Stop() {
+			release()
+		}
 	}
 	return err
 }

@@ -166,3 +166,16 @@ func TestQueuedUploadIsRefusedWhenItsReplicaCannotSeal(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreadLargeResponsesReachTheBoundOfTheirHost(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	request := fmt.Sprintf(`{"claimId": %q}`, cluster.sealClaim(cluster.draftClaim(largestHistory)).GetClaimId())
+	cluster.waitUntil(func() bool {
+		response, err := http.Post(cluster.GetReplica(1).ClientURL+bcrv1connect.RegistryServiceListMembersProcedure, "application/json", strings.NewReader(request))
+		require.NoError(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		start, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+		return strings.Contains(string(start), "already in transit")
+	})
+}
