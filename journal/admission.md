@@ -107,7 +107,7 @@ although the replica has capacity. The timeout could not simply grow: curl sends
 abandons the attempt after 3 s. We built two designs:
 
 - **Invite** (20cec49). After 750 ms the replica invites the body anyway, unless the host's backlog has passed 128 MiB. No client changes.
-- **Heartbeats** (757a0ea, chosen). A client that sends `Prefer: processing` keeps its position for up to 30 s, within a backlog of 128 MiB.
+- **Heartbeats** (757a0ea). A client that sends `Prefer: processing` keeps its position for up to 30 s, within a backlog of 128 MiB.
   Each `102 Processing` restarts its timeout, so it still leaves a silent replica after 3 s.
 
 The setup is the one above, with the FIFO of 200 packets and a retry timeout of 120 s, so that every run sealed all 400. With 24 in flight, one replica had
@@ -131,12 +131,61 @@ and everything is invited until then.
 Both designs have a cost, in the first three rows: a refusal used to move a claim to a replica with a faster path. A sender that rotates over the replicas
 now runs at seven times its slowest path, here 30% slower.
 
+I chose heartbeats for every attempt, and an independent review showed that this was wrong. With one of five paths at 1 MiB/s, a default Go client
+sealed 12 of 24 claims instead of all: the wait outlasted its retry timeout of 15 s, which my 120 s had hidden. A client now asks for heartbeats only
+when a refusal would end its call (c98960f), and the generator follows the same rule. With 120 s that matches "Refuse": 19, 1,413 to 1,453 and 3,481 to 3,580
+refusals. With 24 in flight and a retry timeout of 1 s, it seals 400 of 400 in three runs, against 379 to 380 before.
+
+A second review found that a caller's deadline during the wait turned a refusal into an unknown outcome (fixed in be1c036). These costs remain:
+
+- A queued last attempt no longer fails over. When four of five full queues emptied after 13.3 s, 29 to 34 of 40 calls sealed, against 36 to 37. With five
+  slow paths, 47 of 60 sealed against 45, and 53 against 40 with a kill (one run each).
+- The Go client notices that a replica died during the wait only after 3 s.
+
+That review judged no test to be less strict, but noted that "all sealed" says nothing about the schedule. The unchanged `full-day-large` then sealed
+all 50,000 with a backlog of up to 98 s, which is the condition under which it had failed.
+
 Not built: sending `100 Continue` and leaving the body unread. The receive window of a reused connection can hold a whole claim, so the link
 would carry it anyway.
 
 `TestCongestedLinkCarriesEachClaimAboutOnce` failed once meanwhile, with 1.90 copies against a limit of 1.75. A build of the `full` chain was stalling the disk,
 and another test's replicas lost their quorum in the same seconds. A claim that is refused after its upload is sent again. The test does not reach the
 changed code: with an exit at the queue's timeout it carried 1.00 copies in three runs. It is unchanged.
+
+### Downloads
+
+To test the queue under faults, we limited a generator's link to 200 Mbit/s. No promise was violated, but the run failed at its end: of the
+10,000-member lists that 64 readers for each replica requested, 25 arrived in 2 minutes, and about 6,800 attempts timed out. It was the collapse of the
+uploads again. There were four causes:
+
+1. The client's 3 s covered the whole response. Each 16 KiB now restarts it (dd2f190), so the generator's timeout also bounds progress and not total time.
+2. One read of a chunked body blocks until its buffer is full, which hid that progress on plain HTTP. Reads are now at most 16 KiB.
+3. A send buffer of 4 MB hid the progress from the replica, which aborted a steady reader of 200 kB/s. Sockets now set `TCP_NOTSENT_LOWAT`.
+4. Each replica sent one host as many responses as its memory allowed. They now use the queue of the uploads (8df26bf, with 2 and 3).
+
+I took the first for the whole cause, because it passed in the network namespace. On separate machines it failed again. A review found the second and third.
+The namespace, with 5 replicas, 70 lists from each and 200 Mbit/s, one run each; 2 to 4 were measured only together:
+
+| Code | FIFO of 400: time, dropped packets | FIFO of 50 | Separate machines |
+|---|---|---|---|
+| Before | failed at 2 min, 846,195 | failed, 1,029,496 | failed |
+| Cause 1 | 66 s, 135,868 | 85 s, 549,298 | failed |
+| All four | 49 s (the link's rate), 192 | 59 s, 52,427 | 52 s |
+
+The next review showed that two slow readers then excluded the other clients of their host: 96 of 120 failed. A download now counts for at most 5 s
+(ba9d23f). All 120 succeed within 7.5 s, and the run on separate machines reads everything in 50 s. The price is that a replica starts 16 MiB for a host every 5 s,
+however slow its link. While the class is full, 2 of 10 steady readers at 128 to 200 kB/s are still aborted, probably by the 1 s stall timeout.
+
+The cost on fast links, in three alternating runs. The first two rows are c98960f and 8df26bf on a busy machine, the others e4eb7e5 and ba9d23f on an idle one.
+
+| Figure | Before | After |
+|---|---|---|
+| The same lists on loopback, s | 5.5, 3.9, 4.7 | 5.9, 4.0, 5.3 |
+| 2M verdicts by batch, s | 2.5, 2.9, 2.2 | 2.6, 2.3, 3.5 |
+| `peak --rate 9000 --duration 15s`: claims/s | 8,991, 8,983, 8,986 | 8,990, 8,986, 8,993 |
+| Its seal p99, ms | 77, 68, 66 | 76, 73, 57 |
+
+Single verdicts in the second row's runs were 61,728, 66,096 and 64,893 a second before, and 56,068, 61,765 and 63,740 after.
 
 ## Workers
 

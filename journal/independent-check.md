@@ -125,20 +125,35 @@ machines. No run had a violation.
 | 2, with watchers | 81 | 17 outages, 120 s in all: three-way partitions, and a pause or power loss of every replica | 10,839 | 3,734,211 |
 | 0, without watchers | 82 | The same | 10,904 | 3,526,128 |
 
-### The final code
+### Memory caps and quotas
 
 A model that had not written the code then tried the sources, index servers and attestors under a memory cap, which until then only
 replicas had faced. Stalled clients crashed a source and an attestor: see [admission.md](admission.md). Another reviewed the new
 [quotas](write-quotas.md), and found three ways in which they delayed honest requests.
 
-bb8ab1a has those fixes, and is the final product code. The unchanged checker ran for 5 minutes against five replicas on their own machines,
+bb8ab1a has those fixes. The unchanged checker ran for 5 minutes against five replicas on their own machines,
 through 24 faults: power loss of one replica and of all, empty disks, two-way, three-way and one-way partitions, a pause, slow disks, and
-delay with packet loss. Neither run had a violation, and no fix followed. Its load is not designed to reach the quotas, which `internal/node` tests.
+delay with packet loss. Neither run had a violation. Its load is not designed to reach the quotas, which `internal/node` tests.
 
 | Sweep threshold | Seed | Claims | Checks |
 |---|---|---|---|
 | 2, with watchers | 91 | 10,880 | 4,042,929 |
 | 0, without watchers | 92 | 10,863 | 3,961,141 |
+
+### The final code
+
+Four models that had not written the code reviewed the [changes for slow links](admission.md#waiting-instead-of-refusing) in turn, with their own
+clients, proxies and faults, because this checker sends no `Expect` header. None found a wrong answer, and each found a loss of availability.
+
+ba9d23f is the final product code. The unchanged checker ran against five replicas on their own machines, without a violation. The first two runs took
+5 minutes, with 27 faults: those above and SIGTERM, except that the seed drew no empty disk. So the other two, of 130 s, had four empty disks.
+
+| Sweep threshold | Seed | Claims | Checks |
+|---|---|---|---|
+| 2, with watchers | 101 | 10,804 | 3,888,705 |
+| 0, without watchers | 102 | 10,834 | 3,982,872 |
+| 2, with watchers | 111 | 4,705 | 1,657,156 |
+| 0, without watchers | 112 | 4,717 | 1,659,154 |
 
 ### Deployment
 
