@@ -185,7 +185,8 @@ The cost on fast links, in three alternating runs. The first two rows are c98960
 | `peak --rate 9000 --duration 15s`: claims/s | 8,991, 8,983, 8,986 | 8,990, 8,986, 8,993 |
 | Its seal p99, ms | 77, 68, 66 | 76, 73, 57 |
 
-Single verdicts in the second row's runs were 61,728, 66,096 and 64,893 a second before, and 56,068, 61,765 and 63,740 after.
+Single verdicts in the second row's runs were 61,728, 66,096 and 64,893 a second before, and 56,068, 61,765 and 63,740 after. That loss did not repeat on the
+idle machine: 183,886, 196,027 and 184,681 before, and 167,070, 188,971 and 214,708 after.
 
 ## Workers
 
