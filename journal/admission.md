@@ -152,6 +152,9 @@ would carry it anyway.
 and another test's replicas lost their quorum in the same seconds. A claim that is refused after its upload is sent again. The test does not reach the
 changed code: with an exit at the queue's timeout it carried 1.00 copies in three runs. It is unchanged.
 
+That other test was the new `TestUploadQueueAdmitsABoundedBacklogOnASaturatedLink`, and I then let it retry most errors. That was a mistake: a review showed that it
+passed with a sixteenth of the budget for arriving bodies. It again requires every first attempt to succeed, so a stalled disk fails it.
+
 ### Downloads
 
 To test the queue under faults, we limited a generator's link to 200 Mbit/s. No promise was violated, but the run failed at its end: of the
@@ -171,6 +174,9 @@ The namespace, with 5 replicas, 70 lists from each and 200 Mbit/s, one run each;
 | Before | failed at 2 min, 846,195 | failed, 1,029,496 | failed |
 | Cause 1 | 66 s, 135,868 | 85 s, 549,298 | failed |
 | All four | 49 s (the link's rate), 192 | 59 s, 52,427 | 52 s |
+
+The runs on separate machines had the same workload, seeds, and kinds and times of faults. Machines were added before the passing ones, so 7 of the 27 faults hit
+another replica. The lists are read after the last fault.
 
 The next review showed that two slow readers then excluded the other clients of their host: 96 of 120 failed. A download now counts for at most 5 s
 (ba9d23f). All 120 succeed within 7.5 s, and the run on separate machines reads everything in 50 s. The price is that a replica starts 16 MiB for a host every 5 s,

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/devnet"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -95,11 +94,6 @@ func TestUploadQueueAdmitsABoundedBacklogOnASaturatedLink(t *testing.T) {
 	runConcurrently(claimCount, func(int) {
 		request, _ := draft.sign()
 		_, err := sender.SubmitClaim(t.Context(), request)
-		// A stalled disk causes other retryable errors.
-		for deadline := time.Now().Add(waitTimeout); apierror.IsRetryable(err) && time.Now().Before(deadline); time.Sleep(pollInterval) {
-			assert.NotRegexp(t, "this host|no answer", err.Error())
-			_, err = sender.SubmitClaim(t.Context(), request)
-		}
 		assert.NoError(t, err)
 	})
 }
