@@ -1,10 +1,12 @@
-// Package apierror defines the errors of the API, each with a machine-readable reason, and their wire form.
+// Package apierror defines the errors of the API, each with a machine-readable reason.
 package apierror
 
 import (
 	"context"
 	"errors"
 	"fmt"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // Error is a refusal, a failed read or an unknown outcome.
@@ -26,6 +28,17 @@ func New(reason Reason, format string, args ...any) *Error {
 
 // Error returns the message.
 func (e *Error) Error() string { return e.Message }
+
+// ToProto returns the machine-readable fields of e.
+func (e *Error) ToProto() *bcrv1.ErrorDetail {
+	return &bcrv1.ErrorDetail{
+		Reason:      e.Reason,
+		Retryable:   IsRetryable(e),
+		MemberIndex: e.MemberIndex,
+		CommitIndex: e.CommitIndex,
+		Stored:      e.Stored,
+	}
+}
 
 // AtMember returns a copy of e that names the member at index.
 func (e *Error) AtMember(index int) *Error {

@@ -15,9 +15,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/apierror/connecterror"
+	"github.com/wuyan-lending/bcr/internal/base/upload"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/unary"
-	"github.com/wuyan-lending/bcr/internal/upload"
-	"github.com/wuyan-lending/bcr/internal/wait"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -175,7 +176,7 @@ func isMisconfiguration(err error) bool {
 
 // isRefusal reports whether err is a replica's statement that the attempt never takes effect.
 func isRefusal(err error) bool {
-	answer := apierror.FromConnect(err)
+	answer := connecterror.Decode(err)
 	return answer != nil && answer.Reason != apierror.OutcomeUnknown && answer.Reason != apierror.Internal
 }
 

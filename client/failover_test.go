@@ -19,8 +19,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -205,7 +206,7 @@ func TestOverloadedClaimBacksOffAfterEachAttempt(t *testing.T) {
 	var attemptCount atomic.Int64
 	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		attemptCount.Add(1)
-		_ = connect.NewErrorWriter().Write(writer, request, apierror.ToConnect(newError(apierror.Overloaded)))
+		_ = connect.NewErrorWriter().Write(writer, request, connecterror.Encode(newError(apierror.Overloaded)))
 	}))
 	registry := newClient(t, client.Config{ReplicaURLs: slices.Repeat([]string{url}, 7), RetryTimeout: 200 * time.Millisecond})
 	_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})

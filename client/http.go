@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -123,7 +124,7 @@ func withoutCompression() connect.ClientOption {
 }
 
 func convertError(err error, host string) *apierror.Error {
-	if answer := apierror.FromConnect(err); answer != nil {
+	if answer := connecterror.Decode(err); answer != nil {
 		return answer
 	}
 	return apierror.New(apierror.Unavailable, "no answer from %s: %v", host, err)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/wuyan-lending/bcr/internal/filesystem"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
 // LoadKey reads a secp256k1 private key from a file of 64 hex digits, with or without a 0x prefix.

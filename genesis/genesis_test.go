@@ -11,7 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 )
 
 func newGenesis() *genesis.Genesis {

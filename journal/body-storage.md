@@ -24,7 +24,7 @@ An index in memory was not built: 16 bytes for each of 30M bodies is 480 MB, to 
 index, a store of 20M bodies of 16 bytes opens in 0.40 s (one run, warm cache):
 
 ```sh
-go test ./internal/bodystore -run '^$' -bench 'Put/bytes=16$' -benchtime 20000000x -cpu 4
+go test ./internal/node/bodies/bodystore -run '^$' -bench 'Put/bytes=16$' -benchtime 20000000x -cpu 4
 ```
 
 [body-compression.md](body-compression.md) has the encoding of a body, and [bulk-refutation.md](bulk-refutation.md) the size
@@ -46,7 +46,7 @@ that orphans stay until their segment is closed, and for ever in a segment with 
 
 - **Retrying the index's writes.** Pebble ends the process on a manifest error, so the first version blocked each failed
   write until it succeeded. That cannot cover `Open`, so a replica could not start on a full disk. The index now shares
-  `internal/failstop` with the state, and is reopened and replayed after an error.
+  `internal/base/failstop` with the state, and is reopened and replayed after an error.
 - **Repairing into a deleted segment.** A test replaced the active segment's file. The repair was appended to the unlinked
   file and was lost again. The writer now leaves a segment after any failed read of it.
 - **One rule for "complete".** A starting replica skips a body that no reachable peer has, or one lost body would keep it

@@ -121,7 +121,7 @@ would take 2 s.
 
 | Assumption | Finding | Consequence |
 |---|---|---|
-| A write error comes back as an error | No. A manifest error calls `Fatalf`, a marker's directory sync panics, and a failed flush is retried without a backoff. | My first fix made `Fatalf` return and refused later writes. A test that fills the disk at each write in turn then hung in `Open`, which waits for a flush. `internal/failstop` now discards writes after the first error, and the store reports it. |
+| A write error comes back as an error | No. A manifest error calls `Fatalf`, a marker's directory sync panics, and a failed flush is retried without a backoff. | My first fix made `Fatalf` return and refused later writes. A test that fills the disk at each write in turn then hung in `Open`, which waits for a flush. `internal/base/failstop` now discards writes after the first error, and the store reports it. |
 | `Get` uses bloom filters | Not those of the lowest level, which only an iterator option enables. | Ids and wallets are looked up with `SeekPrefixGE` and `UseL6Filters`. |
 | Keys that share a prefix keep their values beside them | Not by default: suffixes are taken for MVCC versions. | `DisableValueSeparationBySuffix`. |
 | A corrupt block is an error | The default listener calls `Fatalf`. | The listener fails the database, and the files are quarantined. |

@@ -16,7 +16,7 @@ for each verdict would cost more every second. A wallet with 10,000 claims must 
 All keys of a wallet share one bloom filter entry, and a verdict is one forward pass: proven events, final claims, open claims.
 Open claims come last, because their deletions leave tombstones.
 
-`go test ./internal/verdict -run '^$' -bench TenThousand -cpu 4 -benchtime 20x`, three runs on a quiet machine:
+`go test ./internal/registry/verdict -run '^$' -bench TenThousand -cpu 4 -benchtime 20x`, three runs on a quiet machine:
 
 | Wallet with 10,000 claims | First verdict | Mean of 20 |
 |---|---|---|

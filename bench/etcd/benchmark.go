@@ -14,11 +14,11 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/wuyan-lending/bcr/internal/harness"
-	"github.com/wuyan-lending/bcr/internal/harness/affinity"
-	"github.com/wuyan-lending/bcr/internal/harness/load"
-	"github.com/wuyan-lending/bcr/internal/parallel"
-	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/affinity"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
 )
 
 const (

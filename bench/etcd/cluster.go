@@ -12,8 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/wuyan-lending/bcr/internal/devnet"
-	"github.com/wuyan-lending/bcr/internal/harness/affinity"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/affinity"
 )
 
 const (

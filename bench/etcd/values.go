@@ -8,11 +8,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/bodystore"
-	"github.com/wuyan-lending/bcr/internal/harness/plan"
-	"github.com/wuyan-lending/bcr/internal/harness/workload"
-	"github.com/wuyan-lending/bcr/internal/parallel"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/plan"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 

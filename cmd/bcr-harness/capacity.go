@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/internal/harness"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness"
 )
 
 const defaultCapacityWorkload = "workloads/capacity.json"

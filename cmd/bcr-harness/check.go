@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/internal/harness/checker"
-	"github.com/wuyan-lending/bcr/internal/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 )
 
 type checkResult struct {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/internal/harness"
-	"github.com/wuyan-lending/bcr/internal/harness/workload"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
 )
 
 // runFlags are the flags that run and capacity share.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/internal/cliflag"
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 )
 
 func main() {

@@ -4,8 +4,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wuyan-lending/bcr/internal/harness/faults/faultnode"
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/node"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults/faultnode"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -26,7 +27,7 @@ func newNodeCommand() *cobra.Command {
 			return group.Wait()
 		},
 	}
-	config.BindFlags(command.Flags())
+	cliflag.BindNode(command.Flags(), &config)
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	return command
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/internal/harness"
-	"github.com/wuyan-lending/bcr/internal/harness/checker"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
 )
 
 // printResult prints result as JSON, or through printText with its tab-separated columns aligned.

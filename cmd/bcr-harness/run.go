@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/internal/cliflag"
-	"github.com/wuyan-lending/bcr/internal/harness"
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness"
 )
 
 func newRunCommand() *cobra.Command {

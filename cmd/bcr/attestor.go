@@ -9,7 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/internal/source/evm"
@@ -36,7 +37,7 @@ func newAttestorCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.keyPath, "key", "", "the attestor's key `file`")
 	command.Flags().StringVar(&flags.rpcURL, "rpc-url", "", "`URL` of the attestor's own JSON-RPC endpoint")
 	requireFlags(command, "data-dir", "descriptor", "key", "rpc-url")
-	flags.listener.BindFlags(command.Flags(), "127.0.0.1:7390")
+	cliflag.BindListener(command.Flags(), &flags.listener, "127.0.0.1:7390")
 	command.AddCommand(newAttestorKeyCommand(), newProposeRotationCommand(), newSignRotationCommand(), newSubmitRotationCommand())
 	return command
 }

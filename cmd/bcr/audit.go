@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/internal/audit"
-	"github.com/wuyan-lending/bcr/internal/progress"
+	"github.com/wuyan-lending/bcr/internal/base/progress"
+	"github.com/wuyan-lending/bcr/internal/ops/audit"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

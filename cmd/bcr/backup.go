@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/internal/backup"
-	"github.com/wuyan-lending/bcr/internal/cliflag"
-	"github.com/wuyan-lending/bcr/internal/progress"
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/internal/base/progress"
+	"github.com/wuyan-lending/bcr/internal/node/backup"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/internal/display"
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/jsonfile"
+	"github.com/wuyan-lending/bcr/internal/base/jsonfile"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/internal/demo"
+	"github.com/wuyan-lending/bcr/cmd/internal/demo"
 )
 
 func init() { register(newDemoCommand) }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 )
 
 // startDev runs bcr dev until it is ready, and returns the shell commands that it suggests.

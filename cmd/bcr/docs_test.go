@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wuyan-lending/bcr/internal/devnet"
-	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 )
 
 var shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")

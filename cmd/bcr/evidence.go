@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/internal/cliflag"
-	"github.com/wuyan-lending/bcr/internal/display"
-	"github.com/wuyan-lending/bcr/internal/evidence"
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	"github.com/wuyan-lending/bcr/cmd/internal/evidence"
 )
 
 func init() { register(newEvidenceCommand) }

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/wuyan-lending/bcr/internal/cliflag"
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 )
 
 // standardStreamPath stands for standard input or standard output.

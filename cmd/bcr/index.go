@@ -11,10 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/httpserver"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -54,7 +55,7 @@ func newIndexCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{build, serve} {
 		bindShardFlag(command, &flags.shard)
 	}
-	flags.listener.BindFlags(serve.Flags(), "127.0.0.1:7450")
+	cliflag.BindListener(serve.Flags(), &flags.listener, "127.0.0.1:7450")
 
 	command := &cobra.Command{Use: "index", Short: "Build, serve, copy and verify an event index"}
 	command.PersistentFlags().StringVar(&flags.directory, "data-dir", "bcr-index", "the index `directory`")

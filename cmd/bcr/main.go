@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/cliflag"
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

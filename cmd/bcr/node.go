@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/node"
 )
 
@@ -18,6 +19,6 @@ func newNodeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return node.Run(command.Context(), config) },
 	}
-	config.BindFlags(command.Flags())
+	cliflag.BindNode(command.Flags(), &config)
 	return command
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/internal/display"
-	"github.com/wuyan-lending/bcr/internal/evidence"
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	"github.com/wuyan-lending/bcr/cmd/internal/evidence"
 )
 
 // exitNoOmission is the exit code of an attempt to refute a complete claim.

@@ -10,10 +10,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/httpserver"
+	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/index"
-	"github.com/wuyan-lending/bcr/internal/progress"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/internal/source/evm"
@@ -178,7 +179,7 @@ func newSourceServeCommand(dataDirectory *string) *cobra.Command {
 	}
 	flags.chain.bind(command)
 	flags.connection.bind(command)
-	flags.listener.BindFlags(command.Flags(), "127.0.0.1:7400")
+	cliflag.BindListener(command.Flags(), &flags.listener, "127.0.0.1:7400")
 	command.Flags().StringSliceVar(&flags.attestorURLs, "attestor", nil, "`URLs` of attestors that run as their own processes")
 	return command
 }

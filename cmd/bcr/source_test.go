@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wuyan-lending/bcr/internal/devnet"
-	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 )
 
 // Each wallet can be claimed through exactly one of two shards, and the other shard names the right one.

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/term"
 
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/internal/book"
-	"github.com/wuyan-lending/bcr/internal/cliflag"
-	"github.com/wuyan-lending/bcr/internal/display"
+	"github.com/wuyan-lending/bcr/cmd/internal/book"
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/watcher"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -56,7 +57,7 @@ func newWatcherCommand() *cobra.Command {
 	flags.StringArrayVar(&config.IndexLocations, "index", nil,
 		"`location` of an index: a directory, a URL, or its shards separated by commas; repeat for several (default: the source's)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for the cursor (default: start at the oldest open claim)")
-	config.Monitoring.BindFlags(flags, "")
+	cliflag.BindListener(flags, &config.Monitoring, "")
 	command.MarkFlagsOneRequired("payee", "key")
 	return command
 }

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wuyan-lending/bcr/internal/filesystem"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
 // The file names are a directory's only manifest. A segment appears by an atomic rename, and supersedes the segments

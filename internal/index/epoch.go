@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"github.com/wuyan-lending/bcr/internal/statefile"
+	"github.com/wuyan-lending/bcr/internal/base/statefile"
 )
 
 // epochName is the file that holds an index's attestor epoch: attestors of that epoch or a later one have attested the

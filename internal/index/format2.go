@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/parallel"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
 )
 
 // Format 2 is read only to migrate it. It differs from the current format as follows:

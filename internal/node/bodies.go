@@ -3,7 +3,7 @@ package node
 import (
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/wuyan-lending/bcr/internal/bodysync"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 

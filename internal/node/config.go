@@ -8,17 +8,20 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/spf13/pflag"
 
-	"github.com/wuyan-lending/bcr/internal/httpserver"
-	"github.com/wuyan-lending/bcr/internal/replica"
-	"github.com/wuyan-lending/bcr/internal/transport"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+	"github.com/wuyan-lending/bcr/internal/rpc/transport"
+)
+
+// Defaults of the Config fields with the same names.
+const (
+	DefaultUploadMemoryBytes = 256 << 20
+	DefaultInlineBodyBytes   = 4 << 10
 )
 
 const (
-	defaultUploadMemoryBytes = 256 << 20
-	minUploadMemoryBytes     = 1 << 20
-	defaultInlineBodyBytes   = 4 << 10
+	minUploadMemoryBytes = 1 << 20
 	// maxInlineBodyBytes reserves space in a command for the rest of the seal record.
 	maxInlineBodyBytes = replica.MaxCommandBytes / 2
 )
@@ -42,21 +45,10 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// BindFlags defines the flags that set c.
-func (c *Config) BindFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&c.DataDirectory, "data-dir", "", "the replica's `directory`, written by bcr init")
-	flags.StringSliceVar(&c.SourceURLs, "source", nil, "source `URLs` that serve headers; without any, headers come from peers")
-	c.Listener.BindFlags(flags, "")
-	flags.StringVar(&c.PeerListenAddress, "peer-listen", "", "`host:port` to listen on for peers, in place of the replica's peer address")
-	flags.IntVar(&c.UploadMemoryBytes, "upload-memory-bytes", defaultUploadMemoryBytes, "memory for claims in progress; further claims are refused")
-	flags.IntVar(&c.InlineBodyBytes, "inline-body-bytes", defaultInlineBodyBytes, "largest compressed body that travels in the Raft log")
-	flags.DurationVar(&c.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout, "silence from the leader that starts an election")
-}
-
 // applyDefaults fills in the zero fields of c and validates it.
 func (c *Config) applyDefaults() error {
-	c.UploadMemoryBytes = cmp.Or(c.UploadMemoryBytes, defaultUploadMemoryBytes)
-	c.InlineBodyBytes = cmp.Or(c.InlineBodyBytes, defaultInlineBodyBytes)
+	c.UploadMemoryBytes = cmp.Or(c.UploadMemoryBytes, DefaultUploadMemoryBytes)
+	c.InlineBodyBytes = cmp.Or(c.InlineBodyBytes, DefaultInlineBodyBytes)
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	switch {

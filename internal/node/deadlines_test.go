@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/clock"
-	"github.com/wuyan-lending/bcr/internal/devnet"
+	"github.com/wuyan-lending/bcr/internal/consensus/clock"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )

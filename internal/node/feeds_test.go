@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/claim"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -73,7 +74,7 @@ func TestFeeds(t *testing.T) {
 			stream, err := replica.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{RegistryEpoch: epoch, FromSequence: 2})
 			require.NoError(t, err)
 			require.False(t, stream.Receive())
-			requireReason(t, apierror.WrongEpoch, apierror.FromConnect(stream.Err()))
+			requireReason(t, apierror.WrongEpoch, connecterror.Decode(stream.Err()))
 		}
 	})
 	t.Run("the decision feed ends at a future commit index", func(t *testing.T) {

@@ -21,7 +21,11 @@ func TestMain(m *testing.M) {
 		return
 	}
 	var config node.Config
-	config.BindFlags(pflag.CommandLine)
+	pflag.StringVar(&config.DataDirectory, "data-dir", "", "")
+	pflag.StringSliceVar(&config.SourceURLs, "source", nil, "")
+	pflag.IntVar(&config.UploadMemoryBytes, "upload-memory-bytes", 0, "")
+	pflag.IntVar(&config.InlineBodyBytes, "inline-body-bytes", 0, "")
+	pflag.DurationVar(&config.ElectionTimeout, "election-timeout", 0, "")
 	pflag.Parse()
 	config.FS = newFullDiskFS(config.DataDirectory)
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)

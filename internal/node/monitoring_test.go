@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wuyan-lending/bcr/internal/devnet"
-	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 )
 
 func getPage(t require.TestingT, url string) (statusCode int, content string) {

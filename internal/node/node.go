@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wuyan-lending/bcr/internal/httpserver"
-	"github.com/wuyan-lending/bcr/internal/provision"
-	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )

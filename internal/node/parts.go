@@ -16,17 +16,18 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/bodystore"
-	"github.com/wuyan-lending/bcr/internal/bodysync"
-	"github.com/wuyan-lending/bcr/internal/explorer"
-	"github.com/wuyan-lending/bcr/internal/headerstore"
-	"github.com/wuyan-lending/bcr/internal/httpserver"
-	"github.com/wuyan-lending/bcr/internal/provision"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/node/api"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
+	"github.com/wuyan-lending/bcr/internal/node/explorer"
+	"github.com/wuyan-lending/bcr/internal/node/headers"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/internal/replica"
-	"github.com/wuyan-lending/bcr/internal/server"
-	"github.com/wuyan-lending/bcr/internal/transport"
-	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 )
 
 const openRetryDelay = time.Second
@@ -44,10 +45,10 @@ type node struct {
 	transport *transport.Transport
 	state     *registry.Store
 	bodies    *bodysync.Syncer
-	headers   *headerstore.Store
+	headers   *headers.Store
 	disk      *diskMonitor
 	replica   *replica.Replica
-	server    *server.Server
+	server    *api.Server
 }
 
 // open creates the parts in dependency order. The caller must call close, also after an error.
@@ -131,7 +132,8 @@ func (n *node) openTransport() error {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.transport = transport.New(transport.Config{
-		Identity: n.identity.Identity, Listener: listener, Address: n.identity.PeerAddress, Dial: n.config.Dial,
+		RulesVersion: statemachine.RulesVersion,
+		Identity:     n.identity.Identity, Listener: listener, Address: n.identity.PeerAddress, Dial: n.config.Dial,
 		Logger: n.config.Logger, Metrics: n.metrics,
 	})
 	return nil
@@ -154,7 +156,7 @@ func (n *node) openHeaders() error {
 	if err != nil {
 		return err
 	}
-	n.headers, err = headerstore.Open(headerstore.Config{
+	n.headers, err = headers.Open(headers.Config{
 		Directory: n.getPath(provision.HeadersDirectory), Source: n.identity.Genesis.Source, Sources: sources,
 		Transport: n.transport, Logger: n.config.Logger, Metrics: n.metrics,
 	})
@@ -170,7 +172,7 @@ func (n *node) openServer() (err error) {
 	for _, initial := range n.identity.Genesis.Replicas {
 		members = append(members, replica.Member{ID: initial.ID, PeerAddress: initial.PeerAddress, ClientURL: initial.ClientURL})
 	}
-	classes := server.NewClasses(n.config.UploadMemoryBytes)
+	classes := api.NewClasses(n.config.UploadMemoryBytes)
 	n.replica, err = replica.New(replica.Config{
 		ID: n.identity.ID, InitialMembers: members, FS: n.config.FS, Directory: n.getPath(provision.LogDirectory),
 		StateMachine: n.state, Transport: n.transport, Bodies: n.bodies,
@@ -180,7 +182,7 @@ func (n *node) openServer() (err error) {
 	if err != nil {
 		return fmt.Errorf("open the log: %w", err)
 	}
-	n.server = server.New(server.Config{
+	n.server = api.New(api.Config{
 		Genesis: n.identity.Genesis, Replica: n.replica, State: n.state, Bodies: n.bodies, Headers: n.headers,
 		Classes: classes, InlineBodyBytes: n.config.InlineBodyBytes, CheckDiskSpace: n.disk.checkSpace, Metrics: n.metrics,
 	})

@@ -14,7 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/internal/devnet"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

@@ -9,8 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/bodystore"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -148,7 +149,7 @@ func TestReplicaWithoutAQuorumServesOnlyWeakReads(t *testing.T) {
 	for stream.Receive() {
 		require.LessOrEqual(t, stream.Msg().GetNextSequence(), uint64(2))
 	}
-	requireReason(t, apierror.NoQuorum, apierror.FromConnect(stream.Err()))
+	requireReason(t, apierror.NoQuorum, connecterror.Decode(stream.Err()))
 	request, _ := cluster.draftClaim(emptyHistory).sign()
 	_, err = minorityReplica.SubmitClaim(t.Context(), request)
 	requireReason(t, apierror.NoQuorum, err)

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
-	"github.com/wuyan-lending/bcr/internal/statemachine"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

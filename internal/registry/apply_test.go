@@ -10,7 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/internal/registry/registrytest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/internal/registry/registrytest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
 
 // BenchmarkSealAndFinalize measures one claim from seal to finalization, on disk, with 2M wallets, 10,000 accounts and

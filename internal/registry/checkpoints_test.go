@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/internal/registry/registrytest"
-	"github.com/wuyan-lending/bcr/internal/statemachine"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 

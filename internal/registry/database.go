@@ -16,7 +16,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/failstop"
+	"github.com/wuyan-lending/bcr/internal/base/failstop"
 )
 
 const (

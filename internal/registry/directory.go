@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
-	"github.com/wuyan-lending/bcr/internal/filesystem"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
-	"github.com/wuyan-lending/bcr/internal/statemachine"
 )
 
 // Ticks move each open claim through three stages:

@@ -8,8 +8,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/internal/statemachine"
 )
 
 func TestSealStoresTheSignedClaimAndEscrowsItsBond(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/internal/statemachine"
 )
 
 func TestRefutationSplitsTheBond(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
-	"github.com/wuyan-lending/bcr/internal/statemachine"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 

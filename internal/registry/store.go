@@ -21,8 +21,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/failstop"
-	"github.com/wuyan-lending/bcr/internal/statemachine"
+	"github.com/wuyan-lending/bcr/internal/base/failstop"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
 // Config configures a Store.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 )
 
 // stallRetryInterval is the least delay after a failed step.

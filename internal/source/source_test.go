@@ -17,7 +17,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/wuyan-lending/bcr/internal/source"
-	"github.com/wuyan-lending/bcr/internal/source/sourcetest"
+	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 

@@ -16,7 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/upload"
+	"github.com/wuyan-lending/bcr/apierror/connecterror"
+	"github.com/wuyan-lending/bcr/internal/base/upload"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -81,10 +82,10 @@ func TestInformationalResponseDoesNotShiftAnswersToLaterCalls(t *testing.T) {
 func TestErrorKeepsItsDetail(t *testing.T) {
 	expected := &apierror.Error{Reason: apierror.InsufficientFunds, Message: "refused", MemberIndex: new(uint32(3)), CommitIndex: 9, Stored: true}
 	client := startServer(t, func(context.Context, *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
-		return nil, apierror.ToConnect(expected)
+		return nil, connecterror.Encode(expected)
 	})
 	err := client.Call(t.Context(), procedure, time.Minute, &bcrv1.SubmitClaimRequest{}, &bcrv1.SubmitClaimResponse{})
-	require.Equal(t, expected, apierror.FromConnect(err))
+	require.Equal(t, expected, connecterror.Decode(err))
 }
 
 func TestRefusalOfAnUnreadSmallBodyKeepsItsConnection(t *testing.T) {
@@ -118,7 +119,7 @@ func TestPageOfAProxyIsNoAnswer(t *testing.T) {
 	for _, status := range []int{http.StatusOK, http.StatusBadRequest, http.StatusBadGateway} {
 		err := decodeResponse(&http.Response{StatusCode: status, Header: http.Header{"Content-Type": {"text/html"}}}, nil, &bcrv1.SubmitClaimResponse{})
 		require.ErrorContains(t, err, fmt.Sprint(status))
-		require.Nil(t, apierror.FromConnect(err))
+		require.Nil(t, connecterror.Decode(err))
 	}
 }
 
@@ -127,7 +128,7 @@ func FuzzErrorStatusIsAlwaysAnError(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		err := decodeResponse(&http.Response{StatusCode: http.StatusServiceUnavailable}, body, nil)
 		require.Error(t, err)
-		require.NotPanics(t, func() { _ = apierror.FromConnect(err) })
+		require.NotPanics(t, func() { _ = connecterror.Decode(err) })
 	})
 }
 

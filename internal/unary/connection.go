@@ -11,7 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wuyan-lending/bcr/internal/upload"
+	"github.com/wuyan-lending/bcr/internal/base/upload"
 )
 
 // maxIdleBufferBytes bounds each buffer that an idle connection keeps.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/httpserver"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )

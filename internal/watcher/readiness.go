@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
-	"github.com/wuyan-lending/bcr/internal/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

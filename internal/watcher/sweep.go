@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 )
 
 // sweepBacklog counts the batches of queue, one at a time.

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/index"
@@ -150,7 +151,7 @@ func (c *Client) receiveSegment(ctx context.Context, info index.SegmentInfo, out
 		}
 		stallTimer.Reset(downloadStallTimeout)
 	}
-	if refusal := apierror.FromConnect(stream.Err()); refusal != nil {
+	if refusal := connecterror.Decode(stream.Err()); refusal != nil {
 		return refusal
 	}
 	return stream.Err()

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
-	"github.com/wuyan-lending/bcr/internal/wait"
 )
 
 const (

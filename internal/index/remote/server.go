@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/wuyan-lending/bcr/internal/httpserver"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 )
 
 // NewServerHandler returns all routes of a standalone index server: the IndexService, metrics and health checks.

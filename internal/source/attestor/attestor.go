@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/statefile"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
-	"github.com/wuyan-lending/bcr/internal/statefile"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/wuyan-lending/bcr/internal/filesystem"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
 // CreateKey generates a key and stores it at path in PKCS #8 PEM, readable only by its owner. It refuses to

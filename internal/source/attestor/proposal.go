@@ -7,7 +7,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/wuyan-lending/bcr/internal/jsonfile"
+	"github.com/wuyan-lending/bcr/internal/base/jsonfile"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )

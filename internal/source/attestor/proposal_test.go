@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wuyan-lending/bcr/internal/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 )
 
 func TestProposalCountsEachCurrentAttestorOnce(t *testing.T) {

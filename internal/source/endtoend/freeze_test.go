@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wuyan-lending/bcr/internal/devnet/devnettest"
-	"github.com/wuyan-lending/bcr/internal/source/sourcetest"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

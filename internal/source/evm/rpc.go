@@ -12,7 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"github.com/wuyan-lending/bcr/internal/wait"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 )
 
 const (

@@ -3,7 +3,7 @@ package headerlog
 import (
 	"context"
 
-	"github.com/wuyan-lending/bcr/internal/parallel"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 

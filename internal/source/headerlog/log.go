@@ -20,7 +20,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/statefile"
+	"github.com/wuyan-lending/bcr/internal/base/statefile"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 

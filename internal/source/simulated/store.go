@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/wuyan-lending/bcr/internal/statefile"
+	"github.com/wuyan-lending/bcr/internal/base/statefile"
 )
 
 const definitionFile = "simulated.json"

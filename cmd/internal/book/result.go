@@ -1,0 +1,89 @@
+package book
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+var csvHeader = []string{"line", "wallet", "verdict", "from_height", "through_height", "through_timestamp", "burn_if_refuted", "commit_index", "detail"}
+
+// result is one output row. A 64-bit integer is a decimal string, as in the API's JSON, and is empty where it
+// does not apply. No field starts with text from the input, so a spreadsheet evaluates none as a formula.
+type result struct {
+	Line             int    `json:"line"`
+	Wallet           string `json:"wallet,omitempty"`
+	Verdict          string `json:"verdict"`
+	FromHeight       string `json:"from_height,omitempty"`
+	ThroughHeight    string `json:"through_height,omitempty"`
+	ThroughTimestamp string `json:"through_timestamp,omitempty"`
+	BurnIfRefuted    string `json:"burn_if_refuted,omitempty"`
+	CommitIndex      string `json:"commit_index,omitempty"`
+	Detail           string `json:"detail,omitempty"`
+
+	kind bcrv1.VerdictKind
+}
+
+func formatKind(kind bcrv1.VerdictKind) string {
+	if kind == Invalid {
+		return "INVALID"
+	}
+	return display.FormatVerdictKind(kind)
+}
+
+func newResult(line int, commitIndex uint64, verdict *bcrv1.Verdict) result {
+	row := result{
+		Line:        line,
+		Wallet:      verdict.GetWallet(),
+		Verdict:     formatKind(verdict.GetKind()),
+		CommitIndex: strconv.FormatUint(commitIndex, 10),
+		kind:        verdict.GetKind(),
+	}
+	if coverage := verdict.GetCoverage(); coverage != nil {
+		row.FromHeight = strconv.FormatUint(coverage.GetFromHeight(), 10)
+		row.ThroughHeight = strconv.FormatUint(coverage.GetThroughHeight(), 10)
+		row.ThroughTimestamp = strconv.FormatUint(coverage.GetThroughTimestamp(), 10)
+		row.BurnIfRefuted = strconv.FormatUint(coverage.GetBurnIfRefuted(), 10)
+	}
+	var details []string
+	if event := verdict.GetEvent(); event != nil {
+		details = append(details, display.FormatEvent(event))
+	}
+	if verdict.GetFrozen() {
+		details = append(details, display.FrozenNotice)
+	}
+	for _, gap := range verdict.GetGaps() {
+		details = append(details, "not covered: "+display.FormatGap(gap))
+	}
+	row.Detail = strings.Join(details, ", ")
+	return row
+}
+
+func (u Underwriter) encodeResults(output io.Writer, results []result, isFirstBatch bool) error {
+	if u.JSONLines {
+		encoder := json.NewEncoder(output)
+		for i := range results {
+			if err := encoder.Encode(&results[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	records := make([][]string, 0, 1+len(results))
+	if isFirstBatch {
+		records = append(records, csvHeader)
+	}
+	for _, row := range results {
+		records = append(records, []string{
+			strconv.Itoa(row.Line), row.Wallet, row.Verdict, row.FromHeight, row.ThroughHeight, row.ThroughTimestamp, row.BurnIfRefuted, row.CommitIndex,
+			// Where the semicolon is the list separator, a spreadsheet starts a new cell after one.
+			strings.ReplaceAll(row.Detail, ";", `\x3b`),
+		})
+	}
+	return csv.NewWriter(output).WriteAll(records)
+}

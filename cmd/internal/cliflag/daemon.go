@@ -1,0 +1,27 @@
+package cliflag
+
+import (
+	"github.com/spf13/pflag"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/node"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+)
+
+// BindListener defines the flags that set config.
+func BindListener(flags *pflag.FlagSet, config *httpserver.Config, defaultAddress string) {
+	flags.StringVar(&config.Address, "listen", defaultAddress, "`host:port` to listen on; TLS is required off loopback")
+	flags.StringVar(&config.CertificateFile, "tls-certificate", "", "PEM `file` with the listener's certificate")
+	flags.StringVar(&config.KeyFile, "tls-key", "", "PEM `file` with the listener's private key")
+}
+
+// BindNode defines the flags that set config.
+func BindNode(flags *pflag.FlagSet, config *node.Config) {
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "the replica's `directory`, written by bcr init")
+	flags.StringSliceVar(&config.SourceURLs, "source", nil, "source `URLs` that serve headers; without any, headers come from peers")
+	BindListener(flags, &config.Listener, "")
+	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "`host:port` to listen on for peers, in place of the replica's peer address")
+	flags.IntVar(&config.UploadMemoryBytes, "upload-memory-bytes", node.DefaultUploadMemoryBytes, "memory for claims in progress; further claims are refused")
+	flags.IntVar(&config.InlineBodyBytes, "inline-body-bytes", node.DefaultInlineBodyBytes, "largest compressed body that travels in the Raft log")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout, "silence from the leader that starts an election")
+}

@@ -1,0 +1,46 @@
+package filesystem_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+)
+
+// requireOnlyFile checks that path is private, has the expected content and is the only entry of its directory.
+func requireOnlyFile(t *testing.T, path, expected string) {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(content))
+	entries, err := os.ReadDir(filepath.Dir(path))
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+	info, err := entries[0].Info()
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode())
+}
+
+func TestOnlyReplaceFileChangesAnExistingFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, filesystem.CreateFile(path, []byte("first"), 0o600))
+	require.ErrorIs(t, filesystem.CreateFile(path, []byte("second"), 0o600), fs.ErrExist)
+	requireOnlyFile(t, path, "first")
+	require.NoError(t, filesystem.ReplaceFile(path, []byte("third"), 0o600))
+	requireOnlyFile(t, path, "third")
+}
+
+func TestDirectoryHasOneLockAtATime(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "new")
+	for range 2 {
+		lock, err := filesystem.LockDirectory(directory, "LOCK")
+		require.NoError(t, err)
+		_, err = filesystem.LockDirectory(directory, "LOCK")
+		require.ErrorContains(t, err, "in use by another process")
+		require.NoError(t, lock.Close())
+	}
+}

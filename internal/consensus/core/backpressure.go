@@ -1,0 +1,113 @@
+package core
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+)
+
+// pacingGain is the append rate in windows for each period. It exceeds 1 so that the window can grow.
+const pacingGain = 1.5
+
+// decayingSum adds up values whose weight decays exponentially. At a steady rate it is that rate times period.
+type decayingSum struct {
+	period, updatedAt time.Duration
+	sum               float64
+}
+
+func (s *decayingSum) getSum(now time.Duration) float64 {
+	return s.sum * math.Exp(-float64(now-s.updatedAt)/float64(s.period))
+}
+
+func (s *decayingSum) addValue(now time.Duration, value float64) {
+	s.sum, s.updatedAt = s.getSum(now)+value, now
+}
+
+// getWindowBytes returns how much log may be unapplied: as much as the leader has recently applied in one period of
+// leadership.appliedBytes. That bounds the delay of a tick or a refutation in time, whatever a byte costs to apply.
+func (c *Core) getWindowBytes() uint64 {
+	return max(uint64(c.leadership.appliedBytes.getSum(c.environment.Now())), c.config.Limits.ApplyBacklogBytes)
+}
+
+// getNextAppendTime returns when the next batch of normal commands is due. While commits are slow, the window is
+// spread over its period: appended at once, it would also commit at once, and Apply would alternate between idling
+// and lagging.
+func (c *Core) getNextAppendTime() time.Duration {
+	earliest := c.leadership.lastAppendAt + appendInterval
+	if c.log.GetSizeAfter(c.log.CommitIndex) < c.config.Limits.ApplyBacklogBytes {
+		return earliest
+	}
+	return max(earliest, c.leadership.pacedUntil)
+}
+
+func (c *Core) recordAppend(batchBytes uint64) {
+	leader, now := c.leadership, c.environment.Now()
+	startAt := min(max(leader.pacedUntil, now-appendInterval), now) // A slightly late timer must not lower the rate.
+	windowShare := min(float64(batchBytes)/float64(c.getWindowBytes()), 1)
+	leader.lastAppendAt = now
+	leader.pacedUntil = startAt + time.Duration(float64(leader.appliedBytes.period)*windowShare/pacingGain)
+}
+
+// getMaxBacklogBytes allows for one batch in Apply and for another that waits, so that Apply does not idle.
+func (c *Core) getMaxBacklogBytes() uint64 { return 2 * c.config.Limits.ApplyBacklogBytes }
+
+// canAppendNormalCommands keeps a backlog in the leader's queue, where a refutation can pass it, rather than in the
+// log. The fastest majority sets the rate, so a stalled disk blocks no write, even if it is the leader's.
+func (c *Core) canAppendNormalCommands() bool {
+	windowBytes, commitIndex := min(c.getWindowBytes(), c.config.Limits.UnappliedBytes), c.log.CommitIndex
+	uncommittedBytes := c.log.GetSizeAfter(commitIndex)
+	voterCount, readyCount := 0, 0
+	c.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+		if kind == raft.ProgressTypeLearner {
+			return
+		}
+		backlogBytes := c.getApplyBacklogBytes()
+		if id != c.config.ID {
+			backlogBytes = c.leadership.getFollower(id).applyBacklogBytes + c.log.GetSizeBetween(min(progress.Match, commitIndex), commitIndex)
+		}
+		voterCount++
+		if backlogBytes < c.getMaxBacklogBytes() && backlogBytes+uncommittedBytes < windowBytes {
+			readyCount++
+		}
+	})
+	return readyCount > voterCount/2
+}
+
+func (c *Core) getApplyBacklogBytes() uint64 {
+	return c.log.GetSizeBetween(c.state.applied.Index, c.log.CommitIndex)
+}
+
+// isApplyBacklogFull reports that the replica must stop extending its log, which would otherwise grow without a
+// bound while a faster majority commits.
+func (c *Core) isApplyBacklogFull() bool {
+	return c.getApplyBacklogBytes() > c.config.Limits.RetainedBytes
+}
+
+// sendWithBacklog sends message with the size of this replica's apply backlog.
+func (c *Core) sendWithBacklog(to uint64, lane lanes.Lane, message *pb.Message) {
+	c.state.reportedBacklogBytes = c.getApplyBacklogBytes()
+	message.ApplyBacklogBytes = c.state.reportedBacklogBytes
+	c.send(to, lane, message)
+}
+
+// releaseBackpressure runs after each Apply. A follower lets a leader that waits for it resume before their next
+// Raft message.
+func (c *Core) releaseBackpressure(appliedBytes uint64) {
+	switch {
+	case c.leadership != nil:
+		c.leadership.appliedBytes.addValue(c.environment.Now(), float64(appliedBytes))
+	case c.election.leaderID != raft.None && c.state.reportedBacklogBytes >= c.config.Limits.ApplyBacklogBytes:
+		c.sendWithBacklog(c.election.leaderID, lanes.Raft, &pb.Message{})
+	}
+}
+
+func (c *Core) recordFollowerBacklog(from uint64, message *pb.Message) {
+	if c.leadership != nil {
+		c.leadership.getFollower(from).applyBacklogBytes = message.GetApplyBacklogBytes()
+	}
+}

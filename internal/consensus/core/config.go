@@ -1,0 +1,93 @@
+package core
+
+import (
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+)
+
+const (
+	// TimerInterval is the resolution of the core's timeouts.
+	TimerInterval = 10 * time.Millisecond
+	// steadyTimerInterval replaces it while no timeout is near, because wakeups dominate the CPU of an idle replica.
+	steadyTimerInterval = 50 * time.Millisecond
+)
+
+// Worker names a kind of blocking work. The core has at most one job of each kind outstanding.
+type Worker int
+
+const (
+	// WorkerLog writes the Raft log.
+	WorkerLog Worker = iota
+	// WorkerState applies entries, restores snapshots and reopens the state machine.
+	WorkerState
+	// WorkerSync makes the state machine durable.
+	WorkerSync
+	// WorkerBodies copies missing bodies.
+	WorkerBodies
+	// WorkerCount is the number of kinds.
+	WorkerCount
+)
+
+// Environment supplies time, network and concurrency. Only OpenSnapshot and CopyBodies may block; the core calls
+// them from jobs.
+type Environment interface {
+	// Now returns monotonic time.
+	Now() time.Duration
+	// Send delivers message at most once. The message is not modified afterwards.
+	Send(to uint64, lane lanes.Lane, message *pb.Message)
+	// SetPeers replaces the addresses of the replicas to connect to. It does not retain the map.
+	SetPeers(addresses map[uint64]string)
+	// StartJob runs work outside the core, and later calls done with its result as an event of the core.
+	StartJob(worker Worker, work func() error, done func(error))
+	// IsAcceptingRefutations reports whether the client listener admits refutations without delay.
+	IsAcceptingRefutations() bool
+	// OpenSnapshot streams a snapshot of source whose applied index is at least minIndex.
+	OpenSnapshot(source, minIndex uint64) (io.ReadCloser, error)
+	// CopyBodies returns once the replica has the body of every applied claim.
+	CopyBodies() error
+}
+
+// Limits bounds memory and disk use. Sizes of entries are those of raftlog.GetEntrySize.
+type Limits struct {
+	// PendingBytes bounds the unanswered proposals of one replica in each queue.
+	PendingBytes uint64
+	// UnappliedBytes bounds what a leader appends ahead of the applied index of a majority. It must cover a round trip
+	// at full load.
+	UnappliedBytes uint64
+	// ApplyBacklogBytes is the least that it may append ahead, however slow Apply is. Twice as much bounds the
+	// committed part, and thus the work that precedes a refutation. Half as much bounds a batch of normal commands.
+	ApplyBacklogBytes uint64
+	// BatchBytes bounds one append message and one call of Apply.
+	BatchBytes uint64
+	// SyncIntervalBytes is the amount of log after which the state is made durable. A restart replays this much.
+	SyncIntervalBytes uint64
+	// RetainedBytes is the amount of log kept for lagging replicas.
+	RetainedBytes uint64
+	// MaxRetainedBytes replaces RetainedBytes while a replica installs a snapshot or has just fallen behind.
+	MaxRetainedBytes uint64
+	// SegmentBytes is the size of a log file.
+	SegmentBytes int
+}
+
+// Config configures a Core. All fields are required.
+type Config struct {
+	ID uint64
+	// InitialMembers is the membership until the log changes it.
+	InitialMembers  []Member
+	FS              vfs.FS
+	Directory       string
+	StateMachine    statemachine.StateMachine
+	Environment     Environment
+	ElectionTimeout time.Duration
+	Limits          Limits
+	// Seed must differ between runs of one replica, because nonces and request identifiers derive from it.
+	Seed   uint64
+	Logger *slog.Logger
+}

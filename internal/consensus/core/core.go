@@ -1,0 +1,202 @@
+// Package core is the logic of a replica: Raft, proposals, reads, the challenge clock, recovery and compaction.
+//
+// A Core is a deterministic, single-threaded state machine that never blocks. Its caller delivers events (messages,
+// timer expirations, requests and job completions) and then calls Flush. The production driver and the simulation
+// differ only in their Environment.
+package core
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+)
+
+// Core is one replica. All of its methods, and the callbacks passed to them, run on one goroutine.
+type Core struct {
+	config      Config
+	environment Environment
+	random      *rand.Rand
+	lastID      uint64
+	lastTimerAt time.Duration
+	flushDelay  time.Duration // the result of the current Flush
+	// loopback holds the messages that the replica sent to itself, as the leader.
+	loopback []*pb.Message
+
+	// log may be ahead of the disk; runAfterSync orders replies behind the write.
+	log *raftlog.Log
+	// node is nil while the replica recovers, installs a snapshot or reopens its state.
+	node *raft.RawNode
+	// leadership is nil unless node is the leader.
+	leadership *leadership
+
+	// lastAcknowledgement is the last one sent, until a repetition of it has been dropped.
+	lastAcknowledgement acknowledgement
+
+	election   election
+	quorum     quorum
+	disk       disk
+	state      state
+	startup    startup
+	proposals  proposals
+	reads      reads
+	compaction compaction
+}
+
+// New reads the log and begins recovery. It is the only function of the package that blocks on the disk.
+func New(config Config) (*Core, error) {
+	log, writer, err := raftlog.Open(raftlog.Config{
+		FS: config.FS, Directory: config.Directory, SegmentBytes: config.Limits.SegmentBytes, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(config.Seed, config.ID))
+	c := &Core{
+		config:      config,
+		environment: config.Environment,
+		random:      random,
+		lastID:      random.Uint64() >> 1,
+		lastTimerAt: config.Environment.Now(),
+		log:         log,
+		quorum:      quorum{heardAt: map[uint64]time.Duration{}},
+		disk:        disk{writer: writer},
+		startup:     startup{fencedAt: map[uint64]time.Duration{}},
+		proposals:   proposals{byID: map[uint64]*proposal{}},
+		compaction:  compaction{retentions: map[uint64]retention{}},
+	}
+	if err := c.loadApplied(); err != nil {
+		return nil, err
+	}
+	c.startRecovery()
+	return c, nil
+}
+
+// Close fails the outstanding requests and closes the log. No job may be running.
+func (c *Core) Close() error {
+	c.failRequests(ErrStopped)
+	return c.disk.writer.Close()
+}
+
+// HandleMessage processes a message from replica from.
+func (c *Core) HandleMessage(from uint64, message *pb.Message) {
+	switch body := message.GetBody().(type) {
+	case nil:
+		c.recordFollowerBacklog(from, message)
+	case *pb.Message_Raft:
+		c.recordFollowerBacklog(from, message)
+		c.handleRaftMessage(from, body.Raft, time.Duration(message.GetContactAgeMs())*time.Millisecond)
+	case *pb.Message_Forward:
+		c.handleForward(from, body.Forward)
+	case *pb.Message_ForwardReceipt:
+		c.handleForwardReceipt(body.ForwardReceipt)
+	case *pb.Message_ReadRequest:
+		c.handleReadRequest(from, body.ReadRequest)
+	case *pb.Message_ReadReply:
+		c.handleReadReply(body.ReadReply)
+	case *pb.Message_TermRequest:
+		c.handleTermRequest(from, body.TermRequest)
+	case *pb.Message_TermReply:
+		c.handleTermReply(from, body.TermReply)
+	case *pb.Message_HealthReport:
+		c.handleHealthReport(from, body.HealthReport)
+	case *pb.Message_Probe:
+		c.handleProbe(from, body.Probe)
+	case *pb.Message_Fetch:
+		c.handleFetch(from, body.Fetch)
+	case *pb.Message_ProbeReply, *pb.Message_FetchReply:
+		c.handleRecoveryReply(from, message)
+	case *pb.Message_TransferLeadership:
+		c.startTransfer(body.TransferLeadership.GetReplicaId())
+	case *pb.Message_RetainLog:
+		c.handleRetainLog(from, body.RetainLog)
+	}
+}
+
+// HandleTimer processes timeouts. Call it at the start, and again after each returned delay.
+func (c *Core) HandleTimer() (delay time.Duration) {
+	now := c.environment.Now()
+	elapsed := now - c.lastTimerAt
+	c.lastTimerAt = now
+	switch {
+	case c.startup.recovery != nil:
+		c.startup.recovery.HandleTimer()
+	case c.leadership != nil:
+		c.handleLeaderTimer(now)
+	case c.node != nil:
+		c.handleElectionTimer(now, elapsed)
+	}
+	c.logStartupProgress(now)
+	c.sampleHealth(elapsed)
+	c.expireRequests(now)
+	c.requestLogRetention(now)
+	c.compactLog()
+
+	hasRecentLeader := c.election.leaderID != raft.None && c.election.leaderExpiresAt-now > c.config.ElectionTimeout/2
+	hasRecentQuorum := c.getQuorumDeadline()-now > steadyTimerInterval
+	if (c.leadership != nil || hasRecentLeader) && hasRecentQuorum && !c.state.hasBacklog {
+		return min(steadyTimerInterval, c.getHeartbeatInterval())
+	}
+	return TimerInterval
+}
+
+// Flush performs the work that the events since the last call made possible. Calling it once for many events is
+// what batches proposals, reads and writes. If delay is not 0, call Flush again after it, even without an event.
+func (c *Core) Flush() (delay time.Duration) {
+	c.flushDelay = 0
+	c.advanceStartup()
+	for c.node != nil {
+		c.forwardProposals()
+		c.requestReadIndex()
+		c.deliverLoopback()
+		if c.leadership != nil {
+			c.appendProposals()
+			c.confirmReads()
+		}
+		if c.node.HasReady() {
+			c.processReady(c.node.Ready())
+		} else if len(c.loopback) == 0 {
+			break
+		}
+	}
+	c.writeLog()
+	c.applyCommitted()
+	return c.flushDelay
+}
+
+func (c *Core) send(to uint64, lane lanes.Lane, message *pb.Message) {
+	if to == c.config.ID {
+		c.loopback = append(c.loopback, message)
+		return
+	}
+	c.environment.Send(to, lane, message)
+}
+
+func (c *Core) deliverLoopback() {
+	messages := c.loopback
+	c.loopback = nil
+	for _, message := range messages {
+		c.HandleMessage(c.config.ID, message)
+	}
+}
+
+// createID returns increasing values from a random start, so that a reply to an earlier run matches nothing.
+func (c *Core) createID() uint64 {
+	c.lastID++
+	return c.lastID
+}
+
+// mustMarshal encodes a message that the core built. Only a string with invalid UTF-8 could fail, and every string
+// has passed through a protobuf or JSON decoder.
+func mustMarshal(message proto.Message) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

@@ -1,0 +1,172 @@
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+)
+
+const (
+	heartbeatsPerElectionTimeout = 8
+	// checkQuorumHeartbeats is the period in which a leader must hear from a majority and finish a transfer.
+	checkQuorumHeartbeats = 10
+	// maxTimerDelay is the longest gap between timer events that counts as silence of the leader. The rest of a
+	// longer gap is a pause of this process, during which heartbeats may be waiting unread.
+	maxTimerDelay = 2 * steadyTimerInterval
+	// maxCampaignBackoff bounds the factor by which failed elections lengthen the next one, for slow disks.
+	maxCampaignBackoff = 6
+)
+
+// election holds the timers of a replica that is not the leader. Only a leader's RawNode is ever ticked: Raft draws
+// its own election timeout from crypto/rand and from a range as wide as the timeout itself, which is neither
+// repeatable nor fast.
+type election struct {
+	// term, leaderID and role mirror the RawNode.
+	term, leaderID uint64
+	role           raft.StateType
+
+	leaderExpiresAt, campaignAt time.Duration
+	// failedTermCount is the number of terms since the replica last knew a leader.
+	failedTermCount int
+	// isYielding makes a pre-candidate ignore its grants in favor of a better candidate. hasYielded allows that only
+	// once for each lost leader, because the better candidate may be unable to receive.
+	isYielding, hasYielded bool
+}
+
+// HandleDisconnect reports that a peer closed its connection. If that is the leader, its process has probably
+// exited, so the election need not wait for the timeout. Pre-vote makes a wrong guess harmless.
+func (c *Core) HandleDisconnect(peerID uint64) {
+	if c.node != nil && c.election.leaderID == peerID {
+		c.forgetLeader()
+	}
+}
+
+func (c *Core) handleElectionTimer(now, elapsed time.Duration) {
+	if elapsed > maxTimerDelay {
+		c.election.leaderExpiresAt = min(c.election.leaderExpiresAt+elapsed-maxTimerDelay, now+c.config.ElectionTimeout)
+	}
+	switch {
+	case c.election.leaderID != raft.None:
+		if now >= c.election.leaderExpiresAt {
+			c.forgetLeader()
+		}
+	case now >= c.election.campaignAt:
+		c.campaign()
+	}
+}
+
+// forgetLeader ends the leader's lease, so that the replica grants votes. Its own campaign follows once the other
+// followers have done the same.
+func (c *Core) forgetLeader() {
+	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	c.observeRole()
+	c.election.campaignAt = c.environment.Now() + TimerInterval + c.drawDuration(c.config.ElectionTimeout/8)
+}
+
+func (c *Core) campaign() {
+	c.postponeCampaign()
+	if c.isDiskStalled() || c.isUnresponsive() {
+		return
+	}
+	c.election.isYielding = false
+	c.step(&raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
+	c.observeRole()
+}
+
+func (c *Core) postponeCampaign() {
+	delay := c.config.ElectionTimeout / 2 * time.Duration(min(max(c.election.failedTermCount, 1), maxCampaignBackoff))
+	c.election.campaignAt = c.environment.Now() + delay + c.drawDuration(delay)
+}
+
+func (c *Core) getHeartbeatInterval() time.Duration {
+	return c.config.ElectionTimeout / heartbeatsPerElectionTimeout
+}
+
+func (c *Core) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(c.random.Int64N(int64(limit)))
+}
+
+func (c *Core) stepPeerMessage(message *raftpb.Message, contactAge time.Duration) {
+	now := c.environment.Now()
+	c.quorum.heardAt[message.GetFrom()] = now
+	if message.GetType() == raftpb.MsgAppResp {
+		c.raiseTerm(message.GetTerm()) // A fenced follower answers a leader of a lower term with this type.
+		if c.leadership != nil && !message.GetReject() {
+			c.leadership.getFollower(message.GetFrom()).acknowledgedAt = now
+		}
+	}
+	c.step(message)
+	c.observeRole()
+	isFromLeader := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat
+	if isFromLeader && message.GetTerm() == c.election.term {
+		c.election.leaderExpiresAt = now + c.config.ElectionTimeout
+		c.quorum.contactAt = max(c.quorum.contactAt, now-contactAge)
+	}
+}
+
+// raiseTerm makes the running RawNode a follower in term, unless it has reached that term. A leader that is deposed
+// in this way has the best log and no competing candidate, so it campaigns at once.
+func (c *Core) raiseTerm(term uint64) {
+	if term <= c.election.term {
+		return
+	}
+	keepsLeading := c.leadership != nil && !c.isTransferringLeadership()
+	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	c.observeRole()
+	if keepsLeading {
+		c.campaign()
+	}
+}
+
+// preparePreVote raises the term to that of the pre-candidate. Together with isPreVoteResponseUsable this ensures
+// that a majority has durably reached term t-1 before anyone asks for votes in term t, so recovery's fence term is
+// at least that of every forgotten vote.
+func (c *Core) preparePreVote(request *raftpb.Message) {
+	c.raiseTerm(request.GetTerm() - 1)
+	if c.election.leaderID != raft.None || c.election.hasYielded || request.GetTerm() != c.election.term+1 {
+		return
+	}
+	last := raftlog.EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	order := last.Compare(c.log.GetLast())
+	if c.election.role == raft.StatePreCandidate {
+		order = cmp.Or(order, cmp.Compare(c.config.ID, request.GetFrom()))
+	}
+	if order >= 0 {
+		// Pre-votes are not exclusive, so over long links several candidates would pass and then split the votes.
+		c.election.isYielding, c.election.hasYielded = true, true
+		c.postponeCampaign()
+	}
+}
+
+// isPreVoteResponseUsable rejects the grants of an earlier campaign, which Raft would count.
+func (c *Core) isPreVoteResponseUsable(response *raftpb.Message) bool {
+	return response.GetReject() || (response.GetTerm() == c.node.BasicStatus().GetTerm()+1 && !c.election.isYielding)
+}
+
+// observeRole must follow everything that can change the RawNode's term, leader or role.
+func (c *Core) observeRole() {
+	status := c.node.BasicStatus()
+	isNewTerm, isNewLeader := status.GetTerm() != c.election.term, status.Lead != c.election.leaderID
+	c.election.term, c.election.leaderID, c.election.role = status.GetTerm(), status.Lead, status.RaftState
+	if !isNewTerm && !isNewLeader {
+		return
+	}
+	c.leadership, c.state.isHealthy = nil, false
+	c.reads.rounds.resend()
+	if status.Lead == raft.None {
+		if isNewTerm {
+			c.election.failedTermCount++
+		}
+		c.postponeCampaign()
+		return
+	}
+	c.election.failedTermCount, c.election.hasYielded = 0, false
+	c.config.Logger.Info("found the leader", "leader", status.Lead, "term", status.GetTerm())
+	if status.RaftState == raft.StateLeader {
+		c.leadership = &leadership{followers: map[uint64]*follower{}, appliedBytes: decayingSum{period: c.config.ElectionTimeout / 2}}
+	}
+}

@@ -1,0 +1,198 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/clock"
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+)
+
+// AnyVoter lets the leader choose its successor in TransferLeadership.
+const AnyVoter = raft.None
+
+// leadership is the state of one term as the leader. Queued proposals are dropped with it: their origins propose
+// them again once they apply an entry of a later term.
+type leadership struct {
+	queues [queueCount]payloadQueue
+	reads  rounds[remoteRead]
+	// lastAppendAt is the time of the last batch of normal commands, and pacedUntil the end of its share of the window.
+	lastAppendAt, pacedUntil time.Duration
+	appliedBytes             decayingSum
+	meter                    clock.Meter
+	heartbeatAt              time.Duration
+	lastTickAt               time.Duration
+	unappliedTicks           []uint64 // indexes, ascending
+	isTickDue                bool
+	followers                map[uint64]*follower
+	isChangePending          bool // a membership change is in the log but not applied
+}
+
+// follower is what a leader knows of another replica, in addition to Raft's progress.
+type follower struct {
+	lastAppend sentAppend
+	// acknowledgedAt is the time of its last MsgAppResp that was no rejection.
+	acknowledgedAt    time.Duration
+	applyBacklogBytes uint64
+	// retention is what the leader requests for it if it falls behind.
+	retention retention
+}
+
+func (l *leadership) getFollower(id uint64) *follower {
+	if l.followers[id] == nil {
+		l.followers[id] = &follower{}
+	}
+	return l.followers[id]
+}
+
+type payloadQueue struct {
+	payloads [][]byte
+	bytes    uint64
+}
+
+func (q *payloadQueue) push(payloads [][]byte) {
+	for _, payload := range payloads {
+		q.payloads, q.bytes = append(q.payloads, payload), q.bytes+raftlog.GetEntrySize(payload)
+	}
+}
+
+func (q *payloadQueue) pop() []byte {
+	payload := q.payloads[0]
+	q.payloads[0] = nil
+	q.payloads, q.bytes = q.payloads[1:], q.bytes-raftlog.GetEntrySize(payload)
+	return payload
+}
+
+// TransferLeadership asks the leader to hand over to voter id. The request may be lost; Status shows the result.
+func (c *Core) TransferLeadership(id uint64) {
+	if c.election.leaderID != raft.None {
+		request := &pb.TransferLeadership{ReplicaId: id}
+		c.send(c.election.leaderID, lanes.Raft, &pb.Message{Body: &pb.Message_TransferLeadership{TransferLeadership: request}})
+	}
+}
+
+// startTransfer hands over to voter id, or to the most up-to-date one for AnyVoter. A leader appends nothing during
+// a transfer, so a voter that is silent or far behind is not eligible.
+func (c *Core) startTransfer(id uint64) {
+	if c.leadership == nil || c.isTransferringLeadership() {
+		return
+	}
+	var successor, successorIndex uint64
+	for _, voter := range c.state.membership.GetVoters() {
+		if matchIndex, isCurrent := c.getFollowerProgress(voter); isCurrent && (id == AnyVoter || id == voter) && matchIndex > successorIndex {
+			successor, successorIndex = voter, matchIndex
+		}
+	}
+	if successor != raft.None {
+		c.config.Logger.Info("handing over leadership", "successor", successor)
+		c.node.TransferLeader(successor)
+	}
+}
+
+// getFollowerProgress returns the last index that another replica acknowledged, and whether that is recent and near
+// the end of the log.
+func (c *Core) getFollowerProgress(followerID uint64) (matchIndex uint64, isCurrent bool) {
+	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == followerID && id != c.config.ID {
+			matchIndex = progress.Match
+		}
+	})
+	isRecent := c.environment.Now()-c.leadership.getFollower(followerID).acknowledgedAt < c.config.ElectionTimeout
+	return matchIndex, matchIndex > 0 && isRecent && c.log.GetSizeAfter(matchIndex) <= 2*c.config.Limits.UnappliedBytes
+}
+
+func (c *Core) isTransferringLeadership() bool {
+	return c.node.BasicStatus().LeadTransferee != raft.None
+}
+
+func (c *Core) handleLeaderTimer(now time.Duration) {
+	leader := c.leadership
+	leader.unappliedTicks = slices.DeleteFunc(leader.unappliedTicks, func(index uint64) bool { return index <= c.state.applied.Index })
+	if now-leader.lastTickAt >= clock.TickInterval-TimerInterval/2 || c.isEarlyTickDue() {
+		leader.isTickDue = true
+	}
+	if c.shouldResign() {
+		c.startTransfer(AnyVoter)
+	}
+	if now >= leader.heartbeatAt {
+		leader.heartbeatAt = now + c.getHeartbeatInterval() - TimerInterval/2
+		c.node.Tick()
+		c.observeRole()
+	}
+}
+
+// shouldResign reports whether the leader's own storage fails, stalls or falls far behind that of the majority.
+func (c *Core) shouldResign() bool {
+	// If the followers have committed what this disk is still writing, theirs are faster. When all disks stall
+	// together, an election would only add to the outage.
+	isSlowest := c.isDiskStalled() && c.log.CommitIndex > c.disk.record.GetLastIndex()
+	return isSlowest || c.disk.err != nil || c.isApplyStalled() || c.isApplyBacklogFull()
+}
+
+func (c *Core) handleForward(from uint64, forward *pb.Forward) {
+	if c.leadership == nil || forward.GetTerm() != c.election.term || uint(forward.GetQueue()) >= queueCount {
+		return
+	}
+	queue := &c.leadership.queues[forward.GetQueue()]
+	if queue.bytes >= MaxMemberCount*c.config.Limits.PendingBytes {
+		return // Origins limit themselves, so only proposals that they have abandoned can fill the queue.
+	}
+	queue.push(forward.GetPayloads())
+	receipt := &pb.ForwardReceipt{ForwardId: forward.GetForwardId()}
+	c.send(from, lanes.Raft, &pb.Message{Body: &pb.Message_ForwardReceipt{ForwardReceipt: receipt}})
+}
+
+// appendProposals moves queued proposals to the log. Refutations precede the tick that could close their window.
+func (c *Core) appendProposals() {
+	if c.isTransferringLeadership() {
+		return // Raft would drop them.
+	}
+	leader := c.leadership
+	var entries []*raftpb.Entry
+	for queue := &leader.queues[pb.Queue_QUEUE_REFUTATION]; queue.bytes > 0; {
+		entries = append(entries, &raftpb.Entry{Data: queue.pop()})
+	}
+	if queue := &leader.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && c.canChangeMembership() {
+		entry := c.createChangeEntry(queue.pop())
+		entries, leader.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2
+	}
+	if leader.isTickDue {
+		entries = append(entries, c.createTickEntry())
+		leader.unappliedTicks = append(leader.unappliedTicks, c.log.GetLast().Index+uint64(len(entries)))
+	}
+	entries = append(entries, c.takeNormalCommands(len(entries) > 0)...)
+	if len(entries) > 0 {
+		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
+	}
+}
+
+// takeNormalCommands returns the next batch of normal commands, if one is due. A batch that shares the append of
+// other entries costs no fsync, so it may be early by one appendInterval.
+func (c *Core) takeNormalCommands(sharesAppend bool) (entries []*raftpb.Entry) {
+	leader := c.leadership
+	queue, dueAt := &leader.queues[pb.Queue_QUEUE_NORMAL], c.getNextAppendTime()
+	if sharesAppend {
+		dueAt -= appendInterval
+	}
+	if queue.bytes == 0 || !c.isDue(dueAt) || !c.canAppendNormalCommands() {
+		return nil
+	}
+	initialBytes := queue.bytes
+	for queue.bytes > 0 && initialBytes-queue.bytes < c.config.Limits.ApplyBacklogBytes/2 {
+		entries = append(entries, &raftpb.Entry{Data: queue.pop()})
+	}
+	c.recordAppend(initialBytes - queue.bytes)
+	return entries
+}
+
+// canChangeMembership implies Raft's own condition, under which it would replace the change by an empty entry.
+func (c *Core) canChangeMembership() bool {
+	return c.state.applied.Term == c.election.term && !c.leadership.isChangePending &&
+		len(c.state.membership.previousVoters) == 0
+}

@@ -1,0 +1,152 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+)
+
+// MaxMemberCount bounds the voters and learners of a cluster.
+const MaxMemberCount = 16
+
+// Member is a replica of the cluster.
+type Member struct {
+	ID          uint64
+	PeerAddress string
+	ClientURL   string
+	// Learner is true for a replica that receives the log but does not vote.
+	Learner bool
+}
+
+// Membership is an immutable configuration of the cluster.
+type Membership struct {
+	// Index is that of the entry that made the last change, or 0.
+	Index uint64
+	// Members is sorted by ID.
+	Members []Member
+	// previousVoters is kept for recovery. A change takes effect on each replica when that replica applies it, so
+	// the leader may go on committing with the previous voters until its own tick shows otherwise.
+	previousVoters []uint64
+}
+
+// MembershipChange adds or replaces Member, or removes the member with its ID. It has no effect unless the
+// membership's index is still ExpectedIndex.
+type MembershipChange struct {
+	ExpectedIndex uint64
+	Member        Member
+	Remove        bool
+}
+
+func newMembership(members []Member) Membership {
+	compareIDs := func(left, right Member) int { return cmp.Compare(left.ID, right.ID) }
+	return Membership{Members: slices.SortedFunc(slices.Values(members), compareIDs)}
+}
+
+// GetVoters returns the sorted ids of the members that vote.
+func (m Membership) GetVoters() []uint64 { return m.selectIDs(false) }
+
+// FindMember returns the member with the given id.
+func (m Membership) FindMember(id uint64) (member Member, found bool) {
+	index := slices.IndexFunc(m.Members, func(member Member) bool { return member.ID == id })
+	if index < 0 {
+		return Member{}, false
+	}
+	return m.Members[index], true
+}
+
+// WithChange returns the members that would result from change.
+func (m Membership) WithChange(change MembershipChange) Membership {
+	members := slices.DeleteFunc(slices.Clone(m.Members), func(member Member) bool { return member.ID == change.Member.ID })
+	if !change.Remove {
+		members = append(members, change.Member)
+	}
+	return newMembership(members)
+}
+
+func (m Membership) selectIDs(learner bool) []uint64 {
+	ids := make([]uint64, 0, len(m.Members))
+	for _, member := range m.Members {
+		if member.Learner == learner {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+// applyEntry returns the membership after the entry at index.
+func (m Membership) applyEntry(index uint64, entry decodedEntry) Membership {
+	if entry.confChange != nil {
+		next := m.WithChange(changeFromProto(entry.payload.GetMembershipChange()))
+		next.Index, next.previousVoters = index, m.GetVoters()
+		return next
+	}
+	if tick := entry.payload.GetTick(); tick != nil && tick.GetConfigurationIndex() == m.Index {
+		m.previousVoters = nil
+	}
+	return m
+}
+
+// createChangeEntry returns the entry for a proposed change. A stale change, or the promotion of a learner that has
+// not caught up, becomes a normal entry, which only answers its origin. Every configuration entry of a log thus takes
+// effect once it commits.
+func (c *Core) createChangeEntry(payload []byte) *raftpb.Entry {
+	entry := &raftpb.Entry{Data: payload}
+	change := changeFromProto(decodeEntry(entry).payload.GetMembershipChange())
+	voters := c.state.membership.WithChange(change).GetVoters()
+	if change.ExpectedIndex != c.state.membership.Index || change.Member.ID == 0 || len(voters) == 0 {
+		return entry
+	}
+	if _, isCurrent := c.getFollowerProgress(change.Member.ID); !isCurrent && slices.Contains(voters, change.Member.ID) {
+		return entry
+	}
+	kind := raftpb.ConfChangeAddNode
+	if change.Remove {
+		kind = raftpb.ConfChangeRemoveNode
+	} else if change.Member.Learner {
+		kind = raftpb.ConfChangeAddLearnerNode
+	}
+	confChange := &raftpb.ConfChangeV2{
+		Changes: []*raftpb.ConfChangeSingle{{Type: &kind, NodeId: &change.Member.ID}},
+		Context: payload,
+	}
+	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: mustMarshal(confChange)}
+}
+
+func (m Membership) toConfState() *raftpb.ConfState {
+	return &raftpb.ConfState{Voters: m.GetVoters(), Learners: m.selectIDs(true), AutoLeave: new(false)}
+}
+
+func (m Membership) toProto() *pb.Membership {
+	encoded := &pb.Membership{Index: m.Index, PreviousVoters: m.previousVoters}
+	for _, member := range m.Members {
+		encoded.Members = append(encoded.Members, member.toProto())
+	}
+	return encoded
+}
+
+func membershipFromProto(encoded *pb.Membership) Membership {
+	membership := Membership{Index: encoded.GetIndex(), previousVoters: encoded.GetPreviousVoters()}
+	for _, member := range encoded.GetMembers() {
+		membership.Members = append(membership.Members, memberFromProto(member))
+	}
+	return membership
+}
+
+func (m Member) toProto() *pb.Member {
+	return &pb.Member{Id: m.ID, PeerAddress: m.PeerAddress, ClientUrl: m.ClientURL, Learner: m.Learner}
+}
+
+func memberFromProto(encoded *pb.Member) Member {
+	return Member{ID: encoded.GetId(), PeerAddress: encoded.GetPeerAddress(), ClientURL: encoded.GetClientUrl(), Learner: encoded.GetLearner()}
+}
+
+func (c MembershipChange) toProto() *pb.MembershipChange {
+	return &pb.MembershipChange{ExpectedIndex: c.ExpectedIndex, Member: c.Member.toProto(), Remove: c.Remove}
+}
+
+func changeFromProto(encoded *pb.MembershipChange) MembershipChange {
+	return MembershipChange{ExpectedIndex: encoded.GetExpectedIndex(), Member: memberFromProto(encoded.GetMember()), Remove: encoded.GetRemove()}
+}

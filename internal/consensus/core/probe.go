@@ -1,0 +1,109 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/recovery"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+)
+
+// fetchBatchCount is the size of a reply to a recovering replica, in units of Limits.BatchBytes.
+const fetchBatchCount = 8
+
+// handleProbe answers a recovering replica, also while this one recovers, so that a whole cluster can restart.
+func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
+	if c.isUnresponsive() {
+		return
+	}
+	now := c.environment.Now()
+	if probe.GetFenceTerm() != 0 {
+		c.startup.fencedAt[from] = now
+	}
+	if c.node == nil {
+		c.log.RaiseTerm(probe.GetFenceTerm(), c.config.ID)
+	} else {
+		c.raiseTerm(probe.GetFenceTerm())
+		c.processReady(c.node.Ready()) // The log must show the new term and every entry accepted before it.
+	}
+	reply := c.describeLog()
+	fencedAt, hasFenced := c.startup.fencedAt[from]
+	reply.Probe = probe
+	// A cluster that makes no progress has nothing to lose by a fence, and may need the prober for its quorum.
+	reply.FenceDeferred = hasFenced && now-fencedAt < recovery.MinFenceInterval && c.getRefusal() == nil
+	c.runAfterSync(func() {
+		c.send(from, lanes.Raft, &pb.Message{Body: &pb.Message_ProbeReply{ProbeReply: reply}})
+	})
+}
+
+func (c *Core) handleFetch(from uint64, fetch *pb.Fetch) {
+	reply := recovery.ServeFetch(c.log, fetch, fetchBatchCount*c.config.Limits.BatchBytes)
+	c.send(from, lanes.Log, &pb.Message{Body: &pb.Message_FetchReply{FetchReply: reply}})
+}
+
+func (c *Core) handleRecoveryReply(from uint64, message *pb.Message) {
+	switch procedure := c.startup.recovery; {
+	case procedure == nil:
+	case message.GetProbeReply() != nil:
+		procedure.HandleProbeReply(from, message.GetProbeReply())
+	default:
+		procedure.HandleFetchReply(message.GetFetchReply())
+	}
+}
+
+func (c *Core) describeLog() *pb.ProbeReply {
+	reply := &pb.ProbeReply{
+		Complete:    c.log.Complete,
+		Term:        c.log.Term,
+		Last:        c.log.GetLast().ToProto(),
+		CommitIndex: c.log.CommitIndex,
+		Leader:      c.election.role == raft.StateLeader,
+	}
+	memberships := c.listLiveMemberships()
+	for _, membership := range memberships {
+		reply.VoterSets = append(reply.VoterSets, &pb.VoterSet{Ids: membership.GetVoters()})
+		reply.Members = append(reply.Members, membership.toProto().GetMembers()...)
+	}
+	if previous := memberships[0].previousVoters; len(previous) > 0 {
+		reply.VoterSets = append(reply.VoterSets, &pb.VoterSet{Ids: previous})
+	}
+	return reply
+}
+
+// listLiveMemberships returns the last committed membership, followed by the uncommitted ones.
+func (c *Core) listLiveMemberships() []Membership {
+	memberships := []Membership{c.state.membership}
+	for _, entry := range c.log.GetEntriesAfter(c.state.applied.Index) {
+		last, isChange := memberships[len(memberships)-1], entry.GetType() == raftpb.EntryConfChangeV2
+		switch isCommitted := entry.GetIndex() <= c.log.CommitIndex; {
+		case isCommitted && (isChange || len(last.previousVoters) > 0):
+			memberships[0] = last.applyEntry(entry.GetIndex(), decodeEntry(entry))
+		case isChange:
+			memberships = append(memberships, last.applyEntry(entry.GetIndex(), decodeEntry(entry)))
+		}
+	}
+	return memberships
+}
+
+// recoveryHost presents a Core as a recovery.Host.
+type recoveryHost struct {
+	Environment
+	core *Core
+}
+
+func (h recoveryHost) CreateID() uint64 { return h.core.createID() }
+
+func (h recoveryHost) DescribeLog() *pb.ProbeReply { return h.core.describeLog() }
+
+func (h recoveryHost) SendProbe(to uint64, probe *pb.Probe) {
+	h.Send(to, lanes.Raft, &pb.Message{Body: &pb.Message_Probe{Probe: probe}})
+}
+
+func (h recoveryHost) SendFetch(to uint64, fetch *pb.Fetch) {
+	h.Send(to, lanes.Raft, &pb.Message{Body: &pb.Message_Fetch{Fetch: fetch}})
+}
+
+func (h recoveryHost) InstallSnapshot(source uint64, done func(error)) {
+	h.core.installSnapshot(source, done)
+}

@@ -1,0 +1,122 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+)
+
+const (
+	// ReadersPerPoll is the least mean number of readers for each poll. Unlike the leader's rounds, polls are
+	// neither paced nor shared between replicas, so this bounds their messages.
+	ReadersPerPoll = 16
+	maxPollCredit  = 64 * ReadersPerPoll
+	// sparseRoundInterval is the time since the last round from which one reader pays for a poll. The leader's round
+	// would then serve few other replicas, and a poll needs fewer messages.
+	sparseRoundInterval = 10 * time.Millisecond
+)
+
+// termPoll obtains a read index in one round trip instead of two. The replica asks the leader for its commit index
+// and, at the same time, enough other voters for their terms. If a majority of the leader's voters has no higher
+// term after the poll began, no later leader had been elected by then. That is all that the heartbeats of Raft's
+// ReadIndex prove. journal/verdict-reads.md has the measurements.
+//
+// A poll is only a shortcut: if it is incomplete after maxBatchDelay, the next round goes through the leader.
+type termPoll struct {
+	// credit counts the recent readers that have not paid for a poll.
+	credit int
+	// roundID is that of the last poll.
+	roundID uint64
+	// replies holds the replies to the last poll by sender, or is nil if that poll is complete.
+	replies map[uint64]*pb.TermReply
+	// missCount counts the polls that remained incomplete. It rotates the choice of voters.
+	missCount uint64
+}
+
+func (p *termPoll) addCredit(readerCount int, sinceLastRound time.Duration) {
+	if sinceLastRound >= sparseRoundInterval {
+		readerCount *= ReadersPerPoll
+	}
+	p.credit = min(p.credit+readerCount, maxPollCredit)
+}
+
+// startPoll polls for the round that has just started, unless that is not worthwhile.
+func (c *Core) startPoll(roundID uint64) (hasStarted bool) {
+	poll, rounds := &c.reads.poll, &c.reads.rounds
+	if poll.credit < ReadersPerPoll || len(rounds.sent) > 1 {
+		return false
+	}
+	if poll.replies != nil {
+		poll.missCount++
+	}
+	poll.credit -= ReadersPerPoll
+	poll.roundID, poll.replies = roundID, map[uint64]*pb.TermReply{}
+	rounds.resendAt = rounds.lastSentAt + maxBatchDelay
+	request := &pb.Message{Body: &pb.Message_TermRequest{TermRequest: &pb.TermRequest{RoundId: roundID}}}
+	for _, id := range c.choosePolledVoters() {
+		c.send(id, lanes.Raft, request)
+	}
+	return true
+}
+
+// choosePolledVoters returns one more than a majority, so that a poll does not wait for the slowest. They include
+// the leader and, if it votes, this replica.
+func (c *Core) choosePolledVoters() []uint64 {
+	voters := c.state.membership.GetVoters()
+	chosen := []uint64{c.election.leaderID}
+	if c.config.ID != c.election.leaderID && slices.Contains(voters, c.config.ID) {
+		chosen = append(chosen, c.config.ID)
+	}
+	for i := range uint64(len(voters)) {
+		id := voters[(c.config.ID+c.reads.poll.missCount+i)%uint64(len(voters))]
+		if len(chosen) <= len(voters)/2+1 && !slices.Contains(chosen, id) {
+			chosen = append(chosen, id)
+		}
+	}
+	return chosen
+}
+
+// handleTermRequest answers only while Raft runs, because the term on a disk that has not recovered may be old.
+func (c *Core) handleTermRequest(from uint64, request *pb.TermRequest) {
+	if c.node == nil || c.isUnresponsive() {
+		return
+	}
+	status := c.node.BasicStatus()
+	reply := &pb.TermReply{RoundId: request.GetRoundId(), Term: status.GetTerm()}
+	if committed, _ := c.log.GetEntryID(c.log.CommitIndex); status.RaftState == raft.StateLeader && committed.Term == reply.GetTerm() {
+		reply.CommitIndex, reply.VoterIds = c.log.CommitIndex, c.state.membership.GetVoters()
+	}
+	c.send(from, lanes.Raft, &pb.Message{Body: &pb.Message_TermReply{TermReply: reply}})
+}
+
+func (c *Core) handleTermReply(from uint64, reply *pb.TermReply) {
+	poll := &c.reads.poll
+	if poll.replies == nil || reply.GetRoundId() != poll.roundID {
+		return
+	}
+	poll.replies[from] = reply
+	if index := poll.findConfirmedIndex(); index != 0 {
+		poll.replies = nil
+		c.handleReadReply(&pb.ReadReply{RoundId: poll.roundID, Index: index})
+	}
+}
+
+// findConfirmedIndex returns the commit index of a leader that the replies confirm, or 0.
+func (p *termPoll) findConfirmedIndex() (index uint64) {
+	for _, leader := range p.replies {
+		confirmationCount := 0
+		for _, id := range leader.GetVoterIds() {
+			if reply := p.replies[id]; reply != nil && reply.GetTerm() <= leader.GetTerm() {
+				confirmationCount++
+			}
+		}
+		if confirmationCount > len(leader.GetVoterIds())/2 {
+			index = max(index, leader.GetCommitIndex())
+		}
+	}
+	return index
+}

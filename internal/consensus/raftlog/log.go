@@ -1,0 +1,172 @@
+// Package raftlog stores a replica's Raft log. A Log is the whole retained log in memory, so reading it never
+// waits for a disk. Its changes are taken as records, which a Writer makes durable on another goroutine.
+package raftlog
+
+import (
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+)
+
+// entryOverheadBytes approximates the memory that an entry occupies besides its data. Counting it makes every
+// limit on size a limit on the number of entries too.
+const entryOverheadBytes = 256
+
+// GetEntrySize returns the size that a Log accounts for an entry with the given data.
+func GetEntrySize(data []byte) uint64 { return uint64(len(data)) + entryOverheadBytes }
+
+// State is the part of a log that must be durable before a peer may learn of it.
+type State struct {
+	Term, Vote uint64
+	// Complete is false from the moment a disk is found empty or damaged until recovery has refilled it.
+	Complete bool
+}
+
+// Log is a Raft log in memory. It belongs to one goroutine. Slices that it returns are never modified.
+type Log struct {
+	State
+	// CommitIndex lies between the base and the last index. A change of it alone causes no write.
+	CommitIndex uint64
+
+	base    EntryID         // the last compacted entry
+	entries []*raftpb.Entry // entries[i] has index base.Index+1+i
+	offsets []uint64        // offsets[i+1]-offsets[i] is the size of entries[i]
+
+	// What the records taken so far contain.
+	sequence      uint64
+	recordedState State
+	recordedIndex uint64 // entries up to this index are unchanged since the last record
+	changed       bool
+}
+
+// NewLog returns the log of an empty disk.
+func NewLog() *Log {
+	return &Log{offsets: []uint64{0}, changed: true}
+}
+
+// GetBase returns the last compacted entry.
+func (l *Log) GetBase() EntryID { return l.base }
+
+// GetLast returns the last entry, or the base if no entry is retained.
+func (l *Log) GetLast() EntryID {
+	id, _ := l.GetEntryID(l.base.Index + uint64(len(l.entries)))
+	return id
+}
+
+// GetEntryID identifies the entry at index. found is false below the base and above the last entry.
+func (l *Log) GetEntryID(index uint64) (id EntryID, found bool) {
+	switch {
+	case index < l.base.Index || index-l.base.Index > uint64(len(l.entries)):
+		return EntryID{}, false
+	case index == l.base.Index:
+		return l.base, true
+	default:
+		return EntryID{Term: l.entries[index-l.base.Index-1].GetTerm(), Index: index}, true
+	}
+}
+
+// Contains reports whether id is the base or a retained entry.
+func (l *Log) Contains(id EntryID) bool {
+	actual, found := l.GetEntryID(id.Index)
+	return found && actual == id
+}
+
+// GetEntries returns the longest prefix of the entries in (afterIndex, throughIndex] that fits maxBytes, and at
+// least one entry of a non-empty range. Both indexes must lie between the base and the last index.
+func (l *Log) GetEntries(afterIndex, throughIndex, maxBytes uint64) []*raftpb.Entry {
+	start, end := int(afterIndex-l.base.Index), int(throughIndex-l.base.Index)
+	if l.offsets[end]-l.offsets[start] > maxBytes {
+		firstOverLimit, _ := slices.BinarySearch(l.offsets, l.offsets[start]+maxBytes+1)
+		end = max(firstOverLimit-1, start+1)
+	}
+	return l.entries[start:end:end]
+}
+
+// GetEntriesAfter returns every entry above index, which must lie between the base and the last index.
+func (l *Log) GetEntriesAfter(index uint64) []*raftpb.Entry {
+	return l.GetEntries(index, l.GetLast().Index, math.MaxUint64)
+}
+
+// GetSizeAfter returns the size of the retained entries above index, which must not exceed the last index.
+func (l *Log) GetSizeAfter(index uint64) uint64 {
+	return l.offsets[len(l.entries)] - l.offsets[max(index, l.base.Index)-l.base.Index]
+}
+
+// GetSizeBetween returns the size of the retained entries in (afterIndex, throughIndex].
+func (l *Log) GetSizeBetween(afterIndex, throughIndex uint64) uint64 {
+	return l.GetSizeAfter(afterIndex) - l.GetSizeAfter(throughIndex)
+}
+
+// Append merges consecutive entries whose predecessor the log contains. It skips those that the log already has,
+// and replaces everything from the first one that differs.
+func (l *Log) Append(entries []*raftpb.Entry) {
+	for len(entries) > 0 && l.Contains(IdentifyEntry(entries[0])) {
+		entries = entries[1:]
+	}
+	if len(entries) == 0 {
+		return
+	}
+	previousIndex := entries[0].GetIndex() - 1
+	if keptCount := int(previousIndex - l.base.Index); keptCount < len(l.entries) {
+		// Clipping forces a copy, because earlier callers may still hold the replaced entries.
+		l.entries = slices.Clip(l.entries[:keptCount])
+		l.offsets = l.offsets[:keptCount+1]
+	}
+	for _, entry := range entries {
+		l.offsets = append(l.offsets, l.offsets[len(l.entries)]+GetEntrySize(entry.GetData()))
+		l.entries = append(l.entries, entry)
+	}
+	l.recordedIndex = min(l.recordedIndex, previousIndex)
+	l.changed = true
+}
+
+// Compact discards the oldest entries until the rest fits retainedBytes, but none above maxIndex.
+func (l *Log) Compact(maxIndex, retainedBytes uint64) {
+	if maxIndex <= l.base.Index || l.GetSizeAfter(0) <= retainedBytes {
+		return
+	}
+	count, _ := slices.BinarySearch(l.offsets, l.offsets[len(l.entries)]-retainedBytes)
+	count = min(count, int(maxIndex-l.base.Index))
+	l.base, _ = l.GetEntryID(l.base.Index + uint64(count))
+	l.entries, l.offsets = slices.Clone(l.entries[count:]), slices.Clone(l.offsets[count:])
+	l.recordedIndex = max(l.recordedIndex, l.base.Index)
+	l.changed = true
+}
+
+// Reset discards every entry and continues after base, a committed entry that the state machine has applied.
+func (l *Log) Reset(base EntryID) {
+	l.base, l.entries, l.offsets = base, nil, []uint64{0}
+	l.CommitIndex, l.recordedIndex = base.Index, base.Index
+	l.changed = true
+}
+
+// RaiseTerm raises the term outside Raft. It records a vote for replicaID itself, so that the replica grants no
+// vote in a term in which a lost part of its disk may hold one.
+func (l *Log) RaiseTerm(term, replicaID uint64) {
+	if term > l.Term {
+		l.Term, l.Vote = term, replicaID
+	}
+}
+
+// HasChanges reports whether the state or the entries changed since the last TakeRecord.
+func (l *Log) HasChanges() bool { return l.changed || l.State != l.recordedState }
+
+// TakeRecord returns the changes since the last call. Every record must be written, in order.
+func (l *Log) TakeRecord() *pb.Record {
+	l.sequence++
+	record := &pb.Record{
+		Sequence:    l.sequence,
+		Term:        l.Term,
+		Vote:        l.Vote,
+		CommitIndex: l.CommitIndex,
+		Complete:    l.Complete,
+		Base:        l.base.ToProto(),
+		LastIndex:   l.GetLast().Index,
+		Entries:     EntriesToProto(l.GetEntriesAfter(l.recordedIndex)),
+	}
+	l.recordedState, l.recordedIndex, l.changed = l.State, record.GetLastIndex(), false
+	return record
+}

@@ -1,0 +1,108 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+)
+
+// Config locates a log.
+type Config struct {
+	FS vfs.FS
+	// Directory is created by the first write.
+	Directory string
+	// SegmentBytes is the size at which a new segment file starts.
+	SegmentBytes int
+	Logger       *slog.Logger
+}
+
+// Open reads a log without writing anything. A torn last record is dropped. A log that has lost other records is
+// returned without entries and not Complete, like that of an empty disk.
+func Open(config Config) (*Log, *Writer, error) {
+	names, err := config.FS.List(config.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, fmt.Errorf("list the Raft log: %w", err)
+	}
+	slices.Sort(names)
+	writer := &Writer{config: config}
+	var replayed replay
+	for _, name := range names {
+		var file segment
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &file.number); err != nil {
+			continue
+		}
+		records, err := readSegment(config.FS, writer.getPath(file))
+		if err != nil && !errors.Is(err, errTailLost) {
+			return nil, nil, fmt.Errorf("read %s: %w", writer.getPath(file), err)
+		}
+		for _, record := range records {
+			file.maxIndex = max(file.maxIndex, record.GetLastIndex())
+			replayed.addRecord(record)
+		}
+		replayed.isTailLost = replayed.isTailLost || err != nil
+		writer.segments = append(writer.segments, file)
+	}
+	log, isIntact := replayed.buildLog()
+	if isIntact {
+		writer.unconfirmed = replayed.last
+	} else {
+		config.Logger.Error("the Raft log is corrupt and will be copied from a peer", "directory", config.Directory)
+	}
+	return log, writer, nil
+}
+
+func readSegment(fileSystem vfs.FS, path string) ([]*pb.Record, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	return decodeSegment(data)
+}
+
+// replay accumulates records.
+type replay struct {
+	last *pb.Record
+	// entries is the known suffix of the log, which ends at last.LastIndex.
+	entries []*pb.Entry
+	// isTailLost reports unreadable records after last.
+	isTailLost bool
+}
+
+func (r *replay) addRecord(record *pb.Record) {
+	if record.GetSequence() <= r.last.GetSequence() {
+		return // The record was written again after a failure or a restart.
+	}
+	// The subtraction wraps if the record starts above the known suffix, which then is useless as well.
+	replacedCount := r.last.GetLastIndex() - (record.GetLastIndex() - uint64(len(record.GetEntries())))
+	if record.GetSequence() != r.last.GetSequence()+1 || replacedCount > uint64(len(r.entries)) {
+		replacedCount = uint64(len(r.entries)) // A missing record may have replaced any earlier entry.
+	}
+	r.entries = append(r.entries[:uint64(len(r.entries))-replacedCount], record.GetEntries()...)
+	r.last, r.isTailLost = record, false
+}
+
+func (r *replay) buildLog() (log *Log, isIntact bool) {
+	log = NewLog()
+	log.sequence, log.Term, log.Vote = r.last.GetSequence(), r.last.GetTerm(), r.last.GetVote()
+	base := EntryIDFromProto(r.last.GetBase())
+	retainedCount := r.last.GetLastIndex() - base.Index
+	if r.isTailLost || retainedCount > uint64(len(r.entries)) {
+		return log, false
+	}
+	log.Reset(base)
+	log.Append(EntriesFromProto(base.Index+1, r.entries[uint64(len(r.entries))-retainedCount:]))
+	log.Complete, log.CommitIndex = r.last.GetComplete(), r.last.GetCommitIndex()
+	return log, true
+}

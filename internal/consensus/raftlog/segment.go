@@ -1,0 +1,103 @@
+package raftlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+)
+
+// A segment file is a header followed by frames. Integers are little-endian and checksums are CRC-32C.
+//
+//	header: format version (4) | marker (8) | checksum of both (4)
+//	frame:  marker (8) | checksum of the rest (4) | length (4) | Record
+//
+// The marker is random for each segment. It lets a reader find the frames after a damaged one, and no client can
+// predict it in order to embed a frame in a command.
+const (
+	formatVersion    = 1
+	markerBytes      = 8
+	headerBytes      = 4 + markerBytes + 4
+	frameHeaderBytes = markerBytes + 4 + 4
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	// errTailLost reports that a segment ends in more damage than a torn write explains.
+	errTailLost = errors.New("the last records of the segment are corrupt")
+)
+
+type marker [markerBytes]byte
+
+func encodeHeader(frameMarker marker) []byte {
+	header := append(binary.LittleEndian.AppendUint32(nil, formatVersion), frameMarker[:]...)
+	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
+}
+
+// encodeFrame overwrites buffer with the frame of record.
+func encodeFrame(buffer []byte, frameMarker marker, record *pb.Record) ([]byte, error) {
+	frame := append(buffer[:0], make([]byte, frameHeaderBytes)...)
+	frame, err := proto.MarshalOptions{}.MarshalAppend(frame, record)
+	if err != nil {
+		return nil, err
+	}
+	copy(frame, frameMarker[:])
+	binary.LittleEndian.PutUint32(frame[markerBytes+4:], uint32(len(frame)-frameHeaderBytes))
+	binary.LittleEndian.PutUint32(frame[markerBytes:], crc32.Checksum(frame[markerBytes+4:], castagnoli))
+	return frame, nil
+}
+
+// decodeSegment returns the intact records of a segment and skips the others. They are valid with errTailLost too.
+func decodeSegment(data []byte) ([]*pb.Record, error) {
+	if len(data) <= headerBytes {
+		return nil, nil // The header is durable before any frame is written, so only such a file has a torn one.
+	}
+	if binary.LittleEndian.Uint32(data[headerBytes-4:]) != crc32.Checksum(data[:headerBytes-4], castagnoli) {
+		return nil, errTailLost
+	}
+	if version := binary.LittleEndian.Uint32(data); version != formatVersion {
+		return nil, fmt.Errorf("segment has format version %d, expected %d", version, formatVersion)
+	}
+	frameMarker, rest := data[4:4+markerBytes], data[headerBytes:]
+	var records []*pb.Record
+	damagedCount := 0 // of the frames after the last intact one
+	for {
+		skipped, frame, found := bytes.Cut(rest, frameMarker)
+		if !found {
+			break
+		}
+		if len(skipped) > 0 && damagedCount == 0 {
+			damagedCount++ // A frame has lost its marker.
+		}
+		record, size := decodeFrame(frame)
+		rest, damagedCount = frame[size:], damagedCount+1
+		if record != nil {
+			records, damagedCount = append(records, record), 0
+		}
+	}
+	if damagedCount > 1 {
+		return records, errTailLost // Each frame is durable before the next is written, so a crash tears only one.
+	}
+	return records, nil
+}
+
+// decodeFrame decodes what follows a marker. It returns nil for a torn or damaged frame.
+func decodeFrame(data []byte) (record *pb.Record, size uint64) {
+	if len(data) < 8 {
+		return nil, 0
+	}
+	size = 8 + uint64(binary.LittleEndian.Uint32(data[4:]))
+	if size > uint64(len(data)) || binary.LittleEndian.Uint32(data) != crc32.Checksum(data[4:size], castagnoli) {
+		return nil, 0
+	}
+	record = &pb.Record{}
+	if proto.Unmarshal(data[8:size], record) != nil {
+		return nil, 0
+	}
+	return record, size
+}

@@ -1,0 +1,108 @@
+package recovery
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+)
+
+const (
+	// MinFenceInterval is the least time between two fences by one replica of a running cluster. It keeps a
+	// replica in a crash loop from deposing the leader continuously.
+	MinFenceInterval = 3 * time.Second
+
+	fetchTimeout = 2 * time.Second
+)
+
+// copyState is the progress of copying one replica's log.
+type copyState struct {
+	source   uint64
+	request  *pb.Fetch // the unanswered request, if any
+	deadline time.Duration
+}
+
+// ServeFetch answers a recovering replica with about maxBytes of committed entries. Uncommitted entries are only
+// ever sent all at once, because a part of them could leave the receiver with an older log than it had.
+func ServeFetch(log *raftlog.Log, fetch *pb.Fetch, maxBytes uint64) *pb.FetchReply {
+	reply := &pb.FetchReply{Nonce: fetch.GetNonce(), CommitIndex: log.CommitIndex}
+	after := raftlog.EntryIDFromProto(fetch.GetAfter())
+	switch {
+	case after.Index < log.GetBase().Index:
+		reply.Status = pb.FetchStatus_FETCH_STATUS_COMPACTED
+	case !log.Contains(after):
+		reply.Status = pb.FetchStatus_FETCH_STATUS_MISMATCH
+	default:
+		reply.Status = pb.FetchStatus_FETCH_STATUS_COMPLETE
+		entries := log.GetEntries(after.Index, max(after.Index, log.CommitIndex), maxBytes)
+		if after.Index+uint64(len(entries)) < log.CommitIndex {
+			reply.Status = pb.FetchStatus_FETCH_STATUS_PARTIAL
+		} else if fetch.GetIncludeUncommitted() {
+			entries = log.GetEntriesAfter(after.Index)
+		}
+		reply.Entries = raftlog.EntriesToProto(entries)
+	}
+	return reply
+}
+
+// HandleFetchReply processes a reply from ServeFetch.
+func (p *Procedure) HandleFetchReply(reply *pb.FetchReply) {
+	request := p.copy.request
+	if request == nil || reply.GetNonce() != request.GetNonce() {
+		return
+	}
+	p.copy.request = nil
+	switch reply.GetStatus() {
+	case pb.FetchStatus_FETCH_STATUS_PARTIAL, pb.FetchStatus_FETCH_STATUS_COMPLETE:
+		p.appendFetched(raftlog.EntryIDFromProto(request.GetAfter()), reply)
+	case pb.FetchStatus_FETCH_STATUS_COMPACTED:
+		p.description = fmt.Sprintf("copying a snapshot from replica %d", p.copy.source)
+		p.host.InstallSnapshot(p.copy.source, func(err error) {
+			if err != nil {
+				p.restart()
+				return
+			}
+			p.continueCopy()
+		})
+	default:
+		p.restart()
+	}
+}
+
+func (p *Procedure) startCopy(copyPhase phase, source uint64) {
+	p.phase, p.copy.source = copyPhase, source
+	p.continueCopy()
+}
+
+func (p *Procedure) continueCopy() {
+	if p.phase == phaseCopyingFloor && p.log.GetLast().Compare(p.floor) >= 0 {
+		p.finish()
+		return
+	}
+	after, _ := p.log.GetEntryID(p.log.CommitIndex)
+	p.description = fmt.Sprintf("copying the log after index %d from replica %d", after.Index, p.copy.source)
+	p.copy.request = &pb.Fetch{Nonce: p.host.CreateID(), After: after.ToProto(), IncludeUncommitted: p.phase == phaseCopyingFloor}
+	p.copy.deadline = p.host.Now() + fetchTimeout
+	p.host.SendFetch(p.copy.source, p.copy.request)
+}
+
+func (p *Procedure) appendFetched(after raftlog.EntryID, reply *pb.FetchReply) {
+	entries, last := raftlog.EntriesFromProto(after.Index+1, reply.GetEntries()), after
+	if len(entries) > 0 {
+		last = raftlog.IdentifyEntry(entries[len(entries)-1])
+	}
+	isComplete := reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_COMPLETE
+	if isComplete && p.phase == phaseCopyingFloor && last.Compare(p.floor) < 0 {
+		p.restart() // The source has lost or replaced the floor since it reported it.
+		return
+	}
+	p.log.Append(entries)
+	p.log.CommitIndex = max(p.log.CommitIndex, min(reply.GetCommitIndex(), last.Index))
+	p.log.RaiseTerm(last.Term, p.id)
+	if isComplete && p.phase == phaseCopyingCommitted {
+		p.startFence()
+		return
+	}
+	p.continueCopy()
+}

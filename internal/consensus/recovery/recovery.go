@@ -1,0 +1,263 @@
+// Package recovery makes a replica's disk safe to vote with, although the disk may be empty or an old copy.
+//
+// A replica cannot tell that its disk was rolled back, so on every start it runs these steps before Raft:
+//
+//  1. Probe half of the voters, rounded up and not counting itself. That set intersects every majority that the
+//     replica was part of. Let F be the highest term among them plus one.
+//  2. Copy the committed entries that it lacks, so that little is left to do after the fence.
+//  3. Fence: as many voters durably raise their term to F. No leader can use the replica's old acknowledgements
+//     any longer. The most up-to-date last entry among those voters is the floor.
+//  4. If its log is below the floor, copy the log of the voter that holds it.
+//  5. Take term F with a vote for itself, which covers every vote that it has forgotten.
+//
+// A Procedure is deterministic, never blocks and belongs to the goroutine that owns the log.
+package recovery
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+)
+
+const probeInterval = 50 * time.Millisecond
+
+// Host is the replica that recovers.
+type Host interface {
+	// Now returns monotonic time.
+	Now() time.Duration
+	// CreateID returns a value that no run of this replica has used.
+	CreateID() uint64
+	// DescribeLog returns what this replica would reply to a probe.
+	DescribeLog() *pb.ProbeReply
+	// SendProbe and SendFetch may lose the message.
+	SendProbe(to uint64, probe *pb.Probe)
+	SendFetch(to uint64, fetch *pb.Fetch)
+	// SetPeers replaces the addresses of the replicas to connect to.
+	SetPeers(addresses map[uint64]string)
+	// InstallSnapshot replaces the state with a newer one from source, aligns the log with it, and calls done.
+	InstallSnapshot(source uint64, done func(error))
+}
+
+type phase int
+
+const (
+	phaseProbing phase = iota
+	phaseCopyingCommitted
+	phaseAwaitingFence
+	phaseFencing
+	phaseCopyingFloor
+	phaseDone
+)
+
+// Procedure is one run of the recovery protocol.
+type Procedure struct {
+	id   uint64
+	log  *raftlog.Log
+	host Host
+	// addresses holds every replica that a log has named. If two logs disagree, newestLog decides.
+	addresses map[uint64]string
+	newestLog *pb.ProbeReply
+	// peers also holds the replicas that are known only from their own connections.
+	peers []uint64
+	attempt
+}
+
+// attempt is the state that is discarded when the procedure starts again.
+type attempt struct {
+	phase       phase
+	description string
+	nonce       uint64
+	nextProbeAt time.Duration
+	// probed is frozen when fenceTerm is computed from it.
+	probed, fenced replies
+	fenceTerm      uint64
+	floor          raftlog.EntryID
+	copy           copyState
+}
+
+// Start begins the recovery of log, which the procedure modifies until IsDone.
+func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
+	procedure := &Procedure{id: id, log: log, host: host, addresses: map[uint64]string{}}
+	procedure.learnMembers(host.DescribeLog())
+	procedure.restart()
+	return procedure
+}
+
+// IsDone reports whether Raft may start once the log is durable.
+func (p *Procedure) IsDone() bool { return p.phase == phaseDone }
+
+// Describe says what the procedure is doing or waiting for.
+func (p *Procedure) Describe() string { return p.description }
+
+// ListPeers returns the ids of the other replicas that the procedure has learned of.
+func (p *Procedure) ListPeers() []uint64 { return p.peers }
+
+// AddPeer makes the procedure probe a replica that has contacted this one. Without that, a disk whose members have
+// all been replaced could not find the cluster.
+func (p *Procedure) AddPeer(id uint64) {
+	if id != p.id && !slices.Contains(p.peers, id) {
+		p.peers = append(p.peers, id)
+	}
+}
+
+// HandleTimer repeats unanswered requests. Call it every few milliseconds.
+func (p *Procedure) HandleTimer() {
+	switch p.phase {
+	case phaseProbing, phaseAwaitingFence, phaseFencing:
+		if p.host.Now() >= p.nextProbeAt {
+			p.sendProbes()
+			p.advance()
+		}
+	case phaseCopyingCommitted, phaseCopyingFloor:
+		if p.copy.request != nil && p.host.Now() >= p.copy.deadline {
+			p.restart()
+		}
+	}
+}
+
+// HandleProbeReply processes the reply of replica from.
+func (p *Procedure) HandleProbeReply(from uint64, reply *pb.ProbeReply) {
+	if reply.GetProbe().GetNonce() != p.nonce || reply.GetProbe().GetFenceTerm() != p.fenceTerm {
+		return
+	}
+	p.learnMembers(reply)
+	if p.fenceTerm == 0 {
+		p.probed[from] = reply
+	} else {
+		p.fenced[from] = reply
+	}
+	p.advance()
+}
+
+func (p *Procedure) restart() {
+	p.attempt = attempt{description: "probing the other voters", nonce: p.host.CreateID(), probed: replies{}, fenced: replies{}}
+}
+
+func (p *Procedure) learnMembers(reply *pb.ProbeReply) {
+	if compareLogs(reply, p.newestLog) >= 0 {
+		p.newestLog = reply
+	}
+	for _, member := range slices.Concat(reply.GetMembers(), p.newestLog.GetMembers()) {
+		p.addresses[member.GetId()] = member.GetPeerAddress()
+		p.AddPeer(member.GetId())
+	}
+	p.host.SetPeers(p.addresses)
+}
+
+func (p *Procedure) sendProbes() {
+	p.nextProbeAt = p.host.Now() + probeInterval
+	for _, peer := range p.ListPeers() {
+		p.host.SendProbe(peer, &pb.Probe{Nonce: p.nonce, FenceTerm: p.fenceTerm})
+	}
+}
+
+func (p *Procedure) advance() {
+	switch p.phase {
+	case phaseProbing:
+		p.evaluateProbes()
+	case phaseAwaitingFence:
+		p.startFence()
+	case phaseFencing:
+		p.evaluateFence()
+	}
+}
+
+func (p *Procedure) evaluateProbes() {
+	own := p.host.DescribeLog()
+	if max(own.GetTerm(), p.probed.getMaxTerm()) == 0 {
+		p.evaluateFirstStart(own)
+		return
+	}
+	witnesses := p.probed.selectComplete()
+	if !p.checkCoverage(witnesses, witnesses.findNewest(own)) {
+		return
+	}
+	if source := witnesses.findCopySource(); witnesses[source].GetCommitIndex() > p.log.CommitIndex {
+		p.startCopy(phaseCopyingCommitted, source)
+		return
+	}
+	p.startFence()
+}
+
+// evaluateFirstStart begins a new cluster in two steps. Each initial voter marks its log complete once all of them
+// are at term 0; only unanimity proves that, because a majority of empty disks says nothing about the others. Raft
+// starts once all logs are complete, so the cluster tolerates the loss of disks from its first entry on.
+func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
+	voters := own.GetVoterSets()[0].GetIds()
+	unused := maps.Clone(p.probed)
+	maps.DeleteFunc(unused, func(_ uint64, reply *pb.ProbeReply) bool { return getLast(reply) != getLast(own) })
+	p.description = fmt.Sprintf("no reachable replica has a log, and a new cluster starts only when all of %v are running", voters)
+	if slices.Contains(voters, p.id) && unused.countAmong(voters) == len(voters)-1 {
+		p.log.Complete = true
+		if unused.selectComplete().countAmong(voters) == len(voters)-1 {
+			p.phase = phaseDone
+		}
+	}
+}
+
+func (p *Procedure) startFence() {
+	p.phase = phaseAwaitingFence
+	witnesses := p.probed.selectComplete()
+	newest := witnesses.findNewest(p.host.DescribeLog())
+	if !p.checkCoverage(witnesses, newest) {
+		return
+	}
+	maps.DeleteFunc(witnesses, func(_ uint64, reply *pb.ProbeReply) bool { return reply.GetFenceDeferred() })
+	if !p.checkCoverage(witnesses, newest) {
+		p.description = fmt.Sprintf("waiting until %v have passed since its previous start", MinFenceInterval)
+		return
+	}
+	p.phase, p.fenceTerm = phaseFencing, p.probed.getMaxTerm()+1
+	p.sendProbes()
+}
+
+func (p *Procedure) evaluateFence() {
+	witnesses := p.fenced.selectComplete()
+	newest := witnesses.findNewest(p.host.DescribeLog())
+	if !p.checkCoverage(witnesses, newest) {
+		return
+	}
+	if !p.checkCoverage(p.probed.selectComplete(), newest) {
+		p.restart() // The membership changed, so fenceTerm was computed from too few of its voters.
+		return
+	}
+	holder := witnesses.findFloorHolder()
+	p.floor = getLast(witnesses[holder])
+	p.startCopy(phaseCopyingFloor, holder)
+}
+
+// checkCoverage reports whether witnesses intersect every majority of the memberships in the log newest.
+// Otherwise it records what is missing.
+func (p *Procedure) checkCoverage(witnesses replies, newest *pb.ProbeReply) bool {
+	if !slices.ContainsFunc(newest.GetMembers(), func(member *pb.Member) bool { return member.GetId() == p.id }) {
+		p.description = "it is not a member of the cluster; add it with `bcr cluster add`"
+		return false
+	}
+	for _, voters := range newest.GetVoterSets() {
+		ids := voters.GetIds()
+		isSoleVoter := p.log.Complete && slices.Equal(ids, []uint64{p.id})
+		if count, required := witnesses.countAmong(ids), (len(ids)+1)/2; count < required && !isSoleVoter {
+			p.description = p.describeMissingVoters(ids, count, required)
+			return false
+		}
+	}
+	return true
+}
+
+func (p *Procedure) describeMissingVoters(voters []uint64, count, required int) string {
+	advice := "its own log is empty or damaged"
+	if p.log.Complete {
+		advice = "if its disk is certainly current, `bcr cluster vouch` ends the wait"
+	}
+	return fmt.Sprintf("it needs replies from %d other voters of %v with intact logs and has %d; %s",
+		required, voters, count, advice)
+}
+
+func (p *Procedure) finish() {
+	p.log.Term = max(p.log.Term, p.fenceTerm)
+	p.log.Vote, p.log.Complete, p.phase = p.id, true, phaseDone
+}

@@ -1,0 +1,73 @@
+package recovery
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+)
+
+// replies holds the latest reply of each other replica.
+type replies map[uint64]*pb.ProbeReply
+
+func (r replies) getMaxTerm() (term uint64) {
+	for _, reply := range r {
+		term = max(term, reply.GetTerm())
+	}
+	return term
+}
+
+// selectComplete returns the replies that count: a replica that knows it has lost its log witnesses nothing.
+func (r replies) selectComplete() replies {
+	complete := maps.Clone(r)
+	maps.DeleteFunc(complete, func(_ uint64, reply *pb.ProbeReply) bool { return !reply.GetComplete() })
+	return complete
+}
+
+func (r replies) countAmong(ids []uint64) int {
+	count := 0
+	for _, id := range ids {
+		if r[id] != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// findFloorHolder returns the replica with the most up-to-date log, or 0.
+func (r replies) findFloorHolder() uint64 { return r.findMax(compareLogs) }
+
+// findNewest returns the most up-to-date log, which may be own.
+func (r replies) findNewest(own *pb.ProbeReply) *pb.ProbeReply {
+	if newest := r[r.findFloorHolder()]; compareLogs(newest, own) > 0 {
+		return newest
+	}
+	return own
+}
+
+// findCopySource returns the follower with the highest commit index, so that a large copy does not load the leader.
+func (r replies) findCopySource() uint64 {
+	getRank := func(reply *pb.ProbeReply) uint64 {
+		if reply.GetLeader() {
+			return 0
+		}
+		return reply.GetCommitIndex()
+	}
+	return r.findMax(func(left, right *pb.ProbeReply) int { return cmp.Compare(getRank(left), getRank(right)) })
+}
+
+// findMax returns the lowest id among the maximal replies, or 0 if there are none.
+func (r replies) findMax(compare func(left, right *pb.ProbeReply) int) uint64 {
+	if len(r) == 0 {
+		return 0
+	}
+	return slices.MaxFunc(slices.Sorted(maps.Keys(r)), func(left, right uint64) int { return compare(r[left], r[right]) })
+}
+
+func compareLogs(left, right *pb.ProbeReply) int {
+	return cmp.Or(getLast(left).Compare(getLast(right)), cmp.Compare(left.GetCommitIndex(), right.GetCommitIndex()))
+}
+
+func getLast(reply *pb.ProbeReply) raftlog.EntryID { return raftlog.EntryIDFromProto(reply.GetLast()) }

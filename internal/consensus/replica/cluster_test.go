@@ -1,0 +1,193 @@
+package replica_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/rpc/pki"
+	"github.com/wuyan-lending/bcr/internal/rpc/transport"
+	"github.com/wuyan-lending/bcr/internal/testkit/transporttest"
+)
+
+const testTimeout = 30 * time.Second
+
+func TestMain(m *testing.M) {
+	goleak.VerifyTestMain(m)
+}
+
+// commandList is a state machine that is lost when its replica stops. It stores and returns the text of each
+// command, up to the first zero byte.
+type commandList struct {
+	mutex   sync.Mutex
+	content struct {
+		Commands []string
+		Applied  statemachine.Applied
+	}
+	isRestored atomic.Bool
+}
+
+func (l *commandList) GetApplied() statemachine.Applied {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.content.Applied
+}
+
+func (l *commandList) Apply(entries []statemachine.Entry, applied statemachine.Applied) ([]any, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	results := make([]any, len(entries))
+	for i, entry := range entries {
+		if text, _, _ := bytes.Cut(entry.Command, []byte{0}); len(text) > 0 {
+			results[i], l.content.Commands = string(text), append(l.content.Commands, string(text))
+		}
+	}
+	l.content.Applied = applied
+	return results, nil
+}
+
+func (l *commandList) WriteSnapshot(writer io.Writer) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return json.NewEncoder(writer).Encode(l.content)
+}
+
+func (l *commandList) RestoreSnapshot(reader io.Reader) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isRestored.Store(true)
+	return json.NewDecoder(reader).Decode(&l.content)
+}
+
+func (l *commandList) contains(command string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Contains(l.content.Commands, command)
+}
+
+func (*commandList) HasBacklog() bool { return false }
+func (*commandList) Sync() error      { return nil }
+func (*commandList) Reopen() error    { return nil }
+
+type completeBodies struct{}
+
+func (completeBodies) CopyMissing(context.Context) error                         { return nil }
+func (completeBodies) WaitComplete(context.Context, []uint64, int, uint64) error { return nil }
+
+type runningReplica struct {
+	*replica.Replica
+	state *commandList
+	stop  func()
+}
+
+// testCluster runs replicas in real time over loopback connections.
+type testCluster struct {
+	t            testing.TB
+	members      []replica.Member
+	voterCount   int
+	transports   []*transport.Transport
+	directories  map[uint64]string
+	replicas     map[uint64]runningReplica
+	commandCount int
+}
+
+// startCluster starts replicas 1 to voterCount, and prepares connections for up to hostCount.
+func startCluster(t testing.TB, voterCount int, hostCount uint64) *testCluster {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	c := &testCluster{t: t, voterCount: voterCount, directories: map[uint64]string{}, replicas: map[uint64]runningReplica{}}
+	for i := range hostCount {
+		config := transporttest.NewConfig(t, authority, i+1)
+		c.members = append(c.members, replica.Member{ID: i + 1, PeerAddress: config.Address})
+		c.transports = append(c.transports, transporttest.Start(t, config))
+	}
+	for _, member := range c.members[:voterCount] {
+		c.startReplica(member.ID)
+	}
+	for _, started := range c.replicas {
+		c.requireSuccess(func() error { return started.GetStatus().Refusal })
+	}
+	return c
+}
+
+func (c *testCluster) startReplica(id uint64) {
+	if c.directories[id] == "" {
+		c.directories[id] = c.t.TempDir()
+	}
+	state := &commandList{}
+	started, err := replica.New(replica.Config{
+		ID:                     id,
+		InitialMembers:         c.members[:c.voterCount],
+		FS:                     vfs.Default,
+		Directory:              c.directories[id],
+		StateMachine:           state,
+		Transport:              c.transports[id-1],
+		Bodies:                 completeBodies{},
+		IsAcceptingRefutations: func() bool { return true },
+		Logger:                 slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("replica", id),
+	})
+	require.NoError(c.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(c.t, started.Run(ctx)) })
+	stop := func() {
+		cancel()
+		running.Wait()
+	}
+	c.t.Cleanup(stop)
+	c.replicas[id] = runningReplica{Replica: started, state: state, stop: stop}
+}
+
+// retry repeats attempt as a client would, because a busy machine can cause an election at any time.
+func retry(attempt func() error) error {
+	deadline := time.Now().Add(testTimeout)
+	for {
+		if err := attempt(); !apierror.IsRetryable(err) || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (c *testCluster) requireSuccess(attempt func() error) {
+	c.t.Helper()
+	require.NoError(c.t, retry(attempt))
+}
+
+func (c *testCluster) propose(id uint64, command string) (result any, err error) {
+	err = retry(func() error {
+		result, err = c.replicas[id].Propose(c.t.Context(), replica.PriorityNormal, []byte(command))
+		return err
+	})
+	return result, err
+}
+
+// requireReplicated writes through one replica and reads the command from another.
+func (c *testCluster) requireReplicated(writerID, readerID uint64) {
+	c.t.Helper()
+	c.commandCount++
+	command := strconv.Itoa(c.commandCount)
+	_, err := c.propose(writerID, command)
+	require.NoError(c.t, err)
+	c.requireSuccess(func() error {
+		_, err := c.replicas[readerID].WaitLinearizable(c.t.Context())
+		return err
+	})
+	require.True(c.t, c.replicas[readerID].state.contains(command))
+}

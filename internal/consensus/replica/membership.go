@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
+)
+
+const (
+	// maxReplicaID excludes the ids that Raft reserves for its local threads.
+	maxReplicaID = math.MaxInt64
+
+	retryInterval   = 100 * time.Millisecond
+	transferTimeout = 5 * time.Second
+	resignTimeout   = time.Second
+)
+
+// AddMember adds member as a learner, waits until it has the log and every body, and makes it a voter. It may be
+// called on any replica, and repeated after an error. It returns the index of the resulting membership.
+func (r *Replica) AddMember(ctx context.Context, member Member) (commitIndex uint64, err error) {
+	if member.ID == 0 || member.ID > maxReplicaID {
+		return 0, apierror.New(apierror.InvalidArgument, "replica id %d is outside the range 1 to %d", member.ID, maxReplicaID)
+	}
+	initialCount := len(r.config.InitialMembers)
+	return r.reconcileMembership(ctx, func(current Membership) (*core.MembershipChange, error) {
+		existing, found := current.FindMember(member.ID)
+		isAddressUsed := slices.ContainsFunc(current.Members, func(other Member) bool { return other.PeerAddress == member.PeerAddress })
+		switch {
+		case !found && isAddressUsed:
+			return nil, apierror.New(apierror.FailedPrecondition, "another member has peer address %s", member.PeerAddress)
+		case !found && len(current.Members) >= core.MaxMemberCount:
+			return nil, apierror.New(apierror.LimitExceeded, "the cluster has the maximum of %d members", core.MaxMemberCount)
+		case !found && len(current.Members)+1 >= 2*initialCount:
+			// If every replica of genesis lost its disk, they would start a new cluster, so they must not be a minority.
+			return nil, apierror.New(apierror.LimitExceeded,
+				"a cluster that was initialized with %d replicas can have at most %d members", initialCount, 2*initialCount-1)
+		case found && existing.PeerAddress != member.PeerAddress:
+			return nil, apierror.New(apierror.FailedPrecondition,
+				"replica %d is a member with peer address %s; remove it first", member.ID, existing.PeerAddress)
+		case found && !existing.Learner:
+			return nil, nil
+		}
+		member.Learner = !found
+		return &core.MembershipChange{Member: member}, nil
+	})
+}
+
+// RemoveMember removes a replica once a majority of the remaining voters has every body. It may be called on any
+// replica, and repeated after an error. It returns the index of the resulting membership.
+func (r *Replica) RemoveMember(ctx context.Context, id uint64) (commitIndex uint64, err error) {
+	return r.reconcileMembership(ctx, func(current Membership) (*core.MembershipChange, error) {
+		member, found := current.FindMember(id)
+		switch {
+		case !found:
+			return nil, nil
+		case slices.Equal(current.GetVoters(), []uint64{id}):
+			return nil, apierror.New(apierror.FailedPrecondition, "replica %d is the only voter", id)
+		}
+		return &core.MembershipChange{Member: member, Remove: true}, nil
+	})
+}
+
+// reconcileMembership makes the changes that plan returns, until it returns nil.
+func (r *Replica) reconcileMembership(ctx context.Context, plan func(Membership) (*core.MembershipChange, error)) (uint64, error) {
+	if _, err := r.WaitLinearizable(ctx); err != nil {
+		return 0, err
+	}
+	// The leader ignores a change that it is not ready for, so the same one may be planned again.
+	for attempts := rate.NewLimiter(rate.Every(retryInterval), 2); ; {
+		if err := attempts.Wait(ctx); err != nil {
+			return 0, apierror.New(apierror.OutcomeUnknown, "the membership change is incomplete: %v", err)
+		}
+		status, err := r.fetchStatus(ctx)
+		if err != nil {
+			return 0, err
+		}
+		change, err := plan(status.Membership)
+		if err != nil {
+			return 0, err
+		}
+		if change == nil {
+			// Claims that were sealed during the change have their bodies on a majority of the previous voters only.
+			if err := r.waitForBodies(ctx, status.Membership.GetVoters(), status.Membership.Index); err != nil {
+				return 0, apierror.New(apierror.OutcomeUnknown, "the membership is changed, but bodies are still being copied: %v", err)
+			}
+			return status.Membership.Index, nil
+		}
+		if err := r.changeMembership(ctx, status, *change); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// changeMembership proposes one change once the resulting voters are ready for it. A replica has the bodies up to
+// an index only after applying that index, so waiting for bodies also proves that it is running and has caught up.
+func (r *Replica) changeMembership(ctx context.Context, status Status, change core.MembershipChange) error {
+	change.ExpectedIndex = status.Membership.Index
+	voters := status.Membership.WithChange(change).GetVoters()
+	if slices.Contains(voters, change.Member.ID) {
+		if err := r.waitForBodies(ctx, []uint64{change.Member.ID}, status.AppliedIndex); err != nil {
+			return err
+		}
+	}
+	if err := r.waitForBodies(ctx, voters, r.GetStatus().AppliedIndex); err != nil {
+		return err
+	}
+	if change.Remove {
+		isReplaced := func(status Status) bool { return status.LeaderID != 0 && status.LeaderID != change.Member.ID }
+		if err := r.moveLeadership(ctx, core.AnyVoter, transferTimeout, isReplaced); err != nil {
+			return err
+		}
+	}
+	_, err := r.callCore(ctx, func(done func(any, error)) {
+		r.core.ChangeMembership(change, func(err error) { done(nil, err) })
+	})
+	return err
+}
+
+func (r *Replica) waitForBodies(ctx context.Context, replicaIDs []uint64, commitIndex uint64) error {
+	return r.config.Bodies.WaitComplete(ctx, replicaIDs, len(replicaIDs)/2+1, commitIndex)
+}
+
+// fetchStatus differs from GetStatus in that it reflects every request that has returned.
+func (r *Replica) fetchStatus(ctx context.Context) (Status, error) {
+	result, err := r.callCore(ctx, func(done func(any, error)) { done(r.core.GetStatus(), nil) })
+	status, _ := result.(Status)
+	return status, err
+}
+
+// TransferLeader makes voter id the leader. It may be called on any replica.
+func (r *Replica) TransferLeader(ctx context.Context, id uint64) error {
+	if voters := r.GetStatus().Membership.GetVoters(); !slices.Contains(voters, id) {
+		return apierror.New(apierror.FailedPrecondition, "replica %d is not among the voters %v", id, voters)
+	}
+	return r.moveLeadership(ctx, id, transferTimeout, func(status Status) bool { return status.LeaderID == id })
+}
+
+// ResignLeadership hands leadership to another voter if this replica has it. It returns within a second.
+func (r *Replica) ResignLeadership(ctx context.Context) {
+	if status := r.GetStatus(); status.LeaderID != status.ID || len(status.Membership.GetVoters()) == 1 {
+		return
+	}
+	isReplaced := func(status Status) bool { return status.LeaderID != 0 && status.LeaderID != status.ID }
+	if err := r.moveLeadership(ctx, core.AnyVoter, resignTimeout, isReplaced); err != nil {
+		r.config.Logger.Warn("could not hand over leadership", "error", err)
+	}
+}
+
+func (r *Replica) moveLeadership(ctx context.Context, successor uint64, timeout time.Duration, isDone func(Status) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for !isDone(r.GetStatus()) {
+		_, err := r.callCore(ctx, func(done func(any, error)) {
+			r.core.TransferLeadership(successor)
+			done(nil, nil)
+		})
+		if err != nil || ctx.Err() != nil {
+			return apierror.New(apierror.Unavailable, "no reachable and up-to-date successor became the leader within %v", timeout)
+		}
+		attemptContext, cancelAttempt := context.WithTimeout(ctx, retryInterval)
+		_ = r.waitForStatus(attemptContext, isDone) // A timeout leads to the next attempt.
+		cancelAttempt()
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package replica_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+)
+
+func TestConcurrentProposalsGetTheirOwnResults(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	var group errgroup.Group
+	for i := range 300 {
+		group.Go(func() error {
+			command := fmt.Sprint("command ", i)
+			if result, err := cluster.propose(uint64(i%3+1), command); err != nil || result != command {
+				return fmt.Errorf("%q returned %v: %w", command, result, err)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+func TestLinearizableReadSeesWriteOfAnotherReplica(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	for i := range uint64(30) {
+		cluster.requireReplicated(i%3+1, (i+1)%3+1)
+	}
+}
+
+func TestStoppedLeaderIsReplacedAndRejoins(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	cluster.requireSuccess(func() error { return cluster.replicas[2].TransferLeader(t.Context(), 1) })
+	cluster.replicas[1].stop()
+	cluster.requireReplicated(2, 3)
+	cluster.startReplica(1)
+	cluster.requireReplicated(2, 1)
+}
+
+func TestReplicaWithoutQuorumRefuses(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	cluster.replicas[1].stop()
+	cluster.replicas[2].stop()
+	ctx, cancel := cluster.replicas[3].CancelOnRefusal(t.Context())
+	defer cancel()
+	require.Eventually(t, func() bool { return ctx.Err() != nil }, testTimeout, time.Millisecond)
+	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(context.Cause(ctx)))
+
+	_, err := cluster.replicas[3].Propose(t.Context(), replica.PriorityRefutation, []byte("refused"))
+	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(err))
+	_, err = cluster.replicas[3].WaitLinearizable(t.Context())
+	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(err))
+}
+
+func TestStoppedReplicaRefuses(t *testing.T) {
+	stopped := startCluster(t, 1, 1).replicas[1]
+	stopped.stop()
+	_, err := stopped.Propose(t.Context(), replica.PriorityNormal, []byte("refused"))
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+	require.Error(t, stopped.GetStatus().Refusal)
+}
+
+func TestCommandSizeIsLimited(t *testing.T) {
+	single := startCluster(t, 1, 1).replicas[1]
+	for _, size := range []int{0, replica.MaxCommandBytes + 1} {
+		_, err := single.Propose(t.Context(), replica.PriorityNormal, make([]byte, size))
+		require.Equal(t, apierror.LimitExceeded, apierror.ReasonOf(err))
+	}
+}
+
+func TestWaitAppliedEndsWithItsContext(t *testing.T) {
+	single := startCluster(t, 1, 1).replicas[1]
+	require.NoError(t, single.WaitApplied(t.Context(), single.GetStatus().AppliedIndex+1))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(single.WaitApplied(ctx, 1<<40)))
+}
+
+func TestMemberIsAddedAndLeaderIsRemoved(t *testing.T) {
+	cluster := startCluster(t, 3, 4)
+	cluster.startReplica(4)
+	cluster.requireSuccess(func() error {
+		_, err := cluster.replicas[2].AddMember(t.Context(), cluster.members[3])
+		return err
+	})
+	cluster.requireSuccess(func() error { return cluster.replicas[2].TransferLeader(t.Context(), 1) })
+	cluster.requireSuccess(func() error {
+		_, err := cluster.replicas[2].RemoveMember(t.Context(), 1)
+		return err
+	})
+	cluster.requireReplicated(3, 4)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.ErrorContains(t, cluster.replicas[1].GetStatus().Refusal, "was removed")
+	}, time.Minute, 10*time.Millisecond)
+	cluster.replicas[1].stop()
+	cluster.replicas[2].stop()
+	cluster.requireReplicated(3, 4)
+	require.Equal(t, []uint64{2, 3, 4}, cluster.replicas[4].GetStatus().Membership.GetVoters())
+}
+
+func TestInvalidAdministrationIsRefused(t *testing.T) {
+	single := startCluster(t, 1, 1).replicas[1]
+	_, err := single.RemoveMember(t.Context(), 1)
+	require.ErrorContains(t, err, "only voter")
+	_, err = single.AddMember(t.Context(), replica.Member{ID: 1, PeerAddress: "another address"})
+	require.ErrorContains(t, err, "remove it first")
+	_, err = single.AddMember(t.Context(), replica.Member{})
+	require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
+	require.ErrorContains(t, single.TransferLeader(t.Context(), 2), "not among the voters")
+	require.ErrorContains(t, single.Vouch(t.Context()), "not waiting")
+}
+
+func TestAddMemberRejectsThePeerAddressOfAnotherMember(t *testing.T) {
+	cluster := startCluster(t, 1, 1)
+	_, err := cluster.replicas[1].AddMember(t.Context(), replica.Member{ID: 2, PeerAddress: cluster.members[0].PeerAddress})
+	require.ErrorContains(t, err, "another member has peer address")
+}
+
+func TestEmptyDiskIsRefilledFromStreamedSnapshot(t *testing.T) {
+	replica.CompactEarly(t)
+	cluster := startCluster(t, 3, 3)
+	for range 200 {
+		cluster.requireReplicated(1, 2)
+	}
+	cluster.replicas[3].stop()
+	delete(cluster.directories, 3)
+	cluster.startReplica(3)
+	cluster.requireReplicated(1, 3)
+	require.True(t, cluster.replicas[3].state.isRestored.Load())
+}

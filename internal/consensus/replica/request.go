@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
+)
+
+// Priority selects the queue and the peer connection of a command.
+type Priority = core.Priority
+
+const (
+	// PriorityNormal is for every command but refutations.
+	PriorityNormal = core.PriorityNormal
+	// PriorityRefutation commands enter the log ahead of normal ones and of ticks.
+	PriorityRefutation = core.PriorityRefutation
+)
+
+// readBatch is the linearizable reads that share one request to the leader.
+type readBatch struct {
+	readerCount  atomic.Int32
+	done         chan struct{} // closed once the fields below are set
+	appliedIndex uint64
+	err          error
+}
+
+// Propose replicates command and returns the result of this replica's own Apply. The command takes effect at most
+// once, also across leader changes. Every error is an *apierror.Error, and a definite refusal unless its reason is
+// OutcomeUnknown.
+func (r *Replica) Propose(ctx context.Context, priority Priority, command []byte) (any, error) {
+	if len(command) == 0 || len(command) > MaxCommandBytes {
+		return nil, apierror.New(apierror.LimitExceeded, "the command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes)
+	}
+	return r.callCore(ctx, func(done func(any, error)) { r.core.Propose(priority, command, done) })
+}
+
+// WaitLinearizable returns once the state reflects every write that completed on any replica before the call.
+func (r *Replica) WaitLinearizable(ctx context.Context) (appliedIndex uint64, err error) {
+	batch := r.joinReadBatch()
+	batch.readerCount.Add(1)
+	select {
+	case <-batch.done:
+		return batch.appliedIndex, batch.err
+	case <-r.stopped:
+		return 0, core.ErrStopped
+	case <-ctx.Done():
+		return 0, apierror.New(apierror.Unavailable, "the read was abandoned: %v", ctx.Err())
+	}
+}
+
+// Vouch ends the recovery of this replica on the operator's word that its disk is current.
+func (r *Replica) Vouch(ctx context.Context) error {
+	_, err := r.callCore(ctx, func(done func(any, error)) { done(nil, r.core.Vouch()) })
+	return err
+}
+
+// joinReadBatch returns a batch whose request is sent after the call began.
+func (r *Replica) joinReadBatch() *readBatch {
+	for {
+		if batch := r.nextRead.Load(); batch != nil {
+			return batch
+		}
+		batch := &readBatch{done: make(chan struct{})}
+		if !r.nextRead.CompareAndSwap(nil, batch) {
+			continue
+		}
+		r.post(func() {
+			detachBatch := func() (readerCount int) {
+				r.nextRead.CompareAndSwap(batch, nil)
+				return int(batch.readerCount.Load())
+			}
+			r.core.Read(detachBatch, func(appliedIndex uint64, err error) {
+				detachBatch()
+				batch.appliedIndex, batch.err = appliedIndex, err
+				close(batch.done)
+			})
+		})
+		return batch
+	}
+}
+
+// callCore runs start on the event loop and waits until it or a later event calls done.
+func (r *Replica) callCore(ctx context.Context, start func(done func(any, error))) (any, error) {
+	type outcome struct {
+		result any
+		err    error
+	}
+	select {
+	case <-r.stopped:
+		return nil, core.ErrStopped
+	default:
+	}
+	outcomes := make(chan outcome, 1)
+	r.post(func() { start(func(result any, err error) { outcomes <- outcome{result, err} }) })
+	select {
+	case received := <-outcomes:
+		return received.result, received.err
+	case <-r.stopped:
+		return nil, apierror.New(apierror.OutcomeUnknown, "the write may still commit: %v", core.ErrStopped)
+	case <-ctx.Done():
+		return nil, apierror.New(apierror.OutcomeUnknown, "the write may still commit: %v", ctx.Err())
+	}
+}

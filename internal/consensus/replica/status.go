@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
+)
+
+// publication is an immutable status that any goroutine may read.
+type publication struct {
+	status     Status
+	superseded chan struct{}
+	// readiness is shared by consecutive publications without a refusal, and is cancelled by the next refusal.
+	readiness    context.Context
+	endReadiness context.CancelCauseFunc
+}
+
+// GetStatus returns the status after the last batch of events. It costs one atomic load.
+func (r *Replica) GetStatus() Status { return r.published.Load().status }
+
+// WaitApplied returns once the replica has applied the entry at index.
+func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
+	if r.waitForStatus(ctx, func(status Status) bool { return status.AppliedIndex >= index }) != nil {
+		return apierror.New(apierror.Unavailable, "replica %d has applied commit index %d, not yet %d",
+			r.config.ID, r.GetStatus().AppliedIndex, index)
+	}
+	return nil
+}
+
+// CancelOnRefusal returns a copy of ctx that ends once the replica refuses requests, with that refusal as its cause.
+// Work that precedes a proposal uses it to fail as promptly as Propose would.
+func (r *Replica) CancelOnRefusal(ctx context.Context) (context.Context, context.CancelFunc) {
+	readiness := r.published.Load().readiness
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(readiness, func() { cancel(context.Cause(readiness)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+func (r *Replica) waitForStatus(ctx context.Context, isExpected func(Status) bool) error {
+	for {
+		current := r.published.Load()
+		if isExpected(current.status) {
+			return nil
+		}
+		select {
+		case <-current.superseded:
+		case <-r.stopped:
+			return core.ErrStopped
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// publish runs on the event loop.
+func (r *Replica) publish(status Status) {
+	previous := r.published.Load()
+	if summarizeStatus(status) == summarizeStatus(previous.status) {
+		return
+	}
+	next := *previous
+	next.status, next.superseded = status, make(chan struct{})
+	if next.readiness == nil || next.readiness.Err() != nil {
+		next.readiness, next.endReadiness = context.WithCancelCause(context.Background())
+	}
+	if status.Refusal != nil {
+		next.endReadiness(status.Refusal)
+	}
+	r.published.Store(&next)
+	close(previous.superseded)
+}
+
+// statusSummary is a comparable form of a Status. The membership changes only with the applied index.
+type statusSummary struct {
+	counters    [6]uint64
+	isRecovered bool
+	refusal     string
+}
+
+func summarizeStatus(status Status) statusSummary {
+	summary := statusSummary{
+		counters:    [...]uint64{status.LeaderID, status.Term, status.CommitIndex, status.AppliedIndex, status.LogBytes, uint64(status.Role)},
+		isRecovered: status.Recovered,
+	}
+	if status.Refusal != nil {
+		summary.refusal = status.Refusal.Error()
+	}
+	return summary
+}

@@ -1,0 +1,102 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"net/http"
+	"strings"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// checkOperatorToken compares hashes, of which the expected one is public, so timing reveals nothing.
+func (s *Server) checkOperatorToken(header http.Header) error {
+	token, ok := strings.CutPrefix(header.Get("Authorization"), "Bearer ")
+	if !ok || sha256.Sum256([]byte(token)) != s.config.Genesis.OperatorTokenHash {
+		return apierror.New(apierror.PermissionDenied, `the header "Authorization: Bearer TOKEN" must hold the operator's token`)
+	}
+	return nil
+}
+
+// AddReplica implements AdminService.
+func (s *Server) AddReplica(ctx context.Context, request *bcrv1.AddReplicaRequest) (*bcrv1.AddReplicaResponse, error) {
+	added := genesis.ReplicaFromProto(request.GetReplica())
+	if err := added.Validate(); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	member := replica.Member{ID: added.ID, PeerAddress: added.PeerAddress, ClientURL: added.ClientURL}
+	commitIndex, err := s.config.Replica.AddMember(ctx, member)
+	return &bcrv1.AddReplicaResponse{CommitIndex: commitIndex}, err
+}
+
+// RemoveReplica implements AdminService.
+func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplicaRequest) (*bcrv1.RemoveReplicaResponse, error) {
+	commitIndex, err := s.config.Replica.RemoveMember(ctx, request.GetReplicaId())
+	return &bcrv1.RemoveReplicaResponse{CommitIndex: commitIndex}, err
+}
+
+// TransferLeader implements AdminService.
+func (s *Server) TransferLeader(ctx context.Context, request *bcrv1.TransferLeaderRequest) (*bcrv1.TransferLeaderResponse, error) {
+	err := s.config.Replica.TransferLeader(ctx, request.GetReplicaId())
+	return &bcrv1.TransferLeaderResponse{CommitIndex: s.config.Replica.GetStatus().AppliedIndex}, err
+}
+
+// Vouch implements AdminService.
+func (s *Server) Vouch(ctx context.Context, request *bcrv1.VouchRequest) (*bcrv1.VouchResponse, error) {
+	status := s.config.Replica.GetStatus()
+	if request.GetReplicaId() != status.ID {
+		return nil, apierror.New(apierror.FailedPrecondition, "replica_id is %d, but this is replica %d", request.GetReplicaId(), status.ID)
+	}
+	return &bcrv1.VouchResponse{CommitIndex: status.AppliedIndex}, s.config.Replica.Vouch(ctx)
+}
+
+// SetSweepQuorum implements AdminService.
+func (s *Server) SetSweepQuorum(ctx context.Context, request *bcrv1.SetSweepQuorumRequest) (*bcrv1.SetSweepQuorumResponse, error) {
+	quorum, err := claim.SweepQuorumFromProto(request.GetQuorum())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeSweepQuorum(quorum))
+	return &bcrv1.SetSweepQuorumResponse{CommitIndex: result.CommitIndex}, err
+}
+
+// SetLimits implements AdminService.
+func (s *Server) SetLimits(ctx context.Context, request *bcrv1.SetLimitsRequest) (*bcrv1.SetLimitsResponse, error) {
+	limits, err := claim.LimitsFromProto(request.GetLimits())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeLimits(limits))
+	return &bcrv1.SetLimitsResponse{CommitIndex: result.CommitIndex}, err
+}
+
+// Unfreeze implements AdminService.
+func (s *Server) Unfreeze(ctx context.Context, request *bcrv1.UnfreezeRequest) (*bcrv1.UnfreezeResponse, error) {
+	attestors, err := ledger.AttestorSetFromProto(request.GetAttestors())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeUnfreeze(attestors, request.GetLastGoodHeight()))
+	return &bcrv1.UnfreezeResponse{CommitIndex: result.CommitIndex}, err
+}
+
+// PinState implements AdminService.
+func (s *Server) PinState(ctx context.Context, _ *bcrv1.PinStateRequest) (*bcrv1.PinStateResponse, error) {
+	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodePinState())
+	return &bcrv1.PinStateResponse{CommitIndex: result.CommitIndex}, err
+}
+
+// GetStateHash implements AdminService.
+func (s *Server) GetStateHash(ctx context.Context, request *bcrv1.GetStateHashRequest) (*bcrv1.GetStateHashResponse, error) {
+	if err := s.waitApplied(ctx, request.GetCommitIndex()); err != nil {
+		return nil, err
+	}
+	hash, err := s.config.State.HashPinnedState(ctx, request.GetCommitIndex())
+	return &bcrv1.GetStateHashResponse{CommitIndex: request.GetCommitIndex(), StateHash: hash.Hex()}, err
+}

@@ -1,0 +1,123 @@
+package api
+
+import (
+	"context"
+	"encoding/hex"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// ListMembers implements RegistryService.
+func (s *Server) ListMembers(ctx context.Context, request *bcrv1.ListMembersRequest) (*bcrv1.ListMembersResponse, error) {
+	body, err := s.loadBody(ctx, request.GetConsistency(), request.GetClaimId())
+	if err != nil {
+		return nil, err
+	}
+	if request.GetOffset() > body.MemberCount {
+		return nil, apierror.New(apierror.InvalidArgument, "offset %d exceeds the member count %d", request.GetOffset(), body.MemberCount)
+	}
+	return compute(ctx, s.config.Classes.bulkReads, func() (*bcrv1.ListMembersResponse, error) {
+		events, err := body.members.Decode()
+		if err != nil {
+			return nil, err
+		}
+		events = events[request.GetOffset():]
+		if limit := request.GetLimit(); limit > 0 {
+			events = events[:min(limit, uint32(len(events)))]
+		}
+		response := &bcrv1.ListMembersResponse{CommitIndex: body.commitIndex, MemberCount: body.MemberCount}
+		for i := range events {
+			response.Members = append(response.Members, events[i].ToProto())
+		}
+		return response, nil
+	})
+}
+
+// GetBody implements RegistryService.
+func (s *Server) GetBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
+	located, err := s.locateBody(ctx, request.GetConsistency(), request.GetClaimId(), bodystore.MaxBodyBytes/claim.MaxMembers)
+	if err != nil {
+		return nil, err
+	}
+	body, err := s.loadCompressedMembers(ctx, located.Body)
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.GetBodyResponse{CommitIndex: located.commitIndex, Body: body}, nil
+}
+
+// GetAbsenceProof implements RegistryService.
+func (s *Server) GetAbsenceProof(ctx context.Context, request *bcrv1.GetAbsenceProofRequest) (*bcrv1.GetAbsenceProofResponse, error) {
+	if request.GetPosition() == nil {
+		return nil, apierror.New(apierror.InvalidArgument, "position is required")
+	}
+	body, err := s.loadBody(ctx, request.GetConsistency(), request.GetClaimId())
+	if err != nil {
+		return nil, err
+	}
+	proof, err := compute(ctx, s.config.Classes.bulkReads, func() (claim.AbsenceProof, error) {
+		return body.members.ProveAbsence(ledger.PositionFromProto(request.GetPosition()))
+	})
+	if err != nil {
+		return nil, tagError(err, body.commitIndex)
+	}
+	return &bcrv1.GetAbsenceProofResponse{CommitIndex: body.commitIndex, MembersRoot: body.MembersRoot.Hex(), Proof: proof.ToProto()}, nil
+}
+
+// locatedBody is a sealed claim's body, and the commit index at which the claim was read.
+type locatedBody struct {
+	registry.Body
+	commitIndex uint64
+}
+
+// locateBody finds a claim's body, and reserves memory for a response with bytesPerMember for each member.
+func (s *Server) locateBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string, bytesPerMember int) (located locatedBody, err error) {
+	located.Body, err = readConsistent(ctx, s, consistency, func(view *registry.View) (registry.Body, error) {
+		located.commitIndex = view.CommitIndex()
+		sequence, err := findClaim(view, claimIDText)
+		if err != nil {
+			return registry.Body{}, err
+		}
+		return view.GetBody(sequence)
+	})
+	if err != nil || located.MemberCount == 0 {
+		return located, err
+	}
+	return located, reserveResponse(ctx, int(located.MemberCount)*bytesPerMember)
+}
+
+// loadedBody is a body with its decompressed members.
+type loadedBody struct {
+	locatedBody
+	members claim.Members
+}
+
+func (s *Server) loadBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string) (loaded loadedBody, err error) {
+	loaded.locatedBody, err = s.locateBody(ctx, consistency, claimIDText, hex.EncodedLen(ledger.MaxPackedEventSize))
+	if err == nil && loaded.MemberCount > 0 {
+		loaded.members, err = s.loadMembers(ctx, loaded.Body)
+	}
+	return loaded, err
+}
+
+// loadMembers returns the members of a body that has at least one.
+func (s *Server) loadMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
+	compressed, err := s.loadCompressedMembers(ctx, body)
+	if err != nil {
+		return nil, err
+	}
+	return bodystore.Decompress(compressed)
+}
+
+func (s *Server) loadCompressedMembers(ctx context.Context, body registry.Body) ([]byte, error) {
+	if body.External {
+		return s.config.Bodies.GetBody(ctx, bodysync.Reference{ClaimID: body.ClaimID, MembersRoot: body.MembersRoot})
+	}
+	return body.Inline, nil
+}

@@ -1,0 +1,68 @@
+package api
+
+import (
+	"context"
+	"path"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+)
+
+type metrics struct {
+	requests        *prometheus.CounterVec
+	durations       *prometheus.HistogramVec
+	verifiedMembers prometheus.Counter
+	staleSeals      prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, classes *Classes) *metrics {
+	factory := promauto.With(registerer)
+	for _, class := range classes.all {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "bcr_admitted_bytes", Help: "Memory charged to the requests in progress.",
+			ConstLabels: prometheus.Labels{"class": class.name},
+		}, func() float64 { return float64(class.gate.GetUsedBytes()) })
+	}
+	return &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "bcr_requests_total", Help: "Unary requests and refused streams, by result: OK or the error's reason.",
+		}, []string{"method", "result"}),
+		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "bcr_request_duration_seconds", Help: "Time from a decoded unary request to its response.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+		}, []string{"method"}),
+		verifiedMembers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "bcr_verified_members_total", Help: "Members whose proofs this replica verified.",
+		}),
+		staleSeals: factory.NewCounter(prometheus.CounterOpts{
+			Name: "bcr_stale_seals_total", Help: "Seals that were stale at apply, so that their body was written again.",
+		}),
+	}
+}
+
+func (m *metrics) observeUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		start, procedure := time.Now(), request.Spec().Procedure
+		response, err := next(ctx, request)
+		m.observeDuration(procedure, start)
+		m.countRequest(procedure, err)
+		return response, err
+	}
+}
+
+func (m *metrics) observeDuration(procedure string, start time.Time) {
+	m.durations.WithLabelValues(path.Base(procedure)).Observe(time.Since(start).Seconds())
+}
+
+func (m *metrics) countRequest(procedure string, err error) {
+	result := "OK"
+	if err != nil {
+		result = strings.TrimPrefix(apierror.From(err).Reason.String(), "REASON_")
+	}
+	m.requests.WithLabelValues(path.Base(procedure), result).Inc()
+}

@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// GetRegistry implements RegistryService.
+func (s *Server) GetRegistry(ctx context.Context, request *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
+	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetRegistryResponse, error) {
+		return view.GetRegistry(), nil
+	})
+}
+
+// GetCheckpoint implements RegistryService.
+func (s *Server) GetCheckpoint(ctx context.Context, request *bcrv1.GetCheckpointRequest) (*bcrv1.GetCheckpointResponse, error) {
+	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetCheckpointResponse, error) {
+		return view.GetCheckpoint(request.GetAttestorEpoch(), request.GetHeight())
+	})
+}
+
+// GetBalance implements RegistryService.
+func (s *Server) GetBalance(ctx context.Context, request *bcrv1.GetBalanceRequest) (*bcrv1.GetBalanceResponse, error) {
+	account, err := ledger.ParseAddress("account", request.GetAccount())
+	if err != nil {
+		return nil, err
+	}
+	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetBalanceResponse, error) {
+		return view.GetBalance(account)
+	})
+}
+
+// GetSupply implements RegistryService.
+func (s *Server) GetSupply(ctx context.Context, request *bcrv1.GetSupplyRequest) (*bcrv1.GetSupplyResponse, error) {
+	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetSupplyResponse, error) {
+		return view.GetSupply(), nil
+	})
+}
+
+// GetClaim implements RegistryService.
+func (s *Server) GetClaim(ctx context.Context, request *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {
+	sequence := request.GetSequence()
+	if (sequence == 0) == (request.GetClaimId() == "") {
+		return nil, apierror.New(apierror.InvalidArgument, "set exactly one of claim_id and sequence")
+	}
+	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (response *bcrv1.GetClaimResponse, err error) {
+		if sequence == 0 {
+			if sequence, err = findClaim(view, request.GetClaimId()); err != nil {
+				return nil, err
+			}
+		}
+		response = &bcrv1.GetClaimResponse{CommitIndex: view.CommitIndex()}
+		if response.Claim, err = view.GetClaim(sequence); err == nil && request.GetIncludePositions() {
+			response.Positions, err = view.GetPositions(sequence)
+		}
+		return response, err
+	})
+}
+
+func findClaim(view *registry.View, claimIDText string) (sequence uint64, err error) {
+	claimID, err := ledger.ParseHash("claim_id", claimIDText)
+	if err != nil {
+		return 0, err
+	}
+	return view.FindClaim(claimID)
+}
+
+// ListClaims implements RegistryService.
+func (s *Server) ListClaims(ctx context.Context, request *bcrv1.ListClaimsRequest) (_ *bcrv1.ListClaimsResponse, err error) {
+	query := registry.ClaimQuery{Status: request.GetStatus(), FromSequence: request.GetFromSequence(), PageSize: request.GetPageSize()}
+	if query.Subject, err = parseOptionalAddress("subject", request.GetSubject()); err != nil {
+		return nil, err
+	}
+	if query.Account, err = parseOptionalAddress("account", request.GetAccount()); err != nil {
+		return nil, err
+	}
+	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.ListClaimsResponse, error) {
+		return compute(ctx, s.config.Classes.bulkReads, func() (*bcrv1.ListClaimsResponse, error) {
+			page, err := view.ListClaims(query)
+			if err != nil {
+				return nil, err
+			}
+			return page, reserveResponse(ctx, truncatePage(page))
+		})
+	})
+}
+
+// truncatePage ends page once it reaches maxResponseBytes, and returns its size.
+func truncatePage(page *bcrv1.ListClaimsResponse) (pageBytes int) {
+	for i, sealed := range page.GetClaims() {
+		if pageBytes >= maxResponseBytes {
+			page.Claims, page.NextSequence = page.GetClaims()[:i], sealed.GetSequence()
+			break
+		}
+		pageBytes += proto.Size(sealed)
+	}
+	return pageBytes
+}
+
+func parseOptionalAddress(field, text string) (*common.Address, error) {
+	if text == "" {
+		return nil, nil
+	}
+	address, err := ledger.ParseAddress(field, text)
+	return &address, err
+}
+
+// GetReplicaStatus implements RegistryService.
+func (s *Server) GetReplicaStatus(context.Context, *bcrv1.GetReplicaStatusRequest) (*bcrv1.GetReplicaStatusResponse, error) {
+	status := s.config.Replica.GetStatus()
+	response := &bcrv1.GetReplicaStatusResponse{
+		CommitIndex:      status.AppliedIndex,
+		ReplicaId:        status.ID,
+		Role:             status.Role,
+		LeaderId:         status.LeaderID,
+		Term:             status.Term,
+		Ready:            status.Refusal == nil,
+		HeaderCount:      s.config.Headers.GetHeaderCount(),
+		MissingBodyCount: s.config.Bodies.GetMissingCount(),
+	}
+	if status.Refusal != nil {
+		response.Detail = status.Refusal.Error()
+	}
+	for _, member := range status.Membership.Members {
+		message := &bcrv1.Replica{Id: member.ID, PeerAddress: member.PeerAddress, ClientUrl: member.ClientURL}
+		if member.Learner {
+			response.Learners = append(response.Learners, message)
+		} else {
+			response.Voters = append(response.Voters, message)
+		}
+	}
+	// Detail already says why the state of a recovering or failed replica cannot be read.
+	response.ClockMs, _ = readLocal(s, func(view *registry.View) (uint64, error) { return view.ClockMs(), nil })
+	return response, nil
+}

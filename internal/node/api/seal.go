@@ -1,0 +1,154 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// maxSealAttempts bounds the repetitions of a stale seal, each of which follows an election, a membership
+// change or the end of the body's retention.
+const maxSealAttempts = 3
+
+// SubmitClaim implements RegistryService.
+func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
+	startTime := time.Now()
+	statement, err := claim.FromProto(request.GetClaim())
+	if err != nil {
+		return nil, err
+	}
+	if err := verifySignature(ctx, s.config.Classes.claims, &statement, request.GetSignature()); err != nil {
+		return nil, err
+	}
+	seal := &registry.Seal{ID: statement.ID(), Claim: &statement}
+	stored, err := checkWrite(ctx, s, func(view *registry.View) (*registry.Result, error) { return s.checkSeal(view, seal) })
+	if apierror.ReasonOf(err) == apierror.InsufficientFunds {
+		err = s.admitRefusal(err) // Within its quota, an overdraft is left to apply, which stores it under the claim's id.
+	}
+	if err != nil {
+		return nil, err
+	}
+	var result registry.Result
+	if stored != nil {
+		result, err = splitResult(*stored)
+	} else if result, err = s.sealClaim(ctx, seal, getProvenMembers(ctx, request)); err == nil {
+		s.config.Classes.claims.gate.RecordLatency(time.Since(startTime))
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, burned := claim.SplitBond(statement.Bond)
+	return &bcrv1.SubmitClaimResponse{
+		CommitIndex: result.CommitIndex, ClaimId: seal.ID.Hex(), Sequence: result.Sequence, BurnIfRefuted: burned,
+	}, nil
+}
+
+// checkSeal returns the stored result of the claim, if there is one. Otherwise it notes in seal what view holds, and
+// returns the result of checkClaim.
+func (s *Server) checkSeal(view *registry.View, seal *registry.Seal) (*registry.Result, error) {
+	stored, found, err := view.GetStoredResult(seal.ID)
+	if found || err != nil {
+		return &stored, err
+	}
+	seal.AbsentAtIndex = view.CommitIndex()
+	if seal.FilterKnown, err = view.HasFilter(seal.Claim.Filter); err != nil {
+		return nil, err
+	}
+	return nil, tagError(s.checkClaim(view, seal.Claim), view.CommitIndex())
+}
+
+// sealClaim verifies the members of seal, stores its body and commits it.
+func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven claim.ProvenMembers) (registry.Result, error) {
+	body, err := s.verifyMembers(ctx, seal, proven)
+	if err != nil {
+		return registry.Result{}, err
+	}
+	if len(body) > s.config.InlineBodyBytes {
+		return s.sealWithExternalBody(ctx, seal, body)
+	}
+	seal.InlineBody = body
+	return s.propose(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
+}
+
+// checkClaim refuses a claim that could not be sealed now, before any work is spent on its members.
+func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
+	if err := statement.Check(s.config.Genesis.RegistryID, view.Epoch(), view.ClockMs()); err != nil {
+		return err
+	}
+	if err := s.config.Replica.GetStatus().Refusal; err != nil {
+		return err
+	}
+	if view.IsFrozen() {
+		return apierror.New(apierror.Frozen, "the registry is frozen until it has new attestors")
+	}
+	if err := view.Limits().Check(statement.Bond, statement.WindowMs); err != nil {
+		return err
+	}
+	checkpoint, ok := view.LatestCheckpoint()
+	if !ok {
+		return apierror.New(apierror.RangeNotAttested, "the registry has no checkpoint yet")
+	}
+	if err := statement.CheckAttested(s.config.Genesis.Source, checkpoint.Height); err != nil {
+		return err
+	}
+	if err := s.config.CheckDiskSpace(); err != nil {
+		return err
+	}
+	return view.CheckFunds(statement.Account, statement.Bond)
+}
+
+// verifyMembers checks every proof against the header table, sets the members and the checkpoint of seal, and
+// returns the compressed body, which is nil for an empty claim.
+func (s *Server) verifyMembers(ctx context.Context, seal *registry.Seal, proven claim.ProvenMembers) (body []byte, err error) {
+	headers, err := s.config.Headers.WaitForHeight(ctx, seal.Claim.ThroughHeight)
+	if err != nil {
+		return nil, err
+	}
+	seal.Checkpoint = headers.Checkpoint
+	if seal.ThroughTimestamp, err = headers.GetTimestamp(seal.Claim.ThroughHeight); err != nil {
+		return nil, err
+	}
+	if len(proven) == 0 {
+		seal.Members, err = seal.Claim.VerifyMembersInBatches(proven, headers.GetEventsRoots)
+		return nil, err
+	}
+	err = s.config.Classes.runVerification(ctx, len(proven), func() (err error) {
+		if seal.Members, err = seal.Claim.VerifyMembersInBatches(proven, headers.GetEventsRoots); err != nil {
+			return err
+		}
+		s.metrics.verifiedMembers.Add(float64(seal.Claim.MemberCount))
+		body = bodystore.Compress(seal.Members.Members)
+		return nil
+	})
+	return body, err
+}
+
+// sealWithExternalBody makes body durable on a majority of the voters and then commits seal. The seal names the
+// term and configuration from before the writes, so that apply rejects it if that majority may no longer count.
+func (s *Server) sealWithExternalBody(ctx context.Context, seal *registry.Seal, body []byte) (result registry.Result, err error) {
+	for range maxSealAttempts {
+		status := s.config.Replica.GetStatus()
+		seal.Term, seal.ConfigurationIndex = status.AppliedTerm, status.Membership.Index
+		writeCtx, cancel := s.config.Replica.CancelOnRefusal(ctx)
+		seal.KeepUntilIndex, err = s.config.Bodies.Replicate(writeCtx, seal.ID, body, status.Membership.GetVoters())
+		cancel()
+		if err != nil {
+			break
+		}
+		result, err = s.propose(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
+		if apierror.ReasonOf(err) != apierror.StaleSeal {
+			break
+		}
+		s.metrics.staleSeals.Inc()
+		if s.waitApplied(ctx, apierror.From(err).CommitIndex) != nil {
+			break
+		}
+	}
+	return result, err
+}

@@ -1,0 +1,117 @@
+// Package api implements RegistryService and AdminService on one replica.
+//
+// A request passes through the admission gate of its class, is checked against the local state on that
+// class's workers, and, if it is a write that changes something, is proposed to the log. Only
+// replica.Propose can make an outcome unknown: every error before it is a refusal.
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
+	"github.com/wuyan-lending/bcr/internal/node/headers"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+)
+
+const evictionInterval = time.Second
+
+var errDraining = apierror.New(apierror.Unavailable, "the replica is shutting down")
+
+// Config holds the parts of the replica that a Server uses. All fields are required.
+type Config struct {
+	Genesis *genesis.Genesis
+	Replica *replica.Replica
+	State   *registry.Store
+	Bodies  *bodysync.Syncer
+	Headers *headers.Store
+	Classes *Classes
+	// InlineBodyBytes is the size of the largest compressed body that travels in its seal record.
+	InlineBodyBytes int
+	// CheckDiskSpace returns the refusal for new claims and transfers while the disk is nearly full. It must not block.
+	CheckDiskSpace func() error
+	Metrics        prometheus.Registerer
+}
+
+// Server serves the client API. It is safe for concurrent use.
+type Server struct {
+	config        Config
+	metrics       *metrics
+	verdicts      *verdict.Evaluator
+	stability     stabilityTracker
+	sweepFeed     *sweepFeed
+	refusalQuota  *rate.Limiter
+	transferQuota *admission.Quota
+	evidenceQuota *admission.Quota
+	// proposals maps the key of each coalesced command in flight to a channel that is closed when it ends.
+	proposals sync.Map
+	draining  chan struct{}
+	// handlers is read-locked by each running handler.
+	handlers sync.RWMutex
+}
+
+// New returns a Server. Serve it with Register, and call Run.
+func New(config Config) *Server {
+	server := &Server{
+		config:        config,
+		metrics:       newMetrics(config.Metrics, config.Classes),
+		sweepFeed:     newSweepFeed(config.State),
+		refusalQuota:  rate.NewLimiter(refusalsPerSecond, refusalBurst),
+		transferQuota: admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
+		evidenceQuota: admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
+		draining:      make(chan struct{}),
+	}
+	server.verdicts = verdict.NewEvaluator(server.loadMembers)
+	return server
+}
+
+// Run publishes the sweep feed and disconnects stalled clients until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { s.sweepFeed.run(ctx) })
+	for wait.Sleep(ctx, evictionInterval) == nil {
+		for _, class := range s.config.Classes.all {
+			class.gate.EvictStalled()
+		}
+	}
+}
+
+// Drain refuses new requests and ends the streams. Unary requests in progress continue. Call it once.
+func (s *Server) Drain() {
+	s.config.Classes.isServing.Store(false)
+	close(s.draining)
+}
+
+// WaitForHandlers returns once no handler uses the replica's stores. Call it after Drain.
+func (s *Server) WaitForHandlers() {
+	s.handlers.Lock()
+	defer s.handlers.Unlock()
+}
+
+// CheckReady returns nil if the replica accepts writes and linearizable reads, and otherwise their refusal.
+func (s *Server) CheckReady() error {
+	if s.isDraining() {
+		return errDraining
+	}
+	return s.config.Replica.GetStatus().Refusal
+}
+
+func (s *Server) isDraining() bool {
+	select {
+	case <-s.draining:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// catchUpTimeout bounds the wait for a requested commit index, after which another replica is a better choice.
+const catchUpTimeout = time.Second
+
+// readLocal calls read with the replica's current state, which may lag behind the log. A replica that has not
+// recovered may hold the state of an old disk, so it refuses.
+func readLocal[T any](s *Server, read func(*registry.View) (T, error)) (result T, err error) {
+	if status := s.config.Replica.GetStatus(); !status.Recovered {
+		return result, status.Refusal
+	}
+	view, err := s.config.State.View()
+	if err != nil {
+		return result, err
+	}
+	defer view.Release()
+	return read(view)
+}
+
+// readConsistent calls read with a state that satisfies consistency; nil means linearizable.
+func readConsistent[T any](
+	ctx context.Context, s *Server, consistency *bcrv1.Consistency, read func(*registry.View) (T, error),
+) (result T, err error) {
+	if level, ok := consistency.GetLevel().(*bcrv1.Consistency_MinCommitIndex); ok {
+		err = s.waitApplied(ctx, level.MinCommitIndex)
+	} else if !consistency.GetStale() {
+		_, err = s.config.Replica.WaitLinearizable(ctx)
+	}
+	if err != nil {
+		return result, err
+	}
+	return readLocal(s, read)
+}
+
+func (s *Server) waitApplied(ctx context.Context, commitIndex uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	return s.config.Replica.WaitApplied(ctx, commitIndex)
+}
+
+// checkWrite calls check with the local state. If check refuses for a reason that lag could explain, it is
+// called again with a linearizable state. A valid write thus never pays for a read barrier.
+func checkWrite[T any](ctx context.Context, s *Server, check func(*registry.View) (T, error)) (T, error) {
+	result, err := readLocal(s, check)
+	if err == nil || isIndependentOfLag(err) {
+		return result, err
+	}
+	return readConsistent(ctx, s, nil, check)
+}
+
+func isIndependentOfLag(refusal error) bool {
+	switch apierror.ReasonOf(refusal) {
+	case apierror.Overloaded, apierror.InvalidArgument, apierror.WrongRegistry, apierror.WrongSource, apierror.Expired,
+		apierror.InvalidProof, apierror.OutOfScope, apierror.EventIsMember, apierror.ClaimSettled:
+		return true
+	default:
+		return false
+	}
+}
+
+// propose commits command and returns the result of applying it, with a refusal as the error.
+func (s *Server) propose(ctx context.Context, priority replica.Priority, command []byte) (registry.Result, error) {
+	applied, err := s.config.Replica.Propose(ctx, priority, command)
+	if err != nil {
+		return registry.Result{}, err
+	}
+	return splitResult(applied.(registry.Result))
+}
+
+func splitResult(result registry.Result) (registry.Result, error) {
+	if result.Err != nil {
+		return registry.Result{}, result.Err
+	}
+	return result, nil
+}
+
+// unbondedWrite is a command that costs its sender nothing, so it must not reach the log unless it has an effect.
+type unbondedWrite struct {
+	class    *class
+	priority replica.Priority
+	// key is equal for commands of which the first to commit probably makes the others redundant.
+	key     common.Hash
+	command []byte
+	// admit, unless nil, can refuse a command that would change the state.
+	admit func(ctx context.Context, simulated registry.Result) error
+}
+
+// submitUnbonded proposes write only if a simulation shows that it changes the state. It proposes one command
+// per key at a time: the others wait for that one, after which their simulation usually ends at its first check.
+func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (registry.Result, error) {
+	for {
+		if other, isDuplicate := s.proposals.Load(write.key); isDuplicate {
+			select {
+			case <-other.(chan struct{}):
+			case <-ctx.Done(): // simulate returns the refusal.
+			}
+		}
+		result, changesState, err := s.simulate(ctx, write)
+		if err != nil || !changesState {
+			return result, err
+		}
+		done := make(chan struct{})
+		if _, isDuplicate := s.proposals.LoadOrStore(write.key, done); !isDuplicate {
+			defer close(done)
+			defer s.proposals.Delete(write.key)
+			if write.admit != nil {
+				if err := write.admit(ctx, result); err != nil {
+					return registry.Result{}, err
+				}
+			}
+			return s.propose(ctx, write.priority, write.command)
+		}
+	}
+}
+
+func (s *Server) simulate(ctx context.Context, write unbondedWrite) (result registry.Result, changesState bool, err error) {
+	result, err = checkWrite(ctx, s, func(view *registry.View) (simulated registry.Result, err error) {
+		err = write.class.run(ctx, func() (err error) {
+			simulated, changesState, err = view.Simulate(write.command)
+			return err
+		})
+		if err == nil && simulated.Err != nil {
+			err = simulated.Err
+		}
+		return simulated, err
+	})
+	if changesState && result.Err != nil { // An overdraft changes the state too, because apply stores it.
+		return result, true, nil
+	}
+	return result, changesState, err
+}
+
+// tagError returns err with the commit index of the view that it was evaluated in.
+func tagError(err error, commitIndex uint64) error {
+	if err == nil {
+		return nil
+	}
+	tagged := apierror.From(err)
+	tagged.CommitIndex = commitIndex
+	return tagged
+}

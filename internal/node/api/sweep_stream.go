@@ -1,0 +1,165 @@
+package api
+
+import (
+	"context"
+	"math/big"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// refutationLookahead is the number of log entries after its last seal for which a message that is read from the
+// state lists refutations.
+const refutationLookahead = 2 * maxSweepRecords
+
+// sweepSubscriber is the state of one StreamSweep call.
+type sweepSubscriber struct {
+	send         func(*bcrv1.StreamSweepResponse) error
+	feed         *sweepFeed
+	nextSequence uint64
+	// announcedIndex is the commit index through which messages read from the state have listed refutations.
+	announcedIndex uint64
+	// sentFilters has one bit for each filter id, which are dense.
+	sentFilters big.Int
+	// records is the buffer of a message's records.
+	records []byte
+}
+
+// StreamSweep implements RegistryService.
+func (s *Server) StreamSweep(
+	ctx context.Context, request *bcrv1.StreamSweepRequest, stream *connect.ServerStream[bcrv1.StreamSweepResponse],
+) error {
+	firstSequence, err := readLocal(s, func(view *registry.View) (uint64, error) { return getFirstSequence(view, request) })
+	if err != nil {
+		return err
+	}
+	subscriber := &sweepSubscriber{send: stream.Send, feed: s.sweepFeed, nextSequence: firstSequence}
+	s.sweepFeed.subscriberCount.Add(1)
+	defer s.sweepFeed.subscriberCount.Add(-1)
+	for batch := s.sweepFeed.latest.Load(); ; {
+		if err := s.checkStream(ctx); err != nil {
+			return err
+		}
+		if subscriber.needsBacklog(batch) {
+			if err := s.sendBacklog(ctx, subscriber, batch.nextSequence); err != nil {
+				return err
+			}
+			if subscriber.nextSequence < batch.nextSequence {
+				batch = s.sweepFeed.latest.Load()
+			}
+			continue
+		}
+		if batch, err = subscriber.sendLive(ctx, batch); err != nil {
+			return err
+		}
+	}
+}
+
+func getFirstSequence(view *registry.View, request *bcrv1.StreamSweepRequest) (uint64, error) {
+	epoch, sequence := request.GetRegistryEpoch(), request.GetFromSequence()
+	if epoch != view.Epoch() && (epoch != 0 || sequence > 1) {
+		refusal := apierror.New(apierror.WrongEpoch, "registry_epoch is %d, but the registry is in epoch %d", epoch, view.Epoch())
+		return 0, tagError(refusal, view.CommitIndex())
+	}
+	if sequence == 0 {
+		return view.OldestOpenSequence(), nil
+	}
+	return sequence, nil
+}
+
+// sendBacklog sends one message of the seals before endSequence, read from the state.
+func (s *Server) sendBacklog(ctx context.Context, subscriber *sweepSubscriber, endSequence uint64) error {
+	page, err := compute(ctx, s.config.Classes.streams, func() (*sweepBatch, error) {
+		return readLocal(s, func(view *registry.View) (*sweepBatch, error) {
+			return subscriber.readBacklog(view, endSequence)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	_, err = subscriber.sendBatches(page, page)
+	return err
+}
+
+// needsBacklog reports whether the subscriber lacks seals through batch, and cannot continue with its records.
+func (s *sweepSubscriber) needsBacklog(batch *sweepBatch) bool {
+	return s.nextSequence < batch.nextSequence && s.nextSequence != batch.firstSequence
+}
+
+// readBacklog reads the subscriber's next seals before endSequence. It adds the refutations that followed
+// them: otherwise every watcher that reconnects would read each false claim.
+func (s *sweepSubscriber) readBacklog(view *registry.View, endSequence uint64) (*sweepBatch, error) {
+	page, err := readSweepBatch(view, s.nextSequence, endSequence)
+	if err != nil {
+		return page, err
+	}
+	afterIndex := max(s.announcedIndex, page.firstCommitIndex)
+	s.announcedIndex = min(page.commitIndex+refutationLookahead, view.CommitIndex())
+	page.refutedSequences, err = view.ListRefutedSequences(afterIndex, s.announcedIndex)
+	return page, err
+}
+
+// sendLive sends one message of published batches from first. It returns the next batch when that is due.
+func (s *sweepSubscriber) sendLive(ctx context.Context, first *sweepBatch) (*sweepBatch, error) {
+	if first.err != nil {
+		return nil, first.err
+	}
+	latest, dueTime := s.feed.latest.Load(), time.Now().Add(s.feed.drawSendInterval())
+	last, err := s.sendBatches(first, latest)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-ctx.Done():
+		return last, nil
+	case <-last.superseded:
+	}
+	if lag := time.Since(last.next.publishTime); lag > admission.StallTimeout {
+		return nil, apierror.New(apierror.Overloaded, "the subscriber is %v behind the feed", lag.Round(time.Millisecond))
+	}
+	if last == latest {
+		_ = wait.Sleep(ctx, time.Until(dueTime)) // The caller checks ctx.
+	}
+	return last.next, nil
+}
+
+// sendBatches sends as many of the batches from first through limit as one message holds, and returns the last
+// of them. It leaves out the records that the subscriber is already past.
+func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatch, err error) {
+	response, firstSequence, filterBytes := &bcrv1.StreamSweepResponse{}, s.nextSequence, 0
+	s.records = s.records[:0]
+	for last = first; ; last = last.next {
+		response.RefutedSequences = append(response.RefutedSequences, last.refutedSequences...)
+		if s.nextSequence == last.firstSequence {
+			s.records, s.nextSequence = append(s.records, last.records...), last.nextSequence
+			filterBytes += s.addNewFilters(response, last.filters)
+		}
+		isFull := s.nextSequence-firstSequence >= maxSweepRecords || filterBytes >= maxSweepFilterBytes
+		if last == limit || isFull || last.next.err != nil || s.needsBacklog(last.next) {
+			break
+		}
+	}
+	response.CommitIndex, response.ClockMs = last.commitIndex, last.clockMs
+	response.RegistryEpoch, response.UnfreezeEpoch = last.registryEpoch, last.unfreezeEpoch
+	response.Records, response.NextSequence = s.records, s.nextSequence
+	response.AssignedCount = s.feed.assignClaims(firstSequence, s.nextSequence)
+	return last, s.send(response)
+}
+
+// addNewFilters adds to response the filters that the subscriber has not been sent, and returns their size.
+func (s *sweepSubscriber) addNewFilters(response *bcrv1.StreamSweepResponse, filters []*bcrv1.SweepFilter) (byteCount int) {
+	for _, filter := range filters {
+		if id := int(filter.GetFilterId()); s.sentFilters.Bit(id) == 0 {
+			s.sentFilters.SetBit(&s.sentFilters, id, 1)
+			response.Filters = append(response.Filters, filter)
+			byteCount += len(filter.GetEncoded())
+		}
+	}
+	return byteCount
+}

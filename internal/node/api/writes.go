@@ -1,0 +1,163 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// Refute implements RegistryService.
+func (s *Server) Refute(ctx context.Context, request *bcrv1.RefuteRequest) (*bcrv1.RefuteResponse, error) {
+	claimID, proof, err := parseOmission(request.GetClaimId(), request.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	payee, err := ledger.ParseAddress("payee", request.GetPayee())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.submitUnbonded(ctx, unbondedWrite{
+		class:    s.config.Classes.refutations,
+		priority: replica.PriorityRefutation,
+		key:      claimID,
+		command:  registry.EncodeRefutation(claimID, payee, &proof),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.RefuteResponse{CommitIndex: result.CommitIndex, Settlement: result.Settlement}, nil
+}
+
+// SubmitEvidence implements RegistryService.
+func (s *Server) SubmitEvidence(ctx context.Context, request *bcrv1.SubmitEvidenceRequest) (*bcrv1.SubmitEvidenceResponse, error) {
+	claimID, proof, err := parseOmission(request.GetClaimId(), request.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	write := newNormalWrite(s.config.Classes.control, registry.EncodeEvidence(claimID, &proof))
+	write.admit = s.admitEvidence // Evidence can end a wrong verdict, so it may use the reserved disk space.
+	result, err := s.submitUnbonded(ctx, write)
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.SubmitEvidenceResponse{CommitIndex: result.CommitIndex}, nil
+}
+
+func parseOmission(claimIDText string, proofMessage *bcrv1.EventProof) (common.Hash, ledger.EventProof, error) {
+	claimID, err := ledger.ParseHash("claim_id", claimIDText)
+	if err != nil {
+		return common.Hash{}, ledger.EventProof{}, err
+	}
+	proof, err := ledger.EventProofFromProto(proofMessage)
+	return claimID, proof, err
+}
+
+// SubmitTransfer implements RegistryService.
+func (s *Server) SubmitTransfer(ctx context.Context, request *bcrv1.SubmitTransferRequest) (*bcrv1.SubmitTransferResponse, error) {
+	transfer, err := claim.TransferFromProto(request.GetTransfer())
+	if err != nil {
+		return nil, err
+	}
+	if transfer.Recipient == (common.Address{}) {
+		return nil, apierror.New(apierror.InvalidArgument, "recipient is the zero address, from which nobody can spend")
+	}
+	if err := verifySignature(ctx, s.config.Classes.claims, &transfer, request.GetSignature()); err != nil {
+		return nil, err
+	}
+	write := newNormalWrite(s.config.Classes.claims, registry.EncodeTransfer(&transfer))
+	write.admit = s.admitTransfer
+	result, err := s.submitUnbonded(ctx, write)
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.SubmitTransferResponse{CommitIndex: result.CommitIndex, TransferId: transfer.ID().Hex()}, nil
+}
+
+// ReportSweep implements RegistryService.
+func (s *Server) ReportSweep(ctx context.Context, request *bcrv1.ReportSweepRequest) (*bcrv1.ReportSweepResponse, error) {
+	watermark, err := claim.WatermarkFromProto(request.GetWatermark())
+	if err != nil {
+		return nil, err
+	}
+	if err := verifySignature(ctx, s.config.Classes.control, &watermark, request.GetSignature()); err != nil {
+		return nil, err
+	}
+	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeWatermark(&watermark)))
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.ReportSweepResponse{CommitIndex: result.CommitIndex}, nil
+}
+
+// SubmitCheckpoint implements RegistryService.
+func (s *Server) SubmitCheckpoint(ctx context.Context, request *bcrv1.SubmitCheckpointRequest) (*bcrv1.SubmitCheckpointResponse, error) {
+	checkpoint, err := ledger.SignedCheckpointFromProto(request.GetCheckpoint())
+	if err != nil {
+		return nil, err
+	}
+	proof, err := ledger.ParseHashes("consistency_proof", request.GetConsistencyProof())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeCheckpoint(checkpoint, proof)))
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.SubmitCheckpointResponse{CommitIndex: result.CommitIndex, Frozen: result.Frozen}, nil
+}
+
+// SubmitConflict implements RegistryService.
+func (s *Server) SubmitConflict(ctx context.Context, request *bcrv1.SubmitConflictRequest) (*bcrv1.SubmitConflictResponse, error) {
+	first, err := ledger.SignedCheckpointFromProto(request.GetFirst())
+	if err != nil {
+		return nil, err
+	}
+	second, err := ledger.SignedCheckpointFromProto(request.GetSecond())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeConflict(first, second)))
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.SubmitConflictResponse{CommitIndex: result.CommitIndex}, nil
+}
+
+// SubmitRotation implements RegistryService.
+func (s *Server) SubmitRotation(ctx context.Context, request *bcrv1.SubmitRotationRequest) (*bcrv1.SubmitRotationResponse, error) {
+	rotation, err := ledger.RotationFromProto(request.GetRotation())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeRotation(rotation)))
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.SubmitRotationResponse{CommitIndex: result.CommitIndex}, nil
+}
+
+// newNormalWrite returns a write of normal priority, which is coalesced with identical ones.
+func newNormalWrite(requestClass *class, command []byte) unbondedWrite {
+	return unbondedWrite{class: requestClass, priority: replica.PriorityNormal, key: sha256.Sum256(command), command: command}
+}
+
+// signedMessage is a claim, a transfer or a watermark.
+type signedMessage interface {
+	VerifySignature(claim.Signature) error
+}
+
+func verifySignature(ctx context.Context, requestClass *class, message signedMessage, signatureText string) error {
+	signature, err := claim.ParseSignature(signatureText)
+	if err != nil {
+		return err
+	}
+	return requestClass.run(ctx, func() error { return message.VerifySignature(signature) })
+}

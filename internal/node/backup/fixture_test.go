@@ -1,0 +1,86 @@
+package backup_test
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// Each directory in testdata holds the genesis and the data directory of a one-replica cluster that a released
+// version wrote. Add one for a release that changes a format, and never change an existing one.
+var (
+	fixtureBinary = flag.String("fixture-binary", "", "the bcr executable that writes a new fixture")
+	fixtureName   = flag.String("fixture-name", "", "the version of that executable")
+)
+
+// createFixture populates a cluster twice. A restart flushes the first half to the state, and a kill leaves the
+// second half in the Raft log only.
+func createFixture(t *testing.T, directory string) {
+	config := newClusterConfig(t, 1)
+	config.Binary = *fixtureBinary
+	processes, err := devnet.Start(t.Context(), config)
+	require.NoError(t, err)
+	defer processes.Close()
+	cluster, replica := connectCluster(t, processes, config), processes.GetReplica(1)
+	cluster.populate()
+	replica.Stop()
+	require.NoError(t, replica.Start())
+	require.NoError(t, processes.WaitUntilReady(t.Context()))
+	cluster.populate()
+	replica.Kill()
+	require.NoError(t, os.CopyFS(provision.GetDataDirectory(directory), os.DirFS(provision.GetDataDirectory(replica.Directory))))
+	require.NoError(t, processes.Genesis.Save(provision.Layout(directory).GenesisPath()))
+}
+
+// startFixture starts a cluster with new keys on a copy of the fixture's data. Its source is not the fixture's.
+func startFixture(t *testing.T, directory string) *testCluster {
+	empty := startCluster(t, newClusterConfig(t, 1))
+	require.NoError(t, empty.Close())
+	document, err := genesis.Load(provision.Layout(directory).GenesisPath())
+	require.NoError(t, err)
+	document.Replicas, document.CACertificate, document.OperatorTokenHash = empty.Genesis.Replicas, empty.Genesis.CACertificate, empty.Genesis.OperatorTokenHash
+	require.NoError(t, provision.ReplaceGenesis(empty.Layout, document))
+	data := provision.GetDataDirectory(empty.Layout.ReplicaDirectory(1))
+	require.NoError(t, os.RemoveAll(data))
+	require.NoError(t, os.CopyFS(data, os.DirFS(provision.GetDataDirectory(directory))))
+	return startCluster(t, empty.config)
+}
+
+func TestDataDirectoryOfEachReleaseOpens(t *testing.T) {
+	t.Parallel()
+	if *fixtureBinary != "" {
+		createFixture(t, filepath.Join("testdata", *fixtureName))
+	}
+	directories, err := filepath.Glob("testdata/v*")
+	require.NoError(t, err)
+	require.NotEmpty(t, directories)
+	for _, directory := range directories {
+		t.Run(filepath.Base(directory), func(t *testing.T) {
+			cluster := startFixture(t, directory)
+			var audited bcrv1.AuditReport
+			// A backup reads every key and every external body.
+			cluster.runAsOperator(&bcrv1.BackupReport{}, "backup", filepath.Join(t.TempDir(), "registry.backup"))
+			runCommand(t, &audited, "audit", "--genesis", cluster.Layout.GenesisPath())
+			require.EqualValues(t, 6, audited.GetClaimCount())
+			require.EqualValues(t, 4, audited.GetSettlementCount())
+			require.EqualValues(t, 4, audited.GetBodyCount())
+			// A replica can rebuild an unreadable state from its log, which must not hide an incompatibility.
+			require.NoDirExists(t, filepath.Join(provision.GetDataDirectory(cluster.Layout.ReplicaDirectory(1)), provision.StateDirectory, "quarantine"))
+
+			scope := cluster.getClaim(1).GetClaim().GetScope()
+			response, err := cluster.registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{
+				Wallet: scope.GetSubject(), Policy: &bcrv1.Policy{Filter: scope.GetFilter(), Target: &bcrv1.Policy_ThroughHeight{}},
+			})
+			require.NoError(t, err)
+			require.Equal(t, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, response.GetVerdict().GetKind())
+		})
+	}
+}

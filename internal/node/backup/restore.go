@@ -1,0 +1,228 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/progress"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	maxGenesisBytes = 256 << 20
+	// bodyWriterCount is the number of bodies that can share one fsync.
+	bodyWriterCount = 16
+)
+
+// RestoreConfig configures Restore.
+type RestoreConfig struct {
+	// Path is that of the backup file, or "-" for standard input.
+	Path string
+	// Layout is a cluster directory from bcr init whose replicas have never run.
+	Layout provision.Layout
+	// Epoch is the new registry epoch. It must be above every epoch that the registry has ever had.
+	Epoch uint64
+	// Freeze starts the registry frozen, so that an unfreeze can replace its attestors.
+	Freeze bool
+	// FirstReplicaOnly leaves it to the operator to copy the first replica's data directory to the others.
+	FirstReplicaOnly bool
+	// ReportProgress is optional.
+	ReportProgress progress.Func
+}
+
+// Restore makes the cluster in config.Layout the successor of the registry in the backup. The cluster keeps its
+// replicas, certificate authority and operator token, so no replica of the old cluster can connect to it.
+func Restore(ctx context.Context, config RestoreConfig) (*bcrv1.BackupReport, error) {
+	cluster, err := genesis.Load(config.Layout.GenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	var directories []string
+	for _, replica := range cluster.Replicas {
+		directory := provision.GetDataDirectory(config.Layout.ReplicaDirectory(replica.ID))
+		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+			return nil, fmt.Errorf("%s is not empty: restore into a new cluster directory from bcr init", directory)
+		}
+		directories = append(directories, directory)
+	}
+	if config.FirstReplicaOnly {
+		directories = directories[:1]
+	}
+	job := restoration{RestoreConfig: config, cluster: cluster, fs: vfs.Default, directory: directories[0]}
+	if err = job.restoreFile(ctx, config.Path); err == nil {
+		err = copyDirectory(ctx, directories[0], directories[1:], config.ReportProgress)
+	}
+	if err == nil {
+		// Until this write, a replica refuses to start on the state, which is of another registry than its genesis.
+		err = provision.ReplaceGenesis(config.Layout, job.document)
+	}
+	if err != nil {
+		for _, directory := range directories {
+			err = errors.Join(err, os.RemoveAll(directory))
+		}
+		return nil, err
+	}
+	return job.report, nil
+}
+
+// restoration fills the data directory of one replica.
+type restoration struct {
+	RestoreConfig
+	cluster   *genesis.Genesis
+	fs        vfs.FS
+	directory string
+	// version is the format version of the stream.
+	version uint32
+
+	// The results: the genesis of the restored registry, and a summary of its state.
+	document *genesis.Genesis
+	report   *bcrv1.BackupReport
+}
+
+func (r *restoration) restoreFile(ctx context.Context, path string) error {
+	file, err := openInput(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	stream, err := zstd.NewReader(r.ReportProgress.WrapReader(file, uint64(info.Size())))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if err := r.restoreStream(ctx, stream); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func openInput(path string) (*os.File, error) {
+	if path == "-" {
+		return os.Stdin, nil
+	}
+	return os.Open(path)
+}
+
+func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err error) {
+	if err := r.readHeader(stream); err != nil {
+		return err
+	}
+	if err := r.readGenesis(stream); err != nil {
+		return err
+	}
+	state, err := registry.Open(registry.Config{FS: r.fs, Directory: filepath.Join(r.directory, provision.StateDirectory), Genesis: r.document})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, state.Close()) }()
+	if err := state.RestoreSnapshot(stream); err != nil {
+		return err
+	}
+	if err := state.BeginEpoch(r.Epoch, r.Freeze); err != nil {
+		return err
+	}
+	view, err := state.View()
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	r.report = BuildReport(view)
+	if err := r.restoreBodies(ctx, stream, view); err != nil {
+		return err
+	}
+	// Reading to the end also verifies the checksum of the compressed file.
+	if extra, err := io.ReadAll(io.LimitReader(stream, 1)); err != nil || len(extra) > 0 {
+		return errors.Join(errors.New("backup does not end after its last body"), err)
+	}
+	return nil
+}
+
+func (r *restoration) readHeader(stream io.Reader) error {
+	header := make([]byte, len(streamHeader))
+	if _, err := io.ReadFull(stream, header); err != nil || !bytes.HasPrefix(header, []byte(streamMagic)) {
+		return errors.Join(errors.New("file is not a backup, or its start is damaged"), err)
+	}
+	if r.version = binary.BigEndian.Uint32(header[len(streamMagic):]); r.version < packedFormatVersion || r.version > formatVersion {
+		return fmt.Errorf("backup has format version %d, expected %d to %d", r.version, packedFormatVersion, formatVersion)
+	}
+	return nil
+}
+
+func (r *restoration) readGenesis(stream io.Reader) error {
+	encoded, err := readSection(stream, maxGenesisBytes)
+	if err == nil {
+		r.document, err = genesis.Parse(encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("read genesis: %w", err)
+	}
+	if r.document.CACertificate == r.cluster.CACertificate {
+		return errors.New("backup is of this cluster directory, whose replicas could rejoin: create a new one with bcr init")
+	}
+	r.document.Replicas, r.document.CACertificate, r.document.OperatorTokenHash = r.cluster.Replicas, r.cluster.CACertificate, r.cluster.OperatorTokenHash
+	return nil
+}
+
+func (r *restoration) restoreBodies(ctx context.Context, stream io.Reader, view *registry.View) error {
+	store, err := bodystore.Open(bodystore.Config{FS: r.fs, Directory: filepath.Join(r.directory, provision.BodiesDirectory)})
+	if err != nil {
+		return err
+	}
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(bodyWriterCount)
+	err = visitExternalBodies(view, func(body registry.Body) error {
+		compressed, err := r.readBody(stream)
+		if err != nil {
+			return err
+		}
+		writers.Go(func() error {
+			if err := bodystore.Verify(compressed, body.MembersRoot); err != nil {
+				return fmt.Errorf("body of claim %s does not match its members_root: %w", body.ClaimID, err)
+			}
+			return store.Put(ctx, body.ClaimID, compressed, view.CommitIndex())
+		})
+		return ctx.Err()
+	})
+	return errors.Join(writers.Wait(), err, store.Close())
+}
+
+func (r *restoration) readBody(stream io.Reader) ([]byte, error) {
+	if r.version == packedFormatVersion {
+		members, err := readSection(stream, claim.MaxMembersSize)
+		return bodystore.Compress(members), err
+	}
+	return readSection(stream, bodystore.MaxBodyBytes)
+}
+
+func readSection(stream io.Reader, maxSize uint32) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(stream, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > maxSize {
+		return nil, fmt.Errorf("section has %d bytes, above the limit of %d", size, maxSize)
+	}
+	content := make([]byte, size)
+	_, err := io.ReadFull(stream, content)
+	return content, err
+}

@@ -1,0 +1,170 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+)
+
+func initializeCluster(t testing.TB) (provision.Layout, *genesis.Genesis) {
+	layout, chain := provision.Layout(t.TempDir()), ledgertest.NewChain(0)
+	document, err := provision.Initialize(layout, provision.Config{
+		Source: chain.Source, Attestors: chain.Attestors, Limits: claim.DefaultLimits(),
+		Replicas: []genesis.Replica{
+			{ID: 1, PeerAddress: "127.0.0.1:1", ClientURL: "http://127.0.0.1:2"},
+			{ID: 2, PeerAddress: "127.0.0.1:3", ClientURL: "http://127.0.0.1:4"},
+		},
+	})
+	require.NoError(t, err)
+	return layout, document
+}
+
+// buildStream returns the backup stream of a registry with one external body, and the registry's cluster directory.
+func buildStream(t testing.TB) ([]byte, provision.Layout) {
+	layout, document := initializeCluster(t)
+	state := registrytest.New(t, func(config *registry.Config) { config.Genesis.RegistryID = document.RegistryID })
+	state.AddBlocks(3, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
+	seal := state.BuildSeal(state.NewClaim(0, 2))
+	seal.InlineBody, seal.KeepUntilIndex = nil, 100
+	state.MustApply(registry.EncodeSeal(seal))
+	var stream bytes.Buffer
+	require.NoError(t, Write(t.Context(), &stream, document, state.View(), func(context.Context, bodysync.Reference) ([]byte, error) {
+		return bodystore.Compress(seal.Members.Members), nil
+	}))
+	return stream.Bytes(), layout
+}
+
+func writeFile(t *testing.T, stream []byte) string {
+	compressor, err := zstd.NewWriter(nil)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "registry.backup")
+	require.NoError(t, os.WriteFile(path, compressor.EncodeAll(stream, nil), 0o600))
+	return path
+}
+
+func getStatePath(layout provision.Layout, replicaID uint64) string {
+	return filepath.Join(provision.GetDataDirectory(layout.ReplicaDirectory(replicaID)), provision.StateDirectory)
+}
+
+func TestFailedRestoreLeavesTheClusterDirectoryUsable(t *testing.T) {
+	stream, _ := buildStream(t)
+	altered := bytes.Clone(stream)
+	altered[len(altered)-2]++
+	layout, _ := initializeCluster(t)
+	for expected, config := range map[string]RestoreConfig{
+		"not a backup":             {Path: writeFile(t, stream[1:]), Epoch: 2},
+		"unexpected EOF":           {Path: writeFile(t, stream[:len(stream)-1]), Epoch: 2},
+		"does not end":             {Path: writeFile(t, append(bytes.Clone(stream), 0)), Epoch: 2},
+		"match its members_root":   {Path: writeFile(t, altered), Epoch: 2},
+		"above the backup's epoch": {Path: writeFile(t, stream), Epoch: 1},
+	} {
+		config.Layout = layout
+		_, err := Restore(t.Context(), config)
+		require.ErrorContains(t, err, expected)
+		require.NoDirExists(t, getStatePath(layout, 1))
+	}
+	report, err := Restore(t.Context(), RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2, FirstReplicaOnly: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, report.GetOpenClaimCount())
+	require.NoDirExists(t, getStatePath(layout, 2))
+}
+
+func TestRestoreRejectsUnknownFormatVersion(t *testing.T) {
+	stream, _ := buildStream(t)
+	stream[len(streamHeader)-1]++
+	layout, _ := initializeCluster(t)
+	_, err := Restore(t.Context(), RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2})
+	require.ErrorContains(t, err, "backup has format version")
+}
+
+// Each fixture is the compressed result of buildStream in its format version. Never change an existing one.
+func TestRestoreReadsEachFormatVersion(t *testing.T) {
+	for version := packedFormatVersion; version <= formatVersion; version++ {
+		layout, _ := initializeCluster(t)
+		report, err := Restore(t.Context(), RestoreConfig{Path: fmt.Sprintf("testdata/format-%d.backup", version), Layout: layout, Epoch: 2})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, report.GetOpenClaimCount())
+	}
+}
+
+func TestRestoreProgressReachesTheFileSize(t *testing.T) {
+	stream, _ := buildStream(t)
+	layout, _ := initializeCluster(t)
+	var readBytes, totalBytes uint64
+	config := RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2}
+	config.ReportProgress = func(phase string, done, total uint64) {
+		if phase == "bytes" {
+			readBytes, totalBytes = done, total
+		}
+	}
+	_, err := Restore(t.Context(), config)
+	require.NoError(t, err)
+	info, err := os.Stat(config.Path)
+	require.NoError(t, err)
+	require.EqualValues(t, info.Size(), totalBytes)
+	require.Equal(t, totalBytes, readBytes)
+}
+
+func TestRestoreFillsEveryReplica(t *testing.T) {
+	stream, _ := buildStream(t)
+	layout, _ := initializeCluster(t)
+	_, err := Restore(t.Context(), RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2})
+	require.NoError(t, err)
+	readFiles := func(replicaID uint64) map[string][]byte {
+		contents, directory := map[string][]byte{}, os.DirFS(provision.GetDataDirectory(layout.ReplicaDirectory(replicaID)))
+		require.NoError(t, fs.WalkDir(directory, ".", func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				contents[name], err = fs.ReadFile(directory, name)
+			}
+			return err
+		}))
+		return contents
+	}
+	require.Equal(t, readFiles(1), readFiles(2))
+}
+
+func TestRestoreDoesNotOverwriteData(t *testing.T) {
+	stream, _ := buildStream(t)
+	layout, _ := initializeCluster(t)
+	require.NoError(t, os.MkdirAll(getStatePath(layout, 2), 0o700))
+	_, err := Restore(t.Context(), RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2})
+	require.ErrorContains(t, err, "is not empty")
+	require.DirExists(t, getStatePath(layout, 2))
+}
+
+func TestRestoreNeedsANewCertificateAuthority(t *testing.T) {
+	stream, layout := buildStream(t)
+	_, err := Restore(t.Context(), RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2})
+	require.ErrorContains(t, err, "could rejoin")
+}
+
+func FuzzRestoreStream(f *testing.F) {
+	stream, _ := buildStream(f)
+	_, cluster := initializeCluster(f)
+	for _, size := range []int{0, len(streamHeader) + 2, len(stream) / 2, len(stream)} {
+		f.Add(stream[:size])
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		job := restoration{cluster: cluster, RestoreConfig: RestoreConfig{Epoch: 2}, fs: vfs.NewMem(), directory: "/data"}
+		if job.restoreStream(t.Context(), bytes.NewReader(input)) == nil {
+			require.EqualValues(t, 1, job.report.GetClaimCount())
+		}
+	})
+}

@@ -1,0 +1,169 @@
+package bodysync
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+)
+
+const (
+	maxConcurrentFetches = 32
+	// maxMissingPerScan bounds the memory of a replica that lacks most bodies.
+	maxMissingPerScan  = 1 << 18
+	completeRetryDelay = 50 * time.Millisecond
+)
+
+// copyState is the progress of the search for missing bodies. The store has the body of every claim up to
+// scanned, except those in missing.
+type copyState struct {
+	scanned bodystore.Cursor
+	missing []Reference
+}
+
+// CopyMissing returns once this replica has the body of every claim that it applied before the call. It skips a
+// body that no reachable replica has, provided that a majority is reachable: waiting would not restore it.
+// Such a body stays in GetMissingCount, and Run keeps asking for it.
+func (s *Syncer) CopyMissing(ctx context.Context) error {
+	return s.copyAllBodies(ctx, errNoReachableCopy)
+}
+
+// copyAllBodies skips the bodies whose fetch fails with toleratedErr.
+func (s *Syncer) copyAllBodies(ctx context.Context, toleratedErr error) error {
+	if err := s.copyLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.copyLock.Release(1)
+	for {
+		isAtEnd, err := s.scanClaims(ctx)
+		if err != nil {
+			return err
+		}
+		if err := s.fetchMissing(ctx, toleratedErr); err != nil || isAtEnd {
+			return err
+		}
+	}
+}
+
+// copyOverdueBodies fetches only what its previous call found missing. Until then a body is most likely in
+// transit from the replica that sealed it, or queued for a busy disk, which a second copy would load further.
+func (s *Syncer) copyOverdueBodies(ctx context.Context) error {
+	backlogCtx, cancel := context.WithTimeout(ctx, putTimeout)
+	defer cancel()
+	s.config.Store.WaitForBacklog(backlogCtx)
+	if err := s.copyLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.copyLock.Release(1)
+	fetchErr := s.fetchMissing(ctx, errNoReachableCopy)
+	if fetchErr != nil && len(s.copier.missing) >= maxMissingPerScan {
+		return fetchErr
+	}
+	_, scanErr := s.scanClaims(ctx)
+	return errors.Join(fetchErr, scanErr)
+}
+
+// scanClaims adds newly sealed claims whose body is absent to the missing list. It requires copyLock.
+func (s *Syncer) scanClaims(ctx context.Context) (isAtEnd bool, err error) {
+	defer func() { s.missingCount.Store(int64(len(s.copier.missing))) }()
+	cursor, err := s.config.Store.GetCursor()
+	if err != nil {
+		return false, err
+	}
+	if cursor.Generation != s.copier.scanned.Generation {
+		s.copier = copyState{scanned: cursor}
+	}
+	for limit := len(s.copier.missing) + maxMissingPerScan; len(s.copier.missing) < limit && ctx.Err() == nil; {
+		references, lastSequence, err := s.config.State.ListBodies(s.copier.scanned.Sequence)
+		if err != nil || lastSequence <= s.copier.scanned.Sequence {
+			return true, err
+		}
+		s.copier.missing = append(s.copier.missing, slices.DeleteFunc(references, s.hasBody)...)
+		s.copier.scanned.Sequence = lastSequence
+	}
+	return false, ctx.Err()
+}
+
+func (s *Syncer) hasBody(reference Reference) bool {
+	isPresent, err := s.config.Store.Has(reference.ClaimID)
+	return err == nil && isPresent
+}
+
+// fetchMissing copies the bodies in the missing list, and saves the cursor if none remains. It requires copyLock.
+func (s *Syncer) fetchMissing(ctx context.Context, toleratedErr error) error {
+	fetches, fetchCtx := errgroup.WithContext(ctx)
+	fetches.SetLimit(maxConcurrentFetches)
+	for _, reference := range s.copier.missing {
+		if fetchCtx.Err() != nil {
+			break
+		}
+		fetches.Go(func() error {
+			if err := s.copyBody(fetchCtx, reference); err == nil {
+				s.missingCount.Add(-1)
+			} else if !errors.Is(err, toleratedErr) {
+				return err
+			}
+			return nil
+		})
+	}
+	err := fetches.Wait()
+	s.copier.missing = slices.DeleteFunc(s.copier.missing, s.hasBody)
+	s.missingCount.Store(int64(len(s.copier.missing)))
+	if len(s.copier.missing) > 0 || s.copier.scanned.Sequence == 0 {
+		return cmp.Or(err, ctx.Err())
+	}
+	s.copier.missing = nil
+	return s.config.Store.SetCursor(s.copier.scanned)
+}
+
+func (s *Syncer) copyBody(ctx context.Context, reference Reference) error {
+	if s.hasBody(reference) {
+		return nil
+	}
+	body, err := s.fetchBody(ctx, reference)
+	if err != nil {
+		return err
+	}
+	return s.config.Store.Put(ctx, reference.ClaimID, body, s.config.State.GetAppliedIndex())
+}
+
+// WaitComplete returns once requiredCount of the replicas have every body sealed up to commitIndex, and retries
+// until ctx ends. Unlike CopyMissing, it waits for a body that a disconnected replica may hold, because the
+// membership change that follows could remove that replica.
+func (s *Syncer) WaitComplete(ctx context.Context, replicaIDs []uint64, requiredCount int, commitIndex uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request := binary.BigEndian.AppendUint64(nil, commitIndex)
+	err := callQuorum(ctx, replicaIDs, requiredCount, func(replicaID uint64) error {
+		for {
+			err := s.callReplica(ctx, replicaID, methodComplete, s.handleComplete, request)
+			if err == nil || wait.Sleep(ctx, completeRetryDelay) != nil {
+				return err
+			}
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("wait until %d of replicas %v have every body: %w", requiredCount, replicaIDs, err)
+	}
+	return nil
+}
+
+func (s *Syncer) handleComplete(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
+	var commitIndex uint64
+	if _, err := binary.Decode(request, binary.BigEndian, &commitIndex); err != nil {
+		return nil, err
+	}
+	if appliedIndex := s.config.State.GetAppliedIndex(); appliedIndex < commitIndex {
+		return nil, apierror.New(apierror.Recovering, "applied index %d is below %d", appliedIndex, commitIndex)
+	}
+	return nil, s.copyAllBodies(ctx, errNoCopy)
+}

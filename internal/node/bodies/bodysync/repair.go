@@ -1,0 +1,138 @@
+package bodysync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/time/rate"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+)
+
+const (
+	fetchTimeout = 10 * time.Second
+	// repairWriteTimeout bounds how long a stalled local disk delays a read that a peer has answered.
+	repairWriteTimeout = 250 * time.Millisecond
+	// The scrub shares the disk with the Raft log, so a body counts as one read for each scrubReadBytes or part of it.
+	scrubReadsPerSecond = 100
+	scrubReadBytes      = 64 << 10
+)
+
+var (
+	// errNoReachableCopy means that a majority of the replicas lack a body, and any others are disconnected.
+	errNoReachableCopy = errors.New("no reachable replica has the body")
+	// errNoCopy means that every replica lacks a body.
+	errNoCopy = fmt.Errorf("%w, and all are reachable", errNoReachableCopy)
+)
+
+// GetBody returns the compressed members of a sealed claim. If the local body is missing or corrupt, it fetches
+// and stores a peer's. It fails with apierror.Unavailable if no peer supplies one.
+func (s *Syncer) GetBody(ctx context.Context, reference Reference) ([]byte, error) {
+	body, err := s.getOrRepairBody(ctx, reference)
+	if err != nil {
+		return nil, apierror.New(apierror.Unavailable, "%v", err)
+	}
+	return body, nil
+}
+
+func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]byte, error) {
+	body, err := s.config.Store.Get(reference.ClaimID)
+	if err == nil {
+		return body, nil
+	}
+	if errors.Is(err, bodystore.ErrCorrupt) {
+		s.corruptBodies.Inc()
+		s.config.Logger.Warn("repairing a corrupt body", "claim_id", reference.ClaimID, "error", err)
+	}
+	if body, err = s.fetchBody(ctx, reference); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, repairWriteTimeout)
+	defer cancel()
+	if err := s.config.Store.Put(ctx, reference.ClaimID, body, s.config.State.GetAppliedIndex()); err != nil {
+		s.config.Logger.Debug("cannot store a fetched body", "claim_id", reference.ClaimID, "error", err)
+	}
+	return body, nil
+}
+
+// fetchBody asks the peers in random order until one returns a body that matches the members root.
+func (s *Syncer) fetchBody(ctx context.Context, reference Reference) ([]byte, error) {
+	peers := s.config.Transport.ListPeers()
+	lackingCount := 1
+	var failure error
+	for _, i := range rand.Perm(len(peers)) {
+		body, err := s.fetchFromPeer(ctx, peers[i], reference)
+		switch {
+		case err == nil:
+			s.fetchedBodies.Inc()
+			return body, nil
+		case apierror.ReasonOf(err) == apierror.NotFound:
+			lackingCount++
+		case ctx.Err() != nil || s.config.Transport.IsConnected(peers[i], lanes.Body):
+			failure = err
+		}
+	}
+	switch replicaCount := len(peers) + 1; {
+	case failure != nil:
+	case lackingCount == replicaCount:
+		failure = errNoCopy
+	case lackingCount > replicaCount/2:
+		failure = errNoReachableCopy
+	default:
+		failure = fmt.Errorf("only %d of %d replicas are reachable", lackingCount, replicaCount)
+	}
+	return nil, fmt.Errorf("fetch the body of claim %s: %w", reference.ClaimID, failure)
+}
+
+func (s *Syncer) fetchFromPeer(ctx context.Context, peerID uint64, reference Reference) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	body, err := s.config.Transport.Call(ctx, peerID, lanes.Body, methodGet, reference.ClaimID[:])
+	if err != nil {
+		return nil, err
+	}
+	if err := bodystore.Verify(body, reference.MembersRoot); err != nil {
+		return nil, fmt.Errorf("the body from replica %d does not match members root: %w", peerID, err)
+	}
+	return body, nil
+}
+
+func (s *Syncer) handleGet(_ context.Context, _ uint64, request []byte) ([]byte, error) {
+	body, err := s.config.Store.Get(common.BytesToHash(request))
+	if errors.Is(err, bodystore.ErrNotFound) || errors.Is(err, bodystore.ErrCorrupt) {
+		return nil, apierror.New(apierror.NotFound, "%v", err)
+	}
+	return body, err
+}
+
+// scrubBodies reads every sealed body once, slowly, so that corruption is repaired while good copies remain.
+func (s *Syncer) scrubBodies(ctx context.Context) error {
+	limiter := rate.NewLimiter(scrubReadsPerSecond, 1+bodystore.MaxBodyBytes/scrubReadBytes)
+	cursor, err := s.config.Store.GetCursor()
+	if err != nil {
+		return err
+	}
+	var lastFailure error
+	for sequence := uint64(0); sequence < cursor.Sequence && limiter.Wait(ctx) == nil; {
+		references, lastSequence, err := s.config.State.ListBodies(sequence)
+		if err != nil || lastSequence <= sequence {
+			return err
+		}
+		for _, reference := range references {
+			body, err := s.getOrRepairBody(ctx, reference)
+			lastFailure = cmp.Or(err, lastFailure)
+			if err := limiter.WaitN(ctx, 1+len(body)/scrubReadBytes); err != nil {
+				return err
+			}
+		}
+		sequence = lastSequence
+	}
+	return lastFailure
+}

@@ -1,0 +1,37 @@
+package explorer_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/node/explorer"
+)
+
+func sendRequest(method, path string) *httptest.ResponseRecorder {
+	mux, response := http.NewServeMux(), httptest.NewRecorder()
+	explorer.Register(mux)
+	mux.ServeHTTP(response, httptest.NewRequest(method, path, nil))
+	return response
+}
+
+func TestFilesHaveTheirContentTypes(t *testing.T) {
+	for path, contentType := range map[string]string{
+		"/":                      "text/html",
+		"/explorer/main.js":      "text/javascript",
+		"/explorer/style.css":    "text/css",
+		"/explorer/catalog.json": "application/json",
+	} {
+		response := sendRequest(http.MethodGet, path)
+		require.Equal(t, http.StatusOK, response.Code, path)
+		require.Contains(t, response.Header().Get("Content-Type"), contentType)
+	}
+}
+
+func TestOtherPathsAndMethodsAreRefused(t *testing.T) {
+	require.Equal(t, http.StatusNotFound, sendRequest(http.MethodGet, "/missing").Code)
+	require.Equal(t, http.StatusNotFound, sendRequest(http.MethodGet, "/explorer/missing.js").Code)
+	require.Equal(t, http.StatusMethodNotAllowed, sendRequest(http.MethodPost, "/").Code)
+}

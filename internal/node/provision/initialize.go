@@ -1,0 +1,150 @@
+package provision
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/rpc/pki"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// The defaults of the commands that create a registry.
+const (
+	DefaultReplicaCount   = 5
+	DefaultWatcherCount   = 3
+	DefaultSweepThreshold = 2
+	DefaultFundedBalance  = 1_000_000_000_000
+)
+
+// Config describes a new registry.
+type Config struct {
+	Source    ledger.Source
+	Attestors ledger.AttestorSet
+	Replicas  []genesis.Replica
+	Limits    claim.Limits
+	// FundedBalance is the balance of the account of Layout.FundedKeyPath.
+	FundedBalance uint64
+	// Balances funds other accounts.
+	Balances map[common.Address]uint64
+	// WatcherCount is the number of designated watchers whose keys are in the layout.
+	WatcherCount int
+	// ExternalWatchers are designated watchers that hold their own keys.
+	ExternalWatchers []common.Address
+	SweepThreshold   int
+}
+
+// Initialize writes a new cluster directory, and fails if it already has a genesis file. It uses the account
+// keys that exist in it, and generates the others.
+func Initialize(layout Layout, config Config) (*genesis.Genesis, error) {
+	if _, err := os.Stat(layout.GenesisPath()); err == nil {
+		return nil, fmt.Errorf("%s already holds a registry: %w", layout, fs.ErrExist)
+	}
+	if err := os.MkdirAll(string(layout), directoryMode); err != nil {
+		return nil, err
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	token := rand.Text()
+	document := &genesis.Genesis{
+		Source:            config.Source,
+		Attestors:         config.Attestors,
+		Replicas:          config.Replicas,
+		CACertificate:     string(authority.KeyPair().CertificatePEM),
+		OperatorTokenHash: sha256.Sum256([]byte(token)),
+		Limits:            config.Limits,
+	}
+	rand.Read(document.RegistryID[:])
+	if err := addAccounts(layout, config, document); err != nil {
+		return nil, err
+	}
+	if err := document.Validate(); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(
+		filesystem.ReplaceFile(layout.OperatorTokenPath(), []byte(token+"\n"), privateFileMode),
+		writeKeyPair(layout.join(authorityName), authority.KeyPair()),
+		document.Save(layout.GenesisPath()),
+	); err != nil {
+		return nil, err
+	}
+	for _, replica := range config.Replicas {
+		if err := AddReplica(layout, replica); err != nil {
+			return nil, err
+		}
+	}
+	return document, nil
+}
+
+func addAccounts(layout Layout, config Config, document *genesis.Genesis) error {
+	funded, err := EnsureAccountKey(layout.FundedKeyPath())
+	if err != nil {
+		return err
+	}
+	document.Balances = map[common.Address]uint64{funded: config.FundedBalance}
+	maps.Copy(document.Balances, config.Balances)
+	document.Sweep.Threshold = config.SweepThreshold
+	for i := range config.WatcherCount {
+		watcher, err := EnsureAccountKey(layout.WatcherKeyPath(i + 1))
+		if err != nil {
+			return err
+		}
+		document.Sweep.Watchers = append(document.Sweep.Watchers, watcher)
+	}
+	document.Sweep.Watchers = append(document.Sweep.Watchers, config.ExternalWatchers...)
+	return nil
+}
+
+// EnsureAccountKey returns the address of the key at path, which it generates if the file does not exist.
+func EnsureAccountKey(path string) (common.Address, error) {
+	key, err := client.CreateKey(path)
+	if errors.Is(err, fs.ErrExist) {
+		key, err = client.LoadKey(path)
+	}
+	if err != nil {
+		return common.Address{}, err
+	}
+	return crypto.PubkeyToAddress(key.PublicKey), nil
+}
+
+// IssueServerCertificate writes pathPrefix.crt and pathPrefix.key for a listener on hosts, such as a source's.
+// Every client that has the genesis file trusts it.
+func IssueServerCertificate(layout Layout, pathPrefix string, hosts ...string) error {
+	return issueKeyPair(layout, pathPrefix, func(authority *pki.Authority) (pki.KeyPair, error) {
+		return authority.IssueServer(append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)...)
+	})
+}
+
+func issueKeyPair(layout Layout, pathPrefix string, issue func(*pki.Authority) (pki.KeyPair, error)) error {
+	authorityPair, err := readKeyPair(layout.join(authorityName))
+	if err != nil {
+		return err
+	}
+	authority, err := pki.LoadAuthority(authorityPair)
+	if err != nil {
+		return err
+	}
+	for _, path := range []string{pathPrefix + keyExtension, pathPrefix + certificateExtension} {
+		if _, err := os.Stat(path); err == nil {
+			return fmt.Errorf("%s: %w", path, fs.ErrExist)
+		}
+	}
+	pair, err := issue(authority)
+	if err != nil {
+		return err
+	}
+	return writeKeyPair(pathPrefix, pair)
+}

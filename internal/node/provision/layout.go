@@ -1,0 +1,93 @@
+// Package provision creates a cluster's genesis, keys, certificates and replica directories, and loads them.
+package provision
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/rpc/pki"
+)
+
+const (
+	genesisFile = "genesis.json"
+	replicaFile = "replica.json"
+
+	authorityName        = "ca"
+	peerName             = "peer"
+	apiName              = "api"
+	certificateExtension = ".crt"
+	keyExtension         = ".key"
+
+	directoryMode   = 0o700
+	publicFileMode  = 0o644
+	privateFileMode = 0o600
+)
+
+// The subdirectories of a replica's data directory.
+const (
+	LogDirectory     = "raft"
+	StateDirectory   = "state"
+	BodiesDirectory  = "bodies"
+	HeadersDirectory = "headers"
+)
+
+// Layout is the path of a cluster directory. Its methods return the paths in it.
+type Layout string
+
+// GenesisPath returns the path of the public genesis file.
+func (l Layout) GenesisPath() string { return l.join(genesisFile) }
+
+// OperatorTokenPath returns the path of the bearer token for administration.
+func (l Layout) OperatorTokenPath() string { return l.join("operator.token") }
+
+// FundedKeyPath returns the path of the key of the account that genesis funds.
+func (l Layout) FundedKeyPath() string { return l.join("funded" + keyExtension) }
+
+// WatcherKeyPath returns the path of a watcher's key. Watchers are numbered from 1.
+func (l Layout) WatcherKeyPath(number int) string {
+	return l.join(fmt.Sprintf("watcher-%d%s", number, keyExtension))
+}
+
+// ReplicaDirectory returns the directory that holds everything one replica needs.
+func (l Layout) ReplicaDirectory(id uint64) string { return l.join(fmt.Sprintf("replica-%d", id)) }
+
+func (l Layout) join(name string) string { return filepath.Join(string(l), name) }
+
+// GetDataDirectory returns the subdirectory of a replica directory that holds everything the replica writes.
+func GetDataDirectory(replicaDirectory string) string { return filepath.Join(replicaDirectory, "data") }
+
+// operatorTokenPattern matches the result of crypto/rand.Text, so that no key file is sent as a token.
+var operatorTokenPattern = regexp.MustCompile(`^[A-Z2-7]+$`)
+
+// ReadOperatorToken returns the token in a file that Initialize wrote.
+func ReadOperatorToken(path string) (string, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "", fmt.Errorf("read operator token: %w", err)
+	}
+	token := strings.TrimSpace(string(content))
+	if !operatorTokenPattern.MatchString(token) {
+		return "", fmt.Errorf("%s is not the operator.token file that bcr init wrote", path)
+	}
+	return token, nil
+}
+
+func readKeyPair(pathPrefix string) (pki.KeyPair, error) {
+	certificate, err := os.ReadFile(pathPrefix + certificateExtension)
+	if err != nil {
+		return pki.KeyPair{}, err
+	}
+	key, err := os.ReadFile(pathPrefix + keyExtension)
+	return pki.KeyPair{CertificatePEM: certificate, KeyPEM: key}, err
+}
+
+func writeKeyPair(pathPrefix string, pair pki.KeyPair) error {
+	if err := filesystem.ReplaceFile(pathPrefix+keyExtension, pair.KeyPEM, privateFileMode); err != nil {
+		return err
+	}
+	return filesystem.ReplaceFile(pathPrefix+certificateExtension, pair.CertificatePEM, publicFileMode)
+}

@@ -1,0 +1,123 @@
+package provision
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/rpc/pki"
+)
+
+const replicaFormatVersion = 1
+
+// replicaSettings is the content of replica.json.
+type replicaSettings struct {
+	FormatVersion int `json:"format_version"`
+	genesis.Replica
+}
+
+// Replica is the content of a replica directory.
+type Replica struct {
+	genesis.Replica
+	Genesis            *genesis.Genesis
+	Identity           *pki.PeerIdentity
+	APICertificatePath string
+	APIKeyPath         string
+	DataDirectory      string
+}
+
+// LoadReplica reads a replica directory and checks that its files belong together.
+func LoadReplica(directory string) (*Replica, error) {
+	settings, err := readSettings(filepath.Join(directory, replicaFile))
+	if err != nil {
+		return nil, err
+	}
+	document, err := genesis.Load(filepath.Join(directory, genesisFile))
+	if err != nil {
+		return nil, err
+	}
+	pair, err := readKeyPair(filepath.Join(directory, peerName))
+	if err != nil {
+		return nil, err
+	}
+	identity, err := pki.NewPeerIdentity([]byte(document.CACertificate), pair)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", directory, err)
+	}
+	if identity.ReplicaID != settings.ID {
+		return nil, fmt.Errorf("%s: %s names replica %d, but the peer certificate names replica %d",
+			directory, replicaFile, settings.ID, identity.ReplicaID)
+	}
+	return &Replica{
+		Replica:            settings.Replica,
+		Genesis:            document,
+		Identity:           identity,
+		APICertificatePath: filepath.Join(directory, apiName+certificateExtension),
+		APIKeyPath:         filepath.Join(directory, apiName+keyExtension),
+		DataDirectory:      GetDataDirectory(directory),
+	}, nil
+}
+
+func readSettings(path string) (replicaSettings, error) {
+	var settings replicaSettings
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return settings, fmt.Errorf("expected a replica directory written by bcr init: %w", err)
+	}
+	if err := json.Unmarshal(content, &settings); err != nil {
+		return settings, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if settings.FormatVersion != replicaFormatVersion {
+		return settings, fmt.Errorf("%s has format_version %d, expected %d", path, settings.FormatVersion, replicaFormatVersion)
+	}
+	return settings, nil
+}
+
+// AddReplica writes the directory of a replica, with certificates from the authority in layout. It fails if
+// that directory exists. It does not change the membership of a running cluster.
+func AddReplica(layout Layout, replica genesis.Replica) error {
+	if err := replica.Validate(); err != nil {
+		return err
+	}
+	clientURL, err := genesis.ParseURL(replica.ClientURL)
+	if err != nil {
+		return err
+	}
+	document, err := genesis.Load(layout.GenesisPath())
+	if err != nil {
+		return err
+	}
+	settings, err := json.MarshalIndent(replicaSettings{replicaFormatVersion, replica}, "", "  ")
+	if err != nil {
+		return err
+	}
+	directory := layout.ReplicaDirectory(replica.ID)
+	if err := os.Mkdir(directory, directoryMode); err != nil {
+		return err
+	}
+	issuePeer := func(authority *pki.Authority) (pki.KeyPair, error) { return authority.IssuePeer(replica.ID) }
+	if err := cmp.Or(
+		document.Save(filepath.Join(directory, genesisFile)),
+		issueKeyPair(layout, filepath.Join(directory, peerName), issuePeer),
+		IssueServerCertificate(layout, filepath.Join(directory, apiName), clientURL.Hostname()),
+		filesystem.ReplaceFile(filepath.Join(directory, replicaFile), append(settings, '\n'), publicFileMode),
+	); err != nil {
+		return errors.Join(err, os.RemoveAll(directory))
+	}
+	return nil
+}
+
+// ReplaceGenesis saves document in layout and in the directory of each of its replicas.
+func ReplaceGenesis(layout Layout, document *genesis.Genesis) error {
+	for _, replica := range document.Replicas {
+		if err := document.Save(filepath.Join(layout.ReplicaDirectory(replica.ID), genesisFile)); err != nil {
+			return err
+		}
+	}
+	return document.Save(layout.GenesisPath())
+}

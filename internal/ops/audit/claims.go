@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// requireIndex lets any replica that has applied decision answer, without a read barrier.
+func requireIndex(decision *bcrv1.Decision) *bcrv1.Consistency {
+	return &bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: decision.GetCursor().GetCommitIndex()}}
+}
+
+// claimCheck returns a violation of decision by the stored claim that it concerns.
+type claimCheck func(ctx context.Context, decision *bcrv1.Decision, stored *bcrv1.GetClaimResponse) error
+
+// startClaimCheck fetches a claim and checks it in the background. If no replica answers, it aborts the audit,
+// because an outage is not a violation.
+func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision, claimID string, check claimCheck) {
+	a.claimCheckers.Go(func() error {
+		request := &bcrv1.GetClaimRequest{Consistency: requireIndex(decision), ClaimId: claimID, IncludePositions: true}
+		stored, readErr := a.registry.GetClaim(ctx, request)
+		err := readErr
+		if err == nil {
+			if err = check(ctx, decision, stored); apierror.IsRetryable(err) {
+				_, readErr = a.registry.GetClaim(ctx, request) // This distinguishes an outage from a lost body.
+			}
+		}
+		if apierror.IsRetryable(readErr) {
+			return fmt.Errorf("read claim %s: %w", claimID, readErr)
+		}
+		a.addViolation(decision.GetCursor().GetCommitIndex(), err)
+		return nil
+	})
+}
+
+// checkBody checks the members of a sealed claim against its signed root and its stored positions.
+func (a *auditor) checkBody(ctx context.Context, decision *bcrv1.Decision, stored *bcrv1.GetClaimResponse) error {
+	sealed := decision.GetSeal()
+	var members claim.Members
+	response, err := a.registry.GetBody(ctx, &bcrv1.GetBodyRequest{Consistency: requireIndex(decision), ClaimId: sealed.GetClaimId()})
+	if err == nil {
+		members, err = bodystore.Decompress(response.GetBody())
+	}
+	if err != nil {
+		return fmt.Errorf("body of claim %s is unreadable: %w", sealed.GetClaimId(), err)
+	}
+	if root, err := members.ComputeRoot(); err != nil || root.Hex() != sealed.GetClaim().GetMembersRoot() {
+		return fmt.Errorf("body of claim %s does not match its members_root", sealed.GetClaimId())
+	}
+	if positions, err := members.ListPositions(); err != nil || !bytes.Equal(stored.GetPositions(), claim.EncodePositions(positions)) {
+		return fmt.Errorf("positions of claim %s differ from those of its members", sealed.GetClaimId())
+	}
+	return nil
+}
+
+// checkRefutation verifies the omission that a settlement paid for.
+func (a *auditor) checkRefutation(_ context.Context, decision *bcrv1.Decision, stored *bcrv1.GetClaimResponse) error {
+	settlement := decision.GetSettlement()
+	statement, statementErr := claim.FromProto(stored.GetClaim().GetClaim())
+	checkpoint, checkpointErr := ledger.CheckpointFromProto(stored.GetClaim().GetCheckpoint())
+	proof, proofErr := ledger.EventProofFromProto(settlement.GetOmission())
+	err := errors.Join(statementErr, checkpointErr, proofErr)
+	if err == nil {
+		err = statement.VerifyOmission(a.source, checkpoint, stored.GetPositions(), &proof)
+	}
+	if err != nil {
+		return fmt.Errorf("refutation of claim %s is invalid: %w", settlement.GetClaimId(), err)
+	}
+	return nil
+}

@@ -1,0 +1,306 @@
+// Package devnet runs a source, replicas and watchers as separate processes on loopback.
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const defaultMinWindowMs = 1000
+
+// Config describes a cluster. Binary and Directory are required.
+type Config struct {
+	// Binary is the path of the bcr executable.
+	Binary string
+	// Directory holds the cluster's keys, data and logs. If it has a genesis file, that cluster is started
+	// again, and the fields from DesignatedCount to PreferredBasePort are ignored.
+	Directory string
+
+	// ReplicaCount defaults to 5, or to that of an existing cluster.
+	ReplicaCount int
+	// DesignatedCount is how many watcher keys, from the first, are designated, whether or not they run.
+	DesignatedCount int
+	SweepThreshold  int
+	// Balances funds accounts besides that of the layout's funded key.
+	Balances map[common.Address]uint64
+	// Limits defaults to claim.DefaultLimits with a minimum window of 1 s.
+	Limits *claim.Limits
+	// PreferredBasePort, if set and free, is the first of the cluster's 200 ports.
+	PreferredBasePort int
+
+	// WatcherCount is the number of watcher processes.
+	WatcherCount int
+	// Preset names the simulated chain of a new source directory.
+	Preset string
+	// SourceDirectory defaults to a subdirectory of Directory. Consecutive clusters may share one.
+	SourceDirectory string
+	// SourceURL, if set, names the running source of SourceDirectory, and no source is started. The caller
+	// must relay its checkpoints.
+	SourceURL string
+
+	// SourceArgs, NodeArgs and WatcherArgs are appended to the command lines.
+	SourceArgs, NodeArgs, WatcherArgs []string
+	// EditCommand, if set, can change the command of the process with that name before each start.
+	EditCommand func(name string, command *exec.Cmd)
+}
+
+// Cluster is a running cluster. Its methods are safe for concurrent use.
+type Cluster struct {
+	Layout    provision.Layout
+	Genesis   *genesis.Genesis
+	SourceURL string
+	// Source is nil if Config.SourceURL was set.
+	Source   *Process
+	Watchers []*Process
+
+	config     Config
+	ports      *portBlock
+	httpClient *http.Client
+
+	mutex         sync.Mutex
+	replicas      []*Replica
+	lastReplicaID uint64
+}
+
+// Replica is one replica of a Cluster.
+type Replica struct {
+	genesis.Replica
+	*Process
+	Directory string
+	// Client sends each request once, to this replica only.
+	Client bcrv1connect.RegistryServiceClient
+}
+
+// Start starts a cluster and waits until it is ready. ctx bounds only the start.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	config.SourceDirectory = cmp.Or(config.SourceDirectory, filepath.Join(config.Directory, "source"))
+	cluster := &Cluster{Layout: provision.Layout(config.Directory), config: config}
+	if err := cluster.startProcesses(ctx); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) startProcesses(ctx context.Context) (err error) {
+	if err := os.MkdirAll(c.LogDirectory(), 0o700); err != nil {
+		return err
+	}
+	if c.Genesis, err = genesis.Load(c.Layout.GenesisPath()); err == nil {
+		c.ports, err = reserveGenesisPorts(c.Genesis)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = c.createGenesis()
+	}
+	if err != nil {
+		return err
+	}
+	if count := len(c.Genesis.Replicas); cmp.Or(c.config.ReplicaCount, count) != count {
+		return fmt.Errorf("%s holds a cluster of %d replicas, not %d", c.Layout, count, c.config.ReplicaCount)
+	}
+	if c.httpClient, err = client.NewHTTPClient(c.Genesis.CACertificate); err != nil {
+		return err
+	}
+	c.SourceURL = cmp.Or(c.config.SourceURL, "http://"+formatAddress(c.ports.basePort))
+	for _, member := range c.Genesis.Replicas {
+		if _, err := c.startReplica(member); err != nil {
+			return err
+		}
+	}
+	if err := c.startSource(); err != nil {
+		return err
+	}
+	if err := c.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	return c.startWatchers()
+}
+
+func (c *Cluster) createGenesis() error {
+	descriptor, err := source.LoadDescriptor(filepath.Join(c.config.SourceDirectory, source.DescriptorFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		descriptor, err = source.Init(c.config.SourceDirectory, source.InitOptions{})
+	}
+	if err != nil {
+		return err
+	}
+	if c.ports, err = reserveFreePorts(c.config.PreferredBasePort); err != nil {
+		return err
+	}
+	var members []genesis.Replica
+	for i := range cmp.Or(c.config.ReplicaCount, provision.DefaultReplicaCount) {
+		member, err := c.ports.describeReplica(uint64(i + 1))
+		if err != nil {
+			return err
+		}
+		members = append(members, member)
+	}
+	defaultLimits := claim.DefaultLimits()
+	defaultLimits.MinWindowMs = defaultMinWindowMs
+	c.Genesis, err = provision.Initialize(c.Layout, provision.Config{
+		Source:         descriptor.Source,
+		Attestors:      descriptor.Attestors,
+		Replicas:       members,
+		FundedBalance:  provision.DefaultFundedBalance,
+		Balances:       c.config.Balances,
+		Limits:         *cmp.Or(c.config.Limits, &defaultLimits),
+		WatcherCount:   c.config.DesignatedCount,
+		SweepThreshold: c.config.SweepThreshold,
+	})
+	return err
+}
+
+func (c *Cluster) startSource() error {
+	if c.config.SourceURL != "" {
+		return nil
+	}
+	args := []string{
+		"source", "serve", "--data-dir", c.config.SourceDirectory, "--listen", formatAddress(c.ports.basePort),
+		"--registry", strings.Join(c.ListClientURLs(), ","),
+	}
+	if c.config.Preset != "" {
+		args = append(args, "--preset", c.config.Preset)
+	}
+	c.Source = c.newProcess("source", append(args, c.config.SourceArgs...))
+	return c.Source.Start()
+}
+
+// startReplica requires c.mutex once Start has returned.
+func (c *Cluster) startReplica(member genesis.Replica) (*Replica, error) {
+	directory := c.Layout.ReplicaDirectory(member.ID)
+	args := append([]string{"node", "--data-dir", directory, "--source", c.SourceURL}, c.config.NodeArgs...)
+	replica := &Replica{
+		Replica:   member,
+		Process:   c.newProcess(filepath.Base(directory), args),
+		Directory: directory,
+		Client:    bcrv1connect.NewRegistryServiceClient(c.httpClient, member.ClientURL, client.WithDefaults()),
+	}
+	c.replicas, c.lastReplicaID = append(c.replicas, replica), max(c.lastReplicaID, member.ID)
+	return replica, replica.Start()
+}
+
+func (c *Cluster) startWatchers() error {
+	for number := 1; number <= c.config.WatcherCount; number++ {
+		name, keyPath := fmt.Sprintf("watcher-%d", number), c.Layout.WatcherKeyPath(number)
+		if _, err := provision.EnsureAccountKey(keyPath); err != nil {
+			return err
+		}
+		watcher := c.newProcess(name, append([]string{
+			"watcher", "--genesis", c.Layout.GenesisPath(), "--source", c.SourceURL,
+			"--key", keyPath, "--data-dir", filepath.Join(c.config.Directory, name),
+			"--index", filepath.Join(c.config.SourceDirectory, "index"),
+		}, c.config.WatcherArgs...))
+		c.Watchers = append(c.Watchers, watcher)
+		if err := watcher.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) newProcess(name string, args []string) *Process {
+	return &Process{
+		Name:    name,
+		LogPath: filepath.Join(c.LogDirectory(), name+".log"),
+		newCommand: func() *exec.Cmd {
+			command := exec.Command(c.config.Binary, args...)
+			if c.config.EditCommand != nil {
+				c.config.EditCommand(name, command)
+			}
+			return command
+		},
+	}
+}
+
+// LogDirectory returns the directory that holds one log file for each process.
+func (c *Cluster) LogDirectory() string { return filepath.Join(c.config.Directory, "logs") }
+
+// ListReplicas returns the replicas, running or not, in the order of their first start.
+func (c *Cluster) ListReplicas() []*Replica {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.replicas)
+}
+
+// GetReplica returns the replica with that id, or nil.
+func (c *Cluster) GetReplica(id uint64) *Replica {
+	for _, replica := range c.ListReplicas() {
+		if replica.ID == id {
+			return replica
+		}
+	}
+	return nil
+}
+
+// ListClientURLs returns the API URL of each replica.
+func (c *Cluster) ListClientURLs() []string {
+	var urls []string
+	for _, replica := range c.ListReplicas() {
+		urls = append(urls, replica.ClientURL)
+	}
+	return urls
+}
+
+// AddReplica provisions and starts a replica with a new id. The caller makes it a member through AdminService.
+func (c *Cluster) AddReplica() (*Replica, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	member, err := c.ports.describeReplica(c.lastReplicaID + 1)
+	if err != nil {
+		return nil, err
+	}
+	if err := provision.AddReplica(c.Layout, member); err != nil {
+		return nil, err
+	}
+	return c.startReplica(member)
+}
+
+// RemoveReplica kills and forgets a replica that the caller has removed through AdminService.
+func (c *Cluster) RemoveReplica(id uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if i := slices.IndexFunc(c.replicas, func(replica *Replica) bool { return replica.ID == id }); i >= 0 {
+		c.replicas[i].Kill()
+		c.replicas = slices.Delete(c.replicas, i, i+1)
+	}
+}
+
+// Close stops every process and releases the ports. It deletes no files.
+func (c *Cluster) Close() error {
+	var stopped sync.WaitGroup
+	for _, watcher := range c.Watchers {
+		stopped.Go(watcher.Stop)
+	}
+	if c.Source != nil {
+		stopped.Go(c.Source.Stop)
+	}
+	stopped.Wait()
+	if c.httpClient != nil {
+		c.httpClient.CloseIdleConnections()
+	}
+	for _, replica := range c.ListReplicas() {
+		stopped.Go(replica.Stop)
+	}
+	stopped.Wait()
+	if c.ports == nil {
+		return nil
+	}
+	return c.ports.reservation.Close()
+}

@@ -1,0 +1,120 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	probeTimeout = 2 * time.Second
+)
+
+// WaitUntilReady waits until every replica answers linearizable reads, has a committed checkpoint, and holds
+// the headers up to it. It fails at once if a replica or the source is not running.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	source := bcrv1connect.NewSourceServiceClient(c.httpClient, c.SourceURL, client.WithDefaults())
+	err := pollUntilSuccess(ctx, c.CheckServersRunning, func(ctx context.Context) error {
+		_, err := source.GetSource(ctx, &bcrv1.GetSourceRequest{})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("wait for the source: %w", err)
+	}
+	for _, replica := range c.ListReplicas() {
+		if err := c.waitForReplica(ctx, replica); err != nil {
+			return fmt.Errorf("wait for %s: %w", replica.Name, err)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) waitForReplica(ctx context.Context, replica *Replica) error {
+	var checkpoint *bcrv1.Checkpoint
+	return pollUntilSuccess(ctx, c.CheckServersRunning, func(ctx context.Context) error {
+		if checkpoint == nil {
+			registry, err := replica.Client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+			if err != nil {
+				return err
+			}
+			checkpoint = registry.GetCheckpoint()
+		}
+		status, err := replica.Client.GetReplicaStatus(ctx, &bcrv1.GetReplicaStatusRequest{})
+		switch {
+		case err != nil:
+			return err
+		case !status.GetReady():
+			return errors.New(status.GetDetail())
+		case checkpoint == nil:
+			return errors.New("no checkpoint is committed")
+		case c.Genesis.Source.FirstHeight+status.GetHeaderCount() <= checkpoint.GetHeight():
+			return fmt.Errorf("%d headers do not reach height %d", status.GetHeaderCount(), checkpoint.GetHeight())
+		default:
+			return nil
+		}
+	})
+}
+
+// CheckServersRunning returns an error with the end of its log if a replica or the source is not running.
+func (c *Cluster) CheckServersRunning() error {
+	for _, replica := range c.ListReplicas() {
+		if err := replica.CheckRunning(); err != nil {
+			return err
+		}
+	}
+	if c.Source == nil {
+		return nil
+	}
+	return c.Source.CheckRunning()
+}
+
+// FindLeader waits until a replica reports that it is the leader and has a quorum.
+func (c *Cluster) FindLeader(ctx context.Context) (*Replica, error) {
+	var leader *Replica
+	err := pollUntilSuccess(ctx, ctx.Err, func(ctx context.Context) error {
+		// The queries are concurrent, so that a paused replica does not delay the result.
+		replicas := c.ListReplicas()
+		results := make(chan *Replica, len(replicas))
+		for _, replica := range replicas {
+			go func() {
+				status, _ := replica.Client.GetReplicaStatus(ctx, &bcrv1.GetReplicaStatusRequest{})
+				if !status.GetReady() || status.GetRole() != bcrv1.ReplicaRole_REPLICA_ROLE_LEADER {
+					replica = nil
+				}
+				results <- replica
+			}()
+		}
+		for range replicas {
+			if leader = <-results; leader != nil {
+				return nil
+			}
+		}
+		return errors.New("no replica is the leader")
+	})
+	return leader, err
+}
+
+// pollUntilSuccess repeats probe until it succeeds, checkPrecondition fails or ctx ends.
+func pollUntilSuccess(ctx context.Context, checkPrecondition func() error, probe func(context.Context) error) error {
+	for {
+		if err := checkPrecondition(); err != nil {
+			return err
+		}
+		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		err := probe(probeCtx)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if wait.Sleep(ctx, pollInterval) != nil {
+			return fmt.Errorf("%w: %w", ctx.Err(), err)
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package verdict_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	clean       = bcrv1.VerdictKind_VERDICT_KIND_CLEAN
+	eventsFound = bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
+	pending     = bcrv1.VerdictKind_VERDICT_KIND_PENDING
+	unknown     = bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
+)
+
+var liquidation = ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower)
+
+// loadInlineMembers reads a body of registrytest, which is inline and uncompressed.
+func loadInlineMembers(_ context.Context, body registry.Body) (claim.Members, error) {
+	return body.Inline, nil
+}
+
+// getVerdict evaluates required for the borrower, by default with the filter of registrytest's claims.
+func getVerdict(t *testing.T, state *registrytest.Registry, required verdict.Policy) *bcrv1.Verdict {
+	if required.Filter == nil {
+		required.Filter = state.NewFilter(registrytest.Liquidation)
+	}
+	verdicts, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(t.Context(), state.View(), &required, registrytest.Borrower)
+	require.NoError(t, err)
+	return verdicts[0]
+}
+
+// newCleanRegistry returns a registry in which the borrower is clean through the head, at height 9.
+func newCleanRegistry(t *testing.T) *registrytest.Registry {
+	state := registrytest.New(t)
+	state.AddBlocks(10)
+	state.Seal(state.NewClaim(0, 9))
+	state.AdvanceClock(registrytest.WindowMs)
+	return state
+}
+
+func TestStalledSourceDoesNotStayClean(t *testing.T) {
+	state := newCleanRegistry(t)
+	headTimestamp := state.Chain.Header(9).Timestamp
+	require.Equal(t, clean, getVerdict(t, state, verdict.Policy{TargetTimestamp: headTimestamp}).GetKind())
+
+	stale := getVerdict(t, state, verdict.Policy{TargetTimestamp: headTimestamp + 1})
+	require.Equal(t, unknown, stale.GetKind())
+	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 10, ThroughHeight: 10}}, stale.GetGaps()[0].GetRanges())
+}
+
+func TestGapOfATimestampTargetEndsAtTheCheckpoint(t *testing.T) {
+	state := newCleanRegistry(t)
+	state.AddBlocks(10)
+	required := verdict.Policy{TargetTimestamp: state.Chain.Header(15).Timestamp}
+	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 10, ThroughHeight: 19}}, getVerdict(t, state, required).GetGaps()[0].GetRanges())
+
+	state.Seal(state.NewClaim(12, 16))
+	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 10, ThroughHeight: 11}}, getVerdict(t, state, required).GetGaps()[0].GetRanges())
+}
+
+func TestGapOfTimestampZeroEndsAtTheCheckpoint(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(10)
+	required, err := verdict.PolicyFromProto(&bcrv1.Policy{Builtin: policy.NeverLiquidated, Target: &bcrv1.Policy_ThroughTimestamp{}})
+	require.NoError(t, err)
+	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 0, ThroughHeight: 9}}, getVerdict(t, state, *required).GetGaps()[0].GetRanges())
+}
+
+func TestRangesOfAFragmentedWalletAreBounded(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(8400)
+	height := uint64(1)
+	state.Replay(state.BuildSealEntries(state.NewClaim(0, 0), 4200, func(statement *claim.Claim) {
+		statement.FromHeight, statement.ThroughHeight = height, height
+		height += 2
+	}))
+	ranges := getVerdict(t, state, verdict.Policy{TargetHeight: 8399}).GetGaps()[0].GetRanges()
+	require.Len(t, ranges, 4096)
+	require.Equal(t, &bcrv1.HeightRange{FromHeight: 8190, ThroughHeight: 8399}, ranges[4095])
+}
+
+func TestNothingIsCleanWhileFrozen(t *testing.T) {
+	state := newCleanRegistry(t)
+	state.Freeze()
+	actual := getVerdict(t, state, verdict.Policy{TargetHeight: 9})
+	require.Equal(t, unknown, actual.GetKind())
+	require.True(t, actual.GetFrozen())
+
+	state.Unfreeze(9)
+	require.Equal(t, clean, getVerdict(t, state, verdict.Policy{TargetHeight: 9}).GetKind())
+}
+
+func TestClaimOverAnotherContractIsNoCoverage(t *testing.T) {
+	state := newCleanRegistry(t)
+	other := registrytest.Liquidation
+	other.Contract[0]++
+	actual := getVerdict(t, state, verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation, other), TargetHeight: 9})
+	require.Equal(t, unknown, actual.GetKind())
+	require.Equal(t, state.NewFilter(other).ToProto(), actual.GetGaps()[0].GetTerms())
+}
+
+func TestRevokedLatestEventUncoversAnEarlierOne(t *testing.T) {
+	state := registrytest.New(t)
+	for height := range uint64(2) {
+		state.AddBlocks(1, liquidation)
+		state.Seal(state.NewClaim(height, height))
+	}
+	state.AdvanceClock(registrytest.WindowMs)
+	state.Freeze()
+	state.Unfreeze(0)
+	actual := getVerdict(t, state, verdict.Policy{})
+	require.Equal(t, eventsFound, actual.GetKind())
+	require.Zero(t, actual.GetEvent().GetPosition().GetHeight())
+}
+
+func TestMemberBeforeARevokedLastMatchOutranksAFalseFinalClaim(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(1, liquidation)
+	state.Seal(state.NewClaim(0, 0), ledger.Position{})
+	state.AdvanceClock(registrytest.WindowMs)
+	state.AddBlocks(1, liquidation)
+	complete := state.Seal(state.NewClaim(0, 1))
+	state.Seal(state.NewClaim(1, 1)) // It overwrites the match that complete recorded.
+	state.Freeze()
+	state.Unfreeze(0)
+	actual := getVerdict(t, state, verdict.Policy{})
+	require.Equal(t, eventsFound.String(), actual.GetKind().String())
+	require.Zero(t, actual.GetEvent().GetPosition().GetHeight())
+	require.Equal(t, complete.ID.Hex(), actual.GetEventClaimId())
+}
+
+func TestUnavailableBodyOfAPartlyRevokedClaimFailsTheVerdict(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(2, liquidation)
+	state.Seal(state.NewClaim(0, 1))
+	state.Freeze()
+	state.Unfreeze(0)
+	evaluator := verdict.NewEvaluator(func(context.Context, registry.Body) (claim.Members, error) {
+		return nil, apierror.New(apierror.Unavailable, "no reachable replica has the body")
+	})
+	_, err := evaluator.Evaluate(t.Context(), state.View(), &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}, registrytest.Borrower)
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+}
+
+func TestSelfRefutationDoesNotHideALiquidation(t *testing.T) {
+	state := registrytest.New(t)
+	harmless := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic1}
+	state.AddBlocks(1, ledgertest.NewEvent(harmless, registrytest.Borrower), liquidation)
+	statement := state.NewClaim(0, 0)
+	statement.Filter = state.NewFilter(harmless, registrytest.Liquidation)
+	harmlessPosition, liquidationPosition := ledger.Position{}, ledger.Position{LogIndex: 1}
+	seal := state.Seal(statement, harmlessPosition, liquidationPosition)
+
+	require.Nil(t, state.Refute(seal, harmlessPosition).Err)
+	require.Equal(t, unknown, getVerdict(t, state, verdict.Policy{}).GetKind())
+	require.Nil(t, state.SubmitEvidence(seal, liquidationPosition).Err)
+	require.Equal(t, eventsFound, getVerdict(t, state, verdict.Policy{}).GetKind())
+}
+
+func TestBatchKeepsTheOrderOfWalletsAndOmitsFullGapTerms(t *testing.T) {
+	state := newCleanRegistry(t)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), OmitFullGapTerms: true}
+	verdicts, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(t.Context(), state.View(), required, common.MaxAddress, registrytest.Borrower, common.Address{}, registrytest.Borrower)
+	require.NoError(t, err)
+	for i, expected := range []bcrv1.VerdictKind{unknown, clean, unknown, clean} {
+		require.Equal(t, expected, verdicts[i].GetKind())
+	}
+	require.Nil(t, verdicts[0].GetGaps()[0].GetTerms())
+}
+
+func TestInvalidPolicyIsRefused(t *testing.T) {
+	withoutSlots, err := claim.NewFilter([]claim.Term{{Contract: common.Address{1}}})
+	require.NoError(t, err)
+	target := &bcrv1.Policy_ThroughHeight{}
+	for name, message := range map[string]*bcrv1.Policy{
+		"absent":       nil,
+		"no target":    {Builtin: policy.NeverLiquidated},
+		"no slots":     {Filter: withoutSlots.ToProto(), Target: target},
+		"empty range":  {Builtin: policy.NeverLiquidated, FirstHeight: 1, Target: target},
+		"large height": {Builtin: policy.NeverLiquidated, FirstHeight: 1 << 63, Target: target},
+	} {
+		_, err := verdict.PolicyFromProto(message)
+		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err), name)
+	}
+}

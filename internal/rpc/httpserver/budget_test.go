@@ -1,0 +1,194 @@
+package httpserver_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+)
+
+const mebibyte = 1 << 20
+
+// stalledClient is a request body and a ResponseWriter that block until their deadline has expired. It receives refusals.
+type stalledClient struct {
+	*httptest.ResponseRecorder
+	aborted chan struct{}
+}
+
+func newStalledClient() *stalledClient {
+	return &stalledClient{ResponseRecorder: httptest.NewRecorder(), aborted: make(chan struct{})}
+}
+
+func (c *stalledClient) Read([]byte) (int, error) {
+	<-c.aborted
+	return 0, os.ErrDeadlineExceeded
+}
+
+func (c *stalledClient) Write(data []byte) (int, error) {
+	if c.Code != http.StatusOK {
+		return c.ResponseRecorder.Write(data)
+	}
+	return c.Read(nil)
+}
+
+func (c *stalledClient) SetWriteDeadline(deadline time.Time) error {
+	return c.SetReadDeadline(deadline)
+}
+
+func (c *stalledClient) SetReadDeadline(deadline time.Time) error {
+	if deadline.Before(time.Now()) {
+		close(c.aborted)
+	}
+	return nil
+}
+
+func newBudgetedHandler(buildResponse func(request []byte) []byte) http.Handler {
+	method := func(_ context.Context, request *wrapperspb.BytesValue) (*wrapperspb.BytesValue, error) {
+		return wrapperspb.Bytes(buildResponse(request.GetValue())), nil
+	}
+	return httpserver.NewBudget(mebibyte).Wrap(connect.NewUnaryHandlerSimple("/", method, httpserver.WithDefaults(mebibyte), httpserver.WithBudget()))
+}
+
+var connectionCount atomic.Uint32
+
+// newRequest returns a request on a new connection of one host.
+func newRequest(t *testing.T, valueBytes int) *http.Request {
+	body, err := proto.Marshal(wrapperspb.Bytes(make([]byte, valueBytes)))
+	require.NoError(t, err)
+	request := httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body))
+	request.Header.Set("Content-Type", "application/proto")
+	request.RemoteAddr = fmt.Sprintf("192.0.2.1:%d", uint16(connectionCount.Add(1)))
+	return request
+}
+
+func serveRequest(handler http.Handler, request *http.Request) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, request)
+	return response
+}
+
+// startRequests starts serve 100 times, each after the previous call has blocked or returned, and counts the active calls.
+func startRequests(serve func()) (activeCount *atomic.Int32) {
+	activeCount = new(atomic.Int32)
+	for range 100 {
+		activeCount.Add(1)
+		go func() { serve(); activeCount.Add(-1) }()
+		synctest.Wait()
+	}
+	return activeCount
+}
+
+func requireEviction(t *testing.T, activeCount *atomic.Int32) {
+	time.Sleep(admission.StallTimeout + time.Second)
+	require.Zero(t, activeCount.Load())
+}
+
+func TestBudgetBoundsUnreadResponsesAndStillServesSmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		content := make([]byte, 8*mebibyte)
+		handler := newBudgetedHandler(func(request []byte) []byte { return content[:len(request)*mebibyte] })
+		activeCount := startRequests(func() { handler.ServeHTTP(newStalledClient(), newRequest(t, 8)) })
+		require.EqualValues(t, 24, activeCount.Load())
+		for responseMebibytes, expected := range map[int]int{0: http.StatusOK, 1: http.StatusTooManyRequests} {
+			request := newRequest(t, responseMebibytes)
+			request.RemoteAddr = "192.0.2.2:1"
+			require.Equal(t, expected, serveRequest(handler, request).Code)
+		}
+		requireEviction(t, activeCount)
+		require.Equal(t, http.StatusOK, serveRequest(handler, newRequest(t, 8)).Code)
+	})
+}
+
+func TestBudgetBoundsIncompleteBodies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := newBudgetedHandler(bytes.Clone)
+		activeCount := startRequests(func() {
+			client, request := newStalledClient(), newRequest(t, 0)
+			request.Body, request.ContentLength = io.NopCloser(client), mebibyte
+			handler.ServeHTTP(client, request)
+		})
+		require.LessOrEqual(t, activeCount.Load(), int32(64))
+		requireEviction(t, activeCount)
+	})
+}
+
+func TestBudgetQueuesLargeBodiesBeforeDecodingThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var decodedCount atomic.Int32
+		released := make(chan struct{})
+		handler := newBudgetedHandler(func(request []byte) []byte {
+			if len(request) > 0 {
+				decodedCount.Add(1)
+				<-released
+			}
+			return nil
+		})
+		activeCount := startRequests(func() { serveRequest(handler, newRequest(t, mebibyte-16)) })
+		require.EqualValues(t, 2, decodedCount.Load())
+		require.Equal(t, http.StatusOK, serveRequest(handler, newRequest(t, 0)).Code)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.EqualValues(t, 2, activeCount.Load(), "the queued requests are refused")
+		close(released)
+	})
+}
+
+func TestBudgetDecodesBodiesInTurnsBetweenHosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handlerDuration = 10 * time.Millisecond
+		handler := newBudgetedHandler(func([]byte) []byte { time.Sleep(handlerDuration); return nil })
+		startRequests(func() { serveRequest(handler, newRequest(t, mebibyte-16)) })
+		request, startTime := newRequest(t, mebibyte-16), time.Now()
+		request.RemoteAddr = "192.0.2.2:1"
+		require.Equal(t, http.StatusOK, serveRequest(handler, request).Code)
+		require.LessOrEqual(t, time.Since(startTime), 3*handlerDuration)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestBudgetRefusesCompressedRequests(t *testing.T) {
+	request := newRequest(t, 0)
+	request.Header.Set("Content-Encoding", "gzip")
+	require.Equal(t, http.StatusNotImplemented, serveRequest(newBudgetedHandler(bytes.Clone), request).Code)
+}
+
+func TestUnreadScrapesAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		metrics := prometheus.NewRegistry()
+		metrics.MustRegister(prometheus.NewGauge(prometheus.GaugeOpts{Name: "example"}))
+		mux := httpserver.NewMux(metrics, nil)
+		activeCount := startRequests(func() { mux.ServeHTTP(newStalledClient(), httptest.NewRequest(http.MethodGet, "/metrics", nil)) })
+		require.EqualValues(t, 32, activeCount.Load())
+		requireEviction(t, activeCount)
+	})
+}
+
+func TestConcurrentReadinessProbesShareOneCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var checkCount atomic.Int32
+		mux := httpserver.NewMux(prometheus.NewRegistry(), func() error {
+			checkCount.Add(1)
+			time.Sleep(time.Second)
+			return nil
+		})
+		startRequests(func() { serveRequest(mux, httptest.NewRequest(http.MethodGet, "/readyz", nil)) })
+		time.Sleep(2 * time.Second)
+		require.EqualValues(t, 1, checkCount.Load())
+	})
+}

@@ -1,0 +1,64 @@
+package httpserver
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+)
+
+// NewMetrics returns a registry with the Go runtime and process collectors.
+func NewMetrics() *prometheus.Registry {
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return metrics
+}
+
+// NewMux returns a mux that serves /metrics, /livez and /readyz, and /debug/pprof/ to local tools.
+func NewMux(metrics *prometheus.Registry, checkReady func() error) *http.ServeMux {
+	mux := http.NewServeMux()
+	// The overhead of a scrape is mostly its gzip compressor.
+	scrapes := newBudget(admission.Limits{CapacityBytes: 64 << 20, OverheadBytes: 1 << 20})
+	mux.Handle("GET /metrics", scrapes.Wrap(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})))
+	mux.Handle("GET /livez", newProbeHandler(func() error { return nil }))
+	// A watcher's check calls other hosts, so concurrent probes share one.
+	var checks singleflight.Group
+	mux.Handle("GET /readyz", newProbeHandler(func() error {
+		_, err, _ := checks.Do("", func() (any, error) { return nil, checkReady() })
+		return err
+	}))
+	mux.Handle("GET /debug/pprof/", requireLocalTool(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", requireLocalTool(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", requireLocalTool(pprof.Trace))
+	return mux
+}
+
+func newProbeHandler(check func() error) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ok")
+	}
+}
+
+// requireLocalTool refuses remote callers, and local browsers and proxies that act for one.
+func requireLocalTool(next http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		caller, err := netip.ParseAddrPort(request.RemoteAddr)
+		isRelayed := request.Header.Get("Origin") != "" || request.Header.Get("X-Forwarded-For") != ""
+		if err != nil || !caller.Addr().IsLoopback() || isRelayed {
+			http.Error(response, "profiles are served only to direct loopback callers", http.StatusForbidden)
+			return
+		}
+		next(response, request)
+	}
+}

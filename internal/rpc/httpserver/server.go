@@ -1,0 +1,109 @@
+// Package httpserver provides the client-facing listener that every daemon shares.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"time"
+
+	"github.com/rs/cors"
+)
+
+const (
+	readHeaderTimeout    = 10 * time.Second
+	idleTimeout          = 2 * time.Minute
+	drainTimeout         = 3 * time.Second
+	writeByteTimeout     = 10 * time.Second
+	maxConnections       = 16_000
+	fairShareConnections = 64
+	receiveBufferBytes   = 4<<20 - 1
+	maxHeaderBytes       = 32 << 10
+	maxConcurrentStreams = 1000
+	preflightMaxAge      = 2 * time.Hour
+)
+
+// Config is a listen address and, for TLS, the PEM files of its certificate.
+type Config struct {
+	Address         string
+	CertificateFile string
+	KeyFile         string
+}
+
+// Listen opens the listener. Without a certificate it accepts only a loopback address.
+func Listen(config Config) (net.Listener, error) {
+	address, err := net.ResolveTCPAddr("tcp", config.Address)
+	if err != nil {
+		return nil, fmt.Errorf("listen address: %w", err)
+	}
+	if config.CertificateFile == "" && !address.IP.IsLoopback() {
+		return nil, fmt.Errorf("listen address %q is not loopback, so it needs TLS: set --tls-certificate and --tls-key", config.Address)
+	}
+	if (config.CertificateFile == "") != (config.KeyFile == "") {
+		return nil, errors.New("--tls-certificate and --tls-key must be set together")
+	}
+	socket, err := listenTCP(address)
+	if err != nil {
+		return nil, err
+	}
+	listener := newFairListener(socket, connectionLimits{total: maxConnections, fairShare: fairShareConnections})
+	if config.CertificateFile == "" {
+		return listener, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(config.CertificateFile, config.KeyFile)
+	if err != nil {
+		listener.Close()
+		return nil, fmt.Errorf("load TLS certificate %s: %w", config.CertificateFile, err)
+	}
+	return tls.NewListener(listener, &tls.Config{
+		Certificates:       []tls.Certificate{certificate},
+		NextProtos:         []string{"h2", "http/1.1"},
+		GetConfigForClient: newHandshakeLimiter(handshakesPerProcessor*runtime.GOMAXPROCS(0), handshakeBurst).admitHandshake,
+	}), nil
+}
+
+// allowAllOrigins lets every origin call handler, because no request is authorized by a cookie.
+func allowAllOrigins(handler http.Handler) http.Handler {
+	options := cors.Options{AllowedHeaders: []string{"*"}, ExposedHeaders: []string{"*"}, MaxAge: int(preflightMaxAge.Seconds())}
+	return cors.New(options).Handler(handler)
+}
+
+// Serve serves HTTP/1.1 and HTTP/2 until ctx ends, and then gives active requests drainTimeout to finish.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{
+		Handler:   limitStreams(allowAllOrigins(handler), maxConnections, fairShareConnections),
+		Protocols: &protocols,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxConcurrentStreams,
+			MaxReceiveBufferPerConnection: receiveBufferBytes,
+			MaxReceiveBufferPerStream:     receiveBufferBytes,
+			WriteByteTimeout:              writeByteTimeout,
+		},
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return fmt.Errorf("serve %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if server.Shutdown(drainCtx) != nil {
+		return server.Close()
+	}
+	return nil
+}

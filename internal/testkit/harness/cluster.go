@@ -1,0 +1,148 @@
+package harness
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/affinity"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// cluster is the cluster of one run.
+type cluster struct {
+	*load.Cluster
+	genesis                        *genesis.Genesis
+	replicaURLs                    []string
+	sourceURL                      string
+	fundedKeyPath, sourceDirectory string
+
+	// The remaining fields are zero for a cluster that the harness did not start.
+	local    *devnet.Cluster
+	injector *faults.Injector
+	watchers watcherGroup
+	cores    affinity.Assignment
+	// lacksSweepQuorum is set if fewer watchers run than the sweep threshold.
+	lacksSweepQuorum bool
+}
+
+func (h *Harness) openCluster(ctx context.Context, config *workload.Workload, runDirectory string, seed uint64) (*cluster, error) {
+	target := &cluster{sourceDirectory: h.options.SourceDirectory}
+	var err error
+	if h.options.Running.GenesisPath != "" {
+		err = target.attach(h.options.Running, config)
+	} else {
+		h.options.Logger.Info("starting the cluster", "replicas", config.ReplicaCount, "watchers", config.WatcherCount, "chain", config.Chain)
+		err = h.startCluster(ctx, target, config, runDirectory, seed)
+	}
+	if err == nil {
+		target.Cluster, err = load.Connect(target.replicaURLs, target.sourceURL, target.genesis.CACertificate)
+	}
+	if err == nil {
+		err = target.waitForWatchers(ctx)
+	}
+	if err != nil {
+		target.close()
+		return nil, err
+	}
+	return target, nil
+}
+
+func (c *cluster) attach(running RunningCluster, config *workload.Workload) (err error) {
+	if config.Faults != nil || config.WatcherFaults.Count() > 0 || config.CoresPerReplica > 0 {
+		return errors.New("a workload for a running cluster cannot have faults, watcher_faults or cores_per_replica")
+	}
+	if config.RefuterCount > 0 && running.SourceURL == "" {
+		return errors.New("a workload with refuters needs the URL of the source")
+	}
+	if c.genesis, err = genesis.Load(running.GenesisPath); err != nil {
+		return err
+	}
+	c.replicaURLs, c.sourceURL, c.fundedKeyPath = running.ReplicaURLs, running.SourceURL, running.KeyPath
+	if len(c.replicaURLs) == 0 {
+		c.replicaURLs = c.genesis.ListClientURLs()
+	}
+	return nil
+}
+
+func (h *Harness) startCluster(ctx context.Context, target *cluster, config *workload.Workload, runDirectory string, seed uint64) (err error) {
+	target.sourceDirectory = cmp.Or(target.sourceDirectory, filepath.Join(h.directory, "source"))
+	target.lacksSweepQuorum = config.WatcherCount < config.SweepThreshold
+	if target.cores, err = affinity.Assign(config.ReplicaCount, config.CoresPerReplica); err != nil {
+		return err
+	}
+	if err := target.watchers.configure(config, target.sourceDirectory); err != nil {
+		return err
+	}
+	if err := h.findBinaries(ctx); err != nil {
+		return err
+	}
+	if target.injector, err = faults.NewInjector(selectFaults(config), seed, h.options.HarnessBinary); err != nil {
+		return err
+	}
+	target.local, err = devnet.Start(ctx, devnet.Config{
+		Binary:          h.options.Binary,
+		Directory:       runDirectory,
+		ReplicaCount:    config.ReplicaCount,
+		DesignatedCount: countDesignatedWatchers(config),
+		SweepThreshold:  config.SweepThreshold,
+		WatcherCount:    len(target.watchers.processes),
+		Preset:          config.Chain,
+		SourceDirectory: target.sourceDirectory,
+		NodeArgs:        h.options.NodeArgs,
+		EditCommand: func(name string, command *exec.Cmd) {
+			target.watchers.editCommand(name, command)
+			target.injector.EditCommand(name, command)
+			target.cores.EditCommand(name, command)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	target.genesis, target.fundedKeyPath = target.local.Genesis, target.local.Layout.FundedKeyPath()
+	target.replicaURLs, target.sourceURL = target.local.ListClientURLs(), target.local.SourceURL
+	target.watchers.serveLossyIndex(target.sourceURL)
+	return nil
+}
+
+func (h *Harness) findBinaries(ctx context.Context) (err error) {
+	if h.options.HarnessBinary == "" {
+		if h.options.HarnessBinary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if h.options.Binary != "" {
+		return nil
+	}
+	if h.options.Binary, err = exec.LookPath(filepath.Join(filepath.Dir(h.options.HarnessBinary), "bcr")); err != nil {
+		h.options.Binary, err = devnet.BuildBinary(ctx, "bcr", h.directory)
+	}
+	return err
+}
+
+// readTerm returns the Raft term of a replica that has just served a linearizable read, or 0.
+func (c *cluster) readTerm(ctx context.Context) uint64 {
+	if _, err := c.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{}); err != nil {
+		return 0
+	}
+	status, _ := c.Registry.GetReplicaStatus(ctx, &bcrv1.GetReplicaStatusRequest{}) // A failure gives the term 0.
+	return status.GetTerm()
+}
+
+func (c *cluster) close() {
+	if c.Cluster != nil {
+		c.Close()
+	}
+	if c.local != nil {
+		c.local.Close()
+	}
+	c.watchers.close()
+}

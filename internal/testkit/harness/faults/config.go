@@ -1,0 +1,167 @@
+// Package faults injects faults into the processes of a local cluster, from a script or at random from a seed.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults/faultnode"
+)
+
+// Kind names a fault. docs/faults.md describes each.
+type Kind string
+
+// The kinds of fault.
+const (
+	Kill             Kind = "kill"
+	Pause            Kind = "pause"
+	CrashLoop        Kind = "crash_loop"
+	RollingRestart   Kind = "rolling_restart"
+	MembershipChange Kind = "membership_change"
+	SourceOutage     Kind = "source_outage"
+	WatchersCutOff   Kind = "watchers_cut_off"
+	Partition        Kind = "partition"
+	OneWayPartition  Kind = "one_way_partition"
+	PartialPartition Kind = "partial_partition"
+	Delay            Kind = "delay"
+	ClockOffset      Kind = "clock_offset"
+	PowerLoss        Kind = "power_loss"
+	StalledDisk      Kind = "stalled_disk"
+	FullDisk         Kind = "full_disk"
+	FailedFsync      Kind = "failed_fsync"
+	OldDisk          Kind = "old_disk"
+	EmptyDisk        Kind = "empty_disk"
+	CorruptFiles     Kind = "corrupt_files"
+)
+
+// Target selects the replicas of a fault.
+type Target string
+
+// The targets. Those from Any to Majority are chosen at random; Minority is the largest minority.
+const (
+	Leader   Target = "leader"
+	Follower Target = "follower"
+	Any      Target = "any"
+	Two      Target = "two"
+	Minority Target = "minority"
+	Majority Target = "majority"
+	All      Target = "all"
+)
+
+// definition describes one Kind.
+type definition struct {
+	// inject starts the fault, calls hold, and undoes the fault.
+	inject func(*fault, context.Context) error
+	// targets are those that the kind permits. The first is the default.
+	targets []Target
+	// needsFaultNode means that the replicas must run as bcr-harness node.
+	needsFaultNode bool
+	// needsReadyCluster means that the fault must not overlap the recovery from another one. Together they
+	// could exceed the number of lost disks that the cluster tolerates.
+	needsReadyCluster bool
+}
+
+var (
+	singleTargets = []Target{Any, Leader, Follower}
+	everyTarget   = []Target{Any, Leader, Follower, Two, Minority, Majority, All}
+	wholeCluster  = []Target{All}
+
+	definitions = map[Kind]definition{
+		Kill:             {inject: (*fault).killReplicas, targets: everyTarget},
+		Pause:            {inject: (*fault).pauseReplicas, targets: everyTarget},
+		CrashLoop:        {inject: (*fault).runCrashLoop, targets: singleTargets},
+		RollingRestart:   {inject: (*fault).restartInTurn, targets: wholeCluster, needsReadyCluster: true},
+		MembershipChange: {inject: (*fault).changeMembership, targets: wholeCluster, needsReadyCluster: true},
+		SourceOutage:     {inject: (*fault).interruptSource, targets: wholeCluster},
+		WatchersCutOff:   {inject: (*fault).pauseWatchers, targets: wholeCluster},
+		Partition:        {inject: (*fault).partitionBothWays, targets: everyTarget, needsFaultNode: true},
+		OneWayPartition:  {inject: (*fault).partitionOneWay, targets: singleTargets, needsFaultNode: true},
+		PartialPartition: {inject: (*fault).partitionPartially, targets: singleTargets, needsFaultNode: true},
+		Delay:            {inject: (*fault).delayConnections, targets: everyTarget, needsFaultNode: true},
+		ClockOffset:      {inject: (*fault).offsetWallClocks, targets: everyTarget, needsFaultNode: true},
+		PowerLoss:        {inject: (*fault).interruptPower, targets: everyTarget, needsFaultNode: true},
+		StalledDisk:      {inject: (*fault).stallDisks, targets: everyTarget, needsFaultNode: true},
+		FullDisk:         {inject: (*fault).fillDisks, targets: everyTarget, needsFaultNode: true},
+		FailedFsync:      {inject: (*fault).failSyncs, targets: everyTarget, needsFaultNode: true},
+		OldDisk:          {inject: (*fault).restoreOldDisk, targets: singleTargets, needsReadyCluster: true},
+		EmptyDisk:        {inject: (*fault).eraseDisks, targets: []Target{Two, Any, Leader, Follower}, needsReadyCluster: true},
+		CorruptFiles:     {inject: (*fault).corruptFiles, targets: singleTargets, needsReadyCluster: true},
+	}
+)
+
+// ListKinds returns the kinds that this executable supports, in alphabetical order.
+func ListKinds() []Kind {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(definitions)), func(kind Kind) bool {
+		return kind == ClockOffset && !faultnode.SupportsClockOffset
+	})
+}
+
+// Config is the "faults" object of a workload. Scripted and random faults may be combined.
+type Config struct {
+	// Steps start at fixed times, and may overlap.
+	Steps []Step `json:"steps,omitempty"`
+	// MeanGapMs, if positive, enables random faults: one at a time, 0.5 to 1.5 times this far apart.
+	MeanGapMs     int `json:"mean_gap_ms,omitempty"`
+	MinDurationMs int `json:"min_duration_ms,omitempty"`
+	MaxDurationMs int `json:"max_duration_ms,omitempty"`
+	// Kinds limits the random faults. The default is ListKinds.
+	Kinds []Kind `json:"kinds,omitempty"`
+}
+
+// Step is one fault. It ends with the run at the latest.
+type Step struct {
+	Kind       Kind   `json:"kind"`
+	Target     Target `json:"target,omitempty"`
+	AtMs       int    `json:"at_ms"`
+	DurationMs int    `json:"duration_ms"`
+	// RoundTripMs is the delay that a Delay fault adds. The default is random.
+	RoundTripMs int `json:"round_trip_ms,omitempty"`
+}
+
+// Record describes a fault that was injected.
+type Record struct {
+	Kind       Kind     `json:"kind"`
+	ReplicaIDs []uint64 `json:"replica_ids"`
+	// The fault is fully in effect from Start to End.
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// QuorumLost means that no majority could communicate from Start to End.
+	QuorumLost bool   `json:"quorum_lost,omitempty"`
+	Detail     string `json:"detail,omitempty"`
+}
+
+func (c Config) validate() error {
+	if c.MeanGapMs < 0 || c.MinDurationMs < 0 || c.MaxDurationMs < c.MinDurationMs {
+		return errors.New("expected mean_gap_ms >= 0 and 0 <= min_duration_ms <= max_duration_ms")
+	}
+	for _, kind := range c.listUsedKinds() {
+		if !slices.Contains(ListKinds(), kind) {
+			return fmt.Errorf("kind %q is not one of %v (%s needs scripts/build-harness)", kind, ListKinds(), ClockOffset)
+		}
+	}
+	for i, step := range c.Steps {
+		if targets := definitions[step.Kind].targets; step.Target != "" && !slices.Contains(targets, step.Target) {
+			return fmt.Errorf("step %d: target %q of %s is not one of %v", i, step.Target, step.Kind, targets)
+		}
+	}
+	return nil
+}
+
+func (c Config) listRandomKinds() []Kind {
+	if c.MeanGapMs > 0 && len(c.Kinds) == 0 {
+		return ListKinds()
+	}
+	return slices.Clone(c.Kinds)
+}
+
+func (c Config) listUsedKinds() []Kind {
+	kinds := c.listRandomKinds()
+	for _, step := range c.Steps {
+		kinds = append(kinds, step.Kind)
+	}
+	return kinds
+}

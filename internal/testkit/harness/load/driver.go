@@ -1,0 +1,155 @@
+// Package load sends the requests of a plan to a cluster, through its public API only, and records every attempt.
+package load
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/plan"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
+	"github.com/wuyan-lending/bcr/internal/unary"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// Cluster is the connections to a cluster.
+type Cluster struct {
+	// Registry fails over and retries. It serves the calls that are not recorded.
+	Registry *client.Client
+	// HTTPClient trusts the cluster's certificate authority.
+	HTTPClient *http.Client
+	replicas   []*replica
+	source     bcrv1connect.SourceServiceClient
+}
+
+// Connect returns the connections to the replicas at replicaURLs. Only a workload with refuters needs sourceURL.
+func Connect(replicaURLs []string, sourceURL, caCertificate string) (*Cluster, error) {
+	registry, err := client.New(client.Config{ReplicaURLs: replicaURLs, CACertificate: caCertificate, RetryTimeout: recoveryTimeout})
+	if err != nil {
+		return nil, err
+	}
+	httpClient, err := client.NewHTTPClient(caCertificate)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{
+		Registry:   registry,
+		HTTPClient: httpClient,
+		source:     bcrv1connect.NewSourceServiceClient(httpClient, sourceURL, client.WithDefaults()),
+	}
+	for index, url := range replicaURLs {
+		parsed, err := genesis.ParseURL(url)
+		if err != nil {
+			return nil, err
+		}
+		cluster.replicas = append(cluster.replicas, &replica{
+			calls:   unary.NewClient(parsed, httpClient.Transport.(*http.Transport)),
+			streams: bcrv1connect.NewRegistryServiceClient(httpClient, url, connect.WithAcceptCompression("gzip", nil, nil)),
+			index:   index,
+			url:     url,
+		})
+	}
+	return cluster, nil
+}
+
+// Close closes the idle connections.
+func (c *Cluster) Close() {
+	c.Registry.Close()
+	c.HTTPClient.CloseIdleConnections()
+	for _, target := range c.replicas {
+		target.calls.CloseIdle()
+	}
+}
+
+// Driver performs one run. Call SendLoad, then WaitForSettlement once the faults have ended, then Finish.
+type Driver struct {
+	*Cluster
+	plan     *plan.Plan
+	workload *workload.Workload
+	logger   *slog.Logger
+
+	// lastSealedIndex is the index of the claim that was acknowledged last.
+	lastSealedIndex atomic.Int64
+	// deadlineOffset is the time.Duration by which a refutation at the deadline follows the end of the window.
+	deadlineOffset atomic.Int64
+	// loggedReasons holds each apierror.Reason whose first message has been logged.
+	loggedReasons  sync.Map
+	stopClockReads func()
+
+	mutex   sync.Mutex // Guards the lists of history.
+	history *history.History
+}
+
+// Start starts the run's clock and its clock reads. The caller must call Finish.
+func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *workload.Workload, logger *slog.Logger) *Driver {
+	const spareCapacityPercent = 110 // Growing these lists during the run would stall every sender.
+	driver := &Driver{Cluster: cluster, plan: planned, workload: config, logger: logger, history: &history.History{
+		Claims:       planned.Claims,
+		Transfers:    planned.Transfers,
+		SealWrites:   make([]history.Write, 0, len(planned.Claims)*spareCapacityPercent/100),
+		VerdictReads: make([]history.VerdictRead, 0, config.CountRequests(config.Rate*config.VerdictsPerClaim)*spareCapacityPercent/100),
+		Setup:        history.Setup{StartTime: time.Now(), WindowMs: uint64(config.Window.Milliseconds())},
+	}}
+	driver.stopClockReads = StartTask(ctx, driver.readClocks)
+	return driver
+}
+
+// StartTask runs task in a goroutine. The returned function cancels the task's context and waits for it.
+func StartTask(ctx context.Context, task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var finished sync.WaitGroup
+	finished.Go(func() { task(ctx) })
+	return func() {
+		cancel()
+		finished.Wait()
+	}
+}
+
+// SendLoad sends every open-loop stream of the workload, and returns when each request has its outcome.
+func (d *Driver) SendLoad(ctx context.Context) {
+	defer StartTask(ctx, d.stallConnections)()
+	streams := []struct {
+		rate float64
+		send func(ctx context.Context, index int, scheduled time.Duration)
+	}{
+		{d.workload.Rate, d.submitClaims},
+		{d.workload.Rate * d.workload.VerdictsPerClaim, d.readRecentVerdict},
+		{d.workload.ReadRate, d.readRecentState},
+		{d.workload.TransferRate, d.submitTransfer},
+		{d.workload.InvalidRefutationRate, d.submitInvalidRefutation},
+	}
+	RunConcurrently(len(streams), func(i int) {
+		schedule := Schedule{
+			Start:        d.history.Setup.StartTime,
+			Rate:         streams[i].rate,
+			RequestCount: d.workload.CountRequests(streams[i].rate),
+			MaxInFlight:  d.workload.MaxInFlight,
+		}
+		schedule.Run(ctx, func(index int, scheduled time.Duration) { streams[i].send(ctx, index, scheduled) })
+	})
+}
+
+// RecordFailure adds err, unless it is nil, to the violations of the run.
+func (d *Driver) RecordFailure(step string, err error) {
+	if err != nil {
+		record(d, &d.history.Failures, fmt.Sprintf("%s: %v", step, err))
+	}
+}
+
+func (d *Driver) getElapsed() time.Duration { return time.Since(d.history.Setup.StartTime) }
+
+// record appends to a list of driver.history.
+func record[Record any](driver *Driver, list *[]Record, records ...Record) {
+	driver.mutex.Lock()
+	defer driver.mutex.Unlock()
+	*list = append(*list, records...)
+}

@@ -1,0 +1,139 @@
+package load
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	// clockReadRate is the number of clock reads each second, over all replicas. It bounds the resolution of a
+	// history.Timeline when there is little other traffic.
+	clockReadRate = 50
+	// recentWindowCount is the age, in windows, of the oldest claim that the load reads. With 2, about half of the
+	// reads find an open claim.
+	recentWindowCount = 2
+)
+
+// readClocks reads the clock from each replica in turn, available or not, until ctx ends.
+func (d *Driver) readClocks(ctx context.Context) {
+	schedule := Schedule{Start: d.history.Setup.StartTime, Rate: clockReadRate, RequestCount: math.MaxInt}
+	schedule.Run(ctx, func(index int, scheduled time.Duration) {
+		d.readClock(ctx, d.replicas[index%len(d.replicas)], scheduled)
+	})
+}
+
+func (d *Driver) readClock(ctx context.Context, target *replica, scheduled time.Duration) history.Call {
+	answer, attempt := call[bcrv1.GetRegistryResponse](ctx, d, target, scheduled, &bcrv1.GetRegistryRequest{})
+	record(d, &d.history.ClockReads, history.ClockRead{Call: attempt, ClockMs: answer.GetClockMs()})
+	return attempt
+}
+
+// findRecentClaims returns the last claim that is due at scheduled, and the number of recent claims.
+func (d *Driver) findRecentClaims(scheduled time.Duration) (lastIndex, count int) {
+	lastIndex = min(int(scheduled.Seconds()*d.workload.Rate), len(d.plan.Claims)-1)
+	return lastIndex, 1 + min(lastIndex, int(recentWindowCount*d.workload.Window.Seconds()*d.workload.Rate))
+}
+
+func (d *Driver) readRecentVerdict(ctx context.Context, sequenceNumber int, scheduled time.Duration) {
+	lastIndex, count := d.findRecentClaims(scheduled)
+	question := d.plan.DrawVerdictRead(sequenceNumber, lastIndex, count)
+	d.sendWithRetries(ctx, sequenceNumber, scheduled, func(target *replica) history.Call {
+		read := d.readVerdict(ctx, target, scheduled, question)
+		record(d, &d.history.VerdictReads, read)
+		return read.Call
+	})
+}
+
+// readVerdict returns question with its answer, which the caller must record.
+func (d *Driver) readVerdict(ctx context.Context, target *replica, scheduled time.Duration, question history.VerdictRead) history.VerdictRead {
+	request := &bcrv1.GetVerdictRequest{
+		Wallet: ledger.FormatAddress(question.Policy.Subject), Policy: d.plan.BuildPolicy(&question), OmitFullGapTerms: true,
+	}
+	answer, attempt := call[bcrv1.GetVerdictResponse](ctx, d, target, scheduled, request)
+	return completeVerdictRead(question, attempt, answer.GetVerdict())
+}
+
+func completeVerdictRead(read history.VerdictRead, attempt history.Call, verdict *bcrv1.Verdict) history.VerdictRead {
+	read.Call, read.Kind = attempt, verdict.GetKind()
+	read.Height = max(verdict.GetCoverage().GetThroughHeight(), verdict.GetEvent().GetPosition().GetHeight())
+	return read
+}
+
+// readRecentState makes one read without retries. It takes the replicas in turn, available or not, because a
+// partitioned replica is the one that could answer from stale state.
+func (d *Driver) readRecentState(ctx context.Context, sequenceNumber int, scheduled time.Duration) {
+	const kindCount = 8
+	target := d.replicas[sequenceNumber%len(d.replicas)]
+	lastIndex, count := d.findRecentClaims(scheduled)
+	recentIndex, lastSealedIndex := lastIndex-rand.IntN(count), int(d.lastSealedIndex.Load())
+	switch sequenceNumber / len(d.replicas) % kindCount {
+	case 0:
+		d.readSupply(ctx, target, scheduled)
+	case 1:
+		d.readBalance(ctx, target, scheduled, d.plan.Claims[recentIndex].Account)
+	case 2:
+		d.readMembers(ctx, target, scheduled, recentIndex)
+	case 3:
+		d.readMembers(ctx, target, scheduled, lastSealedIndex)
+	case 4:
+		d.readClaim(ctx, target, scheduled, lastSealedIndex)
+	default:
+		d.readClaim(ctx, target, scheduled, recentIndex)
+	}
+}
+
+func (d *Driver) readClaim(ctx context.Context, target *replica, scheduled time.Duration, index int) history.Call {
+	answer, attempt := call[bcrv1.GetClaimResponse](ctx, d, target, scheduled, &bcrv1.GetClaimRequest{ClaimId: d.plan.Claims[index].ID.Hex()})
+	record(d, &d.history.ClaimReads, history.ClaimRead{
+		Call:            attempt,
+		ClaimIndex:      index,
+		StatementID:     computeStatementID(answer.GetClaim()),
+		DeadlineClockMs: answer.GetClaim().GetDeadlineClockMs(),
+		Status:          answer.GetClaim().GetStatus(),
+		Payee:           common.HexToAddress(answer.GetClaim().GetSettlement().GetPayee()),
+	})
+	return attempt
+}
+
+// computeStatementID returns the zero hash, which is no claim's id, for a missing or malformed statement.
+func computeStatementID(sealed *bcrv1.SealedClaim) common.Hash {
+	statement, err := claim.FromProto(sealed.GetClaim())
+	if err != nil {
+		return common.Hash{}
+	}
+	return statement.ID()
+}
+
+func (d *Driver) readMembers(ctx context.Context, target *replica, scheduled time.Duration, index int) history.Call {
+	answer, attempt := call[bcrv1.ListMembersResponse](ctx, d, target, scheduled, &bcrv1.ListMembersRequest{ClaimId: d.plan.Claims[index].ID.Hex()})
+	read := history.MemberRead{Call: attempt, ClaimIndex: index, MemberCount: uint32(len(answer.GetMembers()))}
+	for memberIndex, encoded := range answer.GetMembers() {
+		member, _ := ledger.EventFromProto(encoded) // A malformed member changes the digest.
+		read.MembersDigest += history.DigestMember(memberIndex, &member)
+	}
+	record(d, &d.history.MemberReads, read)
+	return attempt
+}
+
+func (d *Driver) readBalance(ctx context.Context, target *replica, scheduled time.Duration, account common.Address) history.Call {
+	answer, attempt := call[bcrv1.GetBalanceResponse](ctx, d, target, scheduled, &bcrv1.GetBalanceRequest{Account: ledger.FormatAddress(account)})
+	funds := history.Funds{Available: answer.GetAvailable(), Escrowed: answer.GetEscrowed()}
+	record(d, &d.history.BalanceReads, history.BalanceRead{Call: attempt, Account: account, Funds: funds})
+	return attempt
+}
+
+func (d *Driver) readSupply(ctx context.Context, target *replica, scheduled time.Duration) history.Call {
+	answer, attempt := call[bcrv1.GetSupplyResponse](ctx, d, target, scheduled, &bcrv1.GetSupplyRequest{})
+	funds := history.Funds{Available: answer.GetAvailable(), Escrowed: answer.GetEscrowed(), Burned: answer.GetBurned()}
+	record(d, &d.history.SupplyReads, history.SupplyRead{Call: attempt, Total: answer.GetTotal(), Funds: funds})
+	return attempt
+}

@@ -1,0 +1,100 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+)
+
+// A schedule has at most inFlightSpan of its requests in flight, within the two worker counts. That bounds the
+// connections and the memory during an outage. Later requests wait, and that time counts toward their latency.
+const (
+	inFlightSpan   = 10 * time.Second
+	minWorkerCount = 64
+	maxWorkerCount = 4096
+)
+
+// Schedule is an open-loop schedule: request i is due i/Rate seconds after Start, whatever happened to the others.
+type Schedule struct {
+	Start        time.Time
+	Rate         float64
+	RequestCount int
+	// MaxInFlight replaces maxWorkerCount, unless it is 0.
+	MaxInFlight int
+}
+
+// Run calls send for each request at its scheduled time, which it passes relative to Start. It returns when all
+// calls have returned, and starts no call after ctx ends.
+func (s Schedule) Run(ctx context.Context, send func(index int, scheduled time.Duration)) {
+	getScheduledTime := func(index int) time.Duration { return time.Duration(float64(index) / s.Rate * float64(time.Second)) }
+	workers := workerPool{
+		send:    func(index int) { send(index, getScheduledTime(index)) },
+		indexes: make(chan int),
+		slots:   make(chan struct{}, min(cmp.Or(s.MaxInFlight, maxWorkerCount), max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds())))),
+	}
+	defer workers.close()
+	for index := range s.RequestCount {
+		if wait.Sleep(ctx, getScheduledTime(index)-time.Since(s.Start)) != nil {
+			return
+		}
+		workers.dispatchRequest(ctx, index)
+	}
+}
+
+// workerPool sends requests on reused goroutines, whose stacks have already grown and are still in the CPU's cache.
+// Its methods belong to one goroutine.
+type workerPool struct {
+	send func(index int)
+	// indexes is unbuffered, so a send on it succeeds only if a worker is idle. slots has one element for each worker.
+	indexes   chan int
+	slots     chan struct{}
+	idleCount atomic.Int32
+	finished  sync.WaitGroup
+}
+
+// dispatchRequest passes index to an idle worker, or else to a new one, or else to the first that becomes idle.
+func (p *workerPool) dispatchRequest(ctx context.Context, index int) {
+	select {
+	case p.indexes <- index:
+		return
+	default:
+	}
+	select {
+	case p.indexes <- index:
+	case p.slots <- struct{}{}:
+		p.finished.Go(func() { p.runWorker(index) })
+	case <-ctx.Done():
+	}
+}
+
+func (p *workerPool) runWorker(index int) {
+	defer func() { <-p.slots }()
+	for hasRequest := true; hasRequest; p.idleCount.Add(-1) {
+		p.send(index)
+		if hasRequest = p.idleCount.Add(1) <= minWorkerCount; hasRequest {
+			index, hasRequest = <-p.indexes
+		}
+	}
+}
+
+// close waits for the requests in flight.
+func (p *workerPool) close() {
+	close(p.indexes)
+	p.finished.Wait()
+}
+
+// RunConcurrently calls run from count goroutines, and returns when all calls have returned.
+func RunConcurrently(count int, run func(index int)) {
+	var finished sync.WaitGroup
+	for index := 1; index < count; index++ {
+		finished.Go(func() { run(index) })
+	}
+	if count > 0 {
+		run(0)
+	}
+	finished.Wait()
+}

@@ -1,0 +1,266 @@
+// Package plan turns a workload into the requests of one run. All proving and signing happens here, before the
+// timed part, and the oracle labels each claim as complete, false or forged.
+package plan
+
+import (
+	"context"
+	"crypto/ecdsa"
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/oracle"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
+)
+
+// Each use of the seed has its own PCG stream. Verdict read i uses verdictStream+i.
+const (
+	corpusStream = iota
+	claimStream
+	verdictStream
+)
+
+const (
+	// The first fundedAccountCount accounts never run out of funds. The next overdraftAccountCount hold maxBond.
+	fundedAccountCount    = 256
+	overdraftAccountCount = 32
+	minBond, maxBond      = 2, 1001
+	// recentBlockCount is the number of blocks below the head at which an empty claim may end.
+	recentBlockCount = 100
+)
+
+// Registry identifies the registry that a plan is signed for.
+type Registry struct {
+	ID, SourceID  common.Hash
+	Epoch         uint64
+	ExpiryClockMs uint64
+}
+
+// Account is an account of the harness, with the amount that it needs before the run.
+type Account struct {
+	Address common.Address
+	Funding uint64
+	key     *ecdsa.PrivateKey
+}
+
+// Plan is the signed requests of one run. It is immutable, and so safe for concurrent use.
+type Plan struct {
+	Accounts  []Account
+	Claims    []history.Claim
+	Transfers []history.Transfer
+	// MemberSetCount is the number of distinct non-empty member sets among Claims.
+	MemberSetCount int
+
+	workload *workload.Workload
+	corpus   *Corpus
+	registry Registry
+	seed     uint64
+	// saltPrefix is random, so that two runs with one seed on one registry share no request id.
+	saltPrefix         common.Hash
+	submissions        []submission
+	transferSignatures []claim.Signature
+	memberSets         []*memberSet
+}
+
+// submission holds what a history.Claim lacks for building its request.
+type submission struct {
+	signature    claim.Signature
+	isDuplicated bool
+	accountIndex uint16
+	// memberSetIndex indexes Plan.memberSets, whose first element is the empty set.
+	memberSetIndex uint32
+}
+
+// New draws, proves and signs the claims and transfers of config.
+func New(ctx context.Context, corpus *Corpus, config *workload.Workload, registry Registry, seed uint64) (*Plan, error) {
+	plan := &Plan{workload: config, corpus: corpus, registry: registry, seed: seed}
+	cryptorand.Read(plan.saltPrefix[:])
+	random := rand.New(rand.NewPCG(seed, claimStream))
+	if err := plan.createAccounts(); err != nil {
+		return nil, err
+	}
+	if err := plan.drawClaims(random); err != nil {
+		return nil, err
+	}
+	unproven := slices.DeleteFunc(slices.Clone(plan.memberSets), func(set *memberSet) bool { return len(set.positions) == 0 })
+	if err := proveMemberSets(ctx, corpus.chain, unproven); err != nil {
+		return nil, err
+	}
+	if err := plan.drawTransfers(random); err != nil {
+		return nil, err
+	}
+	return plan, parallel.ForEach(ctx, len(plan.Claims), plan.signClaim)
+}
+
+func (p *Plan) createAccounts() error {
+	for range fundedAccountCount + overdraftAccountCount {
+		key, err := crypto.GenerateKey()
+		if err != nil {
+			return err
+		}
+		p.Accounts = append(p.Accounts, Account{Address: crypto.PubkeyToAddress(key.PublicKey), key: key})
+	}
+	return nil
+}
+
+func (p *Plan) drawClaims(random *rand.Rand) error {
+	claimCount := p.workload.CountRequests(p.workload.Rate)
+	p.Claims, p.submissions = make([]history.Claim, claimCount), make([]submission, claimCount)
+	p.memberSets = []*memberSet{{root: claim.EmptyMembersRoot}}
+	drawer := claimDrawer{Plan: p, random: random, useCounts: map[poolKey]int{}, memberSetIndexes: map[*memberSet]uint32{}}
+	for index := range claimCount {
+		if err := drawer.drawContent(index); err != nil {
+			return err
+		}
+		drawer.drawBond(index)
+		p.submissions[index].isDuplicated = random.Float64() < p.workload.DuplicateShare
+	}
+	p.MemberSetCount = len(p.memberSets) - 1
+	return nil
+}
+
+// claimDrawer holds the state that is needed only while the claims are drawn.
+type claimDrawer struct {
+	*Plan
+	random           *rand.Rand
+	useCounts        map[poolKey]int
+	memberSetIndexes map[*memberSet]uint32
+	omissionCount    int
+	nextWalletRank   int
+}
+
+func (d *claimDrawer) drawContent(index int) (err error) {
+	planned := &d.Claims[index]
+	class := d.drawClass()
+	var set *memberSet
+	switch truth := d.drawTruth(class); {
+	case class.MaxMembers > 0:
+		set, err = d.corpus.takeMemberSet(d.random, class, truth, d.useCounts)
+	case truth == history.OmitsOnlyEvent:
+		set, err = drawMemberSet(d.random, d.corpus.liquidatedPostings, 0, truth)
+	default:
+		planned.Scope, err = d.drawEmptyScope()
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	planned.Scope, planned.Members = set.drawScope(d.random), set.Members
+	if set.MemberCount > 0 && d.memberSetIndexes[set] == 0 {
+		d.memberSetIndexes[set] = uint32(len(d.memberSets))
+		d.memberSets = append(d.memberSets, set)
+	}
+	d.submissions[index].memberSetIndex = d.memberSetIndexes[set]
+	return nil
+}
+
+func (d *claimDrawer) drawClass() (class workload.SizeClass) {
+	remaining := d.random.Float64()
+	for _, class = range d.workload.Mix {
+		if remaining -= class.Share; remaining < 0 {
+			break
+		}
+	}
+	return class
+}
+
+// drawTruth takes the kinds of omission in turn, so that a short run has all of them.
+func (d *claimDrawer) drawTruth(class workload.SizeClass) history.Truth {
+	switch draw := d.random.Float64(); {
+	case draw < d.workload.FalseShare && class.MaxMembers == 0:
+		return history.OmitsOnlyEvent
+	case draw < d.workload.FalseShare:
+		d.omissionCount++
+		return history.OmitsFirst + history.Truth(d.omissionCount%int(history.OmitsOnlyEvent-history.OmitsFirst))
+	case draw < d.workload.FalseShare+d.workload.ForgedShare && class.MaxMembers > 0:
+		return history.Forged
+	default:
+		return history.Complete
+	}
+}
+
+// drawEmptyScope returns a scope without a liquidation: the full history, or a renewal over up to a tenth of it.
+func (d *claimDrawer) drawEmptyScope() (history.Scope, error) {
+	head := d.corpus.headHeight
+	isRenewal := d.random.IntN(2) == 0
+	for range maxDrawAttempts {
+		heights := oracle.HeightRange{Through: head - d.random.Uint64N(min(recentBlockCount, head+1))}
+		if isRenewal {
+			heights.From = heights.Through - d.random.Uint64N(heights.Through/10+1)
+		}
+		wallet := d.corpus.chain.Wallet(d.drawWalletRank())
+		if len(d.corpus.liquidations[wallet].Select(heights)) == 0 {
+			return history.Scope{Subject: wallet, FilterIndex: liquidationFilter, FromHeight: heights.From, ThroughHeight: heights.Through}, nil
+		}
+	}
+	return history.Scope{}, errors.New("the chain has no wallet without a liquidation")
+}
+
+// drawWalletRank inverts the distribution function of the continuous Zipf density rank^-skew.
+func (d *claimDrawer) drawWalletRank() int {
+	if d.workload.WalletSkew == 0 {
+		d.nextWalletRank++
+		return d.nextWalletRank % d.workload.WalletCount
+	}
+	exponent := 1 - d.workload.WalletSkew
+	total := math.Pow(float64(d.workload.WalletCount+1), exponent) - 1
+	return int(math.Pow(1+d.random.Float64()*total, 1/exponent)) - 1
+}
+
+func (d *claimDrawer) drawBond(index int) {
+	planned, accountIndex := &d.Claims[index], &d.submissions[index].accountIndex
+	switch {
+	case d.IsSentWithPrevious(index):
+		*accountIndex, planned.Bond = d.submissions[index-1].accountIndex, maxBond
+	case index%2 == 0 && d.random.Float64() < d.workload.OverdraftShare:
+		*accountIndex, planned.Bond = uint16(fundedAccountCount+d.random.IntN(overdraftAccountCount)), maxBond
+		d.Accounts[*accountIndex].Funding = maxBond
+	default:
+		*accountIndex, planned.Bond = uint16(d.random.IntN(fundedAccountCount)), drawAmount(d.random)
+		d.Accounts[*accountIndex].Funding += planned.Bond
+	}
+	planned.Account = d.Accounts[*accountIndex].Address
+}
+
+func drawAmount(random *rand.Rand) uint64 { return minBond + random.Uint64N(maxBond-minBond+1) }
+
+// signClaim completes the claim at index, whose member set must be proven.
+func (p *Plan) signClaim(index int) (err error) {
+	statement := p.buildStatement(index)
+	p.Claims[index].ID, p.Claims[index].MembersDigest = statement.ID(), p.memberSets[p.submissions[index].memberSetIndex].MembersDigest
+	p.submissions[index].signature, err = statement.Sign(p.Accounts[p.submissions[index].accountIndex].key)
+	return err
+}
+
+func (p *Plan) drawTransfers(random *rand.Rand) error {
+	for index := range p.workload.CountRequests(p.workload.TransferRate) {
+		sender, recipient := &p.Accounts[random.IntN(fundedAccountCount)], &p.Accounts[random.IntN(fundedAccountCount)]
+		p.Transfers = append(p.Transfers, history.Transfer{Sender: sender.Address, Recipient: recipient.Address, Amount: drawAmount(random)})
+		transfer := p.buildTransfer(index)
+		signature, err := transfer.Sign(sender.key)
+		if err != nil {
+			return err
+		}
+		sender.Funding += transfer.Amount
+		p.Transfers[index].ID = transfer.ID()
+		p.transferSignatures = append(p.transferSignatures, signature)
+	}
+	return nil
+}
+
+func (p *Plan) authorize(account common.Address, index int) claim.Authorization {
+	salt := p.saltPrefix
+	binary.BigEndian.PutUint64(salt[common.HashLength-8:], uint64(index))
+	return claim.Authorization{
+		Account: account, RegistryID: p.registry.ID, RegistryEpoch: p.registry.Epoch, Salt: salt, ExpiryClockMs: p.registry.ExpiryClockMs,
+	}
+}

@@ -1,0 +1,38 @@
+package harness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+)
+
+func TestLatencyUsesNearestRank(t *testing.T) {
+	var samples []time.Duration
+	for milliseconds := 200; milliseconds > 0; milliseconds-- {
+		samples = append(samples, time.Duration(milliseconds)*time.Millisecond)
+	}
+	require.Equal(t, Latency{P50: 100, P99: 198, Max: 200, Count: 200}, SummarizeLatency(samples))
+}
+
+func TestMaxGapIncludesGapsThatOnlyOverlapTheRange(t *testing.T) {
+	times := []float64{0, 50, 51, 60, 61, 100}
+	require.Equal(t, 9.0, findMaxGap(times, 55, 56))
+	require.Equal(t, 39.0, findMaxGap(times, 55, 62))
+}
+
+func TestSentRateCountsFirstAttemptsUntilTheLastOne(t *testing.T) {
+	buildWrite := func(target int, start time.Duration) history.Write {
+		return history.Write{Target: target, Call: history.Call{Interval: history.Interval{Start: start}}}
+	}
+	var report Report
+	report.addSends(&checker.Analysis{History: &history.History{
+		Claims:     make([]history.Claim, 2),
+		SealWrites: []history.Write{buildWrite(0, 0), buildWrite(1, 4*time.Second), buildWrite(0, 8*time.Second)},
+	}}, time.Second)
+	require.Equal(t, 0.5, report.SentClaimsPerSecond)
+	require.Equal(t, 4000.0, report.SendDelay.Max)
+}

@@ -1,0 +1,169 @@
+// Package workload defines and loads the workload files of the harness.
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults"
+)
+
+// MaxClaimCount bounds rate times duration. A run keeps about 1.5 KB for each claim.
+const MaxClaimCount = 20_000_000
+
+// Workload describes a cluster, the load on it and the faults that it suffers. docs/harness.md is the
+// reference of its fields.
+type Workload struct {
+	Description string `json:"description"`
+
+	// Chain is a preset of the simulated chain.
+	Chain        string `json:"chain"`
+	ReplicaCount int    `json:"replicas"`
+	// CoresPerReplica pins each replica to its own cores and all other processes to the rest; 0 pins nothing.
+	CoresPerReplica int `json:"cores_per_replica"`
+	WatcherCount    int `json:"watchers"`
+	// WatcherProcessCount is the number of processes that host the watchers; 0 means one for each watcher.
+	WatcherProcessCount int `json:"watcher_processes"`
+	SweepThreshold      int `json:"sweep_threshold"`
+
+	Duration Duration `json:"duration"`
+	// Rate is the number of claims offered each second.
+	Rate   float64  `json:"rate"`
+	Window Duration `json:"window"`
+	// RetryTimeout is the time after its scheduled send time during which a refused request is resent.
+	RetryTimeout Duration `json:"retry_timeout"`
+	// MaxInFlight, unless it is 0, bounds the concurrent requests of each kind.
+	MaxInFlight int `json:"max_in_flight"`
+
+	WalletCount int `json:"wallets"`
+	// WalletSkew is the Zipf exponent of the subjects of empty claims, below 1; 0 takes the wallets in turn.
+	WalletSkew float64     `json:"wallet_skew"`
+	Mix        []SizeClass `json:"mix"`
+	// FalseShare of the claims omit one event.
+	FalseShare float64 `json:"false_share"`
+	// ForgedShare of the non-empty claims hold a member that is not on the chain.
+	ForgedShare float64 `json:"forged_share"`
+	// DuplicateShare of the claims go to two replicas at once.
+	DuplicateShare float64 `json:"duplicate_share"`
+	// OverdraftShare of the claims are sent in concurrent pairs from an account that can fund only one.
+	OverdraftShare float64 `json:"overdraft_share"`
+
+	VerdictsPerClaim float64 `json:"verdicts_per_claim"`
+	// ReadRate is the number of claim, member, balance and supply reads each second.
+	ReadRate              float64 `json:"read_rate"`
+	TransferRate          float64 `json:"transfer_rate"`
+	InvalidRefutationRate float64 `json:"invalid_refutation_rate"`
+	// RefuterCount is the number of payees for which the harness itself refutes each false claim, all at once.
+	RefuterCount int `json:"refuters"`
+	// RefuteAtDeadline delays those refutations until the window closes, so that some of them lose.
+	RefuteAtDeadline       bool `json:"refute_at_deadline"`
+	StalledUploadCount     int  `json:"stalled_uploads"`
+	StalledSubscriberCount int  `json:"stalled_subscribers"`
+	// VerdictBenchmark is the length of a closed-loop phase of verdict reads after all claims have settled.
+	VerdictBenchmark Duration `json:"verdict_benchmark"`
+	// AuditClaimCount bounds the claims that are read back from every replica at the end.
+	AuditClaimCount int `json:"audit_claims"`
+
+	Faults        *faults.Config `json:"faults"`
+	WatcherFaults WatcherFaults  `json:"watcher_faults"`
+	// InferOutages counts time in which no replica serves a linearizable read as time without a quorum. It is
+	// sound only if the harness can reach every running replica.
+	InferOutages bool `json:"infer_outages"`
+}
+
+// SizeClass is a share of the claims, with member counts that are log-uniform in an inclusive range.
+type SizeClass struct {
+	Share      float64 `json:"share"`
+	MinMembers int     `json:"min_members"`
+	MaxMembers int     `json:"max_members"`
+	// MemberSetCount bounds the complete member sets that are proven. Further claims reuse them.
+	MemberSetCount int `json:"member_sets"`
+}
+
+// WatcherFaults gives the number of watcher processes with each fault, which lasts for the whole run.
+type WatcherFaults struct {
+	Slow       int `json:"slow"`
+	Crashing   int `json:"crashing"`
+	Stalled    int `json:"stalled"`
+	LossyIndex int `json:"lossy_index"`
+}
+
+// Count returns the number of faulty watcher processes.
+func (f WatcherFaults) Count() int { return f.Slow + f.Crashing + f.Stalled + f.LossyIndex }
+
+// Duration is a time.Duration that JSON holds as text, such as "1.5s".
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// CountRequests returns the number of requests that a run sends at rate requests a second.
+func (w *Workload) CountRequests(rate float64) int {
+	return int(math.Ceil(rate * w.Duration.Seconds()))
+}
+
+// Validate returns an error that names each field that is out of range.
+func (w *Workload) Validate() error {
+	const maxRate, maxCount = 1e6, 10_000
+	return errors.Join(
+		checkRange("replicas", w.ReplicaCount, 1, 15),
+		checkRange("cores_per_replica", w.CoresPerReplica, 0, 1024),
+		checkRange("watchers", w.WatcherCount, 0, maxCount),
+		checkRange("watcher_processes", w.WatcherProcessCount, 0, maxCount),
+		checkRange("sweep_threshold", w.SweepThreshold, 0, claim.MaxDesignatedWatchers),
+		checkRange("duration", w.Duration.Duration, time.Millisecond, 24*time.Hour),
+		checkRange("rate", w.Rate, 0.001, maxRate),
+		checkRange("rate times duration", w.CountRequests(w.Rate), 0, MaxClaimCount),
+		checkRange("window", w.Window.Duration, time.Second, time.Hour),
+		checkRange("retry_timeout", w.RetryTimeout.Duration, 0, time.Hour),
+		checkRange("max_in_flight", w.MaxInFlight, 0, maxCount),
+		checkRange("wallets", w.WalletCount, 100, 100_000_000),
+		checkRange("wallet_skew", w.WalletSkew, 0, 0.999),
+		checkRange("false_share", w.FalseShare, 0, 1),
+		checkRange("forged_share", w.ForgedShare, 0, 1-w.FalseShare),
+		checkRange("duplicate_share", w.DuplicateShare, 0, 1),
+		checkRange("overdraft_share", w.OverdraftShare, 0, 1),
+		checkRange("verdicts_per_claim", w.VerdictsPerClaim, 0, 100),
+		checkRange("read_rate", w.ReadRate, 0, maxRate),
+		checkRange("transfer_rate", w.TransferRate, 0, maxRate),
+		checkRange("invalid_refutation_rate", w.InvalidRefutationRate, 0, maxRate),
+		checkRange("refuters", w.RefuterCount, 0, maxCount),
+		checkRange("stalled_uploads", w.StalledUploadCount, 0, maxCount),
+		checkRange("stalled_subscribers", w.StalledSubscriberCount, 0, maxCount),
+		checkRange("verdict_benchmark", w.VerdictBenchmark.Duration, 0, 10*time.Minute),
+		checkRange("audit_claims", w.AuditClaimCount, 1, MaxClaimCount),
+		checkRange("the smallest of watcher_faults",
+			min(w.WatcherFaults.Slow, w.WatcherFaults.Crashing, w.WatcherFaults.Stalled, w.WatcherFaults.LossyIndex), 0, maxCount),
+		validateMix(w.Mix),
+	)
+}
+
+func validateMix(mix []SizeClass) error {
+	var failures []error
+	totalShare := 0.0
+	for i, class := range mix {
+		prefix := fmt.Sprintf("mix[%d].", i)
+		totalShare += class.Share
+		minimum := min(max(class.MaxMembers, 0), 1) // Only the class of empty claims has no member set.
+		failures = append(failures,
+			checkRange(prefix+"share", class.Share, 0, 1),
+			checkRange(prefix+"max_members", class.MaxMembers, 0, claim.MaxMembers),
+			checkRange(prefix+"min_members", class.MinMembers, minimum, class.MaxMembers),
+			checkRange(prefix+"member_sets", class.MemberSetCount, minimum, MaxClaimCount),
+		)
+	}
+	return errors.Join(append(failures, checkRange("the sum of the shares in mix", totalShare, 0.999, 1.001))...)
+}
+
+func checkRange[T ~int | ~int64 | ~float64](field string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", field, value, minimum, maximum)
+}

@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"time"
+
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+)
+
+type direction struct{ from, to uint64 }
+
+type envelope struct {
+	direction
+	lane    lanes.Lane
+	message *pb.Message
+}
+
+// network gives fewer guarantees than TCP: a message can outlive both its sender and its receiver, and reach the next run.
+type network struct {
+	// getLatency returns the least one-way delay.
+	getLatency func(direction) time.Duration
+	// lossProbability is that of losing a message, and also that of delaying one by up to maxStrayDelay.
+	lossProbability float64
+	blocked         map[direction]bool
+	// intercept, if set, returns true for the messages that it takes out of the network.
+	intercept   func(envelope) bool
+	lastArrival map[envelope]time.Duration // keyed by direction and lane
+}
+
+const maxStrayDelay = 3 * time.Second
+
+func getLANLatency(direction) time.Duration { return 200 * time.Microsecond }
+
+// getWANLatency places the replicas in three sites with a round trip of 80 ms.
+func getWANLatency(link direction) time.Duration {
+	if link.from%3 == link.to%3 {
+		return getLANLatency(link)
+	}
+	return 40 * time.Millisecond
+}
+
+func (c *cluster) send(sent envelope) {
+	if c.blocked[sent.direction] || (c.intercept != nil && c.intercept(sent)) || c.drawChance(c.lossProbability) {
+		return
+	}
+	if c.drawChance(c.lossProbability) {
+		c.schedule(c.drawDuration(maxStrayDelay), func() { c.deliver(sent) })
+		return
+	}
+	connection := envelope{direction: sent.direction, lane: sent.lane}
+	arrival := max(c.now+c.getLatency(sent.direction)+c.drawDuration(time.Millisecond), c.lastArrival[connection])
+	c.lastArrival[connection] = arrival
+	c.schedule(arrival-c.now, func() { c.deliver(sent) })
+}
+
+func (c *cluster) deliver(sent envelope) {
+	if receiver := c.getHost(sent.to).process; receiver != nil {
+		receiver.post(func() { receiver.core.HandleMessage(sent.from, sent.message) })
+	}
+}
+
+// partition blocks the traffic between side and the other hosts, in addition to what is blocked already.
+func (c *cluster) partition(side ...*host) {
+	c.blockLinks(side, func(link direction) {
+		c.blocked[link], c.blocked[direction{from: link.to, to: link.from}] = true, true
+	})
+}
+
+// blockLinks calls block for each direction that leaves side.
+func (c *cluster) blockLinks(side []*host, block func(direction)) {
+	for _, from := range side {
+		for _, to := range c.listHostsExcept(side...) {
+			block(direction{from: from.id, to: to.id})
+		}
+	}
+}
+
+func (c *cluster) healNetwork() {
+	clear(c.blocked)
+	c.intercept, c.lossProbability = nil, 0
+}
+
+func (c *cluster) areConnected(first, second uint64) bool {
+	return !c.blocked[direction{from: first, to: second}] && !c.blocked[direction{from: second, to: first}]
+}

@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+)
+
+// process is one run of a replica, and the core.Environment of that run.
+type process struct {
+	host        *host
+	core        *core.Core
+	store       *registry.Store
+	status      core.Status
+	clockOffset time.Duration
+	flushAt     time.Duration
+	// events wait for the next iteration of the event loop.
+	events []func()
+}
+
+func (p *process) isRunning() bool { return p.host.process == p }
+
+func (p *process) post(event func()) {
+	if p.events = append(p.events, event); len(p.events) == 1 {
+		p.host.cluster.schedule(p.host.cluster.drawDuration(100*time.Microsecond), p.runEventLoop)
+	}
+}
+
+func (p *process) runEventLoop() {
+	c := p.host.cluster
+	switch {
+	case !p.isRunning():
+	case p.host.isPaused():
+		c.schedule(p.host.pausedUntil-c.now, p.runEventLoop)
+	default:
+		events := p.events
+		p.events = nil
+		for _, event := range events {
+			event()
+		}
+		if delay := p.core.Flush(); delay != 0 && c.now+delay != p.flushAt {
+			p.flushAt = c.now + delay
+			c.schedule(delay, func() { p.post(func() {}) })
+		}
+		p.status = p.core.GetStatus()
+		c.checkStatus(p.status)
+	}
+}
+
+func (p *process) fireTimer() {
+	p.post(func() { p.host.cluster.schedule(p.core.HandleTimer(), p.fireTimer) })
+}
+
+func (p *process) Now() time.Duration { return p.host.cluster.now + p.clockOffset }
+
+func (p *process) Send(to uint64, lane lanes.Lane, message *pb.Message) {
+	p.host.cluster.send(envelope{direction: direction{from: p.host.id, to: to}, lane: lane, message: message})
+}
+
+func (p *process) SetPeers(map[uint64]string) {}
+
+// StartJob separates the effect of a job from its completion, so that a crash can fall before or between them.
+func (p *process) StartJob(worker core.Worker, work func() error, done func(error)) {
+	c := p.host.cluster
+	duration := c.diskLatency
+	if worker == core.WorkerSync || worker == core.WorkerBodies {
+		duration *= 20
+	}
+	delay := max(p.host.diskStalledUntil-c.now, 0)
+	if worker == core.WorkerLog {
+		delay = max(delay, p.host.logStalledUntil-c.now)
+	}
+	if worker == core.WorkerState {
+		delay = max(delay, p.host.applyStalledUntil-c.now) + c.applyDelay
+	}
+	c.schedule(delay+c.drawDuration(duration), func() {
+		if p.isRunning() {
+			startIndex := p.store.GetApplied().Index
+			err := work()
+			entryDelay := c.entryApplyDelay * time.Duration(p.store.GetApplied().Index-startIndex)
+			c.schedule(entryDelay+c.drawDuration(duration), func() { p.post(func() { done(err) }) })
+		}
+	})
+}
+
+func (p *process) IsAcceptingRefutations() bool { return p.host.cluster.now >= p.host.sheddingUntil }
+
+func (p *process) OpenSnapshot(sourceID, minIndex uint64) (io.ReadCloser, error) {
+	c := p.host.cluster
+	source := c.getHost(sourceID).process
+	if source == nil || !c.areConnected(sourceID, p.host.id) || source.store.GetApplied().Index < minIndex {
+		return nil, errors.New("the source has no snapshot to offer")
+	}
+	var snapshot bytes.Buffer
+	err := source.store.WriteSnapshot(&snapshot)
+	if c.drawChance(5 * c.lossProbability) {
+		snapshot.Truncate(snapshot.Len() / 2)
+	}
+	c.snapshotCount++
+	return io.NopCloser(&snapshot), err
+}
+
+func (p *process) CopyBodies() error { return nil }
