@@ -55,6 +55,7 @@ type Filter struct {
 	encoded          []byte
 	hash             common.Hash
 	getMessage       func() *bcrv1.Filter
+	getWithoutSlots  func() *Filter
 }
 
 // NewFilter returns the filter with the given terms, which may repeat and be in any order.
@@ -85,7 +86,17 @@ func NewFilter(terms []Term) (*Filter, error) {
 	filter.encoded = encodeClauses(filter.Clauses())
 	filter.hash = sha256.Sum256(filter.encoded)
 	filter.getMessage = sync.OnceValue(func() *bcrv1.Filter { return clausesToProto(filter.Clauses()) })
+	filter.getWithoutSlots = sync.OnceValue(filter.removeSlots)
 	return filter, nil
+}
+
+func (f *Filter) removeSlots() *Filter {
+	terms := make([]Term, len(f.groups))
+	for i, group := range f.groups {
+		terms[i] = Term{Contract: group.Contract, Topic0: group.Topic0}
+	}
+	filter, _ := NewFilter(terms) // There are no more terms than f has, and all have NoSlot.
+	return filter
 }
 
 func newTermLimitError() error {
@@ -104,7 +115,7 @@ func (f *Filter) Encode() []byte { return f.encoded }
 // Hash returns the SHA-256 of the canonical encoding.
 func (f *Filter) Hash() common.Hash { return f.hash }
 
-// HasSlots reports whether the filter is for scopes with a subject.
+// HasSlots reports whether the filter is for a scope with a subject or an all-wallet scope.
 func (f *Filter) HasSlots() bool { return f.terms[0].Slot != NoSlot }
 
 // Matches reports whether event matches a term. subject is nil in a scope without one.
@@ -139,9 +150,9 @@ func (f *Filter) matchEvent(event *ledger.Event, subject *common.Address) (group
 	if !found {
 		return 0, 0, false
 	}
-	slots = NoSlot.Mask()
-	if subject != nil {
-		slots = MatchSubject(event, *subject)
+	if subject == nil {
+		return groupIndex, NoSlot.Mask(), true
 	}
+	slots = MatchSubject(event, *subject)
 	return groupIndex, slots, slots&f.groups[groupIndex].Slots != 0
 }

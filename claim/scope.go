@@ -27,8 +27,6 @@ func (s *Scope) Validate() error {
 		return apierror.New(apierror.InvalidScope, "from_height %d is above through_height %d", s.FromHeight, s.ThroughHeight)
 	case s.Filter == nil:
 		return apierror.New(apierror.InvalidScope, "scope has no filter")
-	case s.Subject == nil && s.Filter.HasSlots():
-		return apierror.New(apierror.InvalidScope, "scope has slots in its filter, but no subject")
 	case s.Subject != nil && !s.Filter.HasSlots():
 		return apierror.New(apierror.InvalidScope, "scope has a subject, but no slots in its filter")
 	case s.Subject == nil || isIndexedInData(s.Subject):
@@ -40,6 +38,18 @@ func (s *Scope) Validate() error {
 		}
 	}
 	return nil
+}
+
+// IsAllWallet reports whether the scope has slots and no subject. It selects every event of the filter's contracts and
+// signatures, whatever the slots hold, and each of them is an event of the wallets in those slots.
+func (s *Scope) IsAllWallet() bool { return s.Subject == nil && s.Filter != nil && s.Filter.HasSlots() }
+
+// GetIndexFilter returns the filter whose posting lists hold exactly the events of the scope.
+func (s *Scope) GetIndexFilter() *Filter {
+	if s.IsAllWallet() {
+		return s.Filter.getWithoutSlots()
+	}
+	return s.Filter
 }
 
 // CheckAttested checks that the scope belongs to source and lies under the checkpoint at checkpointHeight.

@@ -16,7 +16,6 @@ func TestScopeThatAnIndexCannotCountIsInvalid(t *testing.T) {
 	for expected, scope := range map[string]claim.Scope{
 		"above through_height": {FromHeight: 1, Subject: &wallet, Filter: newFilter(t, topicTerm)},
 		"no filter":            {Subject: &wallet},
-		"no subject":           {Filter: newFilter(t, topicTerm)},
 		"no slots":             {Subject: &wallet, Filter: newFilter(t, claim.Term{})},
 		"below 2^96":           {Subject: &smallSubject, Filter: newFilter(t, topicTerm, dataTerm)},
 	} {

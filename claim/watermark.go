@@ -9,7 +9,12 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-var watermarkType = newStructType("Watermark", "address watcher,bytes32 registryId,uint64 registryEpoch,uint64 commitIndex")
+const watermarkFields = "address watcher,bytes32 registryId,uint64 registryEpoch,uint64 commitIndex"
+
+var (
+	watermarkType       = newStructType("Watermark", watermarkFields)
+	seriesWatermarkType = newStructType("SeriesWatermark", watermarkFields)
+)
 
 // Watermark is a designated watcher's statement that every claim sealed at or before CommitIndex is complete
 // or settled.
@@ -18,6 +23,15 @@ type Watermark struct {
 	RegistryID    common.Hash
 	RegistryEpoch uint64
 	CommitIndex   uint64
+	// SeriesOnly restricts the statement to series claims.
+	SeriesOnly bool
+}
+
+func (w *Watermark) getType() *structType {
+	if w.SeriesOnly {
+		return seriesWatermarkType
+	}
+	return watermarkType
 }
 
 func (w *Watermark) encodeWords() []common.Hash {
@@ -25,10 +39,10 @@ func (w *Watermark) encodeWords() []common.Hash {
 }
 
 // ID returns the watermark's EIP-712 digest.
-func (w *Watermark) ID() common.Hash { return watermarkType.computeDigest(w.encodeWords()) }
+func (w *Watermark) ID() common.Hash { return w.getType().computeDigest(w.encodeWords()) }
 
 // TypedDataJSON returns the watermark as the argument of eth_signTypedData_v4.
-func (w *Watermark) TypedDataJSON() string { return watermarkType.formatJSON(w.encodeWords()) }
+func (w *Watermark) TypedDataJSON() string { return w.getType().formatJSON(w.encodeWords()) }
 
 // Sign signs the watermark with the key of w.Watcher.
 func (w *Watermark) Sign(key *ecdsa.PrivateKey) (Signature, error) { return signDigest(w.ID(), key) }
@@ -45,6 +59,7 @@ func (w *Watermark) ToProto() *bcrv1.Watermark {
 		RegistryId:    w.RegistryID.Hex(),
 		RegistryEpoch: w.RegistryEpoch,
 		CommitIndex:   w.CommitIndex,
+		SeriesOnly:    w.SeriesOnly,
 	}
 }
 
@@ -56,6 +71,7 @@ func WatermarkFromProto(message *bcrv1.Watermark) (Watermark, error) {
 		RegistryID:    parser.ParseHash("watermark.registry_id", message.GetRegistryId()),
 		RegistryEpoch: message.GetRegistryEpoch(),
 		CommitIndex:   message.GetCommitIndex(),
+		SeriesOnly:    message.GetSeriesOnly(),
 	}
 	return watermark, parser.Err()
 }

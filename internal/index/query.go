@@ -95,8 +95,8 @@ func (s *searcher) prepareQueries(scopes []claim.Scope) {
 		if scope.Subject != nil {
 			prepared.owner, prepared.ownerHash = *scope.Subject, hashAddress(scope.Subject)
 		}
-		if prepared.filterIndex = slices.Index(s.filters, scope.Filter); prepared.filterIndex < 0 {
-			prepared.filterIndex, s.filters = len(s.filters), append(s.filters, scope.Filter)
+		if prepared.filterIndex = slices.Index(s.filters, scope.GetIndexFilter()); prepared.filterIndex < 0 {
+			prepared.filterIndex, s.filters = len(s.filters), append(s.filters, scope.GetIndexFilter())
 		}
 	}
 }
@@ -117,7 +117,7 @@ func (s *searcher) selectPostings(target *segment, scopes []claim.Scope, results
 			continue
 		}
 		if s.plans[filterIndex] == nil {
-			s.plans[filterIndex] = s.getPlan(scope.Filter)
+			s.plans[filterIndex] = s.getPlan(scope.GetIndexFilter())
 		}
 		s.limits[2*i], s.limits[2*i+1] = max(scope.FromHeight, first)-first, min(scope.ThroughHeight, last)-first+1
 		plan := s.plans[filterIndex]

@@ -1,4 +1,4 @@
-// Package wait provides a sleep that a context can interrupt.
+// Package wait provides a sleep and a backoff that a context can interrupt.
 package wait
 
 import (
@@ -23,3 +23,18 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 func SleepWithJitter(ctx context.Context, meanDuration time.Duration) error {
 	return Sleep(ctx, meanDuration/2+rand.N(meanDuration+1))
 }
+
+// Backoff is the delay between the attempts of one operation. Its mean doubles from Min to Max.
+type Backoff struct {
+	Min, Max time.Duration
+	mean     time.Duration
+}
+
+// Sleep waits before the next attempt, and returns ctx.Err().
+func (b *Backoff) Sleep(ctx context.Context) error {
+	b.mean = min(max(2*b.mean, b.Min), b.Max)
+	return SleepWithJitter(ctx, b.mean)
+}
+
+// Reset makes the next delay Min again.
+func (b *Backoff) Reset() { b.mean = 0 }

@@ -31,14 +31,15 @@ func encodeBatch(scopes []claim.Scope) (request *bcrv1.CountEventsRequest, scope
 		if scope.SourceID != scopes[0].SourceID || scope.Validate() != nil {
 			break
 		}
-		filterIndex, isKnown := filterIndexes[scope.Filter.Hash()]
+		filter := scope.GetIndexFilter()
+		filterIndex, isKnown := filterIndexes[filter.Hash()]
 		if !isKnown {
 			if filterIndex = len(request.Filters); filterIndex == maxBatchFilters || filterBytes > maxBatchFilterBytes {
 				break
 			}
-			filterIndexes[scope.Filter.Hash()] = filterIndex
-			filterBytes += len(scope.Filter.Encode())
-			request.Filters = append(request.Filters, scope.Filter.Encode())
+			filterIndexes[filter.Hash()] = filterIndex
+			filterBytes += len(filter.Encode())
+			request.Filters = append(request.Filters, filter.Encode())
 		}
 		for _, field := range [...]uint64{uint64(filterIndex), scope.FromHeight, scope.ThroughHeight} {
 			request.Scopes = binary.AppendUvarint(request.Scopes, field)

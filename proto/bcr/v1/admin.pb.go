@@ -461,6 +461,270 @@ func (x *SetLimitsResponse) GetCommitIndex() uint64 {
 	return 0
 }
 
+type AddSeriesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Definition    *SeriesDefinition      `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddSeriesRequest) Reset() {
+	*x = AddSeriesRequest{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddSeriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddSeriesRequest) ProtoMessage() {}
+
+func (x *AddSeriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddSeriesRequest.ProtoReflect.Descriptor instead.
+func (*AddSeriesRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AddSeriesRequest) GetDefinition() *SeriesDefinition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+type AddSeriesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddSeriesResponse) Reset() {
+	*x = AddSeriesResponse{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddSeriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddSeriesResponse) ProtoMessage() {}
+
+func (x *AddSeriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddSeriesResponse.ProtoReflect.Descriptor instead.
+func (*AddSeriesResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AddSeriesResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+type RetireSeriesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireSeriesRequest) Reset() {
+	*x = RetireSeriesRequest{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireSeriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireSeriesRequest) ProtoMessage() {}
+
+func (x *RetireSeriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireSeriesRequest.ProtoReflect.Descriptor instead.
+func (*RetireSeriesRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RetireSeriesRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RetireSeriesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireSeriesResponse) Reset() {
+	*x = RetireSeriesResponse{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireSeriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireSeriesResponse) ProtoMessage() {}
+
+func (x *RetireSeriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireSeriesResponse.ProtoReflect.Descriptor instead.
+func (*RetireSeriesResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RetireSeriesResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+type SetDesignatedAccountsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      *DesignatedAccounts    `protobuf:"bytes,1,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDesignatedAccountsRequest) Reset() {
+	*x = SetDesignatedAccountsRequest{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDesignatedAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDesignatedAccountsRequest) ProtoMessage() {}
+
+func (x *SetDesignatedAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDesignatedAccountsRequest.ProtoReflect.Descriptor instead.
+func (*SetDesignatedAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetDesignatedAccountsRequest) GetAccounts() *DesignatedAccounts {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+type SetDesignatedAccountsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDesignatedAccountsResponse) Reset() {
+	*x = SetDesignatedAccountsResponse{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDesignatedAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDesignatedAccountsResponse) ProtoMessage() {}
+
+func (x *SetDesignatedAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDesignatedAccountsResponse.ProtoReflect.Descriptor instead.
+func (*SetDesignatedAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SetDesignatedAccountsResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 type UnfreezeRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Attestors      *AttestorSet           `protobuf:"bytes,1,opt,name=attestors,proto3" json:"attestors,omitempty"`
@@ -471,7 +735,7 @@ type UnfreezeRequest struct {
 
 func (x *UnfreezeRequest) Reset() {
 	*x = UnfreezeRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[10]
+	mi := &file_bcr_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +747,7 @@ func (x *UnfreezeRequest) String() string {
 func (*UnfreezeRequest) ProtoMessage() {}
 
 func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[10]
+	mi := &file_bcr_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +760,7 @@ func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfreezeRequest.ProtoReflect.Descriptor instead.
 func (*UnfreezeRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnfreezeRequest) GetAttestors() *AttestorSet {
@@ -522,7 +786,7 @@ type UnfreezeResponse struct {
 
 func (x *UnfreezeResponse) Reset() {
 	*x = UnfreezeResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[11]
+	mi := &file_bcr_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +798,7 @@ func (x *UnfreezeResponse) String() string {
 func (*UnfreezeResponse) ProtoMessage() {}
 
 func (x *UnfreezeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[11]
+	mi := &file_bcr_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +811,7 @@ func (x *UnfreezeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfreezeResponse.ProtoReflect.Descriptor instead.
 func (*UnfreezeResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnfreezeResponse) GetCommitIndex() uint64 {
@@ -567,7 +831,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[12]
+	mi := &file_bcr_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +843,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[12]
+	mi := &file_bcr_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +856,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VouchRequest) GetReplicaId() uint64 {
@@ -611,7 +875,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[13]
+	mi := &file_bcr_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +887,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[13]
+	mi := &file_bcr_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +900,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VouchResponse) GetCommitIndex() uint64 {
@@ -654,7 +918,7 @@ type PinStateRequest struct {
 
 func (x *PinStateRequest) Reset() {
 	*x = PinStateRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	mi := &file_bcr_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +930,7 @@ func (x *PinStateRequest) String() string {
 func (*PinStateRequest) ProtoMessage() {}
 
 func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	mi := &file_bcr_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +943,7 @@ func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateRequest.ProtoReflect.Descriptor instead.
 func (*PinStateRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type PinStateResponse struct {
@@ -691,7 +955,7 @@ type PinStateResponse struct {
 
 func (x *PinStateResponse) Reset() {
 	*x = PinStateResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	mi := &file_bcr_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +967,7 @@ func (x *PinStateResponse) String() string {
 func (*PinStateResponse) ProtoMessage() {}
 
 func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	mi := &file_bcr_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +980,7 @@ func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateResponse.ProtoReflect.Descriptor instead.
 func (*PinStateResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PinStateResponse) GetCommitIndex() uint64 {
@@ -736,7 +1000,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[16]
+	mi := &file_bcr_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +1012,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[16]
+	mi := &file_bcr_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +1025,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStateHashRequest) GetCommitIndex() uint64 {
@@ -781,7 +1045,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[17]
+	mi := &file_bcr_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +1057,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[17]
+	mi := &file_bcr_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +1070,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStateHashResponse) GetCommitIndex() uint64 {
@@ -831,7 +1095,7 @@ type StreamBackupRequest struct {
 
 func (x *StreamBackupRequest) Reset() {
 	*x = StreamBackupRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[18]
+	mi := &file_bcr_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +1107,7 @@ func (x *StreamBackupRequest) String() string {
 func (*StreamBackupRequest) ProtoMessage() {}
 
 func (x *StreamBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[18]
+	mi := &file_bcr_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +1120,7 @@ func (x *StreamBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBackupRequest.ProtoReflect.Descriptor instead.
 func (*StreamBackupRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type StreamBackupResponse struct {
@@ -873,7 +1137,7 @@ type StreamBackupResponse struct {
 
 func (x *StreamBackupResponse) Reset() {
 	*x = StreamBackupResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[19]
+	mi := &file_bcr_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1149,7 @@ func (x *StreamBackupResponse) String() string {
 func (*StreamBackupResponse) ProtoMessage() {}
 
 func (x *StreamBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[19]
+	mi := &file_bcr_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1162,7 @@ func (x *StreamBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBackupResponse.ProtoReflect.Descriptor instead.
 func (*StreamBackupResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamBackupResponse) GetChunk() []byte {
@@ -943,7 +1207,7 @@ type BackupReport struct {
 
 func (x *BackupReport) Reset() {
 	*x = BackupReport{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[20]
+	mi := &file_bcr_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1219,7 @@ func (x *BackupReport) String() string {
 func (*BackupReport) ProtoMessage() {}
 
 func (x *BackupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[20]
+	mi := &file_bcr_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1232,7 @@ func (x *BackupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
 func (*BackupReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupReport) GetRegistryId() string {
@@ -1010,7 +1274,7 @@ var File_bcr_v1_admin_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x12bcr/v1/admin.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\">\n" +
+	"\x12bcr/v1/admin.proto\x12\x06bcr.v1\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\">\n" +
 	"\x11AddReplicaRequest\x12)\n" +
 	"\areplica\x18\x01 \x01(\v2\x0f.bcr.v1.ReplicaR\areplica\"7\n" +
 	"\x12AddReplicaResponse\x12!\n" +
@@ -1032,6 +1296,20 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\x10SetLimitsRequest\x12&\n" +
 	"\x06limits\x18\x01 \x01(\v2\x0e.bcr.v1.LimitsR\x06limits\"6\n" +
 	"\x11SetLimitsResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"L\n" +
+	"\x10AddSeriesRequest\x128\n" +
+	"\n" +
+	"definition\x18\x01 \x01(\v2\x18.bcr.v1.SeriesDefinitionR\n" +
+	"definition\"6\n" +
+	"\x11AddSeriesResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\")\n" +
+	"\x13RetireSeriesRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
+	"\x14RetireSeriesResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"V\n" +
+	"\x1cSetDesignatedAccountsRequest\x126\n" +
+	"\baccounts\x18\x01 \x01(\v2\x1a.bcr.v1.DesignatedAccountsR\baccounts\"B\n" +
+	"\x1dSetDesignatedAccountsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"n\n" +
 	"\x0fUnfreezeRequest\x121\n" +
 	"\tattestors\x18\x01 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\x12(\n" +
@@ -1065,14 +1343,17 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vclaim_count\x18\x04 \x01(\x04R\n" +
 	"claimCount\x12(\n" +
-	"\x10open_claim_count\x18\x05 \x01(\x04R\x0eopenClaimCount2\xd1\x05\n" +
+	"\x10open_claim_count\x18\x05 \x01(\x04R\x0eopenClaimCount2\xc4\a\n" +
 	"\fAdminService\x12C\n" +
 	"\n" +
 	"AddReplica\x12\x19.bcr.v1.AddReplicaRequest\x1a\x1a.bcr.v1.AddReplicaResponse\x12L\n" +
 	"\rRemoveReplica\x12\x1c.bcr.v1.RemoveReplicaRequest\x1a\x1d.bcr.v1.RemoveReplicaResponse\x12O\n" +
 	"\x0eTransferLeader\x12\x1d.bcr.v1.TransferLeaderRequest\x1a\x1e.bcr.v1.TransferLeaderResponse\x12O\n" +
 	"\x0eSetSweepQuorum\x12\x1d.bcr.v1.SetSweepQuorumRequest\x1a\x1e.bcr.v1.SetSweepQuorumResponse\x12@\n" +
-	"\tSetLimits\x12\x18.bcr.v1.SetLimitsRequest\x1a\x19.bcr.v1.SetLimitsResponse\x12=\n" +
+	"\tSetLimits\x12\x18.bcr.v1.SetLimitsRequest\x1a\x19.bcr.v1.SetLimitsResponse\x12@\n" +
+	"\tAddSeries\x12\x18.bcr.v1.AddSeriesRequest\x1a\x19.bcr.v1.AddSeriesResponse\x12I\n" +
+	"\fRetireSeries\x12\x1b.bcr.v1.RetireSeriesRequest\x1a\x1c.bcr.v1.RetireSeriesResponse\x12d\n" +
+	"\x15SetDesignatedAccounts\x12$.bcr.v1.SetDesignatedAccountsRequest\x1a%.bcr.v1.SetDesignatedAccountsResponse\x12=\n" +
 	"\bUnfreeze\x12\x17.bcr.v1.UnfreezeRequest\x1a\x18.bcr.v1.UnfreezeResponse\x124\n" +
 	"\x05Vouch\x12\x14.bcr.v1.VouchRequest\x1a\x15.bcr.v1.VouchResponse\x12=\n" +
 	"\bPinState\x12\x17.bcr.v1.PinStateRequest\x1a\x18.bcr.v1.PinStateResponse\x12I\n" +
@@ -1091,65 +1372,81 @@ func file_bcr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_admin_proto_rawDescData
 }
 
-var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_bcr_v1_admin_proto_goTypes = []any{
-	(*AddReplicaRequest)(nil),      // 0: bcr.v1.AddReplicaRequest
-	(*AddReplicaResponse)(nil),     // 1: bcr.v1.AddReplicaResponse
-	(*RemoveReplicaRequest)(nil),   // 2: bcr.v1.RemoveReplicaRequest
-	(*RemoveReplicaResponse)(nil),  // 3: bcr.v1.RemoveReplicaResponse
-	(*TransferLeaderRequest)(nil),  // 4: bcr.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 5: bcr.v1.TransferLeaderResponse
-	(*SetSweepQuorumRequest)(nil),  // 6: bcr.v1.SetSweepQuorumRequest
-	(*SetSweepQuorumResponse)(nil), // 7: bcr.v1.SetSweepQuorumResponse
-	(*SetLimitsRequest)(nil),       // 8: bcr.v1.SetLimitsRequest
-	(*SetLimitsResponse)(nil),      // 9: bcr.v1.SetLimitsResponse
-	(*UnfreezeRequest)(nil),        // 10: bcr.v1.UnfreezeRequest
-	(*UnfreezeResponse)(nil),       // 11: bcr.v1.UnfreezeResponse
-	(*VouchRequest)(nil),           // 12: bcr.v1.VouchRequest
-	(*VouchResponse)(nil),          // 13: bcr.v1.VouchResponse
-	(*PinStateRequest)(nil),        // 14: bcr.v1.PinStateRequest
-	(*PinStateResponse)(nil),       // 15: bcr.v1.PinStateResponse
-	(*GetStateHashRequest)(nil),    // 16: bcr.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 17: bcr.v1.GetStateHashResponse
-	(*StreamBackupRequest)(nil),    // 18: bcr.v1.StreamBackupRequest
-	(*StreamBackupResponse)(nil),   // 19: bcr.v1.StreamBackupResponse
-	(*BackupReport)(nil),           // 20: bcr.v1.BackupReport
-	(*Replica)(nil),                // 21: bcr.v1.Replica
-	(*SweepQuorum)(nil),            // 22: bcr.v1.SweepQuorum
-	(*Limits)(nil),                 // 23: bcr.v1.Limits
-	(*AttestorSet)(nil),            // 24: bcr.v1.AttestorSet
+	(*AddReplicaRequest)(nil),             // 0: bcr.v1.AddReplicaRequest
+	(*AddReplicaResponse)(nil),            // 1: bcr.v1.AddReplicaResponse
+	(*RemoveReplicaRequest)(nil),          // 2: bcr.v1.RemoveReplicaRequest
+	(*RemoveReplicaResponse)(nil),         // 3: bcr.v1.RemoveReplicaResponse
+	(*TransferLeaderRequest)(nil),         // 4: bcr.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),        // 5: bcr.v1.TransferLeaderResponse
+	(*SetSweepQuorumRequest)(nil),         // 6: bcr.v1.SetSweepQuorumRequest
+	(*SetSweepQuorumResponse)(nil),        // 7: bcr.v1.SetSweepQuorumResponse
+	(*SetLimitsRequest)(nil),              // 8: bcr.v1.SetLimitsRequest
+	(*SetLimitsResponse)(nil),             // 9: bcr.v1.SetLimitsResponse
+	(*AddSeriesRequest)(nil),              // 10: bcr.v1.AddSeriesRequest
+	(*AddSeriesResponse)(nil),             // 11: bcr.v1.AddSeriesResponse
+	(*RetireSeriesRequest)(nil),           // 12: bcr.v1.RetireSeriesRequest
+	(*RetireSeriesResponse)(nil),          // 13: bcr.v1.RetireSeriesResponse
+	(*SetDesignatedAccountsRequest)(nil),  // 14: bcr.v1.SetDesignatedAccountsRequest
+	(*SetDesignatedAccountsResponse)(nil), // 15: bcr.v1.SetDesignatedAccountsResponse
+	(*UnfreezeRequest)(nil),               // 16: bcr.v1.UnfreezeRequest
+	(*UnfreezeResponse)(nil),              // 17: bcr.v1.UnfreezeResponse
+	(*VouchRequest)(nil),                  // 18: bcr.v1.VouchRequest
+	(*VouchResponse)(nil),                 // 19: bcr.v1.VouchResponse
+	(*PinStateRequest)(nil),               // 20: bcr.v1.PinStateRequest
+	(*PinStateResponse)(nil),              // 21: bcr.v1.PinStateResponse
+	(*GetStateHashRequest)(nil),           // 22: bcr.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),          // 23: bcr.v1.GetStateHashResponse
+	(*StreamBackupRequest)(nil),           // 24: bcr.v1.StreamBackupRequest
+	(*StreamBackupResponse)(nil),          // 25: bcr.v1.StreamBackupResponse
+	(*BackupReport)(nil),                  // 26: bcr.v1.BackupReport
+	(*Replica)(nil),                       // 27: bcr.v1.Replica
+	(*SweepQuorum)(nil),                   // 28: bcr.v1.SweepQuorum
+	(*Limits)(nil),                        // 29: bcr.v1.Limits
+	(*SeriesDefinition)(nil),              // 30: bcr.v1.SeriesDefinition
+	(*DesignatedAccounts)(nil),            // 31: bcr.v1.DesignatedAccounts
+	(*AttestorSet)(nil),                   // 32: bcr.v1.AttestorSet
 }
 var file_bcr_v1_admin_proto_depIdxs = []int32{
-	21, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
-	22, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
-	23, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
-	24, // 3: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
-	20, // 4: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
-	0,  // 5: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
-	2,  // 6: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
-	4,  // 7: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
-	6,  // 8: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
-	8,  // 9: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
-	10, // 10: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
-	12, // 11: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
-	14, // 12: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
-	16, // 13: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
-	18, // 14: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
-	1,  // 15: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
-	3,  // 16: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
-	5,  // 17: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
-	7,  // 18: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
-	9,  // 19: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
-	11, // 20: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
-	13, // 21: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
-	15, // 22: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
-	17, // 23: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
-	19, // 24: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
-	15, // [15:25] is the sub-list for method output_type
-	5,  // [5:15] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	27, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
+	28, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
+	29, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
+	30, // 3: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
+	31, // 4: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
+	32, // 5: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
+	26, // 6: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
+	0,  // 7: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
+	2,  // 8: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
+	4,  // 9: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
+	6,  // 10: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
+	8,  // 11: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
+	10, // 12: bcr.v1.AdminService.AddSeries:input_type -> bcr.v1.AddSeriesRequest
+	12, // 13: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
+	14, // 14: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
+	16, // 15: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
+	18, // 16: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
+	20, // 17: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
+	22, // 18: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
+	24, // 19: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
+	1,  // 20: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
+	3,  // 21: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
+	5,  // 22: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
+	7,  // 23: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
+	9,  // 24: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
+	11, // 25: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
+	13, // 26: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
+	15, // 27: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
+	17, // 28: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
+	19, // 29: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
+	21, // 30: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
+	23, // 31: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
+	25, // 32: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
+	20, // [20:33] is the sub-list for method output_type
+	7,  // [7:20] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_admin_proto_init() }
@@ -1157,6 +1454,7 @@ func file_bcr_v1_admin_proto_init() {
 	if File_bcr_v1_admin_proto != nil {
 		return
 	}
+	file_bcr_v1_series_proto_init()
 	file_bcr_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1164,7 +1462,7 @@ func file_bcr_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_admin_proto_rawDesc), len(file_bcr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

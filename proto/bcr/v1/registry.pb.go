@@ -1044,11 +1044,13 @@ func (x *GetRegistryRequest) GetConsistency() *Consistency {
 
 // WatcherProgress is a designated watcher's watermark.
 type WatcherProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Watcher       string                 `protobuf:"bytes,1,opt,name=watcher,proto3" json:"watcher,omitempty"`
-	CommitIndex   uint64                 `protobuf:"varint,2,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Watcher     string                 `protobuf:"bytes,1,opt,name=watcher,proto3" json:"watcher,omitempty"`
+	CommitIndex uint64                 `protobuf:"varint,2,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The watermark for series claims. It is at least commit_index.
+	SeriesCommitIndex uint64 `protobuf:"varint,3,opt,name=series_commit_index,json=seriesCommitIndex,proto3" json:"series_commit_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatcherProgress) Reset() {
@@ -1095,6 +1097,13 @@ func (x *WatcherProgress) GetCommitIndex() uint64 {
 	return 0
 }
 
+func (x *WatcherProgress) GetSeriesCommitIndex() uint64 {
+	if x != nil {
+		return x.SeriesCommitIndex
+	}
+	return 0
+}
+
 type GetRegistryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
@@ -1110,10 +1119,11 @@ type GetRegistryResponse struct {
 	SweepThreshold     uint32             `protobuf:"varint,9,opt,name=sweep_threshold,json=sweepThreshold,proto3" json:"sweep_threshold,omitempty"`
 	DesignatedWatchers []*WatcherProgress `protobuf:"bytes,10,rep,name=designated_watchers,json=designatedWatchers,proto3" json:"designated_watchers,omitempty"`
 	// Also the highest sequence.
-	ClaimCount     uint64 `protobuf:"varint,11,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
-	OpenClaimCount uint64 `protobuf:"varint,12,opt,name=open_claim_count,json=openClaimCount,proto3" json:"open_claim_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ClaimCount         uint64              `protobuf:"varint,11,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	OpenClaimCount     uint64              `protobuf:"varint,12,opt,name=open_claim_count,json=openClaimCount,proto3" json:"open_claim_count,omitempty"`
+	DesignatedAccounts *DesignatedAccounts `protobuf:"bytes,13,opt,name=designated_accounts,json=designatedAccounts,proto3" json:"designated_accounts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetRegistryResponse) Reset() {
@@ -1230,6 +1240,127 @@ func (x *GetRegistryResponse) GetOpenClaimCount() uint64 {
 	return 0
 }
 
+func (x *GetRegistryResponse) GetDesignatedAccounts() *DesignatedAccounts {
+	if x != nil {
+		return x.DesignatedAccounts
+	}
+	return nil
+}
+
+type ListSeriesRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// If set, the answer waits up to 1 s for a checkpoint above this height.
+	AfterCheckpointHeight *uint64 `protobuf:"varint,2,opt,name=after_checkpoint_height,json=afterCheckpointHeight,proto3,oneof" json:"after_checkpoint_height,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *ListSeriesRequest) Reset() {
+	*x = ListSeriesRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSeriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSeriesRequest) ProtoMessage() {}
+
+func (x *ListSeriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSeriesRequest.ProtoReflect.Descriptor instead.
+func (*ListSeriesRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListSeriesRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *ListSeriesRequest) GetAfterCheckpointHeight() uint64 {
+	if x != nil && x.AfterCheckpointHeight != nil {
+		return *x.AfterCheckpointHeight
+	}
+	return 0
+}
+
+type ListSeriesResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Series      []*Series              `protobuf:"bytes,2,rep,name=series,proto3" json:"series,omitempty"`
+	// The latest committed checkpoint; absent before the first.
+	Checkpoint    *Checkpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSeriesResponse) Reset() {
+	*x = ListSeriesResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSeriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSeriesResponse) ProtoMessage() {}
+
+func (x *ListSeriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSeriesResponse.ProtoReflect.Descriptor instead.
+func (*ListSeriesResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListSeriesResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ListSeriesResponse) GetSeries() []*Series {
+	if x != nil {
+		return x.Series
+	}
+	return nil
+}
+
+func (x *ListSeriesResponse) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
 type GetCheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
@@ -1241,7 +1372,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[20]
+	mi := &file_bcr_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1384,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[20]
+	mi := &file_bcr_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1397,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetCheckpointRequest) GetConsistency() *Consistency {
@@ -1302,7 +1433,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[21]
+	mi := &file_bcr_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1445,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[21]
+	mi := &file_bcr_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1458,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetCheckpointResponse) GetCommitIndex() uint64 {
@@ -1364,7 +1495,7 @@ type GetClaimRequest struct {
 
 func (x *GetClaimRequest) Reset() {
 	*x = GetClaimRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[22]
+	mi := &file_bcr_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1507,7 @@ func (x *GetClaimRequest) String() string {
 func (*GetClaimRequest) ProtoMessage() {}
 
 func (x *GetClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[22]
+	mi := &file_bcr_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1520,7 @@ func (x *GetClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimRequest.ProtoReflect.Descriptor instead.
 func (*GetClaimRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetClaimRequest) GetConsistency() *Consistency {
@@ -1432,7 +1563,7 @@ type GetClaimResponse struct {
 
 func (x *GetClaimResponse) Reset() {
 	*x = GetClaimResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[23]
+	mi := &file_bcr_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1575,7 @@ func (x *GetClaimResponse) String() string {
 func (*GetClaimResponse) ProtoMessage() {}
 
 func (x *GetClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[23]
+	mi := &file_bcr_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1588,7 @@ func (x *GetClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimResponse.ProtoReflect.Descriptor instead.
 func (*GetClaimResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetClaimResponse) GetCommitIndex() uint64 {
@@ -1497,7 +1628,7 @@ type ListClaimsRequest struct {
 
 func (x *ListClaimsRequest) Reset() {
 	*x = ListClaimsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[24]
+	mi := &file_bcr_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1640,7 @@ func (x *ListClaimsRequest) String() string {
 func (*ListClaimsRequest) ProtoMessage() {}
 
 func (x *ListClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[24]
+	mi := &file_bcr_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1653,7 @@ func (x *ListClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClaimsRequest.ProtoReflect.Descriptor instead.
 func (*ListClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListClaimsRequest) GetConsistency() *Consistency {
@@ -1580,7 +1711,7 @@ type ListClaimsResponse struct {
 
 func (x *ListClaimsResponse) Reset() {
 	*x = ListClaimsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[25]
+	mi := &file_bcr_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1723,7 @@ func (x *ListClaimsResponse) String() string {
 func (*ListClaimsResponse) ProtoMessage() {}
 
 func (x *ListClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[25]
+	mi := &file_bcr_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1736,7 @@ func (x *ListClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClaimsResponse.ProtoReflect.Descriptor instead.
 func (*ListClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListClaimsResponse) GetCommitIndex() uint64 {
@@ -1642,7 +1773,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[26]
+	mi := &file_bcr_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1785,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[26]
+	mi := &file_bcr_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1798,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListMembersRequest) GetConsistency() *Consistency {
@@ -1709,7 +1840,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[27]
+	mi := &file_bcr_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1852,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[27]
+	mi := &file_bcr_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1865,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListMembersResponse) GetCommitIndex() uint64 {
@@ -1768,7 +1899,7 @@ type GetBodyRequest struct {
 
 func (x *GetBodyRequest) Reset() {
 	*x = GetBodyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1911,7 @@ func (x *GetBodyRequest) String() string {
 func (*GetBodyRequest) ProtoMessage() {}
 
 func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1924,7 @@ func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBodyRequest.ProtoReflect.Descriptor instead.
 func (*GetBodyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetBodyRequest) GetConsistency() *Consistency {
@@ -1821,7 +1952,7 @@ type GetBodyResponse struct {
 
 func (x *GetBodyResponse) Reset() {
 	*x = GetBodyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1964,7 @@ func (x *GetBodyResponse) String() string {
 func (*GetBodyResponse) ProtoMessage() {}
 
 func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1977,7 @@ func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBodyResponse.ProtoReflect.Descriptor instead.
 func (*GetBodyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetBodyResponse) GetCommitIndex() uint64 {
@@ -1874,7 +2005,7 @@ type GetAbsenceProofRequest struct {
 
 func (x *GetAbsenceProofRequest) Reset() {
 	*x = GetAbsenceProofRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2017,7 @@ func (x *GetAbsenceProofRequest) String() string {
 func (*GetAbsenceProofRequest) ProtoMessage() {}
 
 func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2030,7 @@ func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofRequest.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetAbsenceProofRequest) GetConsistency() *Consistency {
@@ -1935,7 +2066,7 @@ type MemberProof struct {
 
 func (x *MemberProof) Reset() {
 	*x = MemberProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2078,7 @@ func (x *MemberProof) String() string {
 func (*MemberProof) ProtoMessage() {}
 
 func (x *MemberProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2091,7 @@ func (x *MemberProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProof.ProtoReflect.Descriptor instead.
 func (*MemberProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MemberProof) GetIndex() uint32 {
@@ -1996,7 +2127,7 @@ type AbsenceProof struct {
 
 func (x *AbsenceProof) Reset() {
 	*x = AbsenceProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2139,7 @@ func (x *AbsenceProof) String() string {
 func (*AbsenceProof) ProtoMessage() {}
 
 func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2152,7 @@ func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceProof.ProtoReflect.Descriptor instead.
 func (*AbsenceProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AbsenceProof) GetMemberCount() uint32 {
@@ -2056,7 +2187,7 @@ type GetAbsenceProofResponse struct {
 
 func (x *GetAbsenceProofResponse) Reset() {
 	*x = GetAbsenceProofResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2199,7 @@ func (x *GetAbsenceProofResponse) String() string {
 func (*GetAbsenceProofResponse) ProtoMessage() {}
 
 func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2212,7 @@ func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofResponse.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetAbsenceProofResponse) GetCommitIndex() uint64 {
@@ -2115,7 +2246,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2258,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2271,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetBalanceRequest) GetConsistency() *Consistency {
@@ -2169,7 +2300,7 @@ type GetBalanceResponse struct {
 
 func (x *GetBalanceResponse) Reset() {
 	*x = GetBalanceResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2312,7 @@ func (x *GetBalanceResponse) String() string {
 func (*GetBalanceResponse) ProtoMessage() {}
 
 func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2325,7 @@ func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBalanceResponse) GetCommitIndex() uint64 {
@@ -2227,7 +2358,7 @@ type GetSupplyRequest struct {
 
 func (x *GetSupplyRequest) Reset() {
 	*x = GetSupplyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2370,7 @@ func (x *GetSupplyRequest) String() string {
 func (*GetSupplyRequest) ProtoMessage() {}
 
 func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2383,7 @@ func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyRequest.ProtoReflect.Descriptor instead.
 func (*GetSupplyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetSupplyRequest) GetConsistency() *Consistency {
@@ -2276,7 +2407,7 @@ type GetSupplyResponse struct {
 
 func (x *GetSupplyResponse) Reset() {
 	*x = GetSupplyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2419,7 @@ func (x *GetSupplyResponse) String() string {
 func (*GetSupplyResponse) ProtoMessage() {}
 
 func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2432,7 @@ func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyResponse.ProtoReflect.Descriptor instead.
 func (*GetSupplyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetSupplyResponse) GetCommitIndex() uint64 {
@@ -2352,7 +2483,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2495,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2508,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetVerdictRequest) GetConsistency() *Consistency {
@@ -2418,7 +2549,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2561,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2574,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetVerdictResponse) GetCommitIndex() uint64 {
@@ -2472,7 +2603,7 @@ type BatchGetVerdictsRequest struct {
 
 func (x *BatchGetVerdictsRequest) Reset() {
 	*x = BatchGetVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2615,7 @@ func (x *BatchGetVerdictsRequest) String() string {
 func (*BatchGetVerdictsRequest) ProtoMessage() {}
 
 func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2628,7 @@ func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BatchGetVerdictsRequest) GetConsistency() *Consistency {
@@ -2532,7 +2663,7 @@ type BatchGetVerdictsResponse struct {
 
 func (x *BatchGetVerdictsResponse) Reset() {
 	*x = BatchGetVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2675,7 @@ func (x *BatchGetVerdictsResponse) String() string {
 func (*BatchGetVerdictsResponse) ProtoMessage() {}
 
 func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2688,7 @@ func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BatchGetVerdictsResponse) GetCommitIndex() uint64 {
@@ -2585,7 +2716,7 @@ type GetGapsRequest struct {
 
 func (x *GetGapsRequest) Reset() {
 	*x = GetGapsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2728,7 @@ func (x *GetGapsRequest) String() string {
 func (*GetGapsRequest) ProtoMessage() {}
 
 func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2741,7 @@ func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsRequest.ProtoReflect.Descriptor instead.
 func (*GetGapsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetGapsRequest) GetConsistency() *Consistency {
@@ -2645,7 +2776,7 @@ type GetGapsResponse struct {
 
 func (x *GetGapsResponse) Reset() {
 	*x = GetGapsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2788,7 @@ func (x *GetGapsResponse) String() string {
 func (*GetGapsResponse) ProtoMessage() {}
 
 func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2801,7 @@ func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsResponse.ProtoReflect.Descriptor instead.
 func (*GetGapsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetGapsResponse) GetCommitIndex() uint64 {
@@ -2695,7 +2826,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2838,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2851,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 type GetReplicaStatusResponse struct {
@@ -2748,7 +2879,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2891,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2904,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -2874,7 +3005,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +3017,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +3030,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReplicaReport) GetClientUrl() string {
@@ -2942,7 +3073,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3085,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3098,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
@@ -2996,7 +3127,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3139,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3152,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -3050,7 +3181,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3193,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3206,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -3104,7 +3235,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3247,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3260,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -3157,7 +3288,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3300,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3313,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -3226,7 +3357,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3369,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3382,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -3321,7 +3452,7 @@ var File_bcr_v1_registry_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x15bcr/v1/registry.proto\x12\x06bcr.v1\x1a\x16bcr/v1/decisions.proto\x1a\x12bcr/v1/types.proto\x1a\x14bcr/v1/verdict.proto\"Z\n" +
+	"\x15bcr/v1/registry.proto\x12\x06bcr.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\x1a\x14bcr/v1/verdict.proto\"Z\n" +
 	"\vConsistency\x12*\n" +
 	"\x10min_commit_index\x18\x01 \x01(\x04H\x00R\x0eminCommitIndex\x12\x16\n" +
 	"\x05stale\x18\x02 \x01(\bH\x00R\x05staleB\a\n" +
@@ -3379,10 +3510,11 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x16SubmitRotationResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"K\n" +
 	"\x12GetRegistryRequest\x125\n" +
-	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\"N\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\"~\n" +
 	"\x0fWatcherProgress\x12\x18\n" +
 	"\awatcher\x18\x01 \x01(\tR\awatcher\x12!\n" +
-	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\"\xff\x03\n" +
+	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12.\n" +
+	"\x13series_commit_index\x18\x03 \x01(\x04R\x11seriesCommitIndex\"\xcc\x04\n" +
 	"\x13GetRegistryResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\tR\n" +
@@ -3400,7 +3532,18 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	" \x03(\v2\x17.bcr.v1.WatcherProgressR\x12designatedWatchers\x12\x1f\n" +
 	"\vclaim_count\x18\v \x01(\x04R\n" +
 	"claimCount\x12(\n" +
-	"\x10open_claim_count\x18\f \x01(\x04R\x0eopenClaimCount\"\x8c\x01\n" +
+	"\x10open_claim_count\x18\f \x01(\x04R\x0eopenClaimCount\x12K\n" +
+	"\x13designated_accounts\x18\r \x01(\v2\x1a.bcr.v1.DesignatedAccountsR\x12designatedAccounts\"\xa3\x01\n" +
+	"\x11ListSeriesRequest\x125\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12;\n" +
+	"\x17after_checkpoint_height\x18\x02 \x01(\x04H\x00R\x15afterCheckpointHeight\x88\x01\x01B\x1a\n" +
+	"\x18_after_checkpoint_height\"\x93\x01\n" +
+	"\x12ListSeriesResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12&\n" +
+	"\x06series\x18\x02 \x03(\v2\x0e.bcr.v1.SeriesR\x06series\x122\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\v2\x12.bcr.v1.CheckpointR\n" +
+	"checkpoint\"\x8c\x01\n" +
 	"\x14GetCheckpointRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12%\n" +
 	"\x0eattestor_epoch\x18\x02 \x01(\x04R\rattestorEpoch\x12\x16\n" +
@@ -3553,7 +3696,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xfe\r\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xc8\x0e\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -3563,7 +3706,9 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x10SubmitCheckpoint\x12\x1f.bcr.v1.SubmitCheckpointRequest\x1a .bcr.v1.SubmitCheckpointResponse\x12O\n" +
 	"\x0eSubmitConflict\x12\x1d.bcr.v1.SubmitConflictRequest\x1a\x1e.bcr.v1.SubmitConflictResponse\x12O\n" +
 	"\x0eSubmitRotation\x12\x1d.bcr.v1.SubmitRotationRequest\x1a\x1e.bcr.v1.SubmitRotationResponse\x12K\n" +
-	"\vGetRegistry\x12\x1a.bcr.v1.GetRegistryRequest\x1a\x1b.bcr.v1.GetRegistryResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\vGetRegistry\x12\x1a.bcr.v1.GetRegistryRequest\x1a\x1b.bcr.v1.GetRegistryResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\n" +
+	"ListSeries\x12\x19.bcr.v1.ListSeriesRequest\x1a\x1a.bcr.v1.ListSeriesResponse\"\x03\x90\x02\x01\x12Q\n" +
 	"\rGetCheckpoint\x12\x1c.bcr.v1.GetCheckpointRequest\x1a\x1d.bcr.v1.GetCheckpointResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\bGetClaim\x12\x17.bcr.v1.GetClaimRequest\x1a\x18.bcr.v1.GetClaimResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
@@ -3595,7 +3740,7 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(ReplicaRole)(0),                 // 0: bcr.v1.ReplicaRole
 	(*Consistency)(nil),              // 1: bcr.v1.Consistency
@@ -3618,164 +3763,174 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*GetRegistryRequest)(nil),       // 18: bcr.v1.GetRegistryRequest
 	(*WatcherProgress)(nil),          // 19: bcr.v1.WatcherProgress
 	(*GetRegistryResponse)(nil),      // 20: bcr.v1.GetRegistryResponse
-	(*GetCheckpointRequest)(nil),     // 21: bcr.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),    // 22: bcr.v1.GetCheckpointResponse
-	(*GetClaimRequest)(nil),          // 23: bcr.v1.GetClaimRequest
-	(*GetClaimResponse)(nil),         // 24: bcr.v1.GetClaimResponse
-	(*ListClaimsRequest)(nil),        // 25: bcr.v1.ListClaimsRequest
-	(*ListClaimsResponse)(nil),       // 26: bcr.v1.ListClaimsResponse
-	(*ListMembersRequest)(nil),       // 27: bcr.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),      // 28: bcr.v1.ListMembersResponse
-	(*GetBodyRequest)(nil),           // 29: bcr.v1.GetBodyRequest
-	(*GetBodyResponse)(nil),          // 30: bcr.v1.GetBodyResponse
-	(*GetAbsenceProofRequest)(nil),   // 31: bcr.v1.GetAbsenceProofRequest
-	(*MemberProof)(nil),              // 32: bcr.v1.MemberProof
-	(*AbsenceProof)(nil),             // 33: bcr.v1.AbsenceProof
-	(*GetAbsenceProofResponse)(nil),  // 34: bcr.v1.GetAbsenceProofResponse
-	(*GetBalanceRequest)(nil),        // 35: bcr.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),       // 36: bcr.v1.GetBalanceResponse
-	(*GetSupplyRequest)(nil),         // 37: bcr.v1.GetSupplyRequest
-	(*GetSupplyResponse)(nil),        // 38: bcr.v1.GetSupplyResponse
-	(*GetVerdictRequest)(nil),        // 39: bcr.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),       // 40: bcr.v1.GetVerdictResponse
-	(*BatchGetVerdictsRequest)(nil),  // 41: bcr.v1.BatchGetVerdictsRequest
-	(*BatchGetVerdictsResponse)(nil), // 42: bcr.v1.BatchGetVerdictsResponse
-	(*GetGapsRequest)(nil),           // 43: bcr.v1.GetGapsRequest
-	(*GetGapsResponse)(nil),          // 44: bcr.v1.GetGapsResponse
-	(*GetReplicaStatusRequest)(nil),  // 45: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil), // 46: bcr.v1.GetReplicaStatusResponse
-	(*ReplicaReport)(nil),            // 47: bcr.v1.ReplicaReport
-	(*ClusterStatus)(nil),            // 48: bcr.v1.ClusterStatus
-	(*StreamDecisionsRequest)(nil),   // 49: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),  // 50: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),       // 51: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),              // 52: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),      // 53: bcr.v1.StreamSweepResponse
-	(*Claim)(nil),                    // 54: bcr.v1.Claim
-	(*EventProof)(nil),               // 55: bcr.v1.EventProof
-	(*Settlement)(nil),               // 56: bcr.v1.Settlement
-	(*Transfer)(nil),                 // 57: bcr.v1.Transfer
-	(*Watermark)(nil),                // 58: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),         // 59: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                 // 60: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),         // 61: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),               // 62: bcr.v1.Checkpoint
-	(*Limits)(nil),                   // 63: bcr.v1.Limits
-	(*SealedClaim)(nil),              // 64: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                 // 65: bcr.v1.ClaimStatus
-	(*Event)(nil),                    // 66: bcr.v1.Event
-	(*Position)(nil),                 // 67: bcr.v1.Position
-	(*Policy)(nil),                   // 68: bcr.v1.Policy
-	(*Verdict)(nil),                  // 69: bcr.v1.Verdict
-	(*HeightRange)(nil),              // 70: bcr.v1.HeightRange
-	(*Replica)(nil),                  // 71: bcr.v1.Replica
-	(*Cursor)(nil),                   // 72: bcr.v1.Cursor
-	(*Decision)(nil),                 // 73: bcr.v1.Decision
+	(*ListSeriesRequest)(nil),        // 21: bcr.v1.ListSeriesRequest
+	(*ListSeriesResponse)(nil),       // 22: bcr.v1.ListSeriesResponse
+	(*GetCheckpointRequest)(nil),     // 23: bcr.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),    // 24: bcr.v1.GetCheckpointResponse
+	(*GetClaimRequest)(nil),          // 25: bcr.v1.GetClaimRequest
+	(*GetClaimResponse)(nil),         // 26: bcr.v1.GetClaimResponse
+	(*ListClaimsRequest)(nil),        // 27: bcr.v1.ListClaimsRequest
+	(*ListClaimsResponse)(nil),       // 28: bcr.v1.ListClaimsResponse
+	(*ListMembersRequest)(nil),       // 29: bcr.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),      // 30: bcr.v1.ListMembersResponse
+	(*GetBodyRequest)(nil),           // 31: bcr.v1.GetBodyRequest
+	(*GetBodyResponse)(nil),          // 32: bcr.v1.GetBodyResponse
+	(*GetAbsenceProofRequest)(nil),   // 33: bcr.v1.GetAbsenceProofRequest
+	(*MemberProof)(nil),              // 34: bcr.v1.MemberProof
+	(*AbsenceProof)(nil),             // 35: bcr.v1.AbsenceProof
+	(*GetAbsenceProofResponse)(nil),  // 36: bcr.v1.GetAbsenceProofResponse
+	(*GetBalanceRequest)(nil),        // 37: bcr.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),       // 38: bcr.v1.GetBalanceResponse
+	(*GetSupplyRequest)(nil),         // 39: bcr.v1.GetSupplyRequest
+	(*GetSupplyResponse)(nil),        // 40: bcr.v1.GetSupplyResponse
+	(*GetVerdictRequest)(nil),        // 41: bcr.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),       // 42: bcr.v1.GetVerdictResponse
+	(*BatchGetVerdictsRequest)(nil),  // 43: bcr.v1.BatchGetVerdictsRequest
+	(*BatchGetVerdictsResponse)(nil), // 44: bcr.v1.BatchGetVerdictsResponse
+	(*GetGapsRequest)(nil),           // 45: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),          // 46: bcr.v1.GetGapsResponse
+	(*GetReplicaStatusRequest)(nil),  // 47: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil), // 48: bcr.v1.GetReplicaStatusResponse
+	(*ReplicaReport)(nil),            // 49: bcr.v1.ReplicaReport
+	(*ClusterStatus)(nil),            // 50: bcr.v1.ClusterStatus
+	(*StreamDecisionsRequest)(nil),   // 51: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),  // 52: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),       // 53: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),              // 54: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),      // 55: bcr.v1.StreamSweepResponse
+	(*Claim)(nil),                    // 56: bcr.v1.Claim
+	(*EventProof)(nil),               // 57: bcr.v1.EventProof
+	(*Settlement)(nil),               // 58: bcr.v1.Settlement
+	(*Transfer)(nil),                 // 59: bcr.v1.Transfer
+	(*Watermark)(nil),                // 60: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),         // 61: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                 // 62: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),         // 63: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),               // 64: bcr.v1.Checkpoint
+	(*Limits)(nil),                   // 65: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),       // 66: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                   // 67: bcr.v1.Series
+	(*SealedClaim)(nil),              // 68: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                 // 69: bcr.v1.ClaimStatus
+	(*Event)(nil),                    // 70: bcr.v1.Event
+	(*Position)(nil),                 // 71: bcr.v1.Position
+	(*Policy)(nil),                   // 72: bcr.v1.Policy
+	(*Verdict)(nil),                  // 73: bcr.v1.Verdict
+	(*HeightRange)(nil),              // 74: bcr.v1.HeightRange
+	(*Replica)(nil),                  // 75: bcr.v1.Replica
+	(*Cursor)(nil),                   // 76: bcr.v1.Cursor
+	(*Decision)(nil),                 // 77: bcr.v1.Decision
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
-	54, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	55, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	56, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	55, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	57, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	58, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	59, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	59, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	59, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	60, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	56, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	57, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	58, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	57, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	59, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	60, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	61, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	61, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	61, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	62, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	1,  // 10: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	61, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	62, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	63, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	63, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	64, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	65, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	19, // 14: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	1,  // 15: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	59, // 16: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	60, // 17: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
-	1,  // 18: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	64, // 19: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
-	1,  // 20: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	65, // 21: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	64, // 22: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
-	1,  // 23: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	66, // 24: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
-	1,  // 25: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 26: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	67, // 27: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	66, // 28: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
-	32, // 29: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
-	32, // 30: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
-	33, // 31: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
-	1,  // 32: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 33: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 34: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	68, // 35: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	69, // 36: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
-	1,  // 37: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	68, // 38: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	69, // 39: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	1,  // 40: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	68, // 41: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	70, // 42: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	0,  // 43: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	71, // 44: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	71, // 45: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	46, // 46: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	47, // 47: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
-	20, // 48: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	72, // 49: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	73, // 50: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	52, // 51: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	2,  // 52: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	4,  // 53: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	6,  // 54: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	8,  // 55: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	10, // 56: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	12, // 57: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	14, // 58: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	16, // 59: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	18, // 60: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	21, // 61: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	23, // 62: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	25, // 63: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	27, // 64: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	29, // 65: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	31, // 66: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	35, // 67: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	37, // 68: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	39, // 69: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	41, // 70: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	43, // 71: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	45, // 72: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	49, // 73: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	51, // 74: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	3,  // 75: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	5,  // 76: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	7,  // 77: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	9,  // 78: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	11, // 79: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	13, // 80: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	15, // 81: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	17, // 82: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	20, // 83: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	22, // 84: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	24, // 85: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	26, // 86: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	28, // 87: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	30, // 88: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	34, // 89: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	36, // 90: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	38, // 91: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	40, // 92: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	42, // 93: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	44, // 94: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	46, // 95: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	50, // 96: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	53, // 97: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	75, // [75:98] is the sub-list for method output_type
-	52, // [52:75] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	66, // 15: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	1,  // 16: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
+	67, // 17: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	64, // 18: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	1,  // 19: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
+	61, // 20: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	62, // 21: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	1,  // 22: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
+	68, // 23: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	1,  // 24: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	69, // 25: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	68, // 26: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	1,  // 27: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	70, // 28: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	1,  // 29: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 30: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
+	71, // 31: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	70, // 32: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	34, // 33: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
+	34, // 34: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
+	35, // 35: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
+	1,  // 36: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 37: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 38: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
+	72, // 39: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	73, // 40: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	1,  // 41: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
+	72, // 42: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	73, // 43: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	1,  // 44: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	72, // 45: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	74, // 46: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	0,  // 47: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	75, // 48: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	75, // 49: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	48, // 50: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	49, // 51: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
+	20, // 52: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
+	76, // 53: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	77, // 54: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	54, // 55: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	2,  // 56: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	4,  // 57: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	6,  // 58: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	8,  // 59: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	10, // 60: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	12, // 61: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	14, // 62: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	16, // 63: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	18, // 64: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	21, // 65: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	23, // 66: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	25, // 67: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	27, // 68: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	29, // 69: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	31, // 70: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	33, // 71: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	37, // 72: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	39, // 73: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	41, // 74: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	43, // 75: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	45, // 76: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	47, // 77: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	51, // 78: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	53, // 79: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	3,  // 80: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	5,  // 81: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	7,  // 82: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	9,  // 83: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	11, // 84: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	13, // 85: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	15, // 86: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	17, // 87: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	20, // 88: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	22, // 89: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	24, // 90: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	26, // 91: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	28, // 92: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	30, // 93: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	32, // 94: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	36, // 95: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	38, // 96: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	40, // 97: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	42, // 98: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	44, // 99: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	46, // 100: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	48, // 101: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	52, // 102: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	55, // 103: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	80, // [80:104] is the sub-list for method output_type
+	56, // [56:80] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -3784,19 +3939,21 @@ func file_bcr_v1_registry_proto_init() {
 		return
 	}
 	file_bcr_v1_decisions_proto_init()
+	file_bcr_v1_series_proto_init()
 	file_bcr_v1_types_proto_init()
 	file_bcr_v1_verdict_proto_init()
 	file_bcr_v1_registry_proto_msgTypes[0].OneofWrappers = []any{
 		(*Consistency_MinCommitIndex)(nil),
 		(*Consistency_Stale)(nil),
 	}
+	file_bcr_v1_registry_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

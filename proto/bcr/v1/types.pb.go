@@ -564,10 +564,12 @@ func (x *Rotation) GetAttestations() []*Attestation {
 
 // SourceDescriptor is the public identity of a source.
 type SourceDescriptor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SourceId      string                 `protobuf:"bytes,1,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
-	FirstHeight   uint64                 `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
-	Attestors     *AttestorSet           `protobuf:"bytes,3,opt,name=attestors,proto3" json:"attestors,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SourceId    string                 `protobuf:"bytes,1,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	FirstHeight uint64                 `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	Attestors   *AttestorSet           `protobuf:"bytes,3,opt,name=attestors,proto3" json:"attestors,omitempty"`
+	// The EIP-155 id of the source's chain; 0 if the source does not name it.
+	ChainId       uint64 `protobuf:"varint,4,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +623,13 @@ func (x *SourceDescriptor) GetAttestors() *AttestorSet {
 		return x.Attestors
 	}
 	return nil
+}
+
+func (x *SourceDescriptor) GetChainId() uint64 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
 }
 
 // EventProof proves one event against a checkpoint.
@@ -706,7 +715,7 @@ type Clause struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Contracts []string               `protobuf:"bytes,1,rep,name=contracts,proto3" json:"contracts,omitempty"`
 	Topic0S   []string               `protobuf:"bytes,2,rep,name=topic0s,proto3" json:"topic0s,omitempty"`
-	// "topic1" to "topic3" and "data0" to "data7". Empty in a scope without a subject.
+	// "topic1" to "topic3" and "data0" to "data7". Required with a subject; without one they make an all-wallet scope.
 	Slots         []string `protobuf:"bytes,3,rep,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1178,6 +1187,8 @@ type Watermark struct {
 	RegistryId    string                 `protobuf:"bytes,2,opt,name=registry_id,json=registryId,proto3" json:"registry_id,omitempty"`
 	RegistryEpoch uint64                 `protobuf:"varint,3,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
 	CommitIndex   uint64                 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The statement is only about series claims, and is signed as the EIP-712 type SeriesWatermark.
+	SeriesOnly    bool `protobuf:"varint,5,opt,name=series_only,json=seriesOnly,proto3" json:"series_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1249,13 @@ func (x *Watermark) GetCommitIndex() uint64 {
 		return x.CommitIndex
 	}
 	return 0
+}
+
+func (x *Watermark) GetSeriesOnly() bool {
+	if x != nil {
+		return x.SeriesOnly
+	}
+	return false
 }
 
 // Limits bounds the claims that a registry seals.
@@ -1469,11 +1487,12 @@ const file_bcr_v1_types_proto_rawDesc = "" +
 	"\bRotation\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.bcr.v1.AttestorSetR\x04next\x127\n" +
-	"\fattestations\x18\x03 \x03(\v2\x13.bcr.v1.AttestationR\fattestations\"\x85\x01\n" +
+	"\fattestations\x18\x03 \x03(\v2\x13.bcr.v1.AttestationR\fattestations\"\xa0\x01\n" +
 	"\x10SourceDescriptor\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12!\n" +
 	"\ffirst_height\x18\x02 \x01(\x04R\vfirstHeight\x121\n" +
-	"\tattestors\x18\x03 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\"\xba\x01\n" +
+	"\tattestors\x18\x03 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\x12\x19\n" +
+	"\bchain_id\x18\x04 \x01(\x04R\achainId\"\xba\x01\n" +
 	"\n" +
 	"EventProof\x12#\n" +
 	"\x05event\x18\x01 \x01(\v2\r.bcr.v1.EventR\x05event\x12\x1f\n" +
@@ -1519,13 +1538,15 @@ const file_bcr_v1_types_proto_rawDesc = "" +
 	"\bTransfer\x12;\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x15.bcr.v1.AuthorizationR\rauthorization\x12\x1c\n" +
 	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x04R\x06amount\"\x90\x01\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\"\xb1\x01\n" +
 	"\tWatermark\x12\x18\n" +
 	"\awatcher\x18\x01 \x01(\tR\awatcher\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\tR\n" +
 	"registryId\x12%\n" +
 	"\x0eregistry_epoch\x18\x03 \x01(\x04R\rregistryEpoch\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"k\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12\x1f\n" +
+	"\vseries_only\x18\x05 \x01(\bR\n" +
+	"seriesOnly\"k\n" +
 	"\x06Limits\x12\x19\n" +
 	"\bmin_bond\x18\x01 \x01(\x04R\aminBond\x12\"\n" +
 	"\rmin_window_ms\x18\x02 \x01(\x04R\vminWindowMs\x12\"\n" +

@@ -89,13 +89,26 @@ type Policy struct {
 	FirstHeight uint64  `protobuf:"varint,3,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
 	MinBond     uint64  `protobuf:"varint,4,opt,name=min_bond,json=minBond,proto3" json:"min_bond,omitempty"`
 	MinWindowMs uint64  `protobuf:"varint,5,opt,name=min_window_ms,json=minWindowMs,proto3" json:"min_window_ms,omitempty"`
-	// Required: the point that coverage must reach.
+	// The point that final coverage must reach. Absent: max_age_ms before the lender's clock.
 	//
 	// Types that are valid to be assigned to Target:
 	//
 	//	*Policy_ThroughHeight
 	//	*Policy_ThroughTimestamp
-	Target        isPolicy_Target `protobuf_oneof:"target"`
+	Target isPolicy_Target `protobuf_oneof:"target"`
+	// 0: 24 hours.
+	MaxAgeMs uint64 `protobuf:"varint,8,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	// Swept claims must reach a head that was the latest at most this long ago. 0: 10 s.
+	MaxLagMs uint64 `protobuf:"varint,9,opt,name=max_lag_ms,json=maxLagMs,proto3" json:"max_lag_ms,omitempty"`
+	// The verdict has no tail, and says nothing after its final coverage.
+	MaxLagOff bool `protobuf:"varint,10,opt,name=max_lag_off,json=maxLagOff,proto3" json:"max_lag_off,omitempty"`
+	// A head that is older on the lender's clock gives an unknown verdict. 0: 1 hour.
+	MaxHeadAgeMs uint64 `protobuf:"varint,11,opt,name=max_head_age_ms,json=maxHeadAgeMs,proto3" json:"max_head_age_ms,omitempty"`
+	// The lender's clock in Unix seconds. 0: the replica's clock.
+	NowTimestamp uint64 `protobuf:"varint,12,opt,name=now_timestamp,json=nowTimestamp,proto3" json:"now_timestamp,omitempty"`
+	// The EIP-155 id of the chain that the filter is about. A registry of another chain refuses the policy.
+	// 0: that of builtin, or any chain for a filter.
+	ChainId       uint64 `protobuf:"varint,13,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,12 +203,54 @@ func (x *Policy) GetThroughTimestamp() uint64 {
 	return 0
 }
 
+func (x *Policy) GetMaxAgeMs() uint64 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
+}
+
+func (x *Policy) GetMaxLagMs() uint64 {
+	if x != nil {
+		return x.MaxLagMs
+	}
+	return 0
+}
+
+func (x *Policy) GetMaxLagOff() bool {
+	if x != nil {
+		return x.MaxLagOff
+	}
+	return false
+}
+
+func (x *Policy) GetMaxHeadAgeMs() uint64 {
+	if x != nil {
+		return x.MaxHeadAgeMs
+	}
+	return 0
+}
+
+func (x *Policy) GetNowTimestamp() uint64 {
+	if x != nil {
+		return x.NowTimestamp
+	}
+	return 0
+}
+
+func (x *Policy) GetChainId() uint64 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
+}
+
 type isPolicy_Target interface {
 	isPolicy_Target()
 }
 
 type Policy_ThroughHeight struct {
-	// At least first_height.
+	// At least first_height. It asks about the past, so the verdict has no tail.
 	ThroughHeight uint64 `protobuf:"varint,6,opt,name=through_height,json=throughHeight,proto3,oneof"`
 }
 
@@ -353,7 +408,15 @@ type Verdict struct {
 	// Set if unknown.
 	Gaps []*Gap `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The registry is frozen, so a wallet without a proven event is unknown whatever its coverage.
-	Frozen        bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Frozen bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// Final claims that meet the policy cover every term from first_height through final_height, and swept claims continue
+	// through swept_height. Each is absent if there is no such coverage, or if events were found.
+	FinalHeight *uint64 `protobuf:"varint,8,opt,name=final_height,json=finalHeight,proto3,oneof" json:"final_height,omitempty"`
+	SweptHeight *uint64 `protobuf:"varint,9,opt,name=swept_height,json=sweptHeight,proto3,oneof" json:"swept_height,omitempty"`
+	// The height that swept_height must reach for a clean verdict. Absent if the replica knows no recent head.
+	RequiredHeight *uint64 `protobuf:"varint,10,opt,name=required_height,json=requiredHeight,proto3,oneof" json:"required_height,omitempty"`
+	// The registry's chain.
+	ChainId       uint64 `protobuf:"varint,11,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,11 +500,39 @@ func (x *Verdict) GetFrozen() bool {
 	return false
 }
 
+func (x *Verdict) GetFinalHeight() uint64 {
+	if x != nil && x.FinalHeight != nil {
+		return *x.FinalHeight
+	}
+	return 0
+}
+
+func (x *Verdict) GetSweptHeight() uint64 {
+	if x != nil && x.SweptHeight != nil {
+		return *x.SweptHeight
+	}
+	return 0
+}
+
+func (x *Verdict) GetRequiredHeight() uint64 {
+	if x != nil && x.RequiredHeight != nil {
+		return *x.RequiredHeight
+	}
+	return 0
+}
+
+func (x *Verdict) GetChainId() uint64 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
+}
+
 var File_bcr_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\n" +
-	"\x14bcr/v1/verdict.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\x8e\x02\n" +
+	"\x14bcr/v1/verdict.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xd1\x03\n" +
 	"\x06Policy\x12\x18\n" +
 	"\abuiltin\x18\x01 \x01(\tR\abuiltin\x12&\n" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.bcr.v1.FilterR\x06filter\x12!\n" +
@@ -449,7 +540,16 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\bmin_bond\x18\x04 \x01(\x04R\aminBond\x12\"\n" +
 	"\rmin_window_ms\x18\x05 \x01(\x04R\vminWindowMs\x12'\n" +
 	"\x0ethrough_height\x18\x06 \x01(\x04H\x00R\rthroughHeight\x12-\n" +
-	"\x11through_timestamp\x18\a \x01(\x04H\x00R\x10throughTimestampB\b\n" +
+	"\x11through_timestamp\x18\a \x01(\x04H\x00R\x10throughTimestamp\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\b \x01(\x04R\bmaxAgeMs\x12\x1c\n" +
+	"\n" +
+	"max_lag_ms\x18\t \x01(\x04R\bmaxLagMs\x12\x1e\n" +
+	"\vmax_lag_off\x18\n" +
+	" \x01(\bR\tmaxLagOff\x12%\n" +
+	"\x0fmax_head_age_ms\x18\v \x01(\x04R\fmaxHeadAgeMs\x12#\n" +
+	"\rnow_timestamp\x18\f \x01(\x04R\fnowTimestamp\x12\x19\n" +
+	"\bchain_id\x18\r \x01(\x04R\achainIdB\b\n" +
 	"\x06target\"\xc4\x01\n" +
 	"\bCoverage\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
@@ -460,7 +560,7 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x0fburn_if_refuted\x18\x05 \x01(\x04R\rburnIfRefuted\"X\n" +
 	"\x03Gap\x12$\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0e.bcr.v1.FilterR\x05terms\x12+\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\xfc\x01\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\xcb\x03\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.bcr.v1.VerdictKindR\x04kind\x12,\n" +
@@ -468,7 +568,15 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x05event\x18\x04 \x01(\v2\r.bcr.v1.EventR\x05event\x12$\n" +
 	"\x0eevent_claim_id\x18\x05 \x01(\tR\feventClaimId\x12\x1f\n" +
 	"\x04gaps\x18\x06 \x03(\v2\v.bcr.v1.GapR\x04gaps\x12\x16\n" +
-	"\x06frozen\x18\a \x01(\bR\x06frozen*\x96\x01\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\x12&\n" +
+	"\ffinal_height\x18\b \x01(\x04H\x00R\vfinalHeight\x88\x01\x01\x12&\n" +
+	"\fswept_height\x18\t \x01(\x04H\x01R\vsweptHeight\x88\x01\x01\x12,\n" +
+	"\x0frequired_height\x18\n" +
+	" \x01(\x04H\x02R\x0erequiredHeight\x88\x01\x01\x12\x19\n" +
+	"\bchain_id\x18\v \x01(\x04R\achainIdB\x0f\n" +
+	"\r_final_heightB\x0f\n" +
+	"\r_swept_heightB\x12\n" +
+	"\x10_required_height*\x96\x01\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12VERDICT_KIND_CLEAN\x10\x01\x12\x1d\n" +
@@ -525,6 +633,7 @@ func file_bcr_v1_verdict_proto_init() {
 		(*Policy_ThroughHeight)(nil),
 		(*Policy_ThroughTimestamp)(nil),
 	}
+	file_bcr_v1_verdict_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -46,6 +46,14 @@ const (
 	AdminServiceSetSweepQuorumProcedure = "/bcr.v1.AdminService/SetSweepQuorum"
 	// AdminServiceSetLimitsProcedure is the fully-qualified name of the AdminService's SetLimits RPC.
 	AdminServiceSetLimitsProcedure = "/bcr.v1.AdminService/SetLimits"
+	// AdminServiceAddSeriesProcedure is the fully-qualified name of the AdminService's AddSeries RPC.
+	AdminServiceAddSeriesProcedure = "/bcr.v1.AdminService/AddSeries"
+	// AdminServiceRetireSeriesProcedure is the fully-qualified name of the AdminService's RetireSeries
+	// RPC.
+	AdminServiceRetireSeriesProcedure = "/bcr.v1.AdminService/RetireSeries"
+	// AdminServiceSetDesignatedAccountsProcedure is the fully-qualified name of the AdminService's
+	// SetDesignatedAccounts RPC.
+	AdminServiceSetDesignatedAccountsProcedure = "/bcr.v1.AdminService/SetDesignatedAccounts"
 	// AdminServiceUnfreezeProcedure is the fully-qualified name of the AdminService's Unfreeze RPC.
 	AdminServiceUnfreezeProcedure = "/bcr.v1.AdminService/Unfreeze"
 	// AdminServiceVouchProcedure is the fully-qualified name of the AdminService's Vouch RPC.
@@ -69,6 +77,10 @@ type AdminServiceClient interface {
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	SetSweepQuorum(context.Context, *v1.SetSweepQuorumRequest) (*v1.SetSweepQuorumResponse, error)
 	SetLimits(context.Context, *v1.SetLimitsRequest) (*v1.SetLimitsResponse, error)
+	// Registers a series. If an active one has the same name, filter, bond and window, it only lowers its first height.
+	AddSeries(context.Context, *v1.AddSeriesRequest) (*v1.AddSeriesResponse, error)
+	RetireSeries(context.Context, *v1.RetireSeriesRequest) (*v1.RetireSeriesResponse, error)
+	SetDesignatedAccounts(context.Context, *v1.SetDesignatedAccountsRequest) (*v1.SetDesignatedAccountsResponse, error)
 	// Ends a freeze with a new attestor epoch.
 	Unfreeze(context.Context, *v1.UnfreezeRequest) (*v1.UnfreezeResponse, error)
 	// Declares that the answering replica's disk is current, so that it starts without hearing from enough voters.
@@ -122,6 +134,24 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("SetLimits")),
 			connect.WithClientOptions(opts...),
 		),
+		addSeries: connect.NewClient[v1.AddSeriesRequest, v1.AddSeriesResponse](
+			httpClient,
+			baseURL+AdminServiceAddSeriesProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("AddSeries")),
+			connect.WithClientOptions(opts...),
+		),
+		retireSeries: connect.NewClient[v1.RetireSeriesRequest, v1.RetireSeriesResponse](
+			httpClient,
+			baseURL+AdminServiceRetireSeriesProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RetireSeries")),
+			connect.WithClientOptions(opts...),
+		),
+		setDesignatedAccounts: connect.NewClient[v1.SetDesignatedAccountsRequest, v1.SetDesignatedAccountsResponse](
+			httpClient,
+			baseURL+AdminServiceSetDesignatedAccountsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetDesignatedAccounts")),
+			connect.WithClientOptions(opts...),
+		),
 		unfreeze: connect.NewClient[v1.UnfreezeRequest, v1.UnfreezeResponse](
 			httpClient,
 			baseURL+AdminServiceUnfreezeProcedure,
@@ -157,16 +187,19 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	addReplica     *connect.Client[v1.AddReplicaRequest, v1.AddReplicaResponse]
-	removeReplica  *connect.Client[v1.RemoveReplicaRequest, v1.RemoveReplicaResponse]
-	transferLeader *connect.Client[v1.TransferLeaderRequest, v1.TransferLeaderResponse]
-	setSweepQuorum *connect.Client[v1.SetSweepQuorumRequest, v1.SetSweepQuorumResponse]
-	setLimits      *connect.Client[v1.SetLimitsRequest, v1.SetLimitsResponse]
-	unfreeze       *connect.Client[v1.UnfreezeRequest, v1.UnfreezeResponse]
-	vouch          *connect.Client[v1.VouchRequest, v1.VouchResponse]
-	pinState       *connect.Client[v1.PinStateRequest, v1.PinStateResponse]
-	getStateHash   *connect.Client[v1.GetStateHashRequest, v1.GetStateHashResponse]
-	streamBackup   *connect.Client[v1.StreamBackupRequest, v1.StreamBackupResponse]
+	addReplica            *connect.Client[v1.AddReplicaRequest, v1.AddReplicaResponse]
+	removeReplica         *connect.Client[v1.RemoveReplicaRequest, v1.RemoveReplicaResponse]
+	transferLeader        *connect.Client[v1.TransferLeaderRequest, v1.TransferLeaderResponse]
+	setSweepQuorum        *connect.Client[v1.SetSweepQuorumRequest, v1.SetSweepQuorumResponse]
+	setLimits             *connect.Client[v1.SetLimitsRequest, v1.SetLimitsResponse]
+	addSeries             *connect.Client[v1.AddSeriesRequest, v1.AddSeriesResponse]
+	retireSeries          *connect.Client[v1.RetireSeriesRequest, v1.RetireSeriesResponse]
+	setDesignatedAccounts *connect.Client[v1.SetDesignatedAccountsRequest, v1.SetDesignatedAccountsResponse]
+	unfreeze              *connect.Client[v1.UnfreezeRequest, v1.UnfreezeResponse]
+	vouch                 *connect.Client[v1.VouchRequest, v1.VouchResponse]
+	pinState              *connect.Client[v1.PinStateRequest, v1.PinStateResponse]
+	getStateHash          *connect.Client[v1.GetStateHashRequest, v1.GetStateHashResponse]
+	streamBackup          *connect.Client[v1.StreamBackupRequest, v1.StreamBackupResponse]
 }
 
 // AddReplica calls bcr.v1.AdminService.AddReplica.
@@ -208,6 +241,33 @@ func (c *adminServiceClient) SetSweepQuorum(ctx context.Context, req *v1.SetSwee
 // SetLimits calls bcr.v1.AdminService.SetLimits.
 func (c *adminServiceClient) SetLimits(ctx context.Context, req *v1.SetLimitsRequest) (*v1.SetLimitsResponse, error) {
 	response, err := c.setLimits.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AddSeries calls bcr.v1.AdminService.AddSeries.
+func (c *adminServiceClient) AddSeries(ctx context.Context, req *v1.AddSeriesRequest) (*v1.AddSeriesResponse, error) {
+	response, err := c.addSeries.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RetireSeries calls bcr.v1.AdminService.RetireSeries.
+func (c *adminServiceClient) RetireSeries(ctx context.Context, req *v1.RetireSeriesRequest) (*v1.RetireSeriesResponse, error) {
+	response, err := c.retireSeries.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetDesignatedAccounts calls bcr.v1.AdminService.SetDesignatedAccounts.
+func (c *adminServiceClient) SetDesignatedAccounts(ctx context.Context, req *v1.SetDesignatedAccountsRequest) (*v1.SetDesignatedAccountsResponse, error) {
+	response, err := c.setDesignatedAccounts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -264,6 +324,10 @@ type AdminServiceHandler interface {
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	SetSweepQuorum(context.Context, *v1.SetSweepQuorumRequest) (*v1.SetSweepQuorumResponse, error)
 	SetLimits(context.Context, *v1.SetLimitsRequest) (*v1.SetLimitsResponse, error)
+	// Registers a series. If an active one has the same name, filter, bond and window, it only lowers its first height.
+	AddSeries(context.Context, *v1.AddSeriesRequest) (*v1.AddSeriesResponse, error)
+	RetireSeries(context.Context, *v1.RetireSeriesRequest) (*v1.RetireSeriesResponse, error)
+	SetDesignatedAccounts(context.Context, *v1.SetDesignatedAccountsRequest) (*v1.SetDesignatedAccountsResponse, error)
 	// Ends a freeze with a new attestor epoch.
 	Unfreeze(context.Context, *v1.UnfreezeRequest) (*v1.UnfreezeResponse, error)
 	// Declares that the answering replica's disk is current, so that it starts without hearing from enough voters.
@@ -313,6 +377,24 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("SetLimits")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceAddSeriesHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceAddSeriesProcedure,
+		svc.AddSeries,
+		connect.WithSchema(adminServiceMethods.ByName("AddSeries")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRetireSeriesHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceRetireSeriesProcedure,
+		svc.RetireSeries,
+		connect.WithSchema(adminServiceMethods.ByName("RetireSeries")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceSetDesignatedAccountsHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceSetDesignatedAccountsProcedure,
+		svc.SetDesignatedAccounts,
+		connect.WithSchema(adminServiceMethods.ByName("SetDesignatedAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceUnfreezeHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceUnfreezeProcedure,
 		svc.Unfreeze,
@@ -355,6 +437,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceSetSweepQuorumHandler.ServeHTTP(w, r)
 		case AdminServiceSetLimitsProcedure:
 			adminServiceSetLimitsHandler.ServeHTTP(w, r)
+		case AdminServiceAddSeriesProcedure:
+			adminServiceAddSeriesHandler.ServeHTTP(w, r)
+		case AdminServiceRetireSeriesProcedure:
+			adminServiceRetireSeriesHandler.ServeHTTP(w, r)
+		case AdminServiceSetDesignatedAccountsProcedure:
+			adminServiceSetDesignatedAccountsHandler.ServeHTTP(w, r)
 		case AdminServiceUnfreezeProcedure:
 			adminServiceUnfreezeHandler.ServeHTTP(w, r)
 		case AdminServiceVouchProcedure:
@@ -392,6 +480,18 @@ func (UnimplementedAdminServiceHandler) SetSweepQuorum(context.Context, *v1.SetS
 
 func (UnimplementedAdminServiceHandler) SetLimits(context.Context, *v1.SetLimitsRequest) (*v1.SetLimitsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.SetLimits is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) AddSeries(context.Context, *v1.AddSeriesRequest) (*v1.AddSeriesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.AddSeries is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RetireSeries(context.Context, *v1.RetireSeriesRequest) (*v1.RetireSeriesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.RetireSeries is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetDesignatedAccounts(context.Context, *v1.SetDesignatedAccountsRequest) (*v1.SetDesignatedAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.SetDesignatedAccounts is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Unfreeze(context.Context, *v1.UnfreezeRequest) (*v1.UnfreezeResponse, error) {

@@ -59,6 +59,9 @@ const (
 	// RegistryServiceGetRegistryProcedure is the fully-qualified name of the RegistryService's
 	// GetRegistry RPC.
 	RegistryServiceGetRegistryProcedure = "/bcr.v1.RegistryService/GetRegistry"
+	// RegistryServiceListSeriesProcedure is the fully-qualified name of the RegistryService's
+	// ListSeries RPC.
+	RegistryServiceListSeriesProcedure = "/bcr.v1.RegistryService/ListSeries"
 	// RegistryServiceGetCheckpointProcedure is the fully-qualified name of the RegistryService's
 	// GetCheckpoint RPC.
 	RegistryServiceGetCheckpointProcedure = "/bcr.v1.RegistryService/GetCheckpoint"
@@ -118,6 +121,7 @@ type RegistryServiceClient interface {
 	SubmitConflict(context.Context, *v1.SubmitConflictRequest) (*v1.SubmitConflictResponse, error)
 	SubmitRotation(context.Context, *v1.SubmitRotationRequest) (*v1.SubmitRotationResponse, error)
 	GetRegistry(context.Context, *v1.GetRegistryRequest) (*v1.GetRegistryResponse, error)
+	ListSeries(context.Context, *v1.ListSeriesRequest) (*v1.ListSeriesResponse, error)
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error)
 	GetClaim(context.Context, *v1.GetClaimRequest) (*v1.GetClaimResponse, error)
 	ListClaims(context.Context, *v1.ListClaimsRequest) (*v1.ListClaimsResponse, error)
@@ -202,6 +206,13 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+RegistryServiceGetRegistryProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("GetRegistry")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listSeries: connect.NewClient[v1.ListSeriesRequest, v1.ListSeriesResponse](
+			httpClient,
+			baseURL+RegistryServiceListSeriesProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("ListSeries")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -315,6 +326,7 @@ type registryServiceClient struct {
 	submitConflict   *connect.Client[v1.SubmitConflictRequest, v1.SubmitConflictResponse]
 	submitRotation   *connect.Client[v1.SubmitRotationRequest, v1.SubmitRotationResponse]
 	getRegistry      *connect.Client[v1.GetRegistryRequest, v1.GetRegistryResponse]
+	listSeries       *connect.Client[v1.ListSeriesRequest, v1.ListSeriesResponse]
 	getCheckpoint    *connect.Client[v1.GetCheckpointRequest, v1.GetCheckpointResponse]
 	getClaim         *connect.Client[v1.GetClaimRequest, v1.GetClaimResponse]
 	listClaims       *connect.Client[v1.ListClaimsRequest, v1.ListClaimsResponse]
@@ -406,6 +418,15 @@ func (c *registryServiceClient) SubmitRotation(ctx context.Context, req *v1.Subm
 // GetRegistry calls bcr.v1.RegistryService.GetRegistry.
 func (c *registryServiceClient) GetRegistry(ctx context.Context, req *v1.GetRegistryRequest) (*v1.GetRegistryResponse, error) {
 	response, err := c.getRegistry.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListSeries calls bcr.v1.RegistryService.ListSeries.
+func (c *registryServiceClient) ListSeries(ctx context.Context, req *v1.ListSeriesRequest) (*v1.ListSeriesResponse, error) {
+	response, err := c.listSeries.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -547,6 +568,7 @@ type RegistryServiceHandler interface {
 	SubmitConflict(context.Context, *v1.SubmitConflictRequest) (*v1.SubmitConflictResponse, error)
 	SubmitRotation(context.Context, *v1.SubmitRotationRequest) (*v1.SubmitRotationResponse, error)
 	GetRegistry(context.Context, *v1.GetRegistryRequest) (*v1.GetRegistryResponse, error)
+	ListSeries(context.Context, *v1.ListSeriesRequest) (*v1.ListSeriesResponse, error)
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error)
 	GetClaim(context.Context, *v1.GetClaimRequest) (*v1.GetClaimResponse, error)
 	ListClaims(context.Context, *v1.ListClaimsRequest) (*v1.ListClaimsResponse, error)
@@ -627,6 +649,13 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		RegistryServiceGetRegistryProcedure,
 		svc.GetRegistry,
 		connect.WithSchema(registryServiceMethods.ByName("GetRegistry")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	registryServiceListSeriesHandler := connect.NewUnaryHandlerSimple(
+		RegistryServiceListSeriesProcedure,
+		svc.ListSeries,
+		connect.WithSchema(registryServiceMethods.ByName("ListSeries")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -746,6 +775,8 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceSubmitRotationHandler.ServeHTTP(w, r)
 		case RegistryServiceGetRegistryProcedure:
 			registryServiceGetRegistryHandler.ServeHTTP(w, r)
+		case RegistryServiceListSeriesProcedure:
+			registryServiceListSeriesHandler.ServeHTTP(w, r)
 		case RegistryServiceGetCheckpointProcedure:
 			registryServiceGetCheckpointHandler.ServeHTTP(w, r)
 		case RegistryServiceGetClaimProcedure:
@@ -817,6 +848,10 @@ func (UnimplementedRegistryServiceHandler) SubmitRotation(context.Context, *v1.S
 
 func (UnimplementedRegistryServiceHandler) GetRegistry(context.Context, *v1.GetRegistryRequest) (*v1.GetRegistryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetRegistry is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) ListSeries(context.Context, *v1.ListSeriesRequest) (*v1.ListSeriesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.ListSeries is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error) {
