@@ -18,6 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
+	"github.com/wuyan-lending/bcr/internal/node/feeds"
 	"github.com/wuyan-lending/bcr/internal/node/headers"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
@@ -53,7 +54,7 @@ type Server struct {
 	metrics       *metrics
 	verdicts      *verdict.Evaluator
 	stability     stabilityTracker
-	sweepFeed     *sweepFeed
+	feeds         *feeds.Feeds
 	refusalQuota  *rate.Limiter
 	transferQuota *admission.Quota
 	evidenceQuota *admission.Quota
@@ -69,12 +70,12 @@ func New(config Config) *Server {
 	server := &Server{
 		config:        config,
 		metrics:       newMetrics(config.Metrics, config.Classes),
-		sweepFeed:     newSweepFeed(config.State),
 		refusalQuota:  rate.NewLimiter(refusalsPerSecond, refusalBurst),
 		transferQuota: admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
 		evidenceQuota: admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
 		draining:      make(chan struct{}),
 	}
+	server.feeds = feeds.New(feeds.Config{State: config.State, CheckReady: server.CheckReady, RunRead: config.Classes.streams.run})
 	server.verdicts = verdict.NewEvaluator(server.loadMembers)
 	return server
 }
@@ -83,7 +84,7 @@ func New(config Config) *Server {
 func (s *Server) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() { s.sweepFeed.run(ctx) })
+	group.Go(func() { s.feeds.Run(ctx) })
 	for wait.Sleep(ctx, evictionInterval) == nil {
 		for _, class := range s.config.Classes.all {
 			class.gate.EvictStalled()

@@ -1,4 +1,4 @@
-package api
+package feeds
 
 import (
 	"context"
@@ -15,7 +15,7 @@ import (
 // A batch ends at the record that reaches either limit, and a message at the batch that does.
 const (
 	maxSweepRecords     = 2048
-	maxSweepFilterBytes = 128 * kibibyte
+	maxSweepFilterBytes = 128 << 10
 )
 
 // maxLiveBacklog is the most seals that the feed publishes at once. More appear when a snapshot is installed.

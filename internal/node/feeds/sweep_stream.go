@@ -1,22 +1,22 @@
-package api
+package feeds
 
 import (
 	"context"
 	"math/big"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // refutationLookahead is the number of log entries after its last seal for which a message that is read from the
 // state lists refutations.
 const refutationLookahead = 2 * maxSweepRecords
+
+// maxSubscriberLag bounds the age, and thus the memory, of the batches that a slow subscriber retains.
+const maxSubscriberLag = 5 * time.Second
 
 // sweepSubscriber is the state of one StreamSweep call.
 type sweepSubscriber struct {
@@ -31,27 +31,30 @@ type sweepSubscriber struct {
 	records []byte
 }
 
-// StreamSweep implements RegistryService.
-func (s *Server) StreamSweep(
-	ctx context.Context, request *bcrv1.StreamSweepRequest, stream *connect.ServerStream[bcrv1.StreamSweepResponse],
+// StreamSweep serves one subscription.
+func (f *Feeds) StreamSweep(
+	ctx context.Context, request *bcrv1.StreamSweepRequest, send func(*bcrv1.StreamSweepResponse) error,
 ) error {
-	firstSequence, err := readLocal(s, func(view *registry.View) (uint64, error) { return getFirstSequence(view, request) })
+	if err := f.checkStream(ctx); err != nil {
+		return err
+	}
+	firstSequence, err := readState(ctx, f, func(view *registry.View) (uint64, error) { return getFirstSequence(view, request) })
 	if err != nil {
 		return err
 	}
-	subscriber := &sweepSubscriber{send: stream.Send, feed: s.sweepFeed, nextSequence: firstSequence}
-	s.sweepFeed.subscriberCount.Add(1)
-	defer s.sweepFeed.subscriberCount.Add(-1)
-	for batch := s.sweepFeed.latest.Load(); ; {
-		if err := s.checkStream(ctx); err != nil {
+	subscriber := &sweepSubscriber{send: send, feed: f.sweepFeed, nextSequence: firstSequence}
+	f.sweepFeed.subscriberCount.Add(1)
+	defer f.sweepFeed.subscriberCount.Add(-1)
+	for batch := f.sweepFeed.latest.Load(); ; {
+		if err := f.checkStream(ctx); err != nil {
 			return err
 		}
 		if subscriber.needsBacklog(batch) {
-			if err := s.sendBacklog(ctx, subscriber, batch.nextSequence); err != nil {
+			if err := f.sendBacklog(ctx, subscriber, batch.nextSequence); err != nil {
 				return err
 			}
 			if subscriber.nextSequence < batch.nextSequence {
-				batch = s.sweepFeed.latest.Load()
+				batch = f.sweepFeed.latest.Load()
 			}
 			continue
 		}
@@ -65,7 +68,8 @@ func getFirstSequence(view *registry.View, request *bcrv1.StreamSweepRequest) (u
 	epoch, sequence := request.GetRegistryEpoch(), request.GetFromSequence()
 	if epoch != view.Epoch() && (epoch != 0 || sequence > 1) {
 		refusal := apierror.New(apierror.WrongEpoch, "registry_epoch is %d, but the registry is in epoch %d", epoch, view.Epoch())
-		return 0, tagError(refusal, view.CommitIndex())
+		refusal.CommitIndex = view.CommitIndex()
+		return 0, refusal
 	}
 	if sequence == 0 {
 		return view.OldestOpenSequence(), nil
@@ -74,11 +78,9 @@ func getFirstSequence(view *registry.View, request *bcrv1.StreamSweepRequest) (u
 }
 
 // sendBacklog sends one message of the seals before endSequence, read from the state.
-func (s *Server) sendBacklog(ctx context.Context, subscriber *sweepSubscriber, endSequence uint64) error {
-	page, err := compute(ctx, s.config.Classes.streams, func() (*sweepBatch, error) {
-		return readLocal(s, func(view *registry.View) (*sweepBatch, error) {
-			return subscriber.readBacklog(view, endSequence)
-		})
+func (f *Feeds) sendBacklog(ctx context.Context, subscriber *sweepSubscriber, endSequence uint64) error {
+	page, err := readState(ctx, f, func(view *registry.View) (*sweepBatch, error) {
+		return subscriber.readBacklog(view, endSequence)
 	})
 	if err != nil {
 		return err
@@ -120,7 +122,7 @@ func (s *sweepSubscriber) sendLive(ctx context.Context, first *sweepBatch) (*swe
 		return last, nil
 	case <-last.superseded:
 	}
-	if lag := time.Since(last.next.publishTime); lag > admission.StallTimeout {
+	if lag := time.Since(last.next.publishTime); lag > maxSubscriberLag {
 		return nil, apierror.New(apierror.Overloaded, "the subscriber is %v behind the feed", lag.Round(time.Millisecond))
 	}
 	if last == latest {

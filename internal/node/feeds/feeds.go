@@ -1,0 +1,68 @@
+// Package feeds serves a replica's two streams: the sweep feed, which watchers follow, and the decision feed.
+package feeds
+
+import (
+	"context"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry"
+)
+
+// Config holds the parts of the replica that the feeds use. All fields are required.
+type Config struct {
+	State *registry.Store
+	// CheckReady returns the refusal of a replica that is recovering, shutting down or without a quorum.
+	CheckReady func() error
+	// RunRead calls read, which reads one page from the state, on a worker of the stream that ctx belongs to.
+	RunRead func(ctx context.Context, read func() error) error
+}
+
+// Feeds is safe for concurrent use.
+type Feeds struct {
+	config    Config
+	sweepFeed *sweepFeed
+}
+
+// New returns the feeds of a replica. Call Run.
+func New(config Config) *Feeds {
+	return &Feeds{config: config, sweepFeed: newSweepFeed(config.State)}
+}
+
+// Run publishes new seals to the subscribers of the sweep feed until ctx ends.
+func (f *Feeds) Run(ctx context.Context) {
+	f.sweepFeed.run(ctx)
+}
+
+// checkStream returns the error that ends a stream. A replica without a quorum ends its streams, so that
+// subscribers move to one that learns of new claims.
+func (f *Feeds) checkStream(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return apierror.New(apierror.Unavailable, "the stream ended: %v", err)
+	}
+	return f.config.CheckReady()
+}
+
+// readState calls read with the replica's current state, on a worker. Call checkStream first.
+func readState[T any](ctx context.Context, f *Feeds, read func(*registry.View) (T, error)) (result T, err error) {
+	err = f.config.RunRead(ctx, func() error {
+		view, err := f.config.State.View()
+		if err != nil {
+			return err
+		}
+		defer view.Release()
+		result, err = read(view)
+		return err
+	})
+	return result, err
+}
+
+// waitForNextBatch waits for interval, and then until superseded is closed or timeout has passed.
+func waitForNextBatch(ctx context.Context, interval, timeout time.Duration, superseded <-chan struct{}) {
+	time.Sleep(interval)
+	select {
+	case <-superseded:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+}
