@@ -3,7 +3,9 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +21,12 @@ const (
 	NeverLiquidated = "never-liquidated"
 	// DefaultMaxAge is the MaxAge of the built-in policies, and of a file that sets none.
 	DefaultMaxAge = 24 * time.Hour
+	// DefaultMaxLag applies if MaxLag is 0.
+	DefaultMaxLag = 10 * time.Second
+	// MaxLagOff is the MaxLag of a policy without a tail: its verdicts say nothing after their final coverage.
+	MaxLagOff time.Duration = math.MaxInt64
+	// DefaultMaxHeadAge applies if MaxHeadAge is 0.
+	DefaultMaxHeadAge = time.Hour
 )
 
 // Policy is the events that a wallet must not have, and the claims that a lender accepts as evidence of that.
@@ -32,30 +40,43 @@ type Policy struct {
 	MinWindow   time.Duration
 	// MaxAge is how far the timestamp of the last covered block may be behind the lender's clock.
 	MaxAge time.Duration
+	// MaxLag requires swept claims up to a head that was the registry's latest at most this long ago.
+	MaxLag time.Duration
+	// MaxHeadAge is how far the timestamp of that head may be behind the lender's clock.
+	MaxHeadAge time.Duration
 }
 
 // ToProtoAtHeight returns the API form of p, with coverage required through throughHeight instead of MaxAge.
+// It asks about the past, so its verdicts have no tail.
 func (p Policy) ToProtoAtHeight(throughHeight uint64) *bcrv1.Policy {
 	message := p.buildProto()
 	message.Target = &bcrv1.Policy_ThroughHeight{ThroughHeight: throughHeight}
 	return message
 }
 
-// ToProtoAtTime returns the API form of p, with coverage required through MaxAge before now.
+// ToProtoAtTime returns the API form of p, with final coverage required through MaxAge before now, and swept
+// coverage from there to the head.
 func (p Policy) ToProtoAtTime(now time.Time) *bcrv1.Policy {
 	message := p.buildProto()
 	message.Target = &bcrv1.Policy_ThroughTimestamp{ThroughTimestamp: uint64(max(now.Add(-p.MaxAge).Unix(), 0))}
+	message.NowTimestamp = uint64(max(now.Unix(), 1))
 	return message
 }
 
 // buildProto sends the filter even for a built-in policy, since a replica's version can define it differently.
 func (p Policy) buildProto() *bcrv1.Policy {
-	return &bcrv1.Policy{
-		Filter:      p.Filter.ToEncodedProto(),
-		FirstHeight: p.FirstHeight,
-		MinBond:     p.MinBond,
-		MinWindowMs: uint64(p.MinWindow.Milliseconds()),
+	message := &bcrv1.Policy{
+		Filter:       p.Filter.ToEncodedProto(),
+		FirstHeight:  p.FirstHeight,
+		MinBond:      p.MinBond,
+		MinWindowMs:  uint64(p.MinWindow.Milliseconds()),
+		MaxLagOff:    p.MaxLag == MaxLagOff,
+		MaxHeadAgeMs: uint64(max(cmp.Or(p.MaxHeadAge, DefaultMaxHeadAge).Milliseconds(), 1)),
 	}
+	if !message.GetMaxLagOff() {
+		message.MaxLagMs = uint64(max(cmp.Or(p.MaxLag, DefaultMaxLag).Milliseconds(), 1))
+	}
+	return message
 }
 
 var getBuiltins = sync.OnceValue(func() []Policy {
@@ -115,19 +136,13 @@ func ResolveFilter(builtin string, filter *bcrv1.Filter) (*claim.Filter, error) 
 	return policy.Filter, err
 }
 
-// ToReport returns all of p as a message.
-func (p Policy) ToReport() *bcrv1.PolicyReport {
-	return &bcrv1.PolicyReport{
-		Name:        p.Name,
-		Description: p.Description,
-		Filter:      p.Filter.ToProto(),
-		FilterHash:  p.Filter.Hash().Hex(),
-		TermCount:   uint32(len(p.Filter.Terms())),
-		FirstHeight: p.FirstHeight,
-		MinBond:     p.MinBond,
-		MinWindowMs: uint64(p.MinWindow.Milliseconds()),
-		MaxAgeMs:    uint64(p.MaxAge.Milliseconds()),
-	}
+// ToReport returns all of p as a message, which a request can use as it is. The replica's clock then applies.
+func (p Policy) ToReport() *bcrv1.Policy {
+	message := p.buildProto()
+	message.Name, message.Description = p.Name, p.Description
+	message.Filter, message.FilterHash, message.TermCount = p.Filter.ToProto(), p.Filter.Hash().Hex(), uint32(len(p.Filter.Terms()))
+	message.MaxAgeMs = uint64(max(p.MaxAge.Milliseconds(), 1))
+	return message
 }
 
 // ReportBuiltins returns the built-in policies as a message.

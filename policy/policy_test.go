@@ -96,6 +96,18 @@ func TestMaxAgeBecomesATimestampOnTheLendersClock(t *testing.T) {
 	require.EqualValues(t, 7, lenderPolicy.ToProtoAtHeight(7).GetThroughHeight())
 }
 
+func TestTailSettingsAreSentWithTheLendersClock(t *testing.T) {
+	lenderPolicy := getBuiltin(t, "spark")
+	message := lenderPolicy.ToProtoAtTime(time.Unix(10_000, 0))
+	require.Equal(t, []uint64{10_000, 10_000, 3_600_000}, []uint64{message.GetNowTimestamp(), message.GetMaxLagMs(), message.GetMaxHeadAgeMs()})
+	require.False(t, message.GetMaxLagOff())
+
+	lenderPolicy.MaxLag = time.Microsecond
+	require.EqualValues(t, 1, lenderPolicy.ToReport().GetMaxLagMs(), "0 would select the default")
+	lenderPolicy.MaxLag = policy.MaxLagOff
+	require.True(t, lenderPolicy.ToReport().GetMaxLagOff())
+}
+
 func TestResolveFilterNeedsExactlyOneOfNameAndFilter(t *testing.T) {
 	expected := getBuiltin(t, "spark").Filter
 	byName, err := policy.ResolveFilter("spark", nil)

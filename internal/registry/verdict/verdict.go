@@ -2,8 +2,10 @@
 package verdict
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -52,7 +54,8 @@ func PolicyFromProto(message *bcrv1.Policy) (*Policy, error) {
 	case *bcrv1.Policy_ThroughTimestamp:
 		required.TargetTimestamp = max(target.ThroughTimestamp, 1) // 0 would leave no target to bound the gaps.
 	default:
-		return nil, apierror.New(apierror.InvalidArgument, "policy needs through_height or through_timestamp")
+		now := cmp.Or(message.GetNowTimestamp(), uint64(time.Now().Unix()))
+		required.TargetTimestamp = now - min(cmp.Or(message.GetMaxAgeMs(), uint64(policy.DefaultMaxAge.Milliseconds()))/1000, now-1)
 	}
 	return required, nil
 }

@@ -187,7 +187,6 @@ func TestInvalidPolicyIsRefused(t *testing.T) {
 	target := &bcrv1.Policy_ThroughHeight{}
 	for name, message := range map[string]*bcrv1.Policy{
 		"absent":       nil,
-		"no target":    {Builtin: policy.NeverLiquidated},
 		"no slots":     {Filter: withoutSlots.ToProto(), Target: target},
 		"empty range":  {Builtin: policy.NeverLiquidated, FirstHeight: 1, Target: target},
 		"large height": {Builtin: policy.NeverLiquidated, FirstHeight: 1 << 63, Target: target},

@@ -74,126 +74,17 @@ func (x *AccountReport) GetKeyFile() string {
 	return ""
 }
 
-// PolicyReport is the output of `bcr policy show --json`.
-type PolicyReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Description   string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
-	Filter        *Filter                `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
-	FilterHash    string                 `protobuf:"bytes,4,opt,name=filter_hash,json=filterHash,proto3" json:"filter_hash,omitempty"`
-	TermCount     uint32                 `protobuf:"varint,5,opt,name=term_count,json=termCount,proto3" json:"term_count,omitempty"`
-	FirstHeight   uint64                 `protobuf:"varint,6,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
-	MinBond       uint64                 `protobuf:"varint,7,opt,name=min_bond,json=minBond,proto3" json:"min_bond,omitempty"`
-	MinWindowMs   uint64                 `protobuf:"varint,8,opt,name=min_window_ms,json=minWindowMs,proto3" json:"min_window_ms,omitempty"`
-	MaxAgeMs      uint64                 `protobuf:"varint,9,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PolicyReport) Reset() {
-	*x = PolicyReport{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PolicyReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PolicyReport) ProtoMessage() {}
-
-func (x *PolicyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PolicyReport.ProtoReflect.Descriptor instead.
-func (*PolicyReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *PolicyReport) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *PolicyReport) GetDescription() string {
-	if x != nil {
-		return x.Description
-	}
-	return ""
-}
-
-func (x *PolicyReport) GetFilter() *Filter {
-	if x != nil {
-		return x.Filter
-	}
-	return nil
-}
-
-func (x *PolicyReport) GetFilterHash() string {
-	if x != nil {
-		return x.FilterHash
-	}
-	return ""
-}
-
-func (x *PolicyReport) GetTermCount() uint32 {
-	if x != nil {
-		return x.TermCount
-	}
-	return 0
-}
-
-func (x *PolicyReport) GetFirstHeight() uint64 {
-	if x != nil {
-		return x.FirstHeight
-	}
-	return 0
-}
-
-func (x *PolicyReport) GetMinBond() uint64 {
-	if x != nil {
-		return x.MinBond
-	}
-	return 0
-}
-
-func (x *PolicyReport) GetMinWindowMs() uint64 {
-	if x != nil {
-		return x.MinWindowMs
-	}
-	return 0
-}
-
-func (x *PolicyReport) GetMaxAgeMs() uint64 {
-	if x != nil {
-		return x.MaxAgeMs
-	}
-	return 0
-}
-
 // PolicyList is the output of `bcr policy list --json`.
 type PolicyList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Policies      []*PolicyReport        `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	Policies      []*Policy              `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PolicyList) Reset() {
 	*x = PolicyList{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[2]
+	mi := &file_bcr_v1_cli_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +96,7 @@ func (x *PolicyList) String() string {
 func (*PolicyList) ProtoMessage() {}
 
 func (x *PolicyList) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[2]
+	mi := &file_bcr_v1_cli_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,10 +109,10 @@ func (x *PolicyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyList.ProtoReflect.Descriptor instead.
 func (*PolicyList) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{2}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *PolicyList) GetPolicies() []*PolicyReport {
+func (x *PolicyList) GetPolicies() []*Policy {
 	if x != nil {
 		return x.Policies
 	}
@@ -239,7 +130,7 @@ type SubmissionReport struct {
 
 func (x *SubmissionReport) Reset() {
 	*x = SubmissionReport{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[3]
+	mi := &file_bcr_v1_cli_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +142,7 @@ func (x *SubmissionReport) String() string {
 func (*SubmissionReport) ProtoMessage() {}
 
 func (x *SubmissionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[3]
+	mi := &file_bcr_v1_cli_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +155,7 @@ func (x *SubmissionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReport.ProtoReflect.Descriptor instead.
 func (*SubmissionReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{3}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SubmissionReport) GetClaims() []*SealedClaim {
@@ -289,7 +180,7 @@ type RefutationReport struct {
 
 func (x *RefutationReport) Reset() {
 	*x = RefutationReport{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[4]
+	mi := &file_bcr_v1_cli_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +192,7 @@ func (x *RefutationReport) String() string {
 func (*RefutationReport) ProtoMessage() {}
 
 func (x *RefutationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[4]
+	mi := &file_bcr_v1_cli_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +205,7 @@ func (x *RefutationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefutationReport.ProtoReflect.Descriptor instead.
 func (*RefutationReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{4}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RefutationReport) GetCommitIndex() uint64 {
@@ -364,7 +255,7 @@ type EvidenceBundle struct {
 
 func (x *EvidenceBundle) Reset() {
 	*x = EvidenceBundle{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[5]
+	mi := &file_bcr_v1_cli_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +267,7 @@ func (x *EvidenceBundle) String() string {
 func (*EvidenceBundle) ProtoMessage() {}
 
 func (x *EvidenceBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[5]
+	mi := &file_bcr_v1_cli_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +280,7 @@ func (x *EvidenceBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceBundle.ProtoReflect.Descriptor instead.
 func (*EvidenceBundle) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{5}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EvidenceBundle) GetFormatVersion() uint32 {
@@ -454,7 +345,7 @@ type EvidenceReport struct {
 
 func (x *EvidenceReport) Reset() {
 	*x = EvidenceReport{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[6]
+	mi := &file_bcr_v1_cli_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +357,7 @@ func (x *EvidenceReport) String() string {
 func (*EvidenceReport) ProtoMessage() {}
 
 func (x *EvidenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[6]
+	mi := &file_bcr_v1_cli_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +370,7 @@ func (x *EvidenceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceReport.ProtoReflect.Descriptor instead.
 func (*EvidenceReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{6}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EvidenceReport) GetClaimId() string {
@@ -522,7 +413,7 @@ type RotationProposal struct {
 
 func (x *RotationProposal) Reset() {
 	*x = RotationProposal{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[7]
+	mi := &file_bcr_v1_cli_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +425,7 @@ func (x *RotationProposal) String() string {
 func (*RotationProposal) ProtoMessage() {}
 
 func (x *RotationProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[7]
+	mi := &file_bcr_v1_cli_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +438,7 @@ func (x *RotationProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotationProposal.ProtoReflect.Descriptor instead.
 func (*RotationProposal) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{7}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RotationProposal) GetRotation() *Rotation {
@@ -568,26 +459,13 @@ var File_bcr_v1_cli_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_cli_proto_rawDesc = "" +
 	"\n" +
-	"\x10bcr/v1/cli.proto\x12\x06bcr.v1\x1a\x16bcr/v1/decisions.proto\x1a\x15bcr/v1/registry.proto\x1a\x12bcr/v1/types.proto\"D\n" +
+	"\x10bcr/v1/cli.proto\x12\x06bcr.v1\x1a\x16bcr/v1/decisions.proto\x1a\x15bcr/v1/registry.proto\x1a\x12bcr/v1/types.proto\x1a\x14bcr/v1/verdict.proto\"D\n" +
 	"\rAccountReport\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x19\n" +
-	"\bkey_file\x18\x02 \x01(\tR\akeyFile\"\xac\x02\n" +
-	"\fPolicyReport\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vdescription\x18\x02 \x01(\tR\vdescription\x12&\n" +
-	"\x06filter\x18\x03 \x01(\v2\x0e.bcr.v1.FilterR\x06filter\x12\x1f\n" +
-	"\vfilter_hash\x18\x04 \x01(\tR\n" +
-	"filterHash\x12\x1d\n" +
+	"\bkey_file\x18\x02 \x01(\tR\akeyFile\"8\n" +
 	"\n" +
-	"term_count\x18\x05 \x01(\rR\ttermCount\x12!\n" +
-	"\ffirst_height\x18\x06 \x01(\x04R\vfirstHeight\x12\x19\n" +
-	"\bmin_bond\x18\a \x01(\x04R\aminBond\x12\"\n" +
-	"\rmin_window_ms\x18\b \x01(\x04R\vminWindowMs\x12\x1c\n" +
-	"\n" +
-	"max_age_ms\x18\t \x01(\x04R\bmaxAgeMs\">\n" +
-	"\n" +
-	"PolicyList\x120\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x14.bcr.v1.PolicyReportR\bpolicies\"?\n" +
+	"PolicyList\x12*\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x0e.bcr.v1.PolicyR\bpolicies\"?\n" +
 	"\x10SubmissionReport\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.bcr.v1.SealedClaimR\x06claims\"\xba\x01\n" +
 	"\x10RefutationReport\x12!\n" +
@@ -630,49 +508,47 @@ func file_bcr_v1_cli_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_cli_proto_rawDescData
 }
 
-var file_bcr_v1_cli_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_bcr_v1_cli_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_bcr_v1_cli_proto_goTypes = []any{
 	(*AccountReport)(nil),    // 0: bcr.v1.AccountReport
-	(*PolicyReport)(nil),     // 1: bcr.v1.PolicyReport
-	(*PolicyList)(nil),       // 2: bcr.v1.PolicyList
-	(*SubmissionReport)(nil), // 3: bcr.v1.SubmissionReport
-	(*RefutationReport)(nil), // 4: bcr.v1.RefutationReport
-	(*EvidenceBundle)(nil),   // 5: bcr.v1.EvidenceBundle
-	(*EvidenceReport)(nil),   // 6: bcr.v1.EvidenceReport
-	(*RotationProposal)(nil), // 7: bcr.v1.RotationProposal
-	(*Filter)(nil),           // 8: bcr.v1.Filter
-	(*SealedClaim)(nil),      // 9: bcr.v1.SealedClaim
-	(*Event)(nil),            // 10: bcr.v1.Event
-	(*Settlement)(nil),       // 11: bcr.v1.Settlement
-	(*Claim)(nil),            // 12: bcr.v1.Claim
-	(*SignedCheckpoint)(nil), // 13: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),         // 14: bcr.v1.Rotation
-	(*EventProof)(nil),       // 15: bcr.v1.EventProof
-	(*AbsenceProof)(nil),     // 16: bcr.v1.AbsenceProof
-	(*Checkpoint)(nil),       // 17: bcr.v1.Checkpoint
-	(*AttestorSet)(nil),      // 18: bcr.v1.AttestorSet
+	(*PolicyList)(nil),       // 1: bcr.v1.PolicyList
+	(*SubmissionReport)(nil), // 2: bcr.v1.SubmissionReport
+	(*RefutationReport)(nil), // 3: bcr.v1.RefutationReport
+	(*EvidenceBundle)(nil),   // 4: bcr.v1.EvidenceBundle
+	(*EvidenceReport)(nil),   // 5: bcr.v1.EvidenceReport
+	(*RotationProposal)(nil), // 6: bcr.v1.RotationProposal
+	(*Policy)(nil),           // 7: bcr.v1.Policy
+	(*SealedClaim)(nil),      // 8: bcr.v1.SealedClaim
+	(*Event)(nil),            // 9: bcr.v1.Event
+	(*Settlement)(nil),       // 10: bcr.v1.Settlement
+	(*Claim)(nil),            // 11: bcr.v1.Claim
+	(*SignedCheckpoint)(nil), // 12: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),         // 13: bcr.v1.Rotation
+	(*EventProof)(nil),       // 14: bcr.v1.EventProof
+	(*AbsenceProof)(nil),     // 15: bcr.v1.AbsenceProof
+	(*Checkpoint)(nil),       // 16: bcr.v1.Checkpoint
+	(*AttestorSet)(nil),      // 17: bcr.v1.AttestorSet
 }
 var file_bcr_v1_cli_proto_depIdxs = []int32{
-	8,  // 0: bcr.v1.PolicyReport.filter:type_name -> bcr.v1.Filter
-	1,  // 1: bcr.v1.PolicyList.policies:type_name -> bcr.v1.PolicyReport
-	9,  // 2: bcr.v1.SubmissionReport.claims:type_name -> bcr.v1.SealedClaim
-	10, // 3: bcr.v1.RefutationReport.omitted_events:type_name -> bcr.v1.Event
-	11, // 4: bcr.v1.RefutationReport.settlement:type_name -> bcr.v1.Settlement
-	12, // 5: bcr.v1.EvidenceBundle.claim:type_name -> bcr.v1.Claim
-	13, // 6: bcr.v1.EvidenceBundle.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	14, // 7: bcr.v1.EvidenceBundle.rotations:type_name -> bcr.v1.Rotation
-	15, // 8: bcr.v1.EvidenceBundle.omission:type_name -> bcr.v1.EventProof
-	16, // 9: bcr.v1.EvidenceBundle.absence:type_name -> bcr.v1.AbsenceProof
-	12, // 10: bcr.v1.EvidenceReport.claim:type_name -> bcr.v1.Claim
-	17, // 11: bcr.v1.EvidenceReport.checkpoint:type_name -> bcr.v1.Checkpoint
-	10, // 12: bcr.v1.EvidenceReport.omitted_event:type_name -> bcr.v1.Event
-	14, // 13: bcr.v1.RotationProposal.rotation:type_name -> bcr.v1.Rotation
-	18, // 14: bcr.v1.RotationProposal.current:type_name -> bcr.v1.AttestorSet
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 0: bcr.v1.PolicyList.policies:type_name -> bcr.v1.Policy
+	8,  // 1: bcr.v1.SubmissionReport.claims:type_name -> bcr.v1.SealedClaim
+	9,  // 2: bcr.v1.RefutationReport.omitted_events:type_name -> bcr.v1.Event
+	10, // 3: bcr.v1.RefutationReport.settlement:type_name -> bcr.v1.Settlement
+	11, // 4: bcr.v1.EvidenceBundle.claim:type_name -> bcr.v1.Claim
+	12, // 5: bcr.v1.EvidenceBundle.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	13, // 6: bcr.v1.EvidenceBundle.rotations:type_name -> bcr.v1.Rotation
+	14, // 7: bcr.v1.EvidenceBundle.omission:type_name -> bcr.v1.EventProof
+	15, // 8: bcr.v1.EvidenceBundle.absence:type_name -> bcr.v1.AbsenceProof
+	11, // 9: bcr.v1.EvidenceReport.claim:type_name -> bcr.v1.Claim
+	16, // 10: bcr.v1.EvidenceReport.checkpoint:type_name -> bcr.v1.Checkpoint
+	9,  // 11: bcr.v1.EvidenceReport.omitted_event:type_name -> bcr.v1.Event
+	13, // 12: bcr.v1.RotationProposal.rotation:type_name -> bcr.v1.Rotation
+	17, // 13: bcr.v1.RotationProposal.current:type_name -> bcr.v1.AttestorSet
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_cli_proto_init() }
@@ -683,13 +559,14 @@ func file_bcr_v1_cli_proto_init() {
 	file_bcr_v1_decisions_proto_init()
 	file_bcr_v1_registry_proto_init()
 	file_bcr_v1_types_proto_init()
+	file_bcr_v1_verdict_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_cli_proto_rawDesc), len(file_bcr_v1_cli_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2706,10 +2706,12 @@ func (x *BatchGetVerdictsResponse) GetVerdicts() []*Verdict {
 }
 
 type GetGapsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
-	Wallet        string                 `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
-	Policy        *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	Wallet      string                 `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Policy      *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	// If set, an open claim on the wallet counts only if this account bonded it. Final claims and series always count.
+	Account       string `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2763,6 +2765,13 @@ func (x *GetGapsRequest) GetPolicy() *Policy {
 		return x.Policy
 	}
 	return nil
+}
+
+func (x *GetGapsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
 }
 
 type GetGapsResponse struct {
@@ -3634,11 +3643,12 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"j\n" +
 	"\x18BatchGetVerdictsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
-	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\"\x87\x01\n" +
+	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\"\xa1\x01\n" +
 	"\x0eGetGapsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
-	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"a\n" +
+	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
+	"\aaccount\x18\x04 \x01(\tR\aaccount\"a\n" +
 	"\x0fGetGapsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\x19\n" +

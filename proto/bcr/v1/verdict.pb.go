@@ -80,7 +80,87 @@ func (VerdictKind) EnumDescriptor() ([]byte, []int) {
 	return file_bcr_v1_verdict_proto_rawDescGZIP(), []int{0}
 }
 
-// Policy is what a lender requires of a wallet's claims.
+// VerdictReason says why a verdict is not clean. If several apply, a verdict has the first in this list.
+type VerdictReason int32
+
+const (
+	VerdictReason_VERDICT_REASON_UNSPECIFIED VerdictReason = 0
+	// Events found.
+	VerdictReason_VERDICT_REASON_EVENT_PROVEN VerdictReason = 1
+	// Unknown: conflicting checkpoints have frozen the registry.
+	VerdictReason_VERDICT_REASON_FROZEN VerdictReason = 2
+	// Unknown: the replica completed no linearizable read that began within max_lag_ms.
+	VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED VerdictReason = 3
+	// Unknown: no checkpoint was committed since genesis, the last restore or the last unfreeze.
+	VerdictReason_VERDICT_REASON_AWAITING_CHECKPOINT VerdictReason = 4
+	// Unknown: the head is older than max_head_age_ms.
+	VerdictReason_VERDICT_REASON_HEAD_TOO_OLD VerdictReason = 5
+	// Unknown: no claim that meets the policy covers the gaps, which precede the target.
+	VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED VerdictReason = 6
+	// Unknown: no claim covers the gaps, which lie between the target and the head.
+	VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED VerdictReason = 7
+	// Pending: the target is reached only with claims that are still open.
+	VerdictReason_VERDICT_REASON_HISTORY_OPEN VerdictReason = 8
+	// Pending: the head is reached only with claims that are not swept yet.
+	VerdictReason_VERDICT_REASON_TAIL_UNSWEPT VerdictReason = 9
+)
+
+// Enum value maps for VerdictReason.
+var (
+	VerdictReason_name = map[int32]string{
+		0: "VERDICT_REASON_UNSPECIFIED",
+		1: "VERDICT_REASON_EVENT_PROVEN",
+		2: "VERDICT_REASON_FROZEN",
+		3: "VERDICT_REASON_HEAD_UNCONFIRMED",
+		4: "VERDICT_REASON_AWAITING_CHECKPOINT",
+		5: "VERDICT_REASON_HEAD_TOO_OLD",
+		6: "VERDICT_REASON_HISTORY_UNCLAIMED",
+		7: "VERDICT_REASON_TAIL_UNCLAIMED",
+		8: "VERDICT_REASON_HISTORY_OPEN",
+		9: "VERDICT_REASON_TAIL_UNSWEPT",
+	}
+	VerdictReason_value = map[string]int32{
+		"VERDICT_REASON_UNSPECIFIED":         0,
+		"VERDICT_REASON_EVENT_PROVEN":        1,
+		"VERDICT_REASON_FROZEN":              2,
+		"VERDICT_REASON_HEAD_UNCONFIRMED":    3,
+		"VERDICT_REASON_AWAITING_CHECKPOINT": 4,
+		"VERDICT_REASON_HEAD_TOO_OLD":        5,
+		"VERDICT_REASON_HISTORY_UNCLAIMED":   6,
+		"VERDICT_REASON_TAIL_UNCLAIMED":      7,
+		"VERDICT_REASON_HISTORY_OPEN":        8,
+		"VERDICT_REASON_TAIL_UNSWEPT":        9,
+	}
+)
+
+func (x VerdictReason) Enum() *VerdictReason {
+	p := new(VerdictReason)
+	*p = x
+	return p
+}
+
+func (x VerdictReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (VerdictReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_bcr_v1_verdict_proto_enumTypes[1].Descriptor()
+}
+
+func (VerdictReason) Type() protoreflect.EnumType {
+	return &file_bcr_v1_verdict_proto_enumTypes[1]
+}
+
+func (x VerdictReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use VerdictReason.Descriptor instead.
+func (VerdictReason) EnumDescriptor() ([]byte, []int) {
+	return file_bcr_v1_verdict_proto_rawDescGZIP(), []int{1}
+}
+
+// Policy is what a lender requires of a wallet's claims. `bcr policy show --json` prints one.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of a built-in filter, such as "never-liquidated". Set this or filter.
@@ -108,7 +188,13 @@ type Policy struct {
 	NowTimestamp uint64 `protobuf:"varint,12,opt,name=now_timestamp,json=nowTimestamp,proto3" json:"now_timestamp,omitempty"`
 	// The EIP-155 id of the chain that the filter is about. A registry of another chain refuses the policy.
 	// 0: that of builtin, or any chain for a filter.
-	ChainId       uint64 `protobuf:"varint,13,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	ChainId uint64 `protobuf:"varint,13,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// If set, it must be the hash of the filter.
+	FilterHash string `protobuf:"bytes,14,opt,name=filter_hash,json=filterHash,proto3" json:"filter_hash,omitempty"`
+	// These describe the policy and do not affect a verdict.
+	Name          string `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
+	Description   string `protobuf:"bytes,16,opt,name=description,proto3" json:"description,omitempty"`
+	TermCount     uint32 `protobuf:"varint,17,opt,name=term_count,json=termCount,proto3" json:"term_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +327,34 @@ func (x *Policy) GetNowTimestamp() uint64 {
 func (x *Policy) GetChainId() uint64 {
 	if x != nil {
 		return x.ChainId
+	}
+	return 0
+}
+
+func (x *Policy) GetFilterHash() string {
+	if x != nil {
+		return x.FilterHash
+	}
+	return ""
+}
+
+func (x *Policy) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Policy) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *Policy) GetTermCount() uint32 {
+	if x != nil {
+		return x.TermCount
 	}
 	return 0
 }
@@ -416,7 +530,11 @@ type Verdict struct {
 	// The height that swept_height must reach for a clean verdict. Absent if the replica knows no recent head.
 	RequiredHeight *uint64 `protobuf:"varint,10,opt,name=required_height,json=requiredHeight,proto3,oneof" json:"required_height,omitempty"`
 	// The registry's chain.
-	ChainId       uint64 `protobuf:"varint,11,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	ChainId uint64 `protobuf:"varint,11,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// Set unless clean.
+	Reason VerdictReason `protobuf:"varint,12,opt,name=reason,proto3,enum=bcr.v1.VerdictReason" json:"reason,omitempty"`
+	// Set if pending or unknown: a sentence that says who can supply what is missing.
+	Remedy        string `protobuf:"bytes,13,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,11 +646,25 @@ func (x *Verdict) GetChainId() uint64 {
 	return 0
 }
 
+func (x *Verdict) GetReason() VerdictReason {
+	if x != nil {
+		return x.Reason
+	}
+	return VerdictReason_VERDICT_REASON_UNSPECIFIED
+}
+
+func (x *Verdict) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
 var File_bcr_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\n" +
-	"\x14bcr/v1/verdict.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xd1\x03\n" +
+	"\x14bcr/v1/verdict.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xc7\x04\n" +
 	"\x06Policy\x12\x18\n" +
 	"\abuiltin\x18\x01 \x01(\tR\abuiltin\x12&\n" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.bcr.v1.FilterR\x06filter\x12!\n" +
@@ -549,7 +681,13 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	" \x01(\bR\tmaxLagOff\x12%\n" +
 	"\x0fmax_head_age_ms\x18\v \x01(\x04R\fmaxHeadAgeMs\x12#\n" +
 	"\rnow_timestamp\x18\f \x01(\x04R\fnowTimestamp\x12\x19\n" +
-	"\bchain_id\x18\r \x01(\x04R\achainIdB\b\n" +
+	"\bchain_id\x18\r \x01(\x04R\achainId\x12\x1f\n" +
+	"\vfilter_hash\x18\x0e \x01(\tR\n" +
+	"filterHash\x12\x12\n" +
+	"\x04name\x18\x0f \x01(\tR\x04name\x12 \n" +
+	"\vdescription\x18\x10 \x01(\tR\vdescription\x12\x1d\n" +
+	"\n" +
+	"term_count\x18\x11 \x01(\rR\ttermCountB\b\n" +
 	"\x06target\"\xc4\x01\n" +
 	"\bCoverage\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
@@ -560,7 +698,7 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x0fburn_if_refuted\x18\x05 \x01(\x04R\rburnIfRefuted\"X\n" +
 	"\x03Gap\x12$\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0e.bcr.v1.FilterR\x05terms\x12+\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\xcb\x03\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\x92\x04\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.bcr.v1.VerdictKindR\x04kind\x12,\n" +
@@ -573,7 +711,9 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\fswept_height\x18\t \x01(\x04H\x01R\vsweptHeight\x88\x01\x01\x12,\n" +
 	"\x0frequired_height\x18\n" +
 	" \x01(\x04H\x02R\x0erequiredHeight\x88\x01\x01\x12\x19\n" +
-	"\bchain_id\x18\v \x01(\x04R\achainIdB\x0f\n" +
+	"\bchain_id\x18\v \x01(\x04R\achainId\x12-\n" +
+	"\x06reason\x18\f \x01(\x0e2\x15.bcr.v1.VerdictReasonR\x06reason\x12\x16\n" +
+	"\x06remedy\x18\r \x01(\tR\x06remedyB\x0f\n" +
 	"\r_final_heightB\x0f\n" +
 	"\r_swept_heightB\x12\n" +
 	"\x10_required_height*\x96\x01\n" +
@@ -582,7 +722,18 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x12VERDICT_KIND_CLEAN\x10\x01\x12\x1d\n" +
 	"\x19VERDICT_KIND_EVENTS_FOUND\x10\x02\x12\x18\n" +
 	"\x14VERDICT_KIND_PENDING\x10\x03\x12\x18\n" +
-	"\x14VERDICT_KIND_UNKNOWN\x10\x04B1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
+	"\x14VERDICT_KIND_UNKNOWN\x10\x04*\xe4\x02\n" +
+	"\rVerdictReason\x12\x1e\n" +
+	"\x1aVERDICT_REASON_UNSPECIFIED\x10\x00\x12\x1f\n" +
+	"\x1bVERDICT_REASON_EVENT_PROVEN\x10\x01\x12\x19\n" +
+	"\x15VERDICT_REASON_FROZEN\x10\x02\x12#\n" +
+	"\x1fVERDICT_REASON_HEAD_UNCONFIRMED\x10\x03\x12&\n" +
+	"\"VERDICT_REASON_AWAITING_CHECKPOINT\x10\x04\x12\x1f\n" +
+	"\x1bVERDICT_REASON_HEAD_TOO_OLD\x10\x05\x12$\n" +
+	" VERDICT_REASON_HISTORY_UNCLAIMED\x10\x06\x12!\n" +
+	"\x1dVERDICT_REASON_TAIL_UNCLAIMED\x10\a\x12\x1f\n" +
+	"\x1bVERDICT_REASON_HISTORY_OPEN\x10\b\x12\x1f\n" +
+	"\x1bVERDICT_REASON_TAIL_UNSWEPT\x10\tB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
 var (
 	file_bcr_v1_verdict_proto_rawDescOnce sync.Once
@@ -596,31 +747,33 @@ func file_bcr_v1_verdict_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_verdict_proto_rawDescData
 }
 
-var file_bcr_v1_verdict_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_bcr_v1_verdict_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_bcr_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_bcr_v1_verdict_proto_goTypes = []any{
 	(VerdictKind)(0),    // 0: bcr.v1.VerdictKind
-	(*Policy)(nil),      // 1: bcr.v1.Policy
-	(*Coverage)(nil),    // 2: bcr.v1.Coverage
-	(*Gap)(nil),         // 3: bcr.v1.Gap
-	(*Verdict)(nil),     // 4: bcr.v1.Verdict
-	(*Filter)(nil),      // 5: bcr.v1.Filter
-	(*HeightRange)(nil), // 6: bcr.v1.HeightRange
-	(*Event)(nil),       // 7: bcr.v1.Event
+	(VerdictReason)(0),  // 1: bcr.v1.VerdictReason
+	(*Policy)(nil),      // 2: bcr.v1.Policy
+	(*Coverage)(nil),    // 3: bcr.v1.Coverage
+	(*Gap)(nil),         // 4: bcr.v1.Gap
+	(*Verdict)(nil),     // 5: bcr.v1.Verdict
+	(*Filter)(nil),      // 6: bcr.v1.Filter
+	(*HeightRange)(nil), // 7: bcr.v1.HeightRange
+	(*Event)(nil),       // 8: bcr.v1.Event
 }
 var file_bcr_v1_verdict_proto_depIdxs = []int32{
-	5, // 0: bcr.v1.Policy.filter:type_name -> bcr.v1.Filter
-	5, // 1: bcr.v1.Gap.terms:type_name -> bcr.v1.Filter
-	6, // 2: bcr.v1.Gap.ranges:type_name -> bcr.v1.HeightRange
+	6, // 0: bcr.v1.Policy.filter:type_name -> bcr.v1.Filter
+	6, // 1: bcr.v1.Gap.terms:type_name -> bcr.v1.Filter
+	7, // 2: bcr.v1.Gap.ranges:type_name -> bcr.v1.HeightRange
 	0, // 3: bcr.v1.Verdict.kind:type_name -> bcr.v1.VerdictKind
-	2, // 4: bcr.v1.Verdict.coverage:type_name -> bcr.v1.Coverage
-	7, // 5: bcr.v1.Verdict.event:type_name -> bcr.v1.Event
-	3, // 6: bcr.v1.Verdict.gaps:type_name -> bcr.v1.Gap
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 4: bcr.v1.Verdict.coverage:type_name -> bcr.v1.Coverage
+	8, // 5: bcr.v1.Verdict.event:type_name -> bcr.v1.Event
+	4, // 6: bcr.v1.Verdict.gaps:type_name -> bcr.v1.Gap
+	1, // 7: bcr.v1.Verdict.reason:type_name -> bcr.v1.VerdictReason
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_verdict_proto_init() }
@@ -639,7 +792,7 @@ func file_bcr_v1_verdict_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_verdict_proto_rawDesc), len(file_bcr_v1_verdict_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
