@@ -5,6 +5,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,9 +13,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/unary"
+	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -40,7 +42,12 @@ type Config struct {
 	// RetryTimeout is the time after which a call starts no further attempt. The last attempt of a large claim may
 	// wait up to 30 s in a replica's upload queue. Default 15 s.
 	RetryTimeout time.Duration
-	// Interceptors see every attempt. With any, GetVerdict takes about twice the CPU time.
+	// Key is the account key of a designated watcher, keeper or relay, whose requests then use the capacity that replicas
+	// reserve for it. Any other key, or nil, gets ordinary capacity. Key requires RegistryID.
+	Key *ecdsa.PrivateKey
+	// RegistryID, from genesis, is the only registry that accepts the credential signed with Key.
+	RegistryID common.Hash
+	// Interceptors see every attempt.
 	Interceptors []connect.Interceptor
 }
 
@@ -65,21 +72,23 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	replicas := &replicaSet{httpClient: httpClient}
+	if config.Key != nil {
+		if config.RegistryID == (common.Hash{}) {
+			return nil, errors.New("Config.Key requires Config.RegistryID")
+		}
+		replicas.credentials = &credential.Issuer{Key: config.Key, RegistryID: config.RegistryID}
+	}
 	for _, text := range config.ReplicaURLs {
 		parsed, err := genesis.ParseURL(text)
 		if err != nil {
 			return nil, fmt.Errorf("replica %w", err)
 		}
 		replicas.urls = append(replicas.urls, parsed)
-		replicas.verdictClients = append(replicas.verdictClients, unary.NewClient(parsed, httpClient.Transport.(*http.Transport)))
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
 	client := &Client{config: config, replicas: replicas}
 	client.RegistryServiceClient = bcrv1connect.NewRegistryServiceClient(replicas, placeholderURL, client.withFailover(config.AttemptTimeout))
-	if len(config.Interceptors) == 0 {
-		client.RegistryServiceClient = verdictClient{client.RegistryServiceClient, client.newRetrier(config.AttemptTimeout)}
-	}
 	return client, nil
 }
 
@@ -91,9 +100,6 @@ func (c *Client) NewAdmin(token string) bcrv1connect.AdminServiceClient {
 // Close closes the idle connections.
 func (c *Client) Close() {
 	c.replicas.httpClient.CloseIdleConnections()
-	for _, verdicts := range c.replicas.verdictClients {
-		verdicts.CloseIdle()
-	}
 }
 
 // GetAttemptURL returns the URL of the replica that an attempt goes to. ctx must be the context that one of

@@ -16,9 +16,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
+	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/base/upload"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
-	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -36,9 +36,9 @@ type attemptURLKey struct{}
 type replicaSet struct {
 	httpClient *http.Client
 	urls       []*url.URL
-	// verdictClients has one client for each of urls.
-	verdictClients []*unary.Client
-	currentIndex   atomic.Int64
+	// credentials is nil without Config.Key.
+	credentials  *credential.Issuer
+	currentIndex atomic.Int64
 }
 
 func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
@@ -50,6 +50,13 @@ func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host, request.Host = target.Scheme, target.Host, target.Host
 	request.URL.Path = strings.TrimSuffix(target.Path, "/") + request.URL.Path
+	if s.credentials != nil {
+		token, err := s.credentials.GetToken()
+		if err != nil {
+			return nil, err
+		}
+		request.Header.Set(credential.Header, token)
+	}
 	if request.ContentLength > upload.LargeBytes {
 		request = upload.AwaitAdmission(request)
 	}

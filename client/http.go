@@ -17,7 +17,6 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -28,6 +27,8 @@ const (
 	// maxResponseBytes bounds what an untrusted source can make its caller allocate.
 	maxResponseBytes = 128 << 20
 	dialTimeout      = 3 * time.Second
+	// maxConcurrentHandshakes with one server keeps a slow one from receiving a handshake for each waiting call.
+	maxConcurrentHandshakes = 32
 	// expectContinueTimeout applies behind a proxy that does not relay "100 Continue".
 	expectContinueTimeout = 2 * time.Second
 )
@@ -74,7 +75,7 @@ func (d *tlsDialer) dial(ctx context.Context, network, address string) (net.Conn
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	slots, _ := d.slots.LoadOrStore(address, semaphore.NewWeighted(unary.MaxConcurrentDials))
+	slots, _ := d.slots.LoadOrStore(address, semaphore.NewWeighted(maxConcurrentHandshakes))
 	if err := slots.(*semaphore.Weighted).Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

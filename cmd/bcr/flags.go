@@ -64,7 +64,7 @@ func (f *connectionFlags) getClientConfig() (client.Config, error) {
 	if err != nil {
 		return config, err
 	}
-	config.CACertificate = loaded.CACertificate
+	config.CACertificate, config.RegistryID = loaded.CACertificate, loaded.RegistryID
 	if len(config.ReplicaURLs) == 0 {
 		config.ReplicaURLs = loaded.ListClientURLs()
 	}

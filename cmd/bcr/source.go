@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
@@ -167,6 +168,7 @@ type sourceServeFlags struct {
 	connection   connectionFlags
 	listener     httpserver.Config
 	attestorURLs []string
+	relayKeyPath string
 }
 
 func newSourceServeCommand(dataDirectory *string) *cobra.Command {
@@ -181,6 +183,7 @@ func newSourceServeCommand(dataDirectory *string) *cobra.Command {
 	flags.connection.bind(command)
 	cliflag.BindListener(command.Flags(), &flags.listener, "127.0.0.1:7400")
 	command.Flags().StringSliceVar(&flags.attestorURLs, "attestor", nil, "`URLs` of attestors that run as their own processes")
+	command.Flags().StringVar(&flags.relayKeyPath, "relay-key", "", "key `file` of a designated relay, for which replicas reserve capacity; needs --genesis")
 	return command
 }
 
@@ -201,7 +204,7 @@ func (f *sourceServeFlags) serveSource(command *cobra.Command, dataDirectory str
 
 	group, ctx := errgroup.WithContext(command.Context())
 	if f.connection.genesisPath != "" || len(f.connection.registryURLs) > 0 {
-		registry, err := f.connection.newClient()
+		registry, err := f.newRelayClient()
 		if err != nil {
 			return err
 		}
@@ -213,6 +216,23 @@ func (f *sourceServeFlags) serveSource(command *cobra.Command, dataDirectory str
 		return httpserver.Serve(ctx, listener, server.NewHandler(opened, httpserver.NewMetrics()))
 	})
 	return group.Wait()
+}
+
+func (f *sourceServeFlags) newRelayClient() (*client.Client, error) {
+	if f.relayKeyPath == "" {
+		return f.connection.newClient()
+	}
+	if f.connection.genesisPath == "" {
+		return nil, errors.New("--relay-key needs --genesis (BCR_GENESIS)")
+	}
+	config, err := f.connection.getClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	if config.Key, err = client.LoadKey(f.relayKeyPath); err != nil {
+		return nil, fmt.Errorf("--relay-key: %w", err)
+	}
+	return client.New(config)
 }
 
 func (f *sourceServeFlags) newRemoteSigners() ([]attestor.Signer, error) {

@@ -11,7 +11,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/ledger"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // statePollInterval is the wait for a state that is being rebuilt.
@@ -51,9 +50,7 @@ func (n *node) serve(ctx context.Context) error {
 		background.Go(func() { run(backgroundCtx) })
 	}
 	var listener sync.WaitGroup
-	listener.Go(func() {
-		failures <- httpserver.ServeWithDirectPath(listenerCtx, n.listener, n.newHandler(), bcrv1connect.RegistryServiceGetVerdictProcedure)
-	})
+	listener.Go(func() { failures <- httpserver.Serve(listenerCtx, n.listener, n.newHandler()) })
 	n.config.Logger.Info("listening", "clients", n.listener.Addr().String(), "peers", n.identity.PeerAddress)
 
 	var err error

@@ -43,21 +43,12 @@ type class struct {
 
 // run calls task on a worker, unless the client has gone by then.
 func (c *class) run(ctx context.Context, task func() error) error {
-	return c.workers.Run(getExchange(ctx).GetAddress(), func() error {
+	return c.workers.Run(admission.GetExchange(ctx).GetAddress(), func() error {
 		if err := ctx.Err(); err != nil {
 			return apierror.New(apierror.Overloaded, "the request ended while it was queued: %v", err)
 		}
 		return task()
 	})
-}
-
-// compute is class.run for a task with a result.
-func compute[T any](ctx context.Context, c *class, task func() (T, error)) (result T, err error) {
-	err = c.run(ctx, func() (err error) {
-		result, err = task()
-		return err
-	})
-	return result, err
 }
 
 // Classes holds the admission state of a replica. It exists before the Server, because the replica reads

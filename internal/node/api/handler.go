@@ -71,10 +71,7 @@ func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *
 	}
 	defer exchange.Close()
 
-	ctx, body := context.WithValue(request.Context(), exchangeKey{}, exchange), exchange.Body
-	if target.procedure == bcrv1connect.RegistryServiceGetVerdictProcedure && isPlainBinaryRequest(request, body) {
-		return s.serveBinaryVerdict(ctx, exchange)
-	}
+	ctx, body := exchange.NewContext(request.Context(), target.class.workers), exchange.Body
 	if target.procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure {
 		if ctx, body, err = detachProvenMembers(ctx, request.Header.Get("Content-Type"), body); err != nil {
 			return err
@@ -116,18 +113,12 @@ func (s *Server) admitRequest(target *class, writer http.ResponseWriter, request
 	return target.gate.Admit(writer, request)
 }
 
-type exchangeKey struct{}
-
-func getExchange(ctx context.Context) *admission.Exchange {
-	return ctx.Value(exchangeKey{}).(*admission.Exchange)
-}
-
 // scheduleCodec keeps the decoding of large requests and the encoding of large responses on the bulk workers.
 // Connect calls a unary interceptor after it has decoded the request, and before it encodes the response.
 func (s *Server) scheduleCodec(next connect.UnaryFunc) connect.UnaryFunc {
 	bulkReads := s.config.Classes.bulkReads
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		exchange := getExchange(ctx)
+		exchange := admission.GetExchange(ctx)
 		exchange.ReleaseWorker()
 		response, err := next(ctx, request)
 		if err == nil && s.config.Classes.getClass(request.Spec().Procedure) == bulkReads {
@@ -138,10 +129,4 @@ func (s *Server) scheduleCodec(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		return response, err
 	}
-}
-
-// reserveResponse charges the request for responseBytes of its response, which exists both as Go values and
-// encoded.
-func reserveResponse(ctx context.Context, responseBytes int) error {
-	return getExchange(ctx).Reserve(2 * responseBytes)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -22,7 +23,7 @@ func (s *Server) ListMembers(ctx context.Context, request *bcrv1.ListMembersRequ
 	if request.GetOffset() > body.MemberCount {
 		return nil, apierror.New(apierror.InvalidArgument, "offset %d exceeds the member count %d", request.GetOffset(), body.MemberCount)
 	}
-	return compute(ctx, s.config.Classes.bulkReads, func() (*bcrv1.ListMembersResponse, error) {
+	return admission.RunOnWorker(ctx, func() (*bcrv1.ListMembersResponse, error) {
 		events, err := body.members.Decode()
 		if err != nil {
 			return nil, err
@@ -61,7 +62,7 @@ func (s *Server) GetAbsenceProof(ctx context.Context, request *bcrv1.GetAbsenceP
 	if err != nil {
 		return nil, err
 	}
-	proof, err := compute(ctx, s.config.Classes.bulkReads, func() (claim.AbsenceProof, error) {
+	proof, err := admission.RunOnWorker(ctx, func() (claim.AbsenceProof, error) {
 		return body.members.ProveAbsence(ledger.PositionFromProto(request.GetPosition()))
 	})
 	if err != nil {
@@ -89,7 +90,7 @@ func (s *Server) locateBody(ctx context.Context, consistency *bcrv1.Consistency,
 	if err != nil || located.MemberCount == 0 {
 		return located, err
 	}
-	return located, reserveResponse(ctx, int(located.MemberCount)*bytesPerMember)
+	return located, admission.ReserveResponse(ctx, int(located.MemberCount)*bytesPerMember)
 }
 
 // loadedBody is a body with its decompressed members.

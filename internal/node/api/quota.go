@@ -48,7 +48,7 @@ func (s *Server) admitEvidence(ctx context.Context, _ registry.Result) error {
 }
 
 func chargeHostQuota(ctx context.Context, quota *admission.Quota, unitName string) error {
-	if !quota.TakeToken(getExchange(ctx).GetAddress()) {
+	if !quota.TakeToken(ctx) {
 		return apierror.New(apierror.Overloaded, "this host has exceeded its quota of %d %s a second", hostWritesPerSecond, unitName)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -82,12 +83,12 @@ func (s *Server) ListClaims(ctx context.Context, request *bcrv1.ListClaimsReques
 		return nil, err
 	}
 	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.ListClaimsResponse, error) {
-		return compute(ctx, s.config.Classes.bulkReads, func() (*bcrv1.ListClaimsResponse, error) {
+		return admission.RunOnWorker(ctx, func() (*bcrv1.ListClaimsResponse, error) {
 			page, err := view.ListClaims(query)
 			if err != nil {
 				return nil, err
 			}
-			return page, reserveResponse(ctx, truncatePage(page))
+			return page, admission.ReserveResponse(ctx, truncatePage(page))
 		})
 	})
 }

@@ -53,7 +53,6 @@ type Server struct {
 	config        Config
 	metrics       *metrics
 	verdicts      *verdict.Evaluator
-	stability     stabilityTracker
 	feeds         *feeds.Feeds
 	refusalQuota  *rate.Limiter
 	transferQuota *admission.Quota

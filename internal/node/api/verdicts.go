@@ -11,6 +11,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -28,8 +29,8 @@ func (s *Server) GetVerdict(ctx context.Context, request *bcrv1.GetVerdictReques
 		return nil, err
 	}
 	policy.OmitFullGapTerms = request.GetOmitFullGapTerms()
-	return readSpeculatively(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetVerdictResponse, error) {
-		verdicts, err := compute(ctx, s.config.Classes.reads, func() ([]*bcrv1.Verdict, error) {
+	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetVerdictResponse, error) {
+		verdicts, err := admission.RunOnWorker(ctx, func() ([]*bcrv1.Verdict, error) {
 			return s.verdicts.Evaluate(ctx, view, policy, wallet)
 		})
 		if err != nil {
@@ -46,7 +47,7 @@ func (s *Server) GetGaps(ctx context.Context, request *bcrv1.GetGapsRequest) (*b
 		return nil, err
 	}
 	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetGapsResponse, error) {
-		ranges, err := compute(ctx, s.config.Classes.reads, func() ([]*bcrv1.HeightRange, error) {
+		ranges, err := admission.RunOnWorker(ctx, func() ([]*bcrv1.HeightRange, error) {
 			return s.verdicts.GetGaps(view, policy, wallet)
 		})
 		return &bcrv1.GetGapsResponse{CommitIndex: view.CommitIndex(), Ranges: ranges}, err
@@ -77,7 +78,7 @@ func (s *Server) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVe
 		response := &bcrv1.BatchGetVerdictsResponse{CommitIndex: view.CommitIndex(), Verdicts: make([]*bcrv1.Verdict, 0, len(wallets))}
 		responseBytes := 0
 		for chunk := range slices.Chunk(wallets, walletsPerTask) {
-			verdicts, err := compute(ctx, s.config.Classes.bulkReads, func() ([]*bcrv1.Verdict, error) {
+			verdicts, err := admission.RunOnWorker(ctx, func() ([]*bcrv1.Verdict, error) {
 				return s.verdicts.Evaluate(ctx, view, policy, chunk...)
 			})
 			if err != nil {
@@ -89,7 +90,7 @@ func (s *Server) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVe
 				return nil, apierror.New(apierror.LimitExceeded,
 					"the first %d verdicts exceed the limit of %d bytes a response: send fewer wallets", len(response.Verdicts), maxResponseBytes)
 			}
-			if err := reserveResponse(ctx, chunkBytes); err != nil {
+			if err := admission.ReserveResponse(ctx, chunkBytes); err != nil {
 				return nil, err
 			}
 		}

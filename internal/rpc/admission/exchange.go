@@ -27,6 +27,7 @@ type Exchange struct {
 	gate   *Gate
 	ticket *ticket
 	buffer *[]byte
+	workers *Scheduler
 	// scheduler is set while the request holds one of its workers.
 	scheduler *Scheduler
 	// releaseDownload is set by WaitToRespond.

@@ -1,30 +1,50 @@
 package admission
 
 import (
+	"context"
+	"time"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 )
 
-// maxQuotaHosts is the number of hosts whose buckets a Quota keeps. An evicted host starts with a full one.
-const maxQuotaHosts = 1 << 14
+// maxQuotaBuckets is the number of buckets that a Quota keeps. An evicted one starts full again.
+const maxQuotaBuckets = 1 << 14
 
-// Quota is a token bucket for each host. It is safe for concurrent use.
+// Quota is a token bucket for each party. Its methods take the context of an admitted request. It is safe for concurrent use.
 type Quota struct {
 	perSecond rate.Limit
 	burst     int
 	buckets   *lru.Cache[string, *rate.Limiter]
 }
 
-// NewQuota returns a Quota that allows each host burst requests at once, and perSecond in the long run.
+// NewQuota returns a Quota that allows each party burst tokens at once, and perSecond in the long run.
 func NewQuota(perSecond rate.Limit, burst int) *Quota {
-	buckets, _ := lru.New[string, *rate.Limiter](maxQuotaHosts) // Only a size below 1 fails.
+	buckets, _ := lru.New[string, *rate.Limiter](maxQuotaBuckets) // Only a size below 1 fails.
 	return &Quota{perSecond: perSecond, burst: burst, buckets: buckets}
 }
 
-// TakeToken reports whether the host of address (host:port) had a token left.
-func (q *Quota) TakeToken(address string) bool {
-	host := GetHost(address)
-	q.buckets.ContainsOrAdd(host, rate.NewLimiter(q.perSecond, q.burst))
-	bucket, ok := q.buckets.Get(host)
-	return !ok || bucket.Allow()
+// TakeToken takes one token, and reports whether there was one.
+func (q *Quota) TakeToken(ctx context.Context) bool { return q.getBucket(ctx).Allow() }
+
+// HasTokens reports whether the bucket is neither empty nor in debt.
+func (q *Quota) HasTokens(ctx context.Context) bool { return q.getBucket(ctx).Tokens() > 0 }
+
+// ChargeTokens takes tokenCount tokens, which may put the bucket in debt.
+func (q *Quota) ChargeTokens(ctx context.Context, tokenCount int) {
+	for bucket := q.getBucket(ctx); tokenCount > 0; tokenCount -= q.burst {
+		bucket.ReserveN(time.Now(), min(tokenCount, q.burst))
+	}
+}
+
+func (q *Quota) getBucket(ctx context.Context) *rate.Limiter {
+	party := GetHost(GetExchange(ctx).GetAddress())
+	if bucket, ok := q.buckets.Get(party); ok {
+		return bucket
+	}
+	bucket := rate.NewLimiter(q.perSecond, q.burst)
+	if existing, ok, _ := q.buckets.PeekOrAdd(party, bucket); ok {
+		return existing
+	}
+	return bucket
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,7 +10,7 @@ import (
 )
 
 func drainTokens(quota *Quota, address string) (count int) {
-	for quota.TakeToken(address) {
+	for quota.TakeToken((&Exchange{ticket: &ticket{address: address}}).NewContext(context.Background(), nil)) {
 		count++
 	}
 	return count

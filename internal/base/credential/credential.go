@@ -1,0 +1,85 @@
+// Package credential encodes the bearer token with which a designated account claims its reserved capacity.
+//
+// A token is "EXPIRY.SIGNATURE": a Unix time in seconds, and the account's secp256k1 signature (r, s, v with v of 0 or 1,
+// in hex) of keccak256("bcr credential", the registry id, EXPIRY as text). It authorizes no write.
+package credential
+
+import (
+	"crypto/ecdsa"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+const (
+	// Header is the request header that carries a token.
+	Header = "Bcr-Credential"
+	// An Issuer's token expires in one to two renewalIntervals, so clocks may differ by one in either direction.
+	renewalInterval = time.Hour
+	maxLifetime     = 3 * renewalInterval
+)
+
+// Issuer signs one account's tokens for one registry. It is safe for concurrent use.
+type Issuer struct {
+	Key        *ecdsa.PrivateKey
+	RegistryID common.Hash
+
+	mutex  sync.Mutex
+	token  string
+	expiry time.Time
+}
+
+// GetToken returns a token that is valid now.
+func (i *Issuer) GetToken() (string, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if expiry := time.Now().Truncate(renewalInterval).Add(2 * renewalInterval); !expiry.Equal(i.expiry) {
+		expiryText := strconv.FormatInt(expiry.Unix(), 10)
+		signature, err := crypto.Sign(computeDigest(i.RegistryID, expiryText), i.Key)
+		if err != nil {
+			return "", fmt.Errorf("sign the credential: %w", err)
+		}
+		i.token, i.expiry = expiryText+"."+hex.EncodeToString(signature), expiry
+	}
+	return i.token, nil
+}
+
+// Credential is a parsed token. One for another registry has an arbitrary Account, whose key nobody holds.
+type Credential struct {
+	Account common.Address
+	expiry  time.Time
+}
+
+// Parse recovers the account that signed token for registryID.
+func Parse(token string, registryID common.Hash) (Credential, error) {
+	expiryText, signatureText, _ := strings.Cut(token, ".")
+	expiry, err := strconv.ParseUint(expiryText, 10, 40)
+	if err != nil {
+		return Credential{}, fmt.Errorf("parse the credential's expiry: %w", err)
+	}
+	signature, err := hex.DecodeString(signatureText)
+	if err != nil {
+		return Credential{}, fmt.Errorf("parse the credential's signature: %w", err)
+	}
+	publicKey, err := crypto.SigToPub(computeDigest(registryID, expiryText), signature)
+	if err != nil {
+		return Credential{}, fmt.Errorf("recover the credential's signer: %w", err)
+	}
+	return Credential{Account: crypto.PubkeyToAddress(*publicKey), expiry: time.Unix(int64(expiry), 0)}, nil
+}
+
+// IsCurrent reports whether the credential expires within the next maxLifetime.
+func (c Credential) IsCurrent() bool {
+	remaining := time.Until(c.expiry)
+	return remaining > 0 && remaining <= maxLifetime
+}
+
+func computeDigest(registryID common.Hash, expiryText string) []byte {
+	return crypto.Keccak256([]byte("bcr credential"), registryID[:], []byte(expiryText))
+}
