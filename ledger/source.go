@@ -15,11 +15,17 @@ import (
 type Source struct {
 	ID          common.Hash
 	FirstHeight uint64
+	// ChainID is the EIP-155 id of the source's chain, or 0 if the descriptor does not name it. No header or
+	// checkpoint commits to it.
+	ChainID uint64
 }
+
+// MainnetChainID is the chain id of Ethereum mainnet, and of the simulated chain, which imitates its contracts.
+const MainnetChainID = 1
 
 // ToProto returns the descriptor of the source with the given attestors.
 func (s Source) ToProto(attestors AttestorSet) *bcrv1.SourceDescriptor {
-	return &bcrv1.SourceDescriptor{SourceId: s.ID.Hex(), FirstHeight: s.FirstHeight, Attestors: attestors.ToProto()}
+	return &bcrv1.SourceDescriptor{SourceId: s.ID.Hex(), FirstHeight: s.FirstHeight, ChainId: s.ChainID, Attestors: attestors.ToProto()}
 }
 
 // SourceFromProto is the inverse of Source.ToProto.
@@ -29,7 +35,7 @@ func SourceFromProto(message *bcrv1.SourceDescriptor) (Source, AttestorSet, erro
 		return Source{}, AttestorSet{}, err
 	}
 	attestors, err := AttestorSetFromProto(message.GetAttestors())
-	return Source{ID: id, FirstHeight: message.GetFirstHeight()}, attestors, err
+	return Source{ID: id, FirstHeight: message.GetFirstHeight(), ChainID: message.GetChainId()}, attestors, err
 }
 
 // CheckID returns a WrongSource error unless sourceID is the id of s.

@@ -46,6 +46,8 @@ type Protocol struct {
 	Markets   string
 	Contracts []common.Address
 	Events    []EventLayout
+	// MinDeploymentHeight is a height below which none of Contracts existed, or 0 if none is known.
+	MinDeploymentHeight uint64
 }
 
 // ListProtocols returns the protocols behind the built-in policies. The caller must not modify them.

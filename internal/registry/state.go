@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -108,6 +109,8 @@ func (s *settings) toProto() *registrypb.Settings {
 		Sweep:         s.sweep.ToProto(),
 		Watermarks:    s.watermarks,
 	}
+	// The chain id is not replicated state, because an upgrade adds it to the genesis of one replica at a time.
+	message.Source.ChainId = 0
 	if s.checkpoint != nil {
 		message.Checkpoint = s.checkpoint.ToProto()
 	}
@@ -136,8 +139,8 @@ func settingsFromProto(message *registrypb.Settings) (*settings, error) {
 	return s, errors.Join(sourceErr, limitsErr, sweepErr, checkpointErr)
 }
 
-// loadState reads the in-memory state from db, which must belong to registryID.
-func loadState(db *database, registryID common.Hash) (state, error) {
+// loadState reads the in-memory state from db, which must belong to the registry of initial.
+func loadState(db *database, initial *genesis.Genesis) (state, error) {
 	source := &reader{database: db, tables: db.pebble}
 	var loaded state
 	var stored registrypb.Settings
@@ -157,9 +160,10 @@ func loadState(db *database, registryID common.Hash) (state, error) {
 	if loaded.settings, err = settingsFromProto(&stored); err != nil {
 		return state{}, db.failCorrupt("settings: %v", err)
 	}
-	if loaded.settings.registryID != registryID {
+	if loaded.settings.registryID != initial.RegistryID {
 		return state{}, apierror.New(apierror.WrongRegistry,
-			"state belongs to registry %s, but genesis names registry %s", loaded.settings.registryID, registryID)
+			"state belongs to registry %s, but genesis names registry %s", loaded.settings.registryID, initial.RegistryID)
 	}
+	loaded.settings.source.ChainID = initial.Source.ChainID
 	return loaded, nil
 }

@@ -144,7 +144,7 @@ func (s *Store) openGeneration(generation uint64) error {
 	if err != nil {
 		return err
 	}
-	loaded, err := loadState(db, s.config.Genesis.RegistryID)
+	loaded, err := loadState(db, s.config.Genesis)
 	if err != nil {
 		db.release()
 		<-db.closed
@@ -163,7 +163,7 @@ func (s *Store) createGeneration(fill func(*database) error) error {
 	}
 	var loaded state
 	if err = fill(db); err == nil {
-		loaded, err = loadState(db, s.config.Genesis.RegistryID)
+		loaded, err = loadState(db, s.config.Genesis)
 	}
 	if err != nil {
 		db.obsolete.Store(true)

@@ -58,6 +58,9 @@ func (v *View) CommitIndex() uint64 { return v.counters.CommitIndex }
 // Epoch returns the registry epoch.
 func (v *View) Epoch() uint64 { return v.settings.epoch }
 
+// Source returns the registry's source. Its ChainID is that of this replica's genesis file.
+func (v *View) Source() ledger.Source { return v.settings.source }
+
 // ClockMs returns the challenge clock.
 func (v *View) ClockMs() uint64 { return v.counters.ClockMs }
 
@@ -112,7 +115,7 @@ func (v *View) GetRegistry() *bcrv1.GetRegistryResponse {
 		CommitIndex:    v.counters.CommitIndex,
 		RegistryId:     v.settings.registryID.Hex(),
 		RegistryEpoch:  v.settings.epoch,
-		Source:         stored.GetSource(),
+		Source:         v.settings.source.ToProto(v.settings.attestors),
 		Checkpoint:     stored.GetCheckpoint(),
 		ClockMs:        v.counters.ClockMs,
 		Frozen:         v.settings.frozen,

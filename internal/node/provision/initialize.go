@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -48,6 +49,8 @@ type Config struct {
 // Initialize writes a new cluster directory, and fails if it already has a genesis file. It uses the account
 // keys that exist in it, and generates the others.
 func Initialize(layout Layout, config Config) (*genesis.Genesis, error) {
+	// A source of another chain refuses to relay its checkpoints to this registry.
+	config.Source.ChainID = cmp.Or(config.Source.ChainID, ledger.MainnetChainID)
 	if _, err := os.Stat(layout.GenesisPath()); err == nil {
 		return nil, fmt.Errorf("%s already holds a registry: %w", layout, fs.ErrExist)
 	}

@@ -41,7 +41,7 @@ type Chain struct {
 // NewChain returns a chain without blocks, attested by 5 of 7 attestors in epoch 1.
 func NewChain(firstHeight uint64) *Chain {
 	chain := &Chain{
-		Source:    ledger.Source{ID: deriveHash("source", 0), FirstHeight: firstHeight},
+		Source:    ledger.Source{ID: deriveHash("source", 0), FirstHeight: firstHeight, ChainID: ledger.MainnetChainID},
 		Attestors: ledger.AttestorSet{Epoch: 1, Threshold: attestorThreshold},
 	}
 	for i := range uint64(attestorCount) {
