@@ -24,6 +24,23 @@ const (
 // count of each block with a member, and each such block's multiproof. It is empty for a claim without members.
 type ProvenMembers []byte
 
+// GetMembersSize returns the size of the Members in p. It stops at a malformed member, and verifies nothing.
+func (p ProvenMembers) GetMembersSize() int {
+	if len(p) < countSize {
+		return 0
+	}
+	var event ledger.Event
+	unread := p[countSize:]
+	for range binary.BigEndian.Uint32(p) {
+		rest, err := event.Decode(unread)
+		if err != nil {
+			break
+		}
+		unread = rest
+	}
+	return len(p) - countSize - len(unread)
+}
+
 // Builder assembles ProvenMembers from blocks in ascending order. It checks nothing; Claim.VerifyMembers
 // does. The zero value is empty, and a Builder belongs to one goroutine.
 type Builder struct {

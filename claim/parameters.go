@@ -2,6 +2,7 @@ package claim
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	// MaxDesignatedWatchers is the most watchers of a sweep quorum.
 	MaxDesignatedWatchers = 64
 
+	// bytesPerMinBond is the size of members and filter for which a claim locks Limits.MinBond.
+	bytesPerMinBond = 4096
 	// smallestBond is the smallest bond that both pays the refuter and burns something.
 	smallestBond = 2
 	// longestWindowMs is about 35 years. It keeps deadlines, and windows as a time.Duration, from overflowing.
@@ -56,6 +59,13 @@ func (l Limits) Check(bond, windowMs uint64) error {
 		return apierror.New(apierror.WindowOutOfRange, "window of %d ms is outside the limits %d to %d ms", windowMs, l.MinWindowMs, l.MaxWindowMs)
 	}
 	return nil
+}
+
+// GetMinBond returns the smallest bond of a claim with filter whose Members have membersSize bytes. Both are stored
+// permanently, so it grows with their size. The bond of an all-wallet claim is that of its series instead.
+func (l Limits) GetMinBond(filter *Filter, membersSize int) uint64 {
+	multiple := uint64(max((len(filter.Encode())+membersSize)/bytesPerMinBond, 1))
+	return min(l.MinBond, math.MaxUint64/multiple) * multiple
 }
 
 // ToProto returns the API form of l.

@@ -10,6 +10,9 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+// maxCheckpointLag is the number of heights by which a registry's checkpoint can be expected to trail a source's.
+const maxCheckpointLag = 4096
+
 // Scope selects the events that a claim is about. The height range is inclusive.
 type Scope struct {
 	SourceID      common.Hash
@@ -59,6 +62,15 @@ func (s *Scope) CheckAttested(source ledger.Source, checkpointHeight uint64) err
 		source.CheckHeight(s.ThroughHeight, checkpointHeight),
 		source.CheckHeight(s.FromHeight, checkpointHeight),
 	)
+}
+
+// CheckSealable is CheckAttested against a registry's latest checkpoint. A source has each checkpoint before the
+// registry does, so the refusal of a range that ends just above it is retryable.
+func (s *Scope) CheckSealable(source ledger.Source, checkpointHeight uint64) error {
+	if s.ThroughHeight > checkpointHeight && s.CheckAttested(source, checkpointHeight+maxCheckpointLag) == nil {
+		return apierror.New(apierror.HeadersMissing, "height %d is past the attested head %d", s.ThroughHeight, checkpointHeight)
+	}
+	return s.CheckAttested(source, checkpointHeight)
 }
 
 // Contains reports whether event is in the scope.

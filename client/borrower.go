@@ -28,8 +28,11 @@ type History struct {
 	FirstHeight uint64
 	// ThroughHeight is nil for the height of the latest committed checkpoint.
 	ThroughHeight *uint64
-	// Bond and WindowMs apply to each new claim. Zero stands for the registry's minimum.
+	// Bond and WindowMs apply to each new claim. Zero stands for the registry's minimum, which for the bond depends
+	// on the claim's size.
 	Bond, WindowMs uint64
+	// MinBond is the least that a zero Bond stands for.
+	MinBond uint64
 }
 
 // ClaimHistory seals claims over the ranges of history that no final or open claim with at least the same
@@ -48,7 +51,7 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 		Policy: &bcrv1.Policy{
 			Filter:      scope.Filter.ToEncodedProto(),
 			FirstHeight: scope.FromHeight,
-			MinBond:     history.Bond,
+			MinBond:     cmp.Or(history.Bond, history.MinBond),
 			MinWindowMs: history.WindowMs,
 			Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: scope.ThroughHeight},
 		},
@@ -56,12 +59,18 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 	if err != nil {
 		return nil, err
 	}
-	bond := cmp.Or(history.Bond, registry.GetLimits().GetMinBond())
-	windowMs := cmp.Or(history.WindowMs, registry.GetLimits().GetMinWindowMs())
+	limits, err := claim.LimitsFromProto(registry.GetLimits())
+	if err != nil {
+		return nil, err
+	}
+	chooseBond := func(proven claim.ProvenMembers) uint64 {
+		return cmp.Or(history.Bond, max(history.MinBond, limits.GetMinBond(scope.Filter, proven.GetMembersSize())))
+	}
+	windowMs := cmp.Or(history.WindowMs, limits.MinWindowMs)
 	var seals []*bcrv1.SubmitClaimResponse
 	for _, gap := range gaps.GetRanges() {
 		scope.FromHeight, scope.ThroughHeight = gap.GetFromHeight(), gap.GetThroughHeight()
-		gapSeals, err := a.ClaimScope(ctx, source, scope, bond, windowMs)
+		gapSeals, err := a.claimRanges(ctx, source, scope, chooseBond, windowMs)
 		seals = append(seals, gapSeals...)
 		if err != nil {
 			return seals, err
@@ -76,7 +85,7 @@ func (h History) getScope(registry *bcrv1.GetRegistryResponse) (claim.Scope, err
 		return claim.Scope{}, err
 	}
 	if registry.GetCheckpoint() == nil {
-		return claim.Scope{}, apierror.New(apierror.RangeNotAttested, "the registry has no checkpoint yet")
+		return claim.Scope{}, apierror.New(apierror.HeadersMissing, "the registry has no checkpoint yet")
 	}
 	headHeight := registry.GetCheckpoint().GetHeight()
 	scope := claim.Scope{
@@ -86,7 +95,11 @@ func (h History) getScope(registry *bcrv1.GetRegistryResponse) (claim.Scope, err
 		Subject:       &h.Wallet,
 		Filter:        h.Filter,
 	}
-	return scope, cmp.Or(scope.Validate(), scope.CheckAttested(source, headHeight))
+	// SubmitClaim retries while the checkpoint is on its way.
+	if err := scope.CheckSealable(source, headHeight); err != nil && !apierror.IsRetryable(err) {
+		return claim.Scope{}, cmp.Or(scope.Validate(), err)
+	}
+	return scope, scope.Validate()
 }
 
 // ClaimScope seals claims over adjacent ranges that together cover scope, each with at most claim.MaxMembers
@@ -95,10 +108,16 @@ func (h History) getScope(registry *bcrv1.GetRegistryResponse) (claim.Scope, err
 // The source chooses only the members and where the range is split. A source that omits an event costs the
 // account its bond.
 func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, bond, windowMs uint64) ([]*bcrv1.SubmitClaimResponse, error) {
+	return a.claimRanges(ctx, source, scope, func(claim.ProvenMembers) uint64 { return bond }, windowMs)
+}
+
+func (a *Account) claimRanges(
+	ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, chooseBond func(claim.ProvenMembers) uint64, windowMs uint64,
+) ([]*bcrv1.SubmitClaimResponse, error) {
 	var seals []*bcrv1.SubmitClaimResponse
 	previousMemberCount := uint32(0)
 	for {
-		statement := claim.Claim{Scope: scope, Bond: bond, WindowMs: windowMs}
+		statement := claim.Claim{Scope: scope, WindowMs: windowMs}
 		provenMembers, err := prepareClaim(ctx, source, &statement)
 		if err != nil {
 			return seals, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
@@ -106,7 +125,7 @@ func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServ
 		if len(seals) > 0 && previousMemberCount+statement.MemberCount <= claim.MaxMembers {
 			return seals, fmt.Errorf("the source split the range at height %d without need, which would lock another bond", scope.FromHeight)
 		}
-		previousMemberCount = statement.MemberCount
+		previousMemberCount, statement.Bond = statement.MemberCount, chooseBond(provenMembers)
 		seal, err := a.SubmitClaim(ctx, statement, provenMembers)
 		if err != nil {
 			return seals, err

@@ -44,7 +44,7 @@ becomes several claims, each with its own bond. Run the command again to renew t
 	flags.bindPolicy(command)
 	command.Flags().StringVar(&flags.wallet, "wallet", "", "`address` that the claims are about (default: the key's)")
 	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "last `height` to cover (default: the attested head)")
-	command.Flags().Uint64Var(&flags.bond, "bond", 0, "`amount` to bond on each claim (default: the policy's or the registry's minimum)")
+	command.Flags().Uint64Var(&flags.bond, "bond", 0, "`amount` to bond on each claim (default: the policy's minimum, or the registry's for the claim's size)")
 	command.Flags().DurationVar(&flags.window, "window", 0, "`duration` of the challenge window (default: the policy's or the registry's minimum)")
 	command.Flags().BoolVar(&flags.isEmpty, "empty", false, "claim that there is no event without asking a source; if there is one, the bond is lost")
 	command.Flags().BoolVar(&flags.shouldWait, "wait", false, "wait until the claims are settled; exit 2 unless all are FINAL")
@@ -92,13 +92,14 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 		Wallet:      wallet,
 		Filter:      lenderPolicy.Filter,
 		FirstHeight: lenderPolicy.FirstHeight,
-		Bond:        max(lenderPolicy.MinBond, limits.MinBond),
+		MinBond:     max(lenderPolicy.MinBond, limits.MinBond),
 		WindowMs:    max(uint64(lenderPolicy.MinWindow.Milliseconds()), limits.MinWindowMs),
 	}
 	overrideIfSet(command, "through-height", &history.ThroughHeight, &f.throughHeight)
 	overrideIfSet(command, "bond", &history.Bond, f.bond)
+	overrideIfSet(command, "bond", &history.MinBond, f.bond)
 	overrideIfSet(command, "window", &history.WindowMs, uint64(f.window.Milliseconds()))
-	return history, cmp.Or(err, limits.Check(history.Bond, history.WindowMs))
+	return history, cmp.Or(err, limits.Check(history.MinBond, history.WindowMs))
 }
 
 func (f *submitFlags) reportClaims(command *cobra.Command, registry *client.Client, seals []*bcrv1.SubmitClaimResponse) error {

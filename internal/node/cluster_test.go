@@ -35,7 +35,7 @@ import (
 )
 
 const (
-	testBond     = 101
+	testBond     = 3001
 	minWindowMs  = 100
 	longWindowMs = 3_600_000
 	pollInterval = 25 * time.Millisecond

@@ -5,75 +5,19 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-func TestOverdraftsPastTheQuotaAreNotStoredAndDelayNoFundedRequest(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	var err error // Without failover, every request meets the same quota.
-	cluster.client, err = client.New(client.Config{ReplicaURLs: cluster.ListClientURLs()[:1], RetryTimeout: waitTimeout})
-	require.NoError(t, err)
-	defer cluster.client.Close()
-	replica, draft := cluster.GetReplica(1).Client, cluster.draftClaim(emptyHistory)
-	draft.key = cluster.fundAccount(1)
-	draft.Authorization = cluster.newAuthorization(draft.key)
-	first := cluster.signTransfer(draft.key, 2)
-	requireReason(t, apierror.InsufficientFunds, getError(cluster.client.SubmitTransfer(t.Context(), first)))
-	for _, sendOverdraft := range []func() error{
-		func() error { return getError(replica.SubmitTransfer(t.Context(), cluster.signTransfer(draft.key, 2))) },
-		func() error {
-			request, _ := draft.sign()
-			return getError(replica.SubmitClaim(t.Context(), request))
-		},
-	} {
-		var isExhausted atomic.Bool
-		stop := repeatInBackground(t, 16, func(int) {
-			if refusal := apierror.From(sendOverdraft()); strings.Contains(refusal.Message, "refusals a second") {
-				assert.Equal(t, apierror.Overloaded, refusal.Reason)
-				assert.Contains(t, refusal.Message, "has 1 available")
-				assert.False(t, refusal.Stored)
-				isExhausted.Store(true)
-			}
-		})
-		cluster.waitUntil(isExhausted.Load)
-		cluster.sealClaim(cluster.draftClaim(emptyHistory))
-		cluster.fundAccount(1)
-		requireReason(t, apierror.InsufficientFunds, getError(cluster.client.SubmitTransfer(t.Context(), first)))
-		stop()
-	}
-}
-
-// exhaustRefusalQuota keeps the replica's quota of refusals exhausted until the test ends.
-func (c *testCluster) exhaustRefusalQuota(replica *devnet.Replica) {
-	var isExhausted atomic.Bool
-	key := c.fundAccount(1)
-	repeatInBackground(c.t, 8, func(int) {
-		_, err := replica.Client.SubmitTransfer(c.t.Context(), c.signTransfer(key, 2))
-		if strings.Contains(fmt.Sprint(err), "refusals a second") {
-			isExhausted.Store(true)
-			time.Sleep(pollInterval)
-		}
-	})
-	c.waitUntil(isExhausted.Load)
-}
-
-func TestRefusalQuotaIgnoresAnAccountThatWasFundedThroughAnotherReplica(t *testing.T) {
+func TestFollowerSeesFundsThatArrivedThroughAnotherReplica(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	_, followers := cluster.splitRoles()
 	follower := followers[len(followers)-1]
-	cluster.exhaustRefusalQuota(follower)
 	runConcurrently(32, func(int) {
 		for range 16 {
 			draft := cluster.draftClaim(emptyHistory)
@@ -84,26 +28,6 @@ func TestRefusalQuotaIgnoresAnAccountThatWasFundedThroughAnotherReplica(t *testi
 			transferErr := getError(follower.Client.SubmitTransfer(t.Context(), cluster.signTransfer(cluster.fundAccount(1), 1)))
 			assert.NotContains(t, fmt.Sprint(claimErr, transferErr), "has 0 available")
 		}
-	})
-}
-
-// EXPIRED ends an unknown outcome, so another client's overdrafts must not withhold it.
-func TestExpiredTransferIsReportedEvenIfItCannotBeStored(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	replica := cluster.GetReplica(1)
-	cluster.waitForClock(2)
-	cluster.exhaustRefusalQuota(replica)
-	cluster.waitUntil(func() bool {
-		transfer := claim.Transfer{Authorization: cluster.newAuthorization(cluster.key), Recipient: common.HexToAddress(testPayee), Amount: 1}
-		transfer.ExpiryClockMs = 1
-		signature, err := transfer.Sign(cluster.key)
-		require.NoError(t, err)
-		_, err = replica.Client.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{Transfer: transfer.ToProto(), Signature: signature.Hex()})
-		require.Error(t, err)
-		refusal := apierror.From(err)
-		require.NotContains(t, refusal.Message, "refusals a second")
-		return refusal.Reason == apierror.Expired && !refusal.Stored
 	})
 }
 

@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/client"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -118,20 +116,6 @@ func TestTwoClaimsOnFundsForOne(t *testing.T) {
 		require.ElementsMatch(t, []apierror.Reason{0, apierror.InsufficientFunds}, reasons)
 	}
 	require.EqualValues(t, 10*testBond, cluster.getSupply().GetEscrowed())
-}
-
-func TestOverdrawnTransferStaysRefusedOnceTheAccountIsFunded(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	key := cluster.fundAccount(1)
-	request := cluster.signTransfer(key, 2)
-	for range 2 {
-		_, err := cluster.client.SubmitTransfer(t.Context(), request)
-		requireReason(t, apierror.InsufficientFunds, err)
-		require.True(t, apierror.From(err).Stored)
-		_, err = client.NewAccount(cluster.client, cluster.key).Transfer(t.Context(), crypto.PubkeyToAddress(key.PublicKey), 10)
-		require.NoError(t, err)
-	}
 }
 
 func (c *testCluster) signTransfer(key *ecdsa.PrivateKey, amount uint64) *bcrv1.SubmitTransferRequest {

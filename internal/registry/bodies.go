@@ -54,3 +54,12 @@ func (v *View) ListExternalBodies(afterSequence uint64) (bodies []Body, lastSequ
 	})
 	return bodies, lastSequence, err
 }
+
+// HasRevokedCheckpoint reports whether an unfreeze has revoked the checkpoint under which the members of the claim
+// with sequence were verified.
+func (v *View) HasRevokedCheckpoint(sequence uint64) (bool, error) {
+	loader := v.newClaimLoader()
+	defer loader.close()
+	record, err := loader.loadRecord(sequence)
+	return err == nil && v.settings.hasRevokedCheckpoint(record), err
+}

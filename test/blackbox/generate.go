@@ -15,6 +15,7 @@ import (
 const (
 	authorizationLifetimeMs = 600_000
 	maxExtraWindowMs        = 3000
+	maxBondMultiple         = 1500 // The largest claim needs less than this many minimum bonds.
 	maxExtraBond            = 1000
 )
 
@@ -143,7 +144,7 @@ func (s *scenario) pickPosition(scope *bcrv1.Scope) *bcrv1.Position {
 }
 
 func (s *scenario) pickBond() uint64 {
-	return s.initial.GetLimits().GetMinBond() + s.random.Uint64N(maxExtraBond)
+	return s.initial.GetLimits().GetMinBond()*maxBondMultiple + s.random.Uint64N(maxExtraBond)
 }
 
 func (s *scenario) pickWindowMs() uint64 {

@@ -298,7 +298,7 @@ func (s *scenario) sendForgedAttestations(ctx context.Context) {
 }
 
 // runOverdraft races a claim and a transfer for funds that cover only one. It then adds funds and resends
-// both, which must not change their results.
+// both, which must apply neither twice.
 func (s *scenario) runOverdraft(ctx context.Context) {
 	spender := generateAccount()
 	claim := s.buildClaim(spender, s.buildScope(spender.address, s.pickMatch().term), nil)

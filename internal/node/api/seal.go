@@ -28,15 +28,12 @@ func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 	}
 	seal := &registry.Seal{ID: statement.ID(), Claim: &statement}
 	stored, err := checkWrite(ctx, s, func(view *registry.View) (*registry.Result, error) { return s.checkSeal(view, seal) })
-	if apierror.ReasonOf(err) == apierror.InsufficientFunds {
-		err = s.admitRefusal(err) // Within its quota, an overdraft is left to apply, which stores it under the claim's id.
-	}
 	if err != nil {
 		return nil, err
 	}
 	var result registry.Result
 	if stored != nil {
-		result, err = splitResult(*stored)
+		result, err = s.answerResend(ctx, seal, getProvenMembers(ctx, request), *stored)
 	} else if result, err = s.sealClaim(ctx, seal, getProvenMembers(ctx, request)); err == nil {
 		s.config.Classes.claims.gate.RecordLatency(time.Since(startTime))
 	}
@@ -63,10 +60,30 @@ func (s *Server) checkSeal(view *registry.View, seal *registry.Seal) (*registry.
 	return nil, tagError(s.checkClaim(view, seal.Claim), view.CommitIndex())
 }
 
+// answerResend returns the stored result of a claim. The id does not cover proven, so a sealed claim is acknowledged
+// only if proven is valid, or if an unfreeze has revoked the headers that it needs.
+func (s *Server) answerResend(ctx context.Context, seal *registry.Seal, proven claim.ProvenMembers, stored registry.Result) (registry.Result, error) {
+	if stored.Err != nil {
+		return registry.Result{}, stored.Err
+	}
+	_, refusal := s.verifyMembers(ctx, seal, proven)
+	if refusal == nil {
+		return stored, nil
+	}
+	isRevoked, err := readLocal(s, func(view *registry.View) (bool, error) { return view.HasRevokedCheckpoint(stored.Sequence) })
+	if isRevoked || err != nil {
+		return stored, err
+	}
+	return registry.Result{}, refusal
+}
+
 // sealClaim verifies the members of seal, stores its body and commits it.
 func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven claim.ProvenMembers) (registry.Result, error) {
 	body, err := s.verifyMembers(ctx, seal, proven)
 	if err != nil {
+		return registry.Result{}, err
+	}
+	if _, err := checkWrite(ctx, s, func(view *registry.View) (any, error) { return nil, checkBondForSize(view, seal) }); err != nil {
 		return registry.Result{}, err
 	}
 	if len(body) > s.config.InlineBodyBytes {
@@ -74,6 +91,16 @@ func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven clai
 	}
 	seal.InlineBody = body
 	return s.propose(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
+}
+
+// checkBondForSize refuses a claim whose bond is too small for the bytes that it stores.
+func checkBondForSize(view *registry.View, seal *registry.Seal) error {
+	statement, membersSize := seal.Claim, len(seal.Members.Members)
+	if minBond := view.Limits().GetMinBond(statement.Filter, membersSize); statement.Bond < minBond && !statement.IsAllWallet() {
+		return tagError(apierror.New(apierror.BondOutOfRange, "bond %d is below the minimum %d for %d bytes of members and %d of filter",
+			statement.Bond, minBond, membersSize, len(statement.Filter.Encode())), view.CommitIndex())
+	}
+	return nil
 }
 
 // checkClaim refuses a claim that could not be sealed now, before any work is spent on its members.
@@ -92,9 +119,9 @@ func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
 	}
 	checkpoint, ok := view.LatestCheckpoint()
 	if !ok {
-		return apierror.New(apierror.RangeNotAttested, "the registry has no checkpoint yet")
+		return apierror.New(apierror.HeadersMissing, "the registry has no checkpoint yet")
 	}
-	if err := statement.CheckAttested(s.config.Genesis.Source, checkpoint.Height); err != nil {
+	if err := statement.CheckSealable(s.config.Genesis.Source, checkpoint.Height); err != nil {
 		return err
 	}
 	if err := s.config.CheckDiskSpace(); err != nil {

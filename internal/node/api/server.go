@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
@@ -54,7 +53,6 @@ type Server struct {
 	metrics       *metrics
 	verdicts      *verdict.Evaluator
 	feeds         *feeds.Feeds
-	refusalQuota  *rate.Limiter
 	transferQuota *admission.Quota
 	evidenceQuota *admission.Quota
 	// proposals maps the key of each coalesced command in flight to a channel that is closed when it ends.
@@ -69,7 +67,6 @@ func New(config Config) *Server {
 	server := &Server{
 		config:        config,
 		metrics:       newMetrics(config.Metrics, config.Classes),
-		refusalQuota:  rate.NewLimiter(refusalsPerSecond, refusalBurst),
 		transferQuota: admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
 		evidenceQuota: admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
 		draining:      make(chan struct{}),

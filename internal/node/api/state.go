@@ -94,7 +94,7 @@ type unbondedWrite struct {
 	key     common.Hash
 	command []byte
 	// admit, unless nil, can refuse a command that would change the state.
-	admit func(ctx context.Context, simulated registry.Result) error
+	admit func(ctx context.Context) error
 }
 
 // submitUnbonded proposes write only if a simulation shows that it changes the state. It proposes one command
@@ -116,7 +116,7 @@ func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (regis
 			defer close(done)
 			defer s.proposals.Delete(write.key)
 			if write.admit != nil {
-				if err := write.admit(ctx, result); err != nil {
+				if err := write.admit(ctx); err != nil {
 					return registry.Result{}, err
 				}
 			}
@@ -136,9 +136,6 @@ func (s *Server) simulate(ctx context.Context, write unbondedWrite) (result regi
 		}
 		return simulated, err
 	})
-	if changesState && result.Err != nil { // An overdraft changes the state too, because apply stores it.
-		return result, true, nil
-	}
 	return result, changesState, err
 }
 

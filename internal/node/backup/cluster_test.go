@@ -86,7 +86,7 @@ func (c *testCluster) populate() {
 	final, err := c.account.ClaimScope(ctx, sources[0], scope, 10, shortWindowMs)
 	require.NoError(c.t, err)
 	scope.ThroughHeight = lastHeight
-	_, err = c.account.ClaimScope(ctx, sources[0], scope, 20, longWindowMs)
+	_, err = c.account.ClaimScope(ctx, sources[0], scope, 200, longWindowMs)
 	require.NoError(c.t, err)
 
 	refuted, err := c.account.SubmitClaim(ctx, claim.Claim{Scope: scope, Bond: 31, WindowMs: longWindowMs, MembersRoot: claim.EmptyMembersRoot}, nil)

@@ -88,7 +88,7 @@ func TestOmissionFromLargestReceiptHasSmallProof(t *testing.T) {
 	members.AddBlock(&blocks[0], logIndexes)
 
 	key := devnettest.LoadFundedKey(t, cluster.Cluster)
-	statement := claim.Claim{Scope: scope, Bond: 100, WindowMs: uint64(time.Hour.Milliseconds()), MemberCount: 9999, MembersRoot: members.MembersRoot()}
+	statement := claim.Claim{Scope: scope, Bond: 1000, WindowMs: uint64(time.Hour.Milliseconds()), MemberCount: 9999, MembersRoot: members.MembersRoot()}
 	seal, err := client.NewAccount(cluster.registry, key).SubmitClaim(t.Context(), statement, members.ProvenMembers())
 	require.NoError(t, err)
 

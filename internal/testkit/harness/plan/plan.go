@@ -33,7 +33,8 @@ const (
 	// The first fundedAccountCount accounts never run out of funds. The next overdraftAccountCount hold maxBond.
 	fundedAccountCount    = 256
 	overdraftAccountCount = 32
-	minBond, maxBond      = 2, 1001
+	// minBond suffices for a claim of any size under the default limits.
+	minBond, maxBond = 3002, 4001
 	// recentBlockCount is the number of blocks below the head at which an empty claim may end.
 	recentBlockCount = 100
 )
