@@ -39,6 +39,7 @@ type Core struct {
 	lastAcknowledgement acknowledgement
 
 	election   election
+	pingRound  pingRound
 	quorum     quorum
 	disk       disk
 	state      state
@@ -111,8 +112,14 @@ func (c *Core) HandleMessage(from uint64, message *pb.Message) {
 		c.handleFetch(from, body.Fetch)
 	case *pb.Message_ProbeReply, *pb.Message_FetchReply:
 		c.handleRecoveryReply(from, message)
-	case *pb.Message_TransferLeadership:
-		c.startTransfer(body.TransferLeadership.GetReplicaId())
+	case *pb.Message_HandoverRequest:
+		c.startHandover(body.HandoverRequest.GetReplicaId())
+	case *pb.Message_HandoverOffer:
+		c.handleHandoverOffer(from, body.HandoverOffer)
+	case *pb.Message_Ping:
+		c.handlePing(from, body.Ping)
+	case *pb.Message_PingReply:
+		c.handlePingReply(from, body.PingReply)
 	case *pb.Message_RetainLog:
 		c.handleRetainLog(from, body.RetainLog)
 	}

@@ -12,7 +12,7 @@ import (
 
 const (
 	heartbeatsPerElectionTimeout = 8
-	// checkQuorumHeartbeats is the period in which a leader must hear from a majority and finish a transfer.
+	// checkQuorumHeartbeats is the period in which a leader must hear from a majority and finish a handover.
 	checkQuorumHeartbeats = 10
 	// maxTimerDelay is the longest gap between timer events that counts as silence of the leader. The rest of a
 	// longer gap is a pause of this process, during which heartbeats may be waiting unread.
@@ -29,7 +29,7 @@ type election struct {
 	term, leaderID uint64
 	role           raft.StateType
 
-	leaderExpiresAt, campaignAt time.Duration
+	termStartedAt, leaderExpiresAt, campaignAt time.Duration
 	// failedTermCount is the number of terms since the replica last knew a leader.
 	failedTermCount int
 	// isYielding makes a pre-candidate ignore its grants in favor of a better candidate. hasYielded allows that only
@@ -114,7 +114,7 @@ func (c *Core) raiseTerm(term uint64) {
 	if term <= c.election.term {
 		return
 	}
-	keepsLeading := c.leadership != nil && !c.isTransferringLeadership()
+	keepsLeading := c.leadership != nil && !c.isHandingOver() && !c.hasOfferedHandover()
 	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
 	c.observeRole()
 	if keepsLeading {
@@ -155,7 +155,14 @@ func (c *Core) observeRole() {
 	if !isNewTerm && !isNewLeader {
 		return
 	}
-	c.leadership, c.state.isHealthy = nil, false
+	now := c.environment.Now()
+	if isNewTerm {
+		c.election.termStartedAt = now
+	}
+	if c.hasOfferedHandover() {
+		c.election.failedTermCount = maxCampaignBackoff / 2 // Its log is the longest, so an early campaign would win.
+	}
+	c.leadership, c.pingRound, c.state.isHealthy = nil, pingRound{}, false
 	c.reads.rounds.resend()
 	if status.Lead == raft.None {
 		if isNewTerm {
@@ -167,6 +174,10 @@ func (c *Core) observeRole() {
 	c.election.failedTermCount, c.election.hasYielded = 0, false
 	c.config.Logger.Info("found the leader", "leader", status.Lead, "term", status.GetTerm())
 	if status.RaftState == raft.StateLeader {
-		c.leadership = &leadership{followers: map[uint64]*follower{}, appliedBytes: decayingSum{period: c.config.ElectionTimeout / 2}}
+		c.leadership = &leadership{
+			followers:    map[uint64]*follower{},
+			appliedBytes: decayingSum{period: c.config.ElectionTimeout / 2},
+			firstReplyAt: now + (now - c.election.termStartedAt),
+		}
 	}
 }

@@ -14,9 +14,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
-// AnyVoter lets the leader choose its successor in TransferLeadership.
-const AnyVoter = raft.None
-
 // leadership is the state of one term as the leader. Queued proposals are dropped with it: their origins propose
 // them again once they apply an entry of a later term.
 type leadership struct {
@@ -26,12 +23,15 @@ type leadership struct {
 	lastAppendAt, pacedUntil time.Duration
 	appliedBytes             decayingSum
 	meter                    clock.Meter
+	latency                  latencyMonitor
 	heartbeatAt              time.Duration
 	lastTickAt               time.Duration
 	unappliedTicks           []uint64 // indexes, ascending
 	isTickDue                bool
 	followers                map[uint64]*follower
 	isChangePending          bool // a membership change is in the log but not applied
+	// firstReplyAt is one round trip, as long as that of the votes, after the election. Raft's quorum check starts then.
+	firstReplyAt time.Duration
 }
 
 // follower is what a leader knows of another replica, in addition to Raft's progress.
@@ -69,32 +69,6 @@ func (q *payloadQueue) pop() []byte {
 	return payload
 }
 
-// TransferLeadership asks the leader to hand over to voter id. The request may be lost; Status shows the result.
-func (c *Core) TransferLeadership(id uint64) {
-	if c.election.leaderID != raft.None {
-		request := &pb.TransferLeadership{ReplicaId: id}
-		c.send(c.election.leaderID, lanes.Raft, &pb.Message{Body: &pb.Message_TransferLeadership{TransferLeadership: request}})
-	}
-}
-
-// startTransfer hands over to voter id, or to the most up-to-date one for AnyVoter. A leader appends nothing during
-// a transfer, so a voter that is silent or far behind is not eligible.
-func (c *Core) startTransfer(id uint64) {
-	if c.leadership == nil || c.isTransferringLeadership() {
-		return
-	}
-	var successor, successorIndex uint64
-	for _, voter := range c.state.membership.GetVoters() {
-		if matchIndex, isCurrent := c.getFollowerProgress(voter); isCurrent && (id == AnyVoter || id == voter) && matchIndex > successorIndex {
-			successor, successorIndex = voter, matchIndex
-		}
-	}
-	if successor != raft.None {
-		c.config.Logger.Info("handing over leadership", "successor", successor)
-		c.node.TransferLeader(successor)
-	}
-}
-
 // getFollowerProgress returns the last index that another replica acknowledged, and whether that is recent and near
 // the end of the log.
 func (c *Core) getFollowerProgress(followerID uint64) (matchIndex uint64, isCurrent bool) {
@@ -107,10 +81,6 @@ func (c *Core) getFollowerProgress(followerID uint64) (matchIndex uint64, isCurr
 	return matchIndex, matchIndex > 0 && isRecent && c.log.GetSizeAfter(matchIndex) <= 2*c.config.Limits.UnappliedBytes
 }
 
-func (c *Core) isTransferringLeadership() bool {
-	return c.node.BasicStatus().LeadTransferee != raft.None
-}
-
 func (c *Core) handleLeaderTimer(now time.Duration) {
 	leader := c.leadership
 	leader.unappliedTicks = slices.DeleteFunc(leader.unappliedTicks, func(index uint64) bool { return index <= c.state.applied.Index })
@@ -118,21 +88,17 @@ func (c *Core) handleLeaderTimer(now time.Duration) {
 		leader.isTickDue = true
 	}
 	if c.shouldResign() {
-		c.startTransfer(AnyVoter)
+		c.startHandover(AnyVoter)
 	}
 	if now >= leader.heartbeatAt {
 		leader.heartbeatAt = now + c.getHeartbeatInterval() - TimerInterval/2
+		if now < leader.firstReplyAt {
+			c.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+			return
+		}
 		c.node.Tick()
 		c.observeRole()
 	}
-}
-
-// shouldResign reports whether the leader's own storage fails, stalls or falls far behind that of the majority.
-func (c *Core) shouldResign() bool {
-	// If the followers have committed what this disk is still writing, theirs are faster. When all disks stall
-	// together, an election would only add to the outage.
-	isSlowest := c.isDiskStalled() && c.log.CommitIndex > c.disk.record.GetLastIndex()
-	return isSlowest || c.disk.err != nil || c.isApplyStalled() || c.isApplyBacklogFull()
 }
 
 func (c *Core) handleForward(from uint64, forward *pb.Forward) {
@@ -150,7 +116,7 @@ func (c *Core) handleForward(from uint64, forward *pb.Forward) {
 
 // appendProposals moves queued proposals to the log. Refutations precede the tick that could close their window.
 func (c *Core) appendProposals() {
-	if c.isTransferringLeadership() {
+	if c.isHandingOver() {
 		return // Raft would drop them.
 	}
 	leader := c.leadership
@@ -164,7 +130,9 @@ func (c *Core) appendProposals() {
 	}
 	if leader.isTickDue {
 		entries = append(entries, c.createTickEntry())
-		leader.unappliedTicks = append(leader.unappliedTicks, c.log.GetLast().Index+uint64(len(entries)))
+		tickIndex := c.log.GetLast().Index + uint64(len(entries))
+		leader.unappliedTicks = append(leader.unappliedTicks, tickIndex)
+		c.monitorLatency(tickIndex)
 	}
 	entries = append(entries, c.takeNormalCommands(len(entries) > 0)...)
 	if len(entries) > 0 {

@@ -20,9 +20,11 @@ type quorum struct {
 	heardAt map[uint64]time.Duration
 }
 
+func (q *quorum) getLastEvidenceTime() time.Duration { return min(q.committedAt, q.contactAt) }
+
 // getQuorumDeadline returns the time at which the replica begins to refuse requests, unless new evidence arrives.
 func (c *Core) getQuorumDeadline() time.Duration {
-	return min(c.quorum.committedAt, c.quorum.contactAt) + c.getProgressTimeout()
+	return c.quorum.getLastEvidenceTime() + c.getProgressTimeout()
 }
 
 func (c *Core) getProgressTimeout() time.Duration {
@@ -48,5 +50,6 @@ func (c *Core) createNoQuorumError() error {
 	if _, isMember := c.state.membership.FindMember(c.config.ID); !isMember {
 		return apierror.New(apierror.NoQuorum, "replica %d was removed from the cluster", c.config.ID)
 	}
-	return apierror.New(apierror.NoQuorum, "replica %d has had no leader with a quorum for %v", c.config.ID, c.getProgressTimeout())
+	duration := c.environment.Now() - c.quorum.getLastEvidenceTime()
+	return apierror.New(apierror.NoQuorum, "replica %d has had no leader with a quorum for %v", c.config.ID, duration.Round(100*time.Millisecond))
 }

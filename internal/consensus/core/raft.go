@@ -55,7 +55,7 @@ func (c *Core) startRaft() {
 // without recovery. The caller has recorded the reason, which outstanding requests receive.
 func (c *Core) stopRaft() {
 	c.node, c.leadership, c.loopback = nil, nil, nil
-	c.election = election{}
+	c.election, c.pingRound = election{}, pingRound{}
 	c.failRequests(c.getRefusal())
 }
 

@@ -17,7 +17,7 @@ const (
 	maxReplicaID = math.MaxInt64
 
 	retryInterval   = 100 * time.Millisecond
-	transferTimeout = 5 * time.Second
+	handoverTimeout = 5 * time.Second
 	resignTimeout   = time.Second
 )
 
@@ -112,7 +112,7 @@ func (r *Replica) changeMembership(ctx context.Context, status Status, change co
 	}
 	if change.Remove {
 		isReplaced := func(status Status) bool { return status.LeaderID != 0 && status.LeaderID != change.Member.ID }
-		if err := r.moveLeadership(ctx, core.AnyVoter, transferTimeout, isReplaced); err != nil {
+		if err := r.waitForHandover(ctx, core.AnyVoter, handoverTimeout, isReplaced); err != nil {
 			return err
 		}
 	}
@@ -138,7 +138,7 @@ func (r *Replica) TransferLeader(ctx context.Context, id uint64) error {
 	if voters := r.GetStatus().Membership.GetVoters(); !slices.Contains(voters, id) {
 		return apierror.New(apierror.FailedPrecondition, "replica %d is not among the voters %v", id, voters)
 	}
-	return r.moveLeadership(ctx, id, transferTimeout, func(status Status) bool { return status.LeaderID == id })
+	return r.waitForHandover(ctx, id, handoverTimeout, func(status Status) bool { return status.LeaderID == id })
 }
 
 // ResignLeadership hands leadership to another voter if this replica has it. It returns within a second.
@@ -147,17 +147,17 @@ func (r *Replica) ResignLeadership(ctx context.Context) {
 		return
 	}
 	isReplaced := func(status Status) bool { return status.LeaderID != 0 && status.LeaderID != status.ID }
-	if err := r.moveLeadership(ctx, core.AnyVoter, resignTimeout, isReplaced); err != nil {
+	if err := r.waitForHandover(ctx, core.AnyVoter, resignTimeout, isReplaced); err != nil {
 		r.config.Logger.Warn("could not hand over leadership", "error", err)
 	}
 }
 
-func (r *Replica) moveLeadership(ctx context.Context, successor uint64, timeout time.Duration, isDone func(Status) bool) error {
+func (r *Replica) waitForHandover(ctx context.Context, successor uint64, timeout time.Duration, isDone func(Status) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for !isDone(r.GetStatus()) {
 		_, err := r.callCore(ctx, func(done func(any, error)) {
-			r.core.TransferLeadership(successor)
+			r.core.RequestHandover(successor)
 			done(nil, nil)
 		})
 		if err != nil || ctx.Err() != nil {

@@ -149,9 +149,12 @@ type Message struct {
 	//	*Message_Fetch
 	//	*Message_FetchReply
 	//	*Message_RetainLog
-	//	*Message_TransferLeadership
+	//	*Message_HandoverRequest
 	//	*Message_TermRequest
 	//	*Message_TermReply
+	//	*Message_Ping
+	//	*Message_PingReply
+	//	*Message_HandoverOffer
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// The size of the sender's committed entries that it has not applied. It accompanies raft, or no body at all.
 	ApplyBacklogBytes uint64 `protobuf:"varint,13,opt,name=apply_backlog_bytes,json=applyBacklogBytes,proto3" json:"apply_backlog_bytes,omitempty"`
@@ -298,10 +301,10 @@ func (x *Message) GetRetainLog() *RetainLog {
 	return nil
 }
 
-func (x *Message) GetTransferLeadership() *TransferLeadership {
+func (x *Message) GetHandoverRequest() *HandoverRequest {
 	if x != nil {
-		if x, ok := x.Body.(*Message_TransferLeadership); ok {
-			return x.TransferLeadership
+		if x, ok := x.Body.(*Message_HandoverRequest); ok {
+			return x.HandoverRequest
 		}
 	}
 	return nil
@@ -320,6 +323,33 @@ func (x *Message) GetTermReply() *TermReply {
 	if x != nil {
 		if x, ok := x.Body.(*Message_TermReply); ok {
 			return x.TermReply
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetPing() *Ping {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Ping); ok {
+			return x.Ping
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetPingReply() *PingReply {
+	if x != nil {
+		if x, ok := x.Body.(*Message_PingReply); ok {
+			return x.PingReply
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetHandoverOffer() *HandoverOffer {
+	if x != nil {
+		if x, ok := x.Body.(*Message_HandoverOffer); ok {
+			return x.HandoverOffer
 		}
 	}
 	return nil
@@ -388,8 +418,8 @@ type Message_RetainLog struct {
 	RetainLog *RetainLog `protobuf:"bytes,11,opt,name=retain_log,json=retainLog,proto3,oneof"`
 }
 
-type Message_TransferLeadership struct {
-	TransferLeadership *TransferLeadership `protobuf:"bytes,12,opt,name=transfer_leadership,json=transferLeadership,proto3,oneof"`
+type Message_HandoverRequest struct {
+	HandoverRequest *HandoverRequest `protobuf:"bytes,12,opt,name=handover_request,json=handoverRequest,proto3,oneof"`
 }
 
 type Message_TermRequest struct {
@@ -398,6 +428,18 @@ type Message_TermRequest struct {
 
 type Message_TermReply struct {
 	TermReply *TermReply `protobuf:"bytes,16,opt,name=term_reply,json=termReply,proto3,oneof"`
+}
+
+type Message_Ping struct {
+	Ping *Ping `protobuf:"bytes,17,opt,name=ping,proto3,oneof"`
+}
+
+type Message_PingReply struct {
+	PingReply *PingReply `protobuf:"bytes,18,opt,name=ping_reply,json=pingReply,proto3,oneof"`
+}
+
+type Message_HandoverOffer struct {
+	HandoverOffer *HandoverOffer `protobuf:"bytes,19,opt,name=handover_offer,json=handoverOffer,proto3,oneof"`
 }
 
 func (*Message_Raft) isMessage_Body() {}
@@ -422,11 +464,17 @@ func (*Message_FetchReply) isMessage_Body() {}
 
 func (*Message_RetainLog) isMessage_Body() {}
 
-func (*Message_TransferLeadership) isMessage_Body() {}
+func (*Message_HandoverRequest) isMessage_Body() {}
 
 func (*Message_TermRequest) isMessage_Body() {}
 
 func (*Message_TermReply) isMessage_Body() {}
+
+func (*Message_Ping) isMessage_Body() {}
+
+func (*Message_PingReply) isMessage_Body() {}
+
+func (*Message_HandoverOffer) isMessage_Body() {}
 
 // Forward carries proposals to the leader, which appends them in the given term or never.
 type Forward struct {
@@ -1022,8 +1070,10 @@ type Fetch struct {
 	Nonce              uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	After              *EntryID               `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	IncludeUncommitted bool                   `protobuf:"varint,3,opt,name=include_uncommitted,json=includeUncommitted,proto3" json:"include_uncommitted,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Bounds the committed entries of the reply, in units of the largest append message.
+	BatchCount    uint64 `protobuf:"varint,4,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fetch) Reset() {
@@ -1075,6 +1125,13 @@ func (x *Fetch) GetIncludeUncommitted() bool {
 		return x.IncludeUncommitted
 	}
 	return false
+}
+
+func (x *Fetch) GetBatchCount() uint64 {
+	if x != nil {
+		return x.BatchCount
+	}
+	return 0
 }
 
 type FetchReply struct {
@@ -1190,28 +1247,28 @@ func (x *RetainLog) GetAfterIndex() uint64 {
 	return 0
 }
 
-// TransferLeadership asks the leader to hand over to a voter.
-type TransferLeadership struct {
+// HandoverRequest asks the leader to hand over to a voter.
+type HandoverRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TransferLeadership) Reset() {
-	*x = TransferLeadership{}
+func (x *HandoverRequest) Reset() {
+	*x = HandoverRequest{}
 	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TransferLeadership) String() string {
+func (x *HandoverRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TransferLeadership) ProtoMessage() {}
+func (*HandoverRequest) ProtoMessage() {}
 
-func (x *TransferLeadership) ProtoReflect() protoreflect.Message {
+func (x *HandoverRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1223,14 +1280,173 @@ func (x *TransferLeadership) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TransferLeadership.ProtoReflect.Descriptor instead.
-func (*TransferLeadership) Descriptor() ([]byte, []int) {
+// Deprecated: Use HandoverRequest.ProtoReflect.Descriptor instead.
+func (*HandoverRequest) Descriptor() ([]byte, []int) {
 	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *TransferLeadership) GetReplicaId() uint64 {
+func (x *HandoverRequest) GetReplicaId() uint64 {
 	if x != nil {
 		return x.ReplicaId
+	}
+	return 0
+}
+
+// HandoverOffer lets a voter replace a slow leader if it can send payload_bytes, divided among the other followers,
+// and get the replies of a majority within timeout_ms.
+type HandoverOffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	PayloadBytes  uint64                 `protobuf:"varint,2,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	TimeoutMs     uint64                 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoverOffer) Reset() {
+	*x = HandoverOffer{}
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoverOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoverOffer) ProtoMessage() {}
+
+func (x *HandoverOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoverOffer.ProtoReflect.Descriptor instead.
+func (*HandoverOffer) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HandoverOffer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *HandoverOffer) GetPayloadBytes() uint64 {
+	if x != nil {
+		return x.PayloadBytes
+	}
+	return 0
+}
+
+func (x *HandoverOffer) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+// Ping measures a round trip on the connection that carries the log. The receiver replies without using its disk.
+type Ping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoundId       uint64                 `protobuf:"fixed64,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	Padding       []byte                 `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ping) Reset() {
+	*x = Ping{}
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ping) ProtoMessage() {}
+
+func (x *Ping) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ping.ProtoReflect.Descriptor instead.
+func (*Ping) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Ping) GetRoundId() uint64 {
+	if x != nil {
+		return x.RoundId
+	}
+	return 0
+}
+
+func (x *Ping) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+type PingReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoundId       uint64                 `protobuf:"fixed64,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PingReply) Reset() {
+	*x = PingReply{}
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PingReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PingReply) ProtoMessage() {}
+
+func (x *PingReply) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PingReply.ProtoReflect.Descriptor instead.
+func (*PingReply) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PingReply) GetRoundId() uint64 {
+	if x != nil {
+		return x.RoundId
 	}
 	return 0
 }
@@ -1239,7 +1455,8 @@ var File_bcr_internal_replication_v1_message_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\n" +
-	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xd6\b\n" +
+	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xa4\n" +
+	"\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12@\n" +
 	"\aforward\x18\x02 \x01(\v2$.bcr.internal.replication.v1.ForwardH\x00R\aforward\x12V\n" +
@@ -1256,11 +1473,15 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	" \x01(\v2'.bcr.internal.replication.v1.FetchReplyH\x00R\n" +
 	"fetchReply\x12G\n" +
 	"\n" +
-	"retain_log\x18\v \x01(\v2&.bcr.internal.replication.v1.RetainLogH\x00R\tretainLog\x12b\n" +
-	"\x13transfer_leadership\x18\f \x01(\v2/.bcr.internal.replication.v1.TransferLeadershipH\x00R\x12transferLeadership\x12M\n" +
+	"retain_log\x18\v \x01(\v2&.bcr.internal.replication.v1.RetainLogH\x00R\tretainLog\x12Y\n" +
+	"\x10handover_request\x18\f \x01(\v2,.bcr.internal.replication.v1.HandoverRequestH\x00R\x0fhandoverRequest\x12M\n" +
 	"\fterm_request\x18\x0f \x01(\v2(.bcr.internal.replication.v1.TermRequestH\x00R\vtermRequest\x12G\n" +
 	"\n" +
-	"term_reply\x18\x10 \x01(\v2&.bcr.internal.replication.v1.TermReplyH\x00R\ttermReply\x12.\n" +
+	"term_reply\x18\x10 \x01(\v2&.bcr.internal.replication.v1.TermReplyH\x00R\ttermReply\x127\n" +
+	"\x04ping\x18\x11 \x01(\v2!.bcr.internal.replication.v1.PingH\x00R\x04ping\x12G\n" +
+	"\n" +
+	"ping_reply\x18\x12 \x01(\v2&.bcr.internal.replication.v1.PingReplyH\x00R\tpingReply\x12S\n" +
+	"\x0ehandover_offer\x18\x13 \x01(\v2*.bcr.internal.replication.v1.HandoverOfferH\x00R\rhandoverOffer\x12.\n" +
 	"\x13apply_backlog_bytes\x18\r \x01(\x04R\x11applyBacklogBytes\x12$\n" +
 	"\x0econtact_age_ms\x18\x0e \x01(\x04R\fcontactAgeMsB\x06\n" +
 	"\x04body\"\x92\x01\n" +
@@ -1305,11 +1526,13 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x06leader\x18\b \x01(\bR\x06leader\x12%\n" +
 	"\x0efence_deferred\x18\t \x01(\bR\rfenceDeferred\"\x1c\n" +
 	"\bVoterSet\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\x8a\x01\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xab\x01\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12:\n" +
 	"\x05after\x18\x02 \x01(\v2$.bcr.internal.replication.v1.EntryIDR\x05after\x12/\n" +
-	"\x13include_uncommitted\x18\x03 \x01(\bR\x12includeUncommitted\"\xc5\x01\n" +
+	"\x13include_uncommitted\x18\x03 \x01(\bR\x12includeUncommitted\x12\x1f\n" +
+	"\vbatch_count\x18\x04 \x01(\x04R\n" +
+	"batchCount\"\xc5\x01\n" +
 	"\n" +
 	"FetchReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12@\n" +
@@ -1318,10 +1541,20 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\",\n" +
 	"\tRetainLog\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
-	"afterIndex\"3\n" +
-	"\x12TransferLeadership\x12\x1d\n" +
+	"afterIndex\"0\n" +
+	"\x0fHandoverRequest\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x01 \x01(\x04R\treplicaId*\\\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\"g\n" +
+	"\rHandoverOffer\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12#\n" +
+	"\rpayload_bytes\x18\x02 \x01(\x04R\fpayloadBytes\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\x04R\ttimeoutMs\";\n" +
+	"\x04Ping\x12\x19\n" +
+	"\bround_id\x18\x01 \x01(\x06R\aroundId\x12\x18\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding\"&\n" +
+	"\tPingReply\x12\x19\n" +
+	"\bround_id\x18\x01 \x01(\x06R\aroundId*\\\n" +
 	"\x05Queue\x12\x15\n" +
 	"\x11QUEUE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10QUEUE_REFUTATION\x10\x01\x12\x14\n" +
@@ -1347,28 +1580,31 @@ func file_bcr_internal_replication_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_internal_replication_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bcr_internal_replication_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_bcr_internal_replication_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_bcr_internal_replication_v1_message_proto_goTypes = []any{
-	(Queue)(0),                 // 0: bcr.internal.replication.v1.Queue
-	(FetchStatus)(0),           // 1: bcr.internal.replication.v1.FetchStatus
-	(*Message)(nil),            // 2: bcr.internal.replication.v1.Message
-	(*Forward)(nil),            // 3: bcr.internal.replication.v1.Forward
-	(*ForwardReceipt)(nil),     // 4: bcr.internal.replication.v1.ForwardReceipt
-	(*ReadRequest)(nil),        // 5: bcr.internal.replication.v1.ReadRequest
-	(*ReadReply)(nil),          // 6: bcr.internal.replication.v1.ReadReply
-	(*TermRequest)(nil),        // 7: bcr.internal.replication.v1.TermRequest
-	(*TermReply)(nil),          // 8: bcr.internal.replication.v1.TermReply
-	(*HealthReport)(nil),       // 9: bcr.internal.replication.v1.HealthReport
-	(*Probe)(nil),              // 10: bcr.internal.replication.v1.Probe
-	(*ProbeReply)(nil),         // 11: bcr.internal.replication.v1.ProbeReply
-	(*VoterSet)(nil),           // 12: bcr.internal.replication.v1.VoterSet
-	(*Fetch)(nil),              // 13: bcr.internal.replication.v1.Fetch
-	(*FetchReply)(nil),         // 14: bcr.internal.replication.v1.FetchReply
-	(*RetainLog)(nil),          // 15: bcr.internal.replication.v1.RetainLog
-	(*TransferLeadership)(nil), // 16: bcr.internal.replication.v1.TransferLeadership
-	(*EntryID)(nil),            // 17: bcr.internal.replication.v1.EntryID
-	(*Member)(nil),             // 18: bcr.internal.replication.v1.Member
-	(*Entry)(nil),              // 19: bcr.internal.replication.v1.Entry
+	(Queue)(0),              // 0: bcr.internal.replication.v1.Queue
+	(FetchStatus)(0),        // 1: bcr.internal.replication.v1.FetchStatus
+	(*Message)(nil),         // 2: bcr.internal.replication.v1.Message
+	(*Forward)(nil),         // 3: bcr.internal.replication.v1.Forward
+	(*ForwardReceipt)(nil),  // 4: bcr.internal.replication.v1.ForwardReceipt
+	(*ReadRequest)(nil),     // 5: bcr.internal.replication.v1.ReadRequest
+	(*ReadReply)(nil),       // 6: bcr.internal.replication.v1.ReadReply
+	(*TermRequest)(nil),     // 7: bcr.internal.replication.v1.TermRequest
+	(*TermReply)(nil),       // 8: bcr.internal.replication.v1.TermReply
+	(*HealthReport)(nil),    // 9: bcr.internal.replication.v1.HealthReport
+	(*Probe)(nil),           // 10: bcr.internal.replication.v1.Probe
+	(*ProbeReply)(nil),      // 11: bcr.internal.replication.v1.ProbeReply
+	(*VoterSet)(nil),        // 12: bcr.internal.replication.v1.VoterSet
+	(*Fetch)(nil),           // 13: bcr.internal.replication.v1.Fetch
+	(*FetchReply)(nil),      // 14: bcr.internal.replication.v1.FetchReply
+	(*RetainLog)(nil),       // 15: bcr.internal.replication.v1.RetainLog
+	(*HandoverRequest)(nil), // 16: bcr.internal.replication.v1.HandoverRequest
+	(*HandoverOffer)(nil),   // 17: bcr.internal.replication.v1.HandoverOffer
+	(*Ping)(nil),            // 18: bcr.internal.replication.v1.Ping
+	(*PingReply)(nil),       // 19: bcr.internal.replication.v1.PingReply
+	(*EntryID)(nil),         // 20: bcr.internal.replication.v1.EntryID
+	(*Member)(nil),          // 21: bcr.internal.replication.v1.Member
+	(*Entry)(nil),           // 22: bcr.internal.replication.v1.Entry
 }
 var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	3,  // 0: bcr.internal.replication.v1.Message.forward:type_name -> bcr.internal.replication.v1.Forward
@@ -1381,22 +1617,25 @@ var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	13, // 7: bcr.internal.replication.v1.Message.fetch:type_name -> bcr.internal.replication.v1.Fetch
 	14, // 8: bcr.internal.replication.v1.Message.fetch_reply:type_name -> bcr.internal.replication.v1.FetchReply
 	15, // 9: bcr.internal.replication.v1.Message.retain_log:type_name -> bcr.internal.replication.v1.RetainLog
-	16, // 10: bcr.internal.replication.v1.Message.transfer_leadership:type_name -> bcr.internal.replication.v1.TransferLeadership
+	16, // 10: bcr.internal.replication.v1.Message.handover_request:type_name -> bcr.internal.replication.v1.HandoverRequest
 	7,  // 11: bcr.internal.replication.v1.Message.term_request:type_name -> bcr.internal.replication.v1.TermRequest
 	8,  // 12: bcr.internal.replication.v1.Message.term_reply:type_name -> bcr.internal.replication.v1.TermReply
-	0,  // 13: bcr.internal.replication.v1.Forward.queue:type_name -> bcr.internal.replication.v1.Queue
-	10, // 14: bcr.internal.replication.v1.ProbeReply.probe:type_name -> bcr.internal.replication.v1.Probe
-	17, // 15: bcr.internal.replication.v1.ProbeReply.last:type_name -> bcr.internal.replication.v1.EntryID
-	12, // 16: bcr.internal.replication.v1.ProbeReply.voter_sets:type_name -> bcr.internal.replication.v1.VoterSet
-	18, // 17: bcr.internal.replication.v1.ProbeReply.members:type_name -> bcr.internal.replication.v1.Member
-	17, // 18: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
-	1,  // 19: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
-	19, // 20: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 13: bcr.internal.replication.v1.Message.ping:type_name -> bcr.internal.replication.v1.Ping
+	19, // 14: bcr.internal.replication.v1.Message.ping_reply:type_name -> bcr.internal.replication.v1.PingReply
+	17, // 15: bcr.internal.replication.v1.Message.handover_offer:type_name -> bcr.internal.replication.v1.HandoverOffer
+	0,  // 16: bcr.internal.replication.v1.Forward.queue:type_name -> bcr.internal.replication.v1.Queue
+	10, // 17: bcr.internal.replication.v1.ProbeReply.probe:type_name -> bcr.internal.replication.v1.Probe
+	20, // 18: bcr.internal.replication.v1.ProbeReply.last:type_name -> bcr.internal.replication.v1.EntryID
+	12, // 19: bcr.internal.replication.v1.ProbeReply.voter_sets:type_name -> bcr.internal.replication.v1.VoterSet
+	21, // 20: bcr.internal.replication.v1.ProbeReply.members:type_name -> bcr.internal.replication.v1.Member
+	20, // 21: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
+	1,  // 22: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
+	22, // 23: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_replication_v1_message_proto_init() }
@@ -1417,9 +1656,12 @@ func file_bcr_internal_replication_v1_message_proto_init() {
 		(*Message_Fetch)(nil),
 		(*Message_FetchReply)(nil),
 		(*Message_RetainLog)(nil),
-		(*Message_TransferLeadership)(nil),
+		(*Message_HandoverRequest)(nil),
 		(*Message_TermRequest)(nil),
 		(*Message_TermReply)(nil),
+		(*Message_Ping)(nil),
+		(*Message_PingReply)(nil),
+		(*Message_HandoverOffer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1427,7 +1669,7 @@ func file_bcr_internal_replication_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_replication_v1_message_proto_rawDesc), len(file_bcr_internal_replication_v1_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -142,6 +142,14 @@ func TestReplicaWithoutQuorumAnswersWithinOneSecond(t *testing.T) {
 	}
 }
 
+func TestRefusalStatesDurationOfQuorumLoss(t *testing.T) {
+	c := startCluster(t, 3)
+	leader, _ := c.getRoles()
+	c.partition(leader)
+	c.runFor(90 * time.Second)
+	require.Regexp(t, `no leader with a quorum for 1m30(\.\d)?s`, c.waitForAnswer(c.proposeTransfer(leader)))
+}
+
 func TestSlowApplyDoesNotDelayRefusalWithoutQuorum(t *testing.T) {
 	for _, applyDelay := range []time.Duration{600 * time.Millisecond, 2500 * time.Millisecond} {
 		c := startCluster(t, 5)

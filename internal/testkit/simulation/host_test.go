@@ -33,6 +33,12 @@ type host struct {
 	pausedUntil, diskStalledUntil, applyStalledUntil, logStalledUntil, diskFailingUntil, sheddingUntil time.Duration
 	// failingOperation is the file operation that fails until diskFailingUntil.
 	failingOperation errorfs.OpKind
+
+	// sendDelay is added to every message that the host sends.
+	sendDelay time.Duration
+	// sendBytesPerSecond limits the host's outbound link unless it is 0.
+	sendBytesPerSecond int
+	sendQueues         []*sendQueue // of the connections with unsent messages, in round-robin order
 }
 
 func (h *host) start() {

@@ -3,6 +3,8 @@ package simulation
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
@@ -47,8 +49,56 @@ func (c *cluster) send(sent envelope) {
 		c.schedule(c.drawDuration(maxStrayDelay), func() { c.deliver(sent) })
 		return
 	}
-	connection := envelope{direction: sent.direction, lane: sent.lane}
-	arrival := max(c.now+c.getLatency(sent.direction)+c.drawDuration(time.Millisecond), c.lastArrival[connection])
+	if sender := c.getHost(sent.from); sender.sendBytesPerSecond > 0 {
+		sender.enqueueMessage(sent)
+		return
+	}
+	c.scheduleArrival(sent)
+}
+
+func (e envelope) getConnection() envelope { return envelope{direction: e.direction, lane: e.lane} }
+
+// sendQueue holds the messages of one connection that wait for a limited link.
+type sendQueue struct {
+	messages  []envelope
+	sentBytes int // of messages[0]
+}
+
+func (h *host) enqueueMessage(sent envelope) {
+	for _, queue := range h.sendQueues {
+		if queue.messages[0].getConnection() == sent.getConnection() {
+			queue.messages = append(queue.messages, sent)
+			return
+		}
+	}
+	if h.sendQueues = append(h.sendQueues, &sendQueue{messages: []envelope{sent}}); len(h.sendQueues) == 1 {
+		h.sendPacket()
+	}
+}
+
+// sendPacket serves the connections in turn, so that they share the link equally, as under TCP.
+func (h *host) sendPacket() {
+	const maxPacketBytes = 256
+	queue := h.sendQueues[0]
+	messageBytes := proto.Size(queue.messages[0].message)
+	packetBytes := min(messageBytes-queue.sentBytes, maxPacketBytes)
+	h.cluster.schedule(time.Second*time.Duration(packetBytes)/time.Duration(h.sendBytesPerSecond), func() {
+		if queue.sentBytes += packetBytes; queue.sentBytes == messageBytes {
+			h.cluster.scheduleArrival(queue.messages[0])
+			queue.messages, queue.sentBytes = queue.messages[1:], 0
+		}
+		if h.sendQueues = h.sendQueues[1:]; len(queue.messages) > 0 {
+			h.sendQueues = append(h.sendQueues, queue)
+		}
+		if len(h.sendQueues) > 0 {
+			h.sendPacket()
+		}
+	})
+}
+
+func (c *cluster) scheduleArrival(sent envelope) {
+	connection, latency := sent.getConnection(), c.getLatency(sent.direction)+c.getHost(sent.from).sendDelay
+	arrival := max(c.now+latency+c.drawDuration(time.Millisecond), c.lastArrival[connection])
 	c.lastArrival[connection] = arrival
 	c.schedule(arrival-c.now, func() { c.deliver(sent) })
 }

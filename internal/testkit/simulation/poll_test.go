@@ -70,5 +70,5 @@ func TestPollDoesNotConfirmADeposedLeader(t *testing.T) {
 }
 
 func newTransferMessage(replicaID uint64) *pb.Message {
-	return &pb.Message{Body: &pb.Message_TransferLeadership{TransferLeadership: &pb.TransferLeadership{ReplicaId: replicaID}}}
+	return &pb.Message{Body: &pb.Message_HandoverRequest{HandoverRequest: &pb.HandoverRequest{ReplicaId: replicaID}}}
 }
