@@ -110,11 +110,7 @@ func checkWatcherCount(watcherCount int) error {
 
 // ToProto returns the API form of q.
 func (q SweepQuorum) ToProto() *bcrv1.SweepQuorum {
-	message := &bcrv1.SweepQuorum{Threshold: uint32(q.Threshold)}
-	for _, watcher := range q.Watchers {
-		message.Watchers = append(message.Watchers, ledger.FormatAddress(watcher))
-	}
-	return message
+	return &bcrv1.SweepQuorum{Watchers: formatAddresses(q.Watchers), Threshold: uint32(q.Threshold)}
 }
 
 // SweepQuorumFromProto is the inverse of SweepQuorum.ToProto. The result is valid.
@@ -123,9 +119,6 @@ func SweepQuorumFromProto(message *bcrv1.SweepQuorum) (SweepQuorum, error) {
 		return SweepQuorum{}, err
 	}
 	var parser ledger.FieldParser
-	quorum := SweepQuorum{Threshold: int(message.GetThreshold())}
-	for _, watcher := range message.GetWatchers() {
-		quorum.Watchers = append(quorum.Watchers, parser.ParseAddress("watchers", watcher))
-	}
+	quorum := SweepQuorum{Watchers: parseAddresses(&parser, "watchers", message.GetWatchers()), Threshold: int(message.GetThreshold())}
 	return quorum, cmp.Or(parser.Err(), quorum.Validate())
 }

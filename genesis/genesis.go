@@ -2,6 +2,7 @@
 package genesis
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -28,6 +29,9 @@ type Genesis struct {
 	Balances          map[common.Address]uint64 `json:"balances"`
 	Limits            claim.Limits              `json:"limits"`
 	Sweep             claim.SweepQuorum         `json:"sweep"`
+	// Series holds each filter itself, so the initial state does not depend on a release's built-in policies.
+	Series             []claim.SeriesDefinition `json:"series,omitempty"`
+	DesignatedAccounts claim.DesignatedAccounts `json:"designated_accounts,omitzero"`
 }
 
 // Replica identifies one member of the cluster.
@@ -40,7 +44,7 @@ type Replica struct {
 
 // Validate returns an error that names every invalid field.
 func (g *Genesis) Validate() error {
-	errs := []error{g.Attestors.Validate(), g.Limits.Validate(), g.Sweep.Validate(), validateReplicas(g.Replicas)}
+	errs := []error{g.Attestors.Validate(), g.Limits.Validate(), g.Sweep.Validate(), g.DesignatedAccounts.Validate(), g.validateSeries(), validateReplicas(g.Replicas)}
 	if g.RegistryID == (common.Hash{}) {
 		errs = append(errs, errors.New("registry_id must not be zero"))
 	}
@@ -52,6 +56,23 @@ func (g *Genesis) Validate() error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+func (g *Genesis) validateSeries() error {
+	if len(g.Series) > claim.MaxActiveSeries {
+		return fmt.Errorf("there are %d series; the limit is %d", len(g.Series), claim.MaxActiveSeries)
+	}
+	for i, series := range g.Series {
+		if err := cmp.Or(series.Validate(), g.Limits.Check(series.Bond, series.WindowMs)); err != nil {
+			return fmt.Errorf("series %d: %w", i, err)
+		}
+		for _, earlier := range g.Series[:i] {
+			if err := series.CheckDistinct(earlier); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // ListClientURLs returns the client URL of each initial replica.

@@ -72,7 +72,7 @@ func (t *transaction) applyTransfer(message *bcrv1.Transfer) (Result, error) {
 		return Result{}, apierror.New(apierror.InvalidArgument, "transfer.amount must be at least 1")
 	}
 	id := transfer.ID()
-	return t.applyOnce(id, 0, func() (uint64, error) { return 0, t.moveFunds(id, &transfer) })
+	return t.applyOnce(id, 0, true, func() (uint64, error) { return 0, t.moveFunds(id, &transfer) })
 }
 
 func (t *transaction) moveFunds(id common.Hash, transfer *claim.Transfer) error {

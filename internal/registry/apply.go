@@ -163,6 +163,14 @@ func (t *transaction) applyCommand(entry *statemachine.Entry) (Result, error) {
 		return Result{}, t.applyLimits(kind.Limits)
 	case *registrypb.Command_Unfreeze:
 		return Result{}, t.applyUnfreeze(kind.Unfreeze)
+	case *registrypb.Command_AddSeries:
+		return Result{}, t.applyAddSeries(kind.AddSeries)
+	case *registrypb.Command_RetireSeries:
+		return Result{}, t.applyRetireSeries(kind.RetireSeries)
+	case *registrypb.Command_DesignatedAccounts:
+		return Result{}, t.applyDesignatedAccounts(kind.DesignatedAccounts)
+	case *registrypb.Command_OversizedBlock:
+		return Result{}, t.applyOversizedBlock(kind.OversizedBlock)
 	case *registrypb.Command_PinState:
 		return Result{}, nil
 	default:

@@ -64,7 +64,13 @@ func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension)
 		}
 	}
 	t.putMessage(checkpointTable.makeKey(signed.AttestorEpoch, signed.Height), signed.ToProto())
-	t.editSettings().checkpoint = &signed.Checkpoint
+	edited := t.editSettings()
+	edited.checkpoint, edited.awaitsCheckpoint = &signed.Checkpoint, false
+	for _, series := range t.series {
+		if series.FirstHeight == nil {
+			t.editSeries(series.GetId()).FirstHeight = new(signed.Height)
+		}
+	}
 	return nil
 }
 
@@ -145,6 +151,9 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 		if revocation.UnattestedCount = revocation.GetLastGoodHeight(); edited.checkpoint != nil {
 			revocation.UnattestedCount -= edited.checkpoint.Height
 		}
+	}
+	if err := t.revokeSeriesClaims(revocation.GetLastGoodHeight()); err != nil {
+		return err
 	}
 	t.counters.VoidedCount, t.counters.VoidLimit = t.counters.SettledCount, t.counters.ClaimCount
 	t.counters.IsResuming = true

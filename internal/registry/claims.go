@@ -34,6 +34,8 @@ func (c storedClaim) getStatus() bcrv1.ClaimStatus {
 	return c.settlement.GetStatus()
 }
 
+func (c storedClaim) isInSeries() bool { return c.record.GetSeriesId() != 0 }
+
 func getID(record *registrypb.Claim) common.Hash { return common.BytesToHash(record.GetId()) }
 
 func getAccount(record *registrypb.Claim) common.Address {
@@ -84,7 +86,7 @@ func addSaturating(clockMs, durationMs uint64) uint64 {
 // creation. One goroutine owns it, and must close it.
 type claimLoader struct {
 	*reader
-	records, settlements, windowStarts tableCursor
+	records, settlements, windowStarts, seriesClaims tableCursor
 	// lastCheckpoint is that of the last claim described; consecutive claims mostly share it.
 	lastCheckpoint *bcrv1.Checkpoint
 }
@@ -95,6 +97,7 @@ func (r *reader) newClaimLoader() *claimLoader {
 		records:      tableCursor{reader: r, table: claimTable},
 		settlements:  tableCursor{reader: r, table: settlementTable},
 		windowStarts: tableCursor{reader: r, table: windowStartTable},
+		seriesClaims: tableCursor{reader: r, table: seriesClaimTable},
 	}
 }
 
@@ -102,6 +105,7 @@ func (l *claimLoader) close() {
 	l.records.close()
 	l.settlements.close()
 	l.windowStarts.close()
+	l.seriesClaims.close()
 }
 
 func (l *claimLoader) loadRecord(sequence uint64) (*registrypb.Claim, error) {
@@ -193,6 +197,7 @@ func (l *claimLoader) describeSeal(stored storedClaim, encode func(*claim.Claim)
 		Status:            statusOpen,
 		BurnIfRefuted:     burned,
 		RemainingWindowMs: record.GetWindowMs(),
+		SeriesId:          record.GetSeriesId(),
 	}, nil
 }
 
@@ -215,7 +220,7 @@ func (l *claimLoader) describeClaim(stored storedClaim) (*bcrv1.SealedClaim, err
 		described.RemainingWindowMs = min(deadline-l.counters.ClockMs, stored.record.GetWindowMs())
 	case deadline != 0:
 		described.RemainingWindowMs = 0
-		described.LaggingWatchers = l.settings.listLaggingWatchers(stored.record.GetSealIndex())
+		described.LaggingWatchers = l.settings.listLaggingWatchers(stored)
 		described.AwaitingSweep = len(described.GetLaggingWatchers()) > 0
 	}
 	return described, nil

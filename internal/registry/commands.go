@@ -33,8 +33,17 @@ type Seal struct {
 	KeepUntilIndex, Term, ConfigurationIndex uint64
 }
 
-// EncodeSeal returns the command that seals a claim and moves its bond to escrow.
-func EncodeSeal(seal *Seal) []byte {
+// listEvents returns the members that the match index gets.
+func (s *Seal) listEvents() []ledger.Event {
+	if !s.Claim.IsAllWallet() {
+		return s.Members.LastMatches
+	}
+	events, _ := s.Members.Members.Decode() // Verification has decoded them.
+	return events
+}
+
+// buildRecord returns the record of seal without the fields that apply sets.
+func buildRecord(seal *Seal) *registrypb.Claim {
 	statement := seal.Claim
 	record := &registrypb.Claim{
 		Id:               seal.ID[:],
@@ -55,8 +64,18 @@ func EncodeSeal(seal *Seal) []byte {
 		record.MembersRoot = statement.MembersRoot[:]
 		record.HasExternalBody = len(seal.InlineBody) == 0
 	}
+	if statement.Subject != nil {
+		record.Subject = statement.Subject[:]
+	}
+	return record
+}
+
+// EncodeSeal returns the command that seals a claim and moves its bond to escrow.
+func EncodeSeal(seal *Seal) []byte {
+	statement := seal.Claim
 	message := &registrypb.Seal{
-		Claim:              record,
+		Claim:              buildRecord(seal),
+		IsAllWallet:        statement.IsAllWallet(),
 		RegistryId:         statement.RegistryID[:],
 		SourceId:           statement.SourceID[:],
 		FilterHash:         statement.Filter.Hash().Bytes(),
@@ -70,11 +89,8 @@ func EncodeSeal(seal *Seal) []byte {
 	if !seal.FilterKnown {
 		message.Filter = statement.Filter.Encode()
 	}
-	if statement.Subject != nil {
-		record.Subject = statement.Subject[:]
-		for i := range seal.Members.LastMatches {
-			message.LastMatches = append(message.LastMatches, seal.Members.LastMatches[i].AppendPacked(nil))
-		}
+	for _, event := range seal.listEvents() {
+		message.Events = append(message.Events, event.AppendPacked(nil))
 	}
 	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Seal{Seal: message}})
 }
@@ -126,6 +142,21 @@ func EncodeSweepQuorum(quorum claim.SweepQuorum) []byte {
 // EncodeLimits returns the command that replaces the limits for later seals.
 func EncodeLimits(limits claim.Limits) []byte {
 	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Limits{Limits: limits.ToProto()}})
+}
+
+// EncodeAddSeries returns the command that registers a series, or lowers the first height of an equal one.
+func EncodeAddSeries(definition claim.SeriesDefinition) []byte {
+	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_AddSeries{AddSeries: definition.ToProto()}})
+}
+
+// EncodeRetireSeries returns the command after which the series with name accepts no claim.
+func EncodeRetireSeries(name string) []byte {
+	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_RetireSeries{RetireSeries: name}})
+}
+
+// EncodeDesignatedAccounts returns the command that replaces the designated keepers and relays.
+func EncodeDesignatedAccounts(accounts claim.DesignatedAccounts) []byte {
+	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_DesignatedAccounts{DesignatedAccounts: accounts.ToProto()}})
 }
 
 // EncodeUnfreeze returns the command that ends a freeze.

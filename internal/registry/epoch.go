@@ -32,6 +32,12 @@ func (s *Store) writeGenesis(db *database) error {
 		limits:     initial.Limits,
 		sweep:      initial.Sweep,
 		watermarks: make([]uint64, len(initial.Sweep.Watchers)),
+		designated: initial.DesignatedAccounts,
+	}
+	for _, definition := range initial.Series {
+		if err := txn.applyAddSeries(definition.ToProto()); err != nil {
+			return err
+		}
 	}
 	accounts := slices.SortedFunc(maps.Keys(initial.Balances), common.Address.Cmp)
 	var decisionCount uint64
@@ -64,7 +70,8 @@ func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	}
 	edited := txn.editSettings()
 	edited.epoch, edited.frozen = epoch, edited.frozen || shouldFreeze
-	edited.watermarks = make([]uint64, len(edited.watermarks))
+	edited.watermarks, edited.seriesWatermarks = make([]uint64, len(edited.watermarks)), nil
+	edited.awaitsCheckpoint = true
 	txn.applied = statemachine.Applied{Index: txn.counters.CommitIndex}
 	txn.counters.EpochStartMs = txn.counters.ClockMs
 	txn.resetQueue()

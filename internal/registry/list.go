@@ -21,6 +21,7 @@ const (
 type ClaimQuery struct {
 	Subject, Account *common.Address
 	Status           bcrv1.ClaimStatus
+	SeriesID         uint64
 	FromSequence     uint64
 	// PageSize is at most MaxPageSize; 0 selects 100.
 	PageSize uint32
@@ -30,6 +31,7 @@ func (q ClaimQuery) matchesClaim(stored storedClaim) bool {
 	subject := getSubject(stored.record)
 	return (q.Subject == nil || subject != nil && *subject == *q.Subject) &&
 		(q.Account == nil || getAccount(stored.record) == *q.Account) &&
+		(q.SeriesID == 0 || stored.record.GetSeriesId() == q.SeriesID) &&
 		(q.Status == 0 || stored.getStatus() == q.Status)
 }
 

@@ -3,6 +3,7 @@ package registry
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,7 +16,7 @@ import (
 // A match records a proven event under its subject:
 //
 //	key:   topic 0, contract, slot mask, ^height, ^log index
-//	value: attestor epoch, commit index and ordinal of the event in eventTable
+//	value: attestor epoch, commit index, and chunk<<32 | ordinal of the event in eventTable
 //
 // The latest event of a kind is first. Earlier ones are not deleted, so a write needs no read, and an unfreeze
 // that revokes the latest event uncovers the one before it.
@@ -26,6 +27,16 @@ const (
 	matchValueSize = 3 * numberSize
 )
 
+// eventsPerChunk is the number of an all-wallet claim's events in one value of eventTable. A verdict reads one value.
+const eventsPerChunk = 8
+
+func makeEventKey(commitIndex, chunkIndex uint64) []byte {
+	if chunkIndex == 0 {
+		return eventTable.makeKey(commitIndex)
+	}
+	return eventTable.makeKey(commitIndex, chunkIndex)
+}
+
 func makeMatchKey(subject common.Address, event *ledger.Event) []byte {
 	key := matchSection.appendKey(make([]byte, 0, matchKeySize), subject)
 	key = append(append(key, event.Topics[0][:]...), event.Contract[:]...)
@@ -33,19 +44,46 @@ func makeMatchKey(subject common.Address, event *ledger.Event) []byte {
 	return binary.BigEndian.AppendUint32(appendNumbers(key, ^event.Height), ^event.LogIndex)
 }
 
-// putMatches records events, which are proven and in the scope of record. An entry calls it at most once.
-func (t *transaction) putMatches(record *registrypb.Claim, events []ledger.Event) {
-	subject := getSubject(record)
-	if subject == nil || len(events) == 0 {
-		return
+// putMatches records events, which are proven and in the scope of record, under its subject or, for a series claim,
+// under each wallet in a slot of its filter. An entry calls it at most once.
+func (t *transaction) putMatches(record *registrypb.Claim, events []ledger.Event) error {
+	if len(events) == 0 {
+		return nil
 	}
+	if subject := getSubject(record); subject != nil {
+		matches := []claim.Match{{Subject: *subject}}
+		t.putEventChunk(record, 0, events, func(*ledger.Event) []claim.Match { return matches })
+	}
+	if record.GetSeriesId() == 0 {
+		return nil
+	}
+	filter, err := t.GetFilter(record.GetFilterId())
+	if err != nil {
+		return err
+	}
+	var matches []claim.Match
+	var chunkIndex uint64
+	for chunk := range slices.Chunk(events, eventsPerChunk) {
+		t.putEventChunk(record, chunkIndex, chunk, func(event *ledger.Event) []claim.Match {
+			matches = filter.AppendWalletMatches(matches[:0], event)
+			return matches
+		})
+		chunkIndex++
+	}
+	return nil
+}
+
+func (t *transaction) putEventChunk(record *registrypb.Claim, chunkIndex uint64, events []ledger.Event, listMatches func(*ledger.Event) []claim.Match) {
 	proven := &registrypb.ProvenEvents{ClaimId: record.GetId(), Events: make([][]byte, len(events))}
-	var value [matchValueSize]byte
+	var buffer [matchValueSize]byte
 	for i := range events {
 		proven.Events[i] = events[i].AppendPacked(nil)
-		t.putBytes(makeMatchKey(*subject, &events[i]), appendNumbers(value[:0], record.GetAttestorEpoch(), t.counters.CommitIndex, uint64(i)))
+		value := appendNumbers(buffer[:0], record.GetAttestorEpoch(), t.counters.CommitIndex, chunkIndex<<32|uint64(i))
+		for _, match := range listMatches(&events[i]) {
+			t.putBytes(makeMatchKey(match.Subject, &events[i]), value)
+		}
 	}
-	t.putMessage(eventTable.makeKey(t.counters.CommitIndex), proven)
+	t.putMessage(makeEventKey(t.counters.CommitIndex, chunkIndex), proven)
 }
 
 // isLatestMatch reports whether event is later than every valid match of its kind for the subject of record.
@@ -171,9 +209,10 @@ func (v *View) listPartlyRevokedClaims(wallet common.Address, firstHeight uint64
 	return claims, err
 }
 
-func (r *reader) loadProvenEvent(commitIndex, ordinal uint64) (*ProvenEvent, error) {
+func (r *reader) loadProvenEvent(commitIndex, chunkAndOrdinal uint64) (*ProvenEvent, error) {
+	chunkIndex, ordinal := chunkAndOrdinal>>32, chunkAndOrdinal&math.MaxUint32
 	var stored registrypb.ProvenEvents
-	if err := r.requireMessage(eventTable.makeKey(commitIndex), &stored); err != nil {
+	if err := r.requireMessage(makeEventKey(commitIndex, chunkIndex), &stored); err != nil {
 		return nil, err
 	}
 	if ordinal >= uint64(len(stored.GetEvents())) {

@@ -12,15 +12,15 @@ import (
 
 // applyOnce returns the stored result of the signed request id. If there is none, it calls apply and stores
 // what that returns, except a refusal that a later attempt must be free to overcome or that cannot change.
-// id had no stored result at absentAtIndex.
-func (t *transaction) applyOnce(id common.Hash, absentAtIndex uint64, apply func() (sequence uint64, err error)) (Result, error) {
+// Without storesRefusal it stores no refusal at all. id had no stored result at absentAtIndex.
+func (t *transaction) applyOnce(id common.Hash, absentAtIndex uint64, storesRefusal bool, apply func() (sequence uint64, err error)) (Result, error) {
 	if !t.cache.isOutcomeAbsent(id, absentAtIndex) {
 		if result, found, err := t.GetStoredResult(id); found || err != nil {
 			return result, err
 		}
 	}
 	sequence, err := apply()
-	if apierror.IsRetryable(err) || apierror.ReasonOf(err) == apierror.WrongRegistry {
+	if err != nil && !storesRefusal || apierror.IsRetryable(err) || apierror.ReasonOf(err) == apierror.WrongRegistry {
 		return Result{}, err
 	}
 	outcome := &registrypb.Outcome{CommitIndex: t.counters.CommitIndex, Sequence: sequence}

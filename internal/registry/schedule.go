@@ -15,6 +15,8 @@ import (
 //     seal order, so the queued claims are a prefix, and a claim that awaits the sweep costs no work.
 //  3. Finalize. Claims leave deadlineTable as the clock reaches them. A refuted claim is dropped only then.
 //
+// Series claims have their own watermark, and their runs take the place of deadlineTable. See series_claims.go.
+//
 // Each stage does bounded work per tick, so that a refutation never waits long behind one. A tick that reaches a
 // bound sets HasBacklog, and the leader proposes the next one early.
 const (
@@ -60,9 +62,15 @@ func (t *transaction) applyTick(tick *statemachine.Tick) error {
 	if t.rulesVersion == 0 {
 		maxCount = maxSettledPerTick
 	}
-	if err := t.finalizeDueClaims(maxCount); err != nil {
+	finalized, err := t.finalizeDueClaims(maxCount)
+	if err != nil {
 		return err
 	}
+	finalizedInSeries, err := t.finalizeSeriesClaims()
+	if err != nil {
+		return err
+	}
+	t.appendFeed(&registrypb.FeedRecord{SettledSequences: append(finalized, finalizedInSeries...)})
 	return t.skipSettledClaims()
 }
 
@@ -81,7 +89,7 @@ func (c *counters) advanceClock(tick *statemachine.Tick) {
 func (t *transaction) queueSweptClaims() error {
 	loader := t.newClaimLoader()
 	defer loader.close()
-	sweptIndex := t.settings.getSweptIndex()
+	sweptIndex := t.settings.getSweptIndex(false)
 	t.counters.QueuedCount = max(t.counters.QueuedCount, t.counters.SettledCount)
 	for range maxQueuedPerTick {
 		if t.counters.QueuedCount >= t.counters.StartedCount {
@@ -92,7 +100,7 @@ func (t *transaction) queueSweptClaims() error {
 			return err
 		}
 		t.counters.QueuedCount++
-		if next.settlement != nil {
+		if next.settlement != nil || next.isInSeries() {
 			continue
 		}
 		deadline, err := loader.loadDeadline(next)
@@ -110,10 +118,11 @@ func (t *transaction) queueSweptClaims() error {
 	return nil
 }
 
-func (t *transaction) finalizeDueClaims(maxCount uint64) error {
+// finalizeDueClaims dequeues up to maxCount claims, and returns the sequences of those that became final.
+func (t *transaction) finalizeDueClaims(maxCount uint64) ([]uint64, error) {
 	head := t.counters.QueueHead
 	if head.DueMs > t.counters.ClockMs {
-		return nil
+		return nil, nil
 	}
 	loader := t.newClaimLoader()
 	defer loader.close()
@@ -136,8 +145,7 @@ func (t *transaction) finalizeDueClaims(maxCount uint64) error {
 		finalized = append(finalized, due.sequence)
 		return true, t.settleClaim(due, &registrypb.Settlement{Status: statusFinal, DeadlineClockMs: readNumber(value, 0)})
 	})
-	t.appendFeed(&registrypb.FeedRecord{SettledSequences: finalized})
-	return err
+	return finalized, err
 }
 
 // skipSettledClaims advances SettledCount towards the oldest open claim.
@@ -160,7 +168,7 @@ func (t *transaction) skipSettledClaims() error {
 
 // resetQueue returns every open claim to the first stage, to be evaluated under new watermarks or window starts.
 func (t *transaction) resetQueue() {
-	t.clearTable(deadlineTable)
+	t.deleteRange(deadlineTable.makeKey(), deadlineTable.makeUpperBound())
 	t.counters.QueuedCount = t.counters.SettledCount
 	t.counters.QueueHead = emptyQueueHead
 }

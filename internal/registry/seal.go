@@ -16,19 +16,26 @@ func (t *transaction) applySeal(seal *registrypb.Seal, entry *statemachine.Entry
 	if len(record.GetId()) != common.HashLength || len(record.GetAccount()) != common.AddressLength {
 		return Result{}, apierror.New(apierror.InvalidArgument, "seal lacks a claim id or an account")
 	}
-	lastMatches := make([]ledger.Event, len(seal.GetLastMatches()))
-	for i, packed := range seal.GetLastMatches() {
-		if rest, err := lastMatches[i].Decode(packed); err != nil || len(rest) > 0 || len(lastMatches[i].Topics) == 0 {
-			return Result{}, apierror.New(apierror.InvalidArgument, "last match %d of the seal is malformed", i)
+	events := make([]ledger.Event, len(seal.GetEvents()))
+	for i, packed := range seal.GetEvents() {
+		if rest, err := events[i].Decode(packed); err != nil || len(rest) > 0 || len(events[i].Topics) == 0 {
+			return Result{}, apierror.New(apierror.InvalidArgument, "event %d of the seal is malformed", i)
 		}
 	}
-	return t.applyOnce(common.Hash(record.GetId()), seal.GetAbsentAtIndex(), func() (uint64, error) {
+	// Keepers compete for every checkpoint, so their refusals would outnumber their claims.
+	storesRefusal := !seal.GetIsAllWallet()
+	return t.applyOnce(common.Hash(record.GetId()), seal.GetAbsentAtIndex(), storesRefusal, func() (uint64, error) {
 		if err := t.checkSeal(seal, entry); err != nil {
 			return 0, err
 		}
 		newFilter, err := t.resolveFilter(seal)
 		if err != nil {
 			return 0, err
+		}
+		if seal.GetIsAllWallet() {
+			if _, err := t.checkSeriesMembers(record, events); err != nil {
+				return 0, err
+			}
 		}
 		bond := record.GetBond()
 		if err := t.updateBalance(getAccount(record), funds{available: bond}, funds{escrowed: bond}); err != nil {
@@ -37,11 +44,11 @@ func (t *transaction) applySeal(seal *registrypb.Seal, entry *statemachine.Entry
 		if newFilter != nil {
 			record.FilterId = t.registerFilter(newFilter)
 		}
-		return t.writeClaim(seal, lastMatches), nil
+		return t.writeClaim(seal), t.putMatches(record, events)
 	})
 }
 
-// checkSeal checks everything but the filter and the funds.
+// checkSeal checks everything but the filter, the series and the funds.
 func (t *transaction) checkSeal(seal *registrypb.Seal, entry *statemachine.Entry) error {
 	record := seal.GetClaim()
 	authorization := getAuthorization(record, common.BytesToHash(seal.GetRegistryId()))
@@ -51,8 +58,11 @@ func (t *transaction) checkSeal(seal *registrypb.Seal, entry *statemachine.Entry
 	if err := t.settings.checkNotFrozen(); err != nil {
 		return err
 	}
-	if err := t.settings.limits.Check(record.GetBond(), record.GetWindowMs()); err != nil {
-		return err
+	// The operator has fixed the bond and window of a series, and later limits must not stop it.
+	if !seal.GetIsAllWallet() {
+		if err := t.settings.limits.Check(record.GetBond(), record.GetWindowMs()); err != nil {
+			return err
+		}
 	}
 	if err := t.checkSealCheckpoint(record); err != nil {
 		return err
@@ -105,7 +115,7 @@ func (t *transaction) registerFilter(filter *claim.Filter) uint64 {
 }
 
 // writeClaim stores and indexes an accepted seal, and returns its sequence.
-func (t *transaction) writeClaim(seal *registrypb.Seal, lastMatches []ledger.Event) uint64 {
+func (t *transaction) writeClaim(seal *registrypb.Seal) uint64 {
 	t.counters.ClaimCount++
 	t.counters.OpenClaimCount++
 	sealed := storedClaim{sequence: t.counters.ClaimCount, record: seal.GetClaim()}
@@ -119,7 +129,9 @@ func (t *transaction) writeClaim(seal *registrypb.Seal, lastMatches []ledger.Eve
 	}
 	t.indexAddresses(sealed)
 	t.putSpan(openSection, sealed)
-	t.putMatches(sealed.record, lastMatches)
+	if sealed.isInSeries() {
+		t.addSeriesClaim(sealed)
+	}
 	return sealed.sequence
 }
 

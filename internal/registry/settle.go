@@ -62,10 +62,24 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 	if err := t.settleClaim(target, settlement); err != nil {
 		return Result{}, err
 	}
-	t.putMatches(target.record, []ledger.Event{proof.Event})
+	if err := t.recordOmission(target, &proof.Event); err != nil {
+		return Result{}, err
+	}
 	t.appendFeed(&registrypb.FeedRecord{SettledSequences: []uint64{target.sequence}, Refuted: true})
 	target.settlement = settlement
 	return Result{Settlement: describeSettlement(target)}, nil
+}
+
+// recordOmission indexes a proven event that target omits, and removes target from the coverage of its series.
+func (t *transaction) recordOmission(target storedClaim, event *ledger.Event) error {
+	if err := t.putMatches(target.record, []ledger.Event{*event}); err != nil || !target.isInSeries() {
+		return err
+	}
+	isRemoved, err := t.removeSeriesClaim(target)
+	if isRemoved {
+		t.reserveSeries(target.record)
+	}
+	return err
 }
 
 // answerLateRefutation acknowledges a retry of the refutation that settled target, and refuses any other.
@@ -101,7 +115,9 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	if target.isCoverage() {
 		t.deleteSpan(finalSection, target)
 	}
-	t.putMatches(target.record, []ledger.Event{proof.Event})
+	if err := t.recordOmission(target, &proof.Event); err != nil {
+		return err
+	}
 	target.settlement.HasLateEvidence = true
 	t.putMessage(settlementTable.makeKey(target.sequence), target.settlement)
 	evidence := &bcrv1.Evidence{ClaimId: getID(target.record).Hex(), Event: proof.Event.ToProto()}

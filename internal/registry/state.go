@@ -3,8 +3,6 @@ package registry
 import (
 	"encoding/binary"
 	"errors"
-	"math"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -22,6 +20,8 @@ type state struct {
 	counters counters
 	// settings is shared between views, so a change replaces it. See transaction.editSettings.
 	settings *settings
+	// series[i] has the id i+1. It is shared likewise. See transaction.editSeries.
+	series []*registrypb.Series
 }
 
 // counters is the part of the state that most entries change. It is stored with encoding/binary, so the order
@@ -65,6 +65,11 @@ type settings struct {
 	sweep       claim.SweepQuorum
 	// watermarks[i] belongs to sweep.Watchers[i].
 	watermarks []uint64
+	// seriesWatermarks is empty until a watcher sends one, and then parallel to watermarks.
+	seriesWatermarks []uint64
+	designated       claim.DesignatedAccounts
+	// awaitsCheckpoint is set from a restore until the next checkpoint.
+	awaitsCheckpoint bool
 }
 
 // isRevoked reports whether an unfreeze withdrew what attestorEpoch attested at height.
@@ -83,14 +88,6 @@ func (s *settings) hasRevokedCheckpoint(record *registrypb.Claim) bool {
 	return s.isRevoked(record.GetAttestorEpoch(), record.GetCheckpointHeight())
 }
 
-// getSweptIndex returns the highest commit index that the threshold of designated watchers has passed.
-func (s *settings) getSweptIndex() uint64 {
-	if s.sweep.Threshold == 0 {
-		return math.MaxUint64
-	}
-	return slices.Sorted(slices.Values(s.watermarks))[len(s.watermarks)-s.sweep.Threshold]
-}
-
 func (s *settings) checkNotFrozen() error {
 	if s.frozen {
 		return apierror.New(apierror.Frozen, "registry is frozen until the operator replaces the attestors of epoch %d", s.attestors.Epoch)
@@ -100,14 +97,20 @@ func (s *settings) checkNotFrozen() error {
 
 func (s *settings) toProto() *registrypb.Settings {
 	message := &registrypb.Settings{
-		RegistryId:    s.registryID[:],
-		RegistryEpoch: s.epoch,
-		Source:        s.source.ToProto(s.attestors),
-		Frozen:        s.frozen,
-		Revocations:   s.revocations,
-		Limits:        s.limits.ToProto(),
-		Sweep:         s.sweep.ToProto(),
-		Watermarks:    s.watermarks,
+		RegistryId:       s.registryID[:],
+		RegistryEpoch:    s.epoch,
+		Source:           s.source.ToProto(s.attestors),
+		Frozen:           s.frozen,
+		Revocations:      s.revocations,
+		Limits:           s.limits.ToProto(),
+		Sweep:            s.sweep.ToProto(),
+		Watermarks:       s.watermarks,
+		SeriesWatermarks: s.seriesWatermarks,
+		AwaitsCheckpoint: s.awaitsCheckpoint,
+	}
+	// An empty message would change the bytes that entries of earlier rules versions store.
+	if len(s.designated.Keepers)+len(s.designated.Relays) > 0 {
+		message.DesignatedAccounts = s.designated.ToProto()
 	}
 	// The chain id is not replicated state, because an upgrade adds it to the genesis of one replica at a time.
 	message.Source.ChainId = 0
@@ -119,13 +122,16 @@ func (s *settings) toProto() *registrypb.Settings {
 
 func settingsFromProto(message *registrypb.Settings) (*settings, error) {
 	s := &settings{
-		registryID:  common.BytesToHash(message.GetRegistryId()),
-		epoch:       message.GetRegistryEpoch(),
-		frozen:      message.GetFrozen(),
-		revocations: message.GetRevocations(),
-		watermarks:  message.GetWatermarks(),
+		registryID:       common.BytesToHash(message.GetRegistryId()),
+		epoch:            message.GetRegistryEpoch(),
+		frozen:           message.GetFrozen(),
+		revocations:      message.GetRevocations(),
+		watermarks:       message.GetWatermarks(),
+		seriesWatermarks: message.GetSeriesWatermarks(),
+		awaitsCheckpoint: message.GetAwaitsCheckpoint(),
 	}
-	var sourceErr, limitsErr, sweepErr, checkpointErr error
+	var sourceErr, limitsErr, sweepErr, designatedErr, checkpointErr error
+	s.designated, designatedErr = claim.DesignatedAccountsFromProto(message.GetDesignatedAccounts())
 	s.source, s.attestors, sourceErr = ledger.SourceFromProto(message.GetSource())
 	s.limits, limitsErr = claim.LimitsFromProto(message.GetLimits())
 	s.sweep, sweepErr = claim.SweepQuorumFromProto(message.GetSweep())
@@ -136,7 +142,7 @@ func settingsFromProto(message *registrypb.Settings) (*settings, error) {
 		s.checkpoint = new(ledger.Checkpoint)
 		*s.checkpoint, checkpointErr = ledger.CheckpointFromProto(message.GetCheckpoint())
 	}
-	return s, errors.Join(sourceErr, limitsErr, sweepErr, checkpointErr)
+	return s, errors.Join(sourceErr, limitsErr, sweepErr, designatedErr, checkpointErr)
 }
 
 // loadState reads the in-memory state from db, which must belong to the registry of initial.
@@ -165,5 +171,10 @@ func loadState(db *database, initial *genesis.Genesis) (state, error) {
 			"state belongs to registry %s, but genesis names registry %s", loaded.settings.registryID, initial.RegistryID)
 	}
 	loaded.settings.source.ChainID = initial.Source.ChainID
-	return loaded, nil
+	err = source.scanRange(seriesTable.makeKey(), seriesTable.makeUpperBound(), func(key, value []byte) (bool, error) {
+		series := new(registrypb.Series)
+		loaded.series = append(loaded.series, series)
+		return true, source.decodeValue(key, value, series)
+	})
+	return loaded, err
 }

@@ -1,14 +1,17 @@
 package registry
 
 import (
+	"math"
 	"slices"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
+
+// unwatchedSweepMs is the part of its window after which an open claim counts as swept under threshold 0.
+const unwatchedSweepMs = 3000
 
 func (t *transaction) applyWatermark(message *bcrv1.Watermark, entryIndex uint64) error {
 	watermark, err := claim.WatermarkFromProto(message)
@@ -27,10 +30,14 @@ func (t *transaction) applyWatermark(message *bcrv1.Watermark, entryIndex uint64
 	if watermark.CommitIndex >= entryIndex {
 		return apierror.New(apierror.FailedPrecondition, "watermark %d is ahead of commit index %d", watermark.CommitIndex, entryIndex-1)
 	}
-	if watermark.CommitIndex > t.settings.watermarks[watcherIndex] {
-		edited := t.editSettings()
-		edited.watermarks = slices.Clone(edited.watermarks)
-		edited.watermarks[watcherIndex] = watermark.CommitIndex
+	watermarks := t.settings.listWatermarks(watermark.SeriesOnly)
+	if watermark.CommitIndex <= watermarks[watcherIndex] {
+		return nil
+	}
+	if watermarks[watcherIndex] = watermark.CommitIndex; watermark.SeriesOnly {
+		t.editSettings().seriesWatermarks = watermarks
+	} else {
+		t.editSettings().watermarks = watermarks
 	}
 	return nil
 }
@@ -42,64 +49,85 @@ func (t *transaction) applySweepQuorum(message *bcrv1.SweepQuorum) error {
 	if err != nil {
 		return err
 	}
-	watermarks := make([]uint64, len(quorum.Watchers))
-	for i, watcher := range quorum.Watchers {
-		if previous := slices.Index(t.settings.sweep.Watchers, watcher); previous >= 0 {
-			watermarks[i] = t.settings.watermarks[previous]
-		}
-	}
 	edited := t.editSettings()
-	edited.sweep, edited.watermarks = quorum, watermarks
+	reorderWatermarks := func(previous []uint64) []uint64 {
+		watermarks := make([]uint64, len(quorum.Watchers))
+		for i, watcher := range quorum.Watchers {
+			if previousIndex := slices.Index(edited.sweep.Watchers, watcher); previousIndex >= 0 {
+				watermarks[i] = previous[previousIndex]
+			}
+		}
+		return watermarks
+	}
+	if edited.watermarks = reorderWatermarks(edited.watermarks); len(edited.seriesWatermarks) > 0 {
+		edited.seriesWatermarks = reorderWatermarks(edited.seriesWatermarks)
+	}
+	edited.sweep = quorum
 	t.resetQueue()
 	return nil
 }
 
-// listLaggingWatchers returns the designated watchers that have not passed sealIndex, or nil if enough have.
-func (s *settings) listLaggingWatchers(sealIndex uint64) []string {
-	if sealIndex <= s.getSweptIndex() {
+// listWatermarks returns a new slice with each designated watcher's watermark for series claims or for all claims.
+func (s *settings) listWatermarks(isForSeries bool) []uint64 {
+	watermarks := slices.Clone(s.watermarks)
+	if isForSeries {
+		for i, watermark := range s.seriesWatermarks {
+			watermarks[i] = max(watermarks[i], watermark)
+		}
+	}
+	return watermarks
+}
+
+// getSweptIndex returns the highest commit index that the threshold of designated watchers has passed.
+func (s *settings) getSweptIndex(isForSeries bool) uint64 {
+	if s.sweep.Threshold == 0 {
+		return math.MaxUint64
+	}
+	watermarks := s.listWatermarks(isForSeries)
+	slices.Sort(watermarks)
+	return watermarks[len(watermarks)-s.sweep.Threshold]
+}
+
+// hasQuorumPassed reports whether the threshold of designated watchers, which may be 0, has passed stored.
+func (s *settings) hasQuorumPassed(stored storedClaim) bool {
+	return stored.record.GetSealIndex() <= s.getSweptIndex(stored.isInSeries())
+}
+
+// listLaggingWatchers returns the designated watchers that have not passed stored, or nil if enough have.
+func (s *settings) listLaggingWatchers(stored storedClaim) []string {
+	if s.hasQuorumPassed(stored) {
 		return nil
 	}
 	var lagging []string
-	for i, watcher := range s.sweep.Watchers {
-		if s.watermarks[i] < sealIndex {
-			lagging = append(lagging, ledger.FormatAddress(watcher))
+	for i, watermark := range s.listWatermarks(stored.isInSeries()) {
+		if watermark < stored.record.GetSealIndex() {
+			lagging = append(lagging, ledger.FormatAddress(s.sweep.Watchers[i]))
 		}
 	}
 	return lagging
 }
 
-// AppendSweepRecords appends the records of up to maxCount claims from fromSequence, in any status. A record
-// never changes, so its deadline is a lower bound: the clock at the seal plus the window.
-func (v *View) AppendSweepRecords(dst []claim.SweepRecord, fromSequence uint64, maxCount int) ([]claim.SweepRecord, error) {
-	err := v.scanRecords(fromSequence, maxCount, func(sequence uint64, record *registrypb.Claim) {
-		swept := claim.SweepRecord{
-			Sequence:        sequence,
-			CommitIndex:     record.GetSealIndex(),
-			FilterID:        record.GetFilterId(),
-			FromHeight:      record.GetFromHeight(),
-			ThroughHeight:   record.GetThroughHeight(),
-			DeadlineClockMs: addSaturating(record.GetSealClockMs(), record.GetWindowMs()),
-			MemberCount:     record.GetMemberCount(),
-		}
-		if subject := getSubject(record); subject != nil {
-			swept.HasSubject, swept.Subject = true, *subject
-		}
-		dst = append(dst, swept)
-	})
-	return dst, err
+// isSwept reports whether the open claim counts for the tail of a verdict. The answer is never stored, because a new
+// watcher set or a restore withdraws it.
+func (l *claimLoader) isSwept(open storedClaim) (bool, error) {
+	if l.settings.sweep.Threshold > 0 {
+		return l.settings.hasQuorumPassed(open), nil
+	}
+	deadline, err := l.loadDeadline(open)
+	return deadline != 0 && deadline-open.record.GetWindowMs()+unwatchedSweepMs <= l.counters.ClockMs, err
 }
 
-// ListRefutedSequences returns the claims that were refuted after afterCommitIndex and through
-// throughCommitIndex, in log order. Its cost is proportional to the decisions in that range.
-func (v *View) ListRefutedSequences(afterCommitIndex, throughCommitIndex uint64) ([]uint64, error) {
-	var sequences []uint64
-	var record registrypb.FeedRecord
-	err := v.scanRange(feedTable.makeKey(afterCommitIndex+1), feedTable.makeKey(throughCommitIndex+1), func(key, value []byte) (bool, error) {
-		err := v.decodeValue(key, value, &record)
-		if record.GetRefuted() {
-			sequences = append(sequences, record.GetSettledSequences()...)
-		}
-		return true, err
-	})
-	return sequences, err
+// IsSwept reports whether the open claim with sequence counts for the tail of a verdict: the sweep threshold has
+// passed it, or the threshold is 0 and 3 s of its window have elapsed.
+func (v *View) IsSwept(sequence uint64) (bool, error) {
+	if v.settings.sweep.Threshold > 0 && sequence <= v.counters.QueuedCount {
+		return true, nil
+	}
+	loader := v.newClaimLoader()
+	defer loader.close()
+	record, err := loader.loadRecord(sequence)
+	if err != nil {
+		return false, err
+	}
+	return loader.isSwept(storedClaim{sequence: sequence, record: record})
 }

@@ -3,6 +3,7 @@ package registry
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -23,9 +24,11 @@ type transaction struct {
 	rulesVersion uint32
 	// changedBalances holds the balances that commit writes.
 	changedBalances map[common.Address]funds
-	hasWrites       bool
-	settingsChanged bool
-	encodeBuffer    []byte
+	// changedSeriesIDs lists the series that commit writes.
+	changedSeriesIDs []uint64
+	hasWrites        bool
+	settingsChanged  bool
+	encodeBuffer     []byte
 }
 
 // beginTransaction starts a transaction on the latest state of db. The caller must close it.
@@ -61,8 +64,9 @@ func (t *transaction) deleteUniqueKey(key []byte) {
 	t.addWrite(pebble.InternalKeyKindSingleDelete, key, nil)
 }
 
-func (t *transaction) clearTable(cleared table) {
-	t.addWrite(pebble.InternalKeyKindRangeDelete, cleared.makeKey(), cleared.makeUpperBound())
+// deleteRange deletes the keys in [lower, upper), which must belong to one table.
+func (t *transaction) deleteRange(lower, upper []byte) {
+	t.addWrite(pebble.InternalKeyKindRangeDelete, lower, upper)
 }
 
 // editSettings returns settings that the caller may change. Their slices are still shared, and must be replaced.
@@ -74,6 +78,23 @@ func (t *transaction) editSettings() *settings {
 	return t.settings
 }
 
+// appendSeries gives series the next id and stores it.
+func (t *transaction) appendSeries(series *registrypb.Series) {
+	t.series = append(slices.Clip(t.series), series)
+	series.Id = uint64(len(t.series))
+	t.editSeries(series.GetId())
+}
+
+// editSeries returns the series with seriesID, which the caller may change.
+func (t *transaction) editSeries(seriesID uint64) *registrypb.Series {
+	if !slices.Contains(t.changedSeriesIDs, seriesID) {
+		t.series = slices.Clone(t.series)
+		t.series[seriesID-1] = proto.CloneOf(t.series[seriesID-1])
+		t.changedSeriesIDs, t.hasWrites = append(t.changedSeriesIDs, seriesID), true
+	}
+	return t.series[seriesID-1]
+}
+
 // commit writes everything atomically, without waiting for the disk.
 func (t *transaction) commit() error {
 	for account, balance := range t.changedBalances {
@@ -82,6 +103,9 @@ func (t *transaction) commit() error {
 	}
 	if t.settingsChanged {
 		t.putMessage(settingsTable.makeKey(), t.settings.toProto())
+	}
+	for _, seriesID := range t.changedSeriesIDs {
+		t.putMessage(seriesTable.makeKey(seriesID), t.series[seriesID-1])
 	}
 	encodedCounters, err := binary.Append(nil, binary.BigEndian, &t.counters)
 	if err != nil {

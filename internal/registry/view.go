@@ -1,7 +1,11 @@
 package registry
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -15,7 +19,8 @@ type View struct {
 	references atomic.Int64
 	superseded chan struct{}
 	// idleReaders holds closed readers for reuse, with their files still open.
-	idleReaders chan *WalletReader
+	idleReaders       chan *WalletReader
+	getSeriesCoverage func() ([]SeriesCoverage, error)
 }
 
 // newView returns a view of what db has committed, with one reference. The caller is the writer.
@@ -26,6 +31,7 @@ func newView(db *database, committed state) *View {
 		superseded:  make(chan struct{}),
 		idleReaders: make(chan *WalletReader, maxIdleReaders),
 	}
+	view.getSeriesCoverage = sync.OnceValues(view.loadSeriesCoverage)
 	view.references.Store(1)
 	return view
 }
@@ -70,6 +76,18 @@ func (v *View) IsFrozen() bool { return v.settings.frozen }
 // Limits returns the bounds on new claims.
 func (v *View) Limits() claim.Limits { return v.settings.limits }
 
+// SweepQuorum returns the designated watchers and their threshold. The caller must not modify it.
+func (v *View) SweepQuorum() claim.SweepQuorum { return v.settings.sweep }
+
+// DesignatedAccounts returns the designated keepers and relays. The caller must not modify them.
+func (v *View) DesignatedAccounts() claim.DesignatedAccounts { return v.settings.designated }
+
+// IsDesignated reports whether account is a designated watcher, keeper or relay.
+func (v *View) IsDesignated(account common.Address) bool {
+	return slices.Contains(v.settings.sweep.Watchers, account) ||
+		slices.Contains(v.settings.designated.Keepers, account) || slices.Contains(v.settings.designated.Relays, account)
+}
+
 // ClaimCount returns the number of sealed claims, which is also the highest sequence.
 func (v *View) ClaimCount() uint64 { return v.counters.ClaimCount }
 
@@ -82,6 +100,12 @@ func (v *View) LatestCheckpoint() (ledger.Checkpoint, bool) {
 		return ledger.Checkpoint{}, false
 	}
 	return *v.settings.checkpoint, true
+}
+
+// HasCurrentCheckpoint reports whether a checkpoint has been committed since genesis and the last restore or unfreeze.
+func (v *View) HasCurrentCheckpoint() bool {
+	latest := v.settings.checkpoint
+	return latest != nil && !v.settings.awaitsCheckpoint && latest.AttestorEpoch >= v.UnfreezeEpoch()
 }
 
 // LastGoodHeights returns, for each unfreeze from the oldest, the height up to which verified headers stay
@@ -112,21 +136,23 @@ func (v *View) HasFilter(filter *claim.Filter) (bool, error) {
 func (v *View) GetRegistry() *bcrv1.GetRegistryResponse {
 	stored := v.settings.toProto()
 	response := &bcrv1.GetRegistryResponse{
-		CommitIndex:    v.counters.CommitIndex,
-		RegistryId:     v.settings.registryID.Hex(),
-		RegistryEpoch:  v.settings.epoch,
-		Source:         v.settings.source.ToProto(v.settings.attestors),
-		Checkpoint:     stored.GetCheckpoint(),
-		ClockMs:        v.counters.ClockMs,
-		Frozen:         v.settings.frozen,
-		Limits:         stored.GetLimits(),
-		SweepThreshold: stored.GetSweep().GetThreshold(),
-		ClaimCount:     v.counters.ClaimCount,
-		OpenClaimCount: v.counters.OpenClaimCount,
+		CommitIndex:        v.counters.CommitIndex,
+		RegistryId:         v.settings.registryID.Hex(),
+		RegistryEpoch:      v.settings.epoch,
+		Source:             v.settings.source.ToProto(v.settings.attestors),
+		Checkpoint:         stored.GetCheckpoint(),
+		ClockMs:            v.counters.ClockMs,
+		Frozen:             v.settings.frozen,
+		Limits:             stored.GetLimits(),
+		SweepThreshold:     stored.GetSweep().GetThreshold(),
+		ClaimCount:         v.counters.ClaimCount,
+		OpenClaimCount:     v.counters.OpenClaimCount,
+		DesignatedAccounts: stored.GetDesignatedAccounts(),
 	}
+	seriesWatermarks := v.settings.listWatermarks(true)
 	for i, watcher := range stored.GetSweep().GetWatchers() {
 		response.DesignatedWatchers = append(response.DesignatedWatchers,
-			&bcrv1.WatcherProgress{Watcher: watcher, CommitIndex: v.settings.watermarks[i]})
+			&bcrv1.WatcherProgress{Watcher: watcher, CommitIndex: v.settings.watermarks[i], SeriesCommitIndex: seriesWatermarks[i]})
 	}
 	return response
 }

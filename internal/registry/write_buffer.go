@@ -23,7 +23,7 @@ type write struct {
 
 // tableWrites is the part of a writeBuffer for one table.
 type tableWrites struct {
-	// writes is in program order until commit sorts it. Only the first can be a range deletion.
+	// writes is in program order until commit sorts it. No write precedes a range deletion that covers its key.
 	writes []write
 	// indexedCount is the length of the prefix of writes that is in writeBuffer.indexed.
 	indexedCount int
@@ -40,11 +40,14 @@ type writeBuffer struct {
 	indexed *pebble.Batch
 }
 
-// add copies key and value. A range deletion must cover exactly one table.
+// add copies key and value. A range deletion must lie within one table.
 func (b *writeBuffer) add(kind pebble.InternalKeyKind, key, value []byte) {
 	target := &b.tables[key[0]]
 	if kind == pebble.InternalKeyKindRangeDelete {
-		target.writes, target.indexedCount = target.writes[:0], 0
+		target.indexedCount = 0
+		target.writes = slices.DeleteFunc(target.writes, func(earlier write) bool {
+			return earlier.kind != kind && bytes.Compare(key, b.getKey(earlier)) <= 0 && bytes.Compare(b.getKey(earlier), value) < 0
+		})
 	}
 	var sortKey [numberSize]byte
 	copy(sortKey[:], key[1:])

@@ -5,7 +5,7 @@ import "io"
 
 // RulesVersion is written into every new entry. A release that applies any entry differently must raise it and keep
 // the earlier rules for earlier entries, because each replica is upgraded at its own applied index.
-const RulesVersion = 1
+const RulesVersion = 2
 
 // Tick advances the challenge clock.
 type Tick struct {

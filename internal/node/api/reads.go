@@ -75,7 +75,9 @@ func findClaim(view *registry.View, claimIDText string) (sequence uint64, err er
 
 // ListClaims implements RegistryService.
 func (s *Server) ListClaims(ctx context.Context, request *bcrv1.ListClaimsRequest) (_ *bcrv1.ListClaimsResponse, err error) {
-	query := registry.ClaimQuery{Status: request.GetStatus(), FromSequence: request.GetFromSequence(), PageSize: request.GetPageSize()}
+	query := registry.ClaimQuery{
+		Status: request.GetStatus(), SeriesID: request.GetSeriesId(), FromSequence: request.GetFromSequence(), PageSize: request.GetPageSize(),
+	}
 	if query.Subject, err = parseOptionalAddress("subject", request.GetSubject()); err != nil {
 		return nil, err
 	}

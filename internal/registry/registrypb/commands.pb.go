@@ -39,6 +39,10 @@ type Command struct {
 	//	*Command_Limits
 	//	*Command_Unfreeze
 	//	*Command_PinState
+	//	*Command_AddSeries
+	//	*Command_RetireSeries
+	//	*Command_DesignatedAccounts
+	//	*Command_OversizedBlock
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -189,6 +193,42 @@ func (x *Command) GetPinState() *PinState {
 	return nil
 }
 
+func (x *Command) GetAddSeries() *v1.SeriesDefinition {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddSeries); ok {
+			return x.AddSeries
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRetireSeries() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RetireSeries); ok {
+			return x.RetireSeries
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetDesignatedAccounts() *v1.DesignatedAccounts {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DesignatedAccounts); ok {
+			return x.DesignatedAccounts
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetOversizedBlock() *OversizedBlock {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_OversizedBlock); ok {
+			return x.OversizedBlock
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -241,6 +281,23 @@ type Command_PinState struct {
 	PinState *PinState `protobuf:"bytes,12,opt,name=pin_state,json=pinState,proto3,oneof"`
 }
 
+type Command_AddSeries struct {
+	AddSeries *v1.SeriesDefinition `protobuf:"bytes,13,opt,name=add_series,json=addSeries,proto3,oneof"`
+}
+
+type Command_RetireSeries struct {
+	// The name of the series.
+	RetireSeries string `protobuf:"bytes,14,opt,name=retire_series,json=retireSeries,proto3,oneof"`
+}
+
+type Command_DesignatedAccounts struct {
+	DesignatedAccounts *v1.DesignatedAccounts `protobuf:"bytes,15,opt,name=designated_accounts,json=designatedAccounts,proto3,oneof"`
+}
+
+type Command_OversizedBlock struct {
+	OversizedBlock *OversizedBlock `protobuf:"bytes,16,opt,name=oversized_block,json=oversizedBlock,proto3,oneof"`
+}
+
 func (*Command_Seal) isCommand_Kind() {}
 
 func (*Command_Refutation) isCommand_Kind() {}
@@ -265,6 +322,14 @@ func (*Command_Unfreeze) isCommand_Kind() {}
 
 func (*Command_PinState) isCommand_Kind() {}
 
+func (*Command_AddSeries) isCommand_Kind() {}
+
+func (*Command_RetireSeries) isCommand_Kind() {}
+
+func (*Command_DesignatedAccounts) isCommand_Kind() {}
+
+func (*Command_OversizedBlock) isCommand_Kind() {}
+
 // Seal is a claim whose signature and members the proposer has verified.
 type Seal struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -275,15 +340,16 @@ type Seal struct {
 	// Empty if the proposer's state has the filter.
 	Filter    []byte `protobuf:"bytes,5,opt,name=filter,proto3" json:"filter,omitempty"`
 	Positions []byte `protobuf:"bytes,6,opt,name=positions,proto3" json:"positions,omitempty"`
-	// Packed events.
-	LastMatches [][]byte `protobuf:"bytes,7,rep,name=last_matches,json=lastMatches,proto3" json:"last_matches,omitempty"`
-	InlineBody  []byte   `protobuf:"bytes,8,opt,name=inline_body,json=inlineBody,proto3" json:"inline_body,omitempty"`
+	// Packed events: the last matches of a claim with a subject, or every member of an all-wallet claim.
+	Events     [][]byte `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
+	InlineBody []byte   `protobuf:"bytes,8,opt,name=inline_body,json=inlineBody,proto3" json:"inline_body,omitempty"`
 	// The conditions under which an external body was made durable.
 	KeepUntilIndex     uint64 `protobuf:"varint,9,opt,name=keep_until_index,json=keepUntilIndex,proto3" json:"keep_until_index,omitempty"`
 	Term               uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	ConfigurationIndex uint64 `protobuf:"varint,11,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	// A commit index at which the claim id had no stored result.
 	AbsentAtIndex uint64 `protobuf:"varint,12,opt,name=absent_at_index,json=absentAtIndex,proto3" json:"absent_at_index,omitempty"`
+	IsAllWallet   bool   `protobuf:"varint,13,opt,name=is_all_wallet,json=isAllWallet,proto3" json:"is_all_wallet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,9 +426,9 @@ func (x *Seal) GetPositions() []byte {
 	return nil
 }
 
-func (x *Seal) GetLastMatches() [][]byte {
+func (x *Seal) GetEvents() [][]byte {
 	if x != nil {
-		return x.LastMatches
+		return x.Events
 	}
 	return nil
 }
@@ -402,6 +468,75 @@ func (x *Seal) GetAbsentAtIndex() uint64 {
 	return 0
 }
 
+func (x *Seal) GetIsAllWallet() bool {
+	if x != nil {
+		return x.IsAllWallet
+	}
+	return false
+}
+
+// OversizedBlock is a block in which the proposer has verified more than claim.MaxBlockMatches matches of a series.
+type OversizedBlock struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SeriesId uint64                 `protobuf:"varint,1,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	Height   uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// That of the checkpoint under which the events were verified.
+	AttestorEpoch uint64 `protobuf:"varint,3,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OversizedBlock) Reset() {
+	*x = OversizedBlock{}
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OversizedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OversizedBlock) ProtoMessage() {}
+
+func (x *OversizedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OversizedBlock.ProtoReflect.Descriptor instead.
+func (*OversizedBlock) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OversizedBlock) GetSeriesId() uint64 {
+	if x != nil {
+		return x.SeriesId
+	}
+	return 0
+}
+
+func (x *OversizedBlock) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *OversizedBlock) GetAttestorEpoch() uint64 {
+	if x != nil {
+		return x.AttestorEpoch
+	}
+	return 0
+}
+
 // Omission proves an in-scope event that is not a member of a claim.
 type Omission struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -415,7 +550,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +562,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +575,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{2}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Omission) GetClaimId() []byte {
@@ -475,7 +610,7 @@ type CheckpointExtension struct {
 
 func (x *CheckpointExtension) Reset() {
 	*x = CheckpointExtension{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +622,7 @@ func (x *CheckpointExtension) String() string {
 func (*CheckpointExtension) ProtoMessage() {}
 
 func (x *CheckpointExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +635,7 @@ func (x *CheckpointExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointExtension.ProtoReflect.Descriptor instead.
 func (*CheckpointExtension) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{3}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckpointExtension) GetCheckpoint() *v1.SignedCheckpoint {
@@ -528,7 +663,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +675,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +688,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{4}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Conflict) GetFirst() *v1.SignedCheckpoint {
@@ -581,7 +716,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +728,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +741,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{5}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Unfreeze) GetAttestors() *v1.AttestorSet {
@@ -632,7 +767,7 @@ type PinState struct {
 
 func (x *PinState) Reset() {
 	*x = PinState{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +779,7 @@ func (x *PinState) String() string {
 func (*PinState) ProtoMessage() {}
 
 func (x *PinState) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,14 +792,14 @@ func (x *PinState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinState.ProtoReflect.Descriptor instead.
 func (*PinState) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{6}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{7}
 }
 
 var File_bcr_internal_registry_v1_commands_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\n" +
-	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x12bcr/v1/types.proto\"\xde\x05\n" +
+	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xe4\a\n" +
 	"\aCommand\x124\n" +
 	"\x04seal\x18\x01 \x01(\v2\x1e.bcr.internal.registry.v1.SealH\x00R\x04seal\x12D\n" +
 	"\n" +
@@ -682,8 +817,13 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x06limits\x18\n" +
 	" \x01(\v2\x0e.bcr.v1.LimitsH\x00R\x06limits\x12@\n" +
 	"\bunfreeze\x18\v \x01(\v2\".bcr.internal.registry.v1.UnfreezeH\x00R\bunfreeze\x12A\n" +
-	"\tpin_state\x18\f \x01(\v2\".bcr.internal.registry.v1.PinStateH\x00R\bpinStateB\x06\n" +
-	"\x04kind\"\xad\x03\n" +
+	"\tpin_state\x18\f \x01(\v2\".bcr.internal.registry.v1.PinStateH\x00R\bpinState\x129\n" +
+	"\n" +
+	"add_series\x18\r \x01(\v2\x18.bcr.v1.SeriesDefinitionH\x00R\taddSeries\x12%\n" +
+	"\rretire_series\x18\x0e \x01(\tH\x00R\fretireSeries\x12M\n" +
+	"\x13designated_accounts\x18\x0f \x01(\v2\x1a.bcr.v1.DesignatedAccountsH\x00R\x12designatedAccounts\x12S\n" +
+	"\x0foversized_block\x18\x10 \x01(\v2(.bcr.internal.registry.v1.OversizedBlockH\x00R\x0eoversizedBlockB\x06\n" +
+	"\x04kind\"\xc6\x03\n" +
 	"\x04Seal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\fR\n" +
@@ -692,15 +832,20 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\vfilter_hash\x18\x04 \x01(\fR\n" +
 	"filterHash\x12\x16\n" +
 	"\x06filter\x18\x05 \x01(\fR\x06filter\x12\x1c\n" +
-	"\tpositions\x18\x06 \x01(\fR\tpositions\x12!\n" +
-	"\flast_matches\x18\a \x03(\fR\vlastMatches\x12\x1f\n" +
+	"\tpositions\x18\x06 \x01(\fR\tpositions\x12\x16\n" +
+	"\x06events\x18\a \x03(\fR\x06events\x12\x1f\n" +
 	"\vinline_body\x18\b \x01(\fR\n" +
 	"inlineBody\x12(\n" +
 	"\x10keep_until_index\x18\t \x01(\x04R\x0ekeepUntilIndex\x12\x12\n" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12/\n" +
 	"\x13configuration_index\x18\v \x01(\x04R\x12configurationIndex\x12&\n" +
-	"\x0fabsent_at_index\x18\f \x01(\x04R\rabsentAtIndex\"e\n" +
+	"\x0fabsent_at_index\x18\f \x01(\x04R\rabsentAtIndex\x12\"\n" +
+	"\ris_all_wallet\x18\r \x01(\bR\visAllWallet\"l\n" +
+	"\x0eOversizedBlock\x12\x1b\n" +
+	"\tseries_id\x18\x01 \x01(\x04R\bseriesId\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12%\n" +
+	"\x0eattestor_epoch\x18\x03 \x01(\x04R\rattestorEpoch\"e\n" +
 	"\bOmission\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12(\n" +
 	"\x05proof\x18\x02 \x01(\v2\x12.bcr.v1.EventProofR\x05proof\x12\x14\n" +
@@ -731,49 +876,55 @@ func file_bcr_internal_registry_v1_commands_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_registry_v1_commands_proto_rawDescData
 }
 
-var file_bcr_internal_registry_v1_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_bcr_internal_registry_v1_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_bcr_internal_registry_v1_commands_proto_goTypes = []any{
-	(*Command)(nil),             // 0: bcr.internal.registry.v1.Command
-	(*Seal)(nil),                // 1: bcr.internal.registry.v1.Seal
-	(*Omission)(nil),            // 2: bcr.internal.registry.v1.Omission
-	(*CheckpointExtension)(nil), // 3: bcr.internal.registry.v1.CheckpointExtension
-	(*Conflict)(nil),            // 4: bcr.internal.registry.v1.Conflict
-	(*Unfreeze)(nil),            // 5: bcr.internal.registry.v1.Unfreeze
-	(*PinState)(nil),            // 6: bcr.internal.registry.v1.PinState
-	(*v1.Transfer)(nil),         // 7: bcr.v1.Transfer
-	(*v1.Watermark)(nil),        // 8: bcr.v1.Watermark
-	(*v1.Rotation)(nil),         // 9: bcr.v1.Rotation
-	(*v1.SweepQuorum)(nil),      // 10: bcr.v1.SweepQuorum
-	(*v1.Limits)(nil),           // 11: bcr.v1.Limits
-	(*Claim)(nil),               // 12: bcr.internal.registry.v1.Claim
-	(*v1.EventProof)(nil),       // 13: bcr.v1.EventProof
-	(*v1.SignedCheckpoint)(nil), // 14: bcr.v1.SignedCheckpoint
-	(*v1.AttestorSet)(nil),      // 15: bcr.v1.AttestorSet
+	(*Command)(nil),               // 0: bcr.internal.registry.v1.Command
+	(*Seal)(nil),                  // 1: bcr.internal.registry.v1.Seal
+	(*OversizedBlock)(nil),        // 2: bcr.internal.registry.v1.OversizedBlock
+	(*Omission)(nil),              // 3: bcr.internal.registry.v1.Omission
+	(*CheckpointExtension)(nil),   // 4: bcr.internal.registry.v1.CheckpointExtension
+	(*Conflict)(nil),              // 5: bcr.internal.registry.v1.Conflict
+	(*Unfreeze)(nil),              // 6: bcr.internal.registry.v1.Unfreeze
+	(*PinState)(nil),              // 7: bcr.internal.registry.v1.PinState
+	(*v1.Transfer)(nil),           // 8: bcr.v1.Transfer
+	(*v1.Watermark)(nil),          // 9: bcr.v1.Watermark
+	(*v1.Rotation)(nil),           // 10: bcr.v1.Rotation
+	(*v1.SweepQuorum)(nil),        // 11: bcr.v1.SweepQuorum
+	(*v1.Limits)(nil),             // 12: bcr.v1.Limits
+	(*v1.SeriesDefinition)(nil),   // 13: bcr.v1.SeriesDefinition
+	(*v1.DesignatedAccounts)(nil), // 14: bcr.v1.DesignatedAccounts
+	(*Claim)(nil),                 // 15: bcr.internal.registry.v1.Claim
+	(*v1.EventProof)(nil),         // 16: bcr.v1.EventProof
+	(*v1.SignedCheckpoint)(nil),   // 17: bcr.v1.SignedCheckpoint
+	(*v1.AttestorSet)(nil),        // 18: bcr.v1.AttestorSet
 }
 var file_bcr_internal_registry_v1_commands_proto_depIdxs = []int32{
 	1,  // 0: bcr.internal.registry.v1.Command.seal:type_name -> bcr.internal.registry.v1.Seal
-	2,  // 1: bcr.internal.registry.v1.Command.refutation:type_name -> bcr.internal.registry.v1.Omission
-	2,  // 2: bcr.internal.registry.v1.Command.evidence:type_name -> bcr.internal.registry.v1.Omission
-	7,  // 3: bcr.internal.registry.v1.Command.transfer:type_name -> bcr.v1.Transfer
-	8,  // 4: bcr.internal.registry.v1.Command.watermark:type_name -> bcr.v1.Watermark
-	3,  // 5: bcr.internal.registry.v1.Command.checkpoint:type_name -> bcr.internal.registry.v1.CheckpointExtension
-	4,  // 6: bcr.internal.registry.v1.Command.conflict:type_name -> bcr.internal.registry.v1.Conflict
-	9,  // 7: bcr.internal.registry.v1.Command.rotation:type_name -> bcr.v1.Rotation
-	10, // 8: bcr.internal.registry.v1.Command.sweep_quorum:type_name -> bcr.v1.SweepQuorum
-	11, // 9: bcr.internal.registry.v1.Command.limits:type_name -> bcr.v1.Limits
-	5,  // 10: bcr.internal.registry.v1.Command.unfreeze:type_name -> bcr.internal.registry.v1.Unfreeze
-	6,  // 11: bcr.internal.registry.v1.Command.pin_state:type_name -> bcr.internal.registry.v1.PinState
-	12, // 12: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
-	13, // 13: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
-	14, // 14: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	14, // 15: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
-	14, // 16: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
-	15, // 17: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 1: bcr.internal.registry.v1.Command.refutation:type_name -> bcr.internal.registry.v1.Omission
+	3,  // 2: bcr.internal.registry.v1.Command.evidence:type_name -> bcr.internal.registry.v1.Omission
+	8,  // 3: bcr.internal.registry.v1.Command.transfer:type_name -> bcr.v1.Transfer
+	9,  // 4: bcr.internal.registry.v1.Command.watermark:type_name -> bcr.v1.Watermark
+	4,  // 5: bcr.internal.registry.v1.Command.checkpoint:type_name -> bcr.internal.registry.v1.CheckpointExtension
+	5,  // 6: bcr.internal.registry.v1.Command.conflict:type_name -> bcr.internal.registry.v1.Conflict
+	10, // 7: bcr.internal.registry.v1.Command.rotation:type_name -> bcr.v1.Rotation
+	11, // 8: bcr.internal.registry.v1.Command.sweep_quorum:type_name -> bcr.v1.SweepQuorum
+	12, // 9: bcr.internal.registry.v1.Command.limits:type_name -> bcr.v1.Limits
+	6,  // 10: bcr.internal.registry.v1.Command.unfreeze:type_name -> bcr.internal.registry.v1.Unfreeze
+	7,  // 11: bcr.internal.registry.v1.Command.pin_state:type_name -> bcr.internal.registry.v1.PinState
+	13, // 12: bcr.internal.registry.v1.Command.add_series:type_name -> bcr.v1.SeriesDefinition
+	14, // 13: bcr.internal.registry.v1.Command.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	2,  // 14: bcr.internal.registry.v1.Command.oversized_block:type_name -> bcr.internal.registry.v1.OversizedBlock
+	15, // 15: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
+	16, // 16: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
+	17, // 17: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	17, // 18: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
+	17, // 19: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
+	18, // 20: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_commands_proto_init() }
@@ -795,6 +946,10 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 		(*Command_Limits)(nil),
 		(*Command_Unfreeze)(nil),
 		(*Command_PinState)(nil),
+		(*Command_AddSeries)(nil),
+		(*Command_RetireSeries)(nil),
+		(*Command_DesignatedAccounts)(nil),
+		(*Command_OversizedBlock)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -802,7 +957,7 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_registry_v1_commands_proto_rawDesc), len(file_bcr_internal_registry_v1_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,9 +36,15 @@ type Settings struct {
 	Limits      *v1.Limits      `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
 	Sweep       *v1.SweepQuorum `protobuf:"bytes,8,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	// One per designated watcher.
-	Watermarks    []uint64 `protobuf:"varint,9,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Watermarks []uint64 `protobuf:"varint,9,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// Empty, or one per designated watcher.
+	SeriesWatermarks []uint64 `protobuf:"varint,11,rep,packed,name=series_watermarks,json=seriesWatermarks,proto3" json:"series_watermarks,omitempty"`
+	// Absent if there are none.
+	DesignatedAccounts *v1.DesignatedAccounts `protobuf:"bytes,12,opt,name=designated_accounts,json=designatedAccounts,proto3" json:"designated_accounts,omitempty"`
+	// No checkpoint has been committed since the state was restored from a backup.
+	AwaitsCheckpoint bool `protobuf:"varint,13,opt,name=awaits_checkpoint,json=awaitsCheckpoint,proto3" json:"awaits_checkpoint,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -134,6 +140,27 @@ func (x *Settings) GetWatermarks() []uint64 {
 	return nil
 }
 
+func (x *Settings) GetSeriesWatermarks() []uint64 {
+	if x != nil {
+		return x.SeriesWatermarks
+	}
+	return nil
+}
+
+func (x *Settings) GetDesignatedAccounts() *v1.DesignatedAccounts {
+	if x != nil {
+		return x.DesignatedAccounts
+	}
+	return nil
+}
+
+func (x *Settings) GetAwaitsCheckpoint() bool {
+	if x != nil {
+		return x.AwaitsCheckpoint
+	}
+	return false
+}
+
 // Revocation withdraws what the epochs before attestor_epoch attested above last_good_height.
 type Revocation struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -222,8 +249,10 @@ type Claim struct {
 	// Empty for a claim without members.
 	MembersRoot     []byte `protobuf:"bytes,18,opt,name=members_root,json=membersRoot,proto3" json:"members_root,omitempty"`
 	HasExternalBody bool   `protobuf:"varint,19,opt,name=has_external_body,json=hasExternalBody,proto3" json:"has_external_body,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Apply sets it for an all-wallet claim.
+	SeriesId      uint64 `protobuf:"varint,20,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -389,6 +418,222 @@ func (x *Claim) GetHasExternalBody() bool {
 	return false
 }
 
+func (x *Claim) GetSeriesId() uint64 {
+	if x != nil {
+		return x.SeriesId
+	}
+	return 0
+}
+
+// Series is the definition and the coverage of a series. Its size does not depend on its claim count.
+type Series struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	FilterId uint64                 `protobuf:"varint,3,opt,name=filter_id,json=filterId,proto3" json:"filter_id,omitempty"`
+	Bond     uint64                 `protobuf:"varint,4,opt,name=bond,proto3" json:"bond,omitempty"`
+	WindowMs uint64                 `protobuf:"varint,5,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	// Absent until the first checkpoint.
+	FirstHeight *uint64 `protobuf:"varint,6,opt,name=first_height,json=firstHeight,proto3,oneof" json:"first_height,omitempty"`
+	Retired     bool    `protobuf:"varint,7,opt,name=retired,proto3" json:"retired,omitempty"`
+	// Ascending and disjoint.
+	Runs []*Run `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"`
+	// These two count the claims in runs.
+	FinalClaimCount uint64 `protobuf:"varint,9,opt,name=final_claim_count,json=finalClaimCount,proto3" json:"final_claim_count,omitempty"`
+	OpenClaimCount  uint64 `protobuf:"varint,10,opt,name=open_claim_count,json=openClaimCount,proto3" json:"open_claim_count,omitempty"`
+	// The claims that a refutation, late evidence or an unfreeze has removed from runs.
+	RemovedClaimCount uint64 `protobuf:"varint,11,opt,name=removed_claim_count,json=removedClaimCount,proto3" json:"removed_claim_count,omitempty"`
+	// Before this reading of the challenge clock, only designated keepers may claim.
+	ReservedUntilMs uint64 `protobuf:"varint,12,opt,name=reserved_until_ms,json=reservedUntilMs,proto3" json:"reserved_until_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Series) Reset() {
+	*x = Series{}
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Series) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Series) ProtoMessage() {}
+
+func (x *Series) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Series.ProtoReflect.Descriptor instead.
+func (*Series) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Series) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Series) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Series) GetFilterId() uint64 {
+	if x != nil {
+		return x.FilterId
+	}
+	return 0
+}
+
+func (x *Series) GetBond() uint64 {
+	if x != nil {
+		return x.Bond
+	}
+	return 0
+}
+
+func (x *Series) GetWindowMs() uint64 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+func (x *Series) GetFirstHeight() uint64 {
+	if x != nil && x.FirstHeight != nil {
+		return *x.FirstHeight
+	}
+	return 0
+}
+
+func (x *Series) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+func (x *Series) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Series) GetFinalClaimCount() uint64 {
+	if x != nil {
+		return x.FinalClaimCount
+	}
+	return 0
+}
+
+func (x *Series) GetOpenClaimCount() uint64 {
+	if x != nil {
+		return x.OpenClaimCount
+	}
+	return 0
+}
+
+func (x *Series) GetRemovedClaimCount() uint64 {
+	if x != nil {
+		return x.RemovedClaimCount
+	}
+	return 0
+}
+
+func (x *Series) GetReservedUntilMs() uint64 {
+	if x != nil {
+		return x.ReservedUntilMs
+	}
+	return 0
+}
+
+// Run is a non-empty range of heights, from from_height to before end_height, that adjacent claims of a series cover.
+// Those below final_end_height are final. The others are open, and their order by height is their seal order.
+type Run struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FromHeight     uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	FinalEndHeight uint64                 `protobuf:"varint,2,opt,name=final_end_height,json=finalEndHeight,proto3" json:"final_end_height,omitempty"`
+	EndHeight      uint64                 `protobuf:"varint,3,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
+	// The run is one oversized block, and has no claim. final_end_height equals end_height.
+	Skipped       bool `protobuf:"varint,4,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Run) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+func (x *Run) GetFinalEndHeight() uint64 {
+	if x != nil {
+		return x.FinalEndHeight
+	}
+	return 0
+}
+
+func (x *Run) GetEndHeight() uint64 {
+	if x != nil {
+		return x.EndHeight
+	}
+	return 0
+}
+
+func (x *Run) GetSkipped() bool {
+	if x != nil {
+		return x.Skipped
+	}
+	return false
+}
+
 // Settlement records how a claim left the open status. The amounts follow from the status and the bond.
 type Settlement struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -405,7 +650,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +662,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +675,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Settlement) GetStatus() v1.ClaimStatus {
@@ -489,15 +734,18 @@ type Outcome struct {
 	// Set for a sealed claim.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Set for a refusal.
-	Reason        v1.Reason `protobuf:"varint,3,opt,name=reason,proto3,enum=bcr.v1.Reason" json:"reason,omitempty"`
-	Message       string    `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	Reason v1.Reason `protobuf:"varint,3,opt,name=reason,proto3,enum=bcr.v1.Reason" json:"reason,omitempty"`
+	// Set under rules versions 0 and 1, in place of values.
+	Message string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	// The arguments of the reason's format in internal/registry/refusals.go.
+	Values        []string `protobuf:"bytes,5,rep,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +757,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +770,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetCommitIndex() uint64 {
@@ -553,6 +801,13 @@ func (x *Outcome) GetMessage() string {
 	return ""
 }
 
+func (x *Outcome) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // Balance is the funds of one account.
 type Balance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -564,7 +819,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +831,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +844,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Balance) GetAvailable() uint64 {
@@ -606,7 +861,7 @@ func (x *Balance) GetEscrowed() uint64 {
 	return 0
 }
 
-// ProvenEvents holds the events about a subject that one log entry proved.
+// ProvenEvents holds events that one log entry proved.
 type ProvenEvents struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClaimId []byte                 `protobuf:"bytes,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
@@ -618,7 +873,7 @@ type ProvenEvents struct {
 
 func (x *ProvenEvents) Reset() {
 	*x = ProvenEvents{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +885,7 @@ func (x *ProvenEvents) String() string {
 func (*ProvenEvents) ProtoMessage() {}
 
 func (x *ProvenEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +898,7 @@ func (x *ProvenEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenEvents.ProtoReflect.Descriptor instead.
 func (*ProvenEvents) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProvenEvents) GetClaimId() []byte {
@@ -676,7 +931,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +943,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +956,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedRecord) GetClockMs() uint64 {
@@ -750,7 +1005,7 @@ var File_bcr_internal_registry_v1_records_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x12bcr/v1/types.proto\"\x8b\x03\n" +
+	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xb2\x04\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\fR\n" +
 	"registryId\x12%\n" +
@@ -765,12 +1020,15 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x05sweep\x18\b \x01(\v2\x13.bcr.v1.SweepQuorumR\x05sweep\x12\x1e\n" +
 	"\n" +
 	"watermarks\x18\t \x03(\x04R\n" +
-	"watermarks\"\x88\x01\n" +
+	"watermarks\x12+\n" +
+	"\x11series_watermarks\x18\v \x03(\x04R\x10seriesWatermarks\x12K\n" +
+	"\x13designated_accounts\x18\f \x01(\v2\x1a.bcr.v1.DesignatedAccountsR\x12designatedAccounts\x12+\n" +
+	"\x11awaits_checkpoint\x18\r \x01(\bR\x10awaitsCheckpoint\"\x88\x01\n" +
 	"\n" +
 	"Revocation\x12%\n" +
 	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12(\n" +
 	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\x12)\n" +
-	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\"\xfa\x04\n" +
+	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\"\x97\x05\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\fR\aaccount\x12%\n" +
@@ -793,7 +1051,30 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\rseal_clock_ms\x18\x10 \x01(\x04R\vsealClockMs\x12!\n" +
 	"\fmember_count\x18\x11 \x01(\rR\vmemberCount\x12!\n" +
 	"\fmembers_root\x18\x12 \x01(\fR\vmembersRoot\x12*\n" +
-	"\x11has_external_body\x18\x13 \x01(\bR\x0fhasExternalBody\"\x95\x02\n" +
+	"\x11has_external_body\x18\x13 \x01(\bR\x0fhasExternalBody\x12\x1b\n" +
+	"\tseries_id\x18\x14 \x01(\x04R\bseriesId\"\xb2\x03\n" +
+	"\x06Series\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\tfilter_id\x18\x03 \x01(\x04R\bfilterId\x12\x12\n" +
+	"\x04bond\x18\x04 \x01(\x04R\x04bond\x12\x1b\n" +
+	"\twindow_ms\x18\x05 \x01(\x04R\bwindowMs\x12&\n" +
+	"\ffirst_height\x18\x06 \x01(\x04H\x00R\vfirstHeight\x88\x01\x01\x12\x18\n" +
+	"\aretired\x18\a \x01(\bR\aretired\x121\n" +
+	"\x04runs\x18\b \x03(\v2\x1d.bcr.internal.registry.v1.RunR\x04runs\x12*\n" +
+	"\x11final_claim_count\x18\t \x01(\x04R\x0ffinalClaimCount\x12(\n" +
+	"\x10open_claim_count\x18\n" +
+	" \x01(\x04R\x0eopenClaimCount\x12.\n" +
+	"\x13removed_claim_count\x18\v \x01(\x04R\x11removedClaimCount\x12*\n" +
+	"\x11reserved_until_ms\x18\f \x01(\x04R\x0freservedUntilMsB\x0f\n" +
+	"\r_first_height\"\x89\x01\n" +
+	"\x03Run\x12\x1f\n" +
+	"\vfrom_height\x18\x01 \x01(\x04R\n" +
+	"fromHeight\x12(\n" +
+	"\x10final_end_height\x18\x02 \x01(\x04R\x0efinalEndHeight\x12\x1d\n" +
+	"\n" +
+	"end_height\x18\x03 \x01(\x04R\tendHeight\x12\x18\n" +
+	"\askipped\x18\x04 \x01(\bR\askipped\"\x95\x02\n" +
 	"\n" +
 	"Settlement\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.bcr.v1.ClaimStatusR\x06status\x12!\n" +
@@ -802,12 +1083,13 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x11deadline_clock_ms\x18\x04 \x01(\x04R\x0fdeadlineClockMs\x12\x14\n" +
 	"\x05payee\x18\x05 \x01(\fR\x05payee\x12.\n" +
 	"\bomission\x18\x06 \x01(\v2\x12.bcr.v1.EventProofR\bomission\x12*\n" +
-	"\x11has_late_evidence\x18\a \x01(\bR\x0fhasLateEvidence\"\x8a\x01\n" +
+	"\x11has_late_evidence\x18\a \x01(\bR\x0fhasLateEvidence\"\xa2\x01\n" +
 	"\aOutcome\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x0e.bcr.v1.ReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"C\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\x12\x16\n" +
+	"\x06values\x18\x05 \x03(\tR\x06values\"C\n" +
 	"\aBalance\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\x04R\tavailable\x12\x1a\n" +
 	"\bescrowed\x18\x02 \x01(\x04R\bescrowed\"A\n" +
@@ -835,44 +1117,49 @@ func file_bcr_internal_registry_v1_records_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_registry_v1_records_proto_rawDescData
 }
 
-var file_bcr_internal_registry_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_bcr_internal_registry_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_bcr_internal_registry_v1_records_proto_goTypes = []any{
-	(*Settings)(nil),            // 0: bcr.internal.registry.v1.Settings
-	(*Revocation)(nil),          // 1: bcr.internal.registry.v1.Revocation
-	(*Claim)(nil),               // 2: bcr.internal.registry.v1.Claim
-	(*Settlement)(nil),          // 3: bcr.internal.registry.v1.Settlement
-	(*Outcome)(nil),             // 4: bcr.internal.registry.v1.Outcome
-	(*Balance)(nil),             // 5: bcr.internal.registry.v1.Balance
-	(*ProvenEvents)(nil),        // 6: bcr.internal.registry.v1.ProvenEvents
-	(*FeedRecord)(nil),          // 7: bcr.internal.registry.v1.FeedRecord
-	(*v1.SourceDescriptor)(nil), // 8: bcr.v1.SourceDescriptor
-	(*v1.Checkpoint)(nil),       // 9: bcr.v1.Checkpoint
-	(*v1.Limits)(nil),           // 10: bcr.v1.Limits
-	(*v1.SweepQuorum)(nil),      // 11: bcr.v1.SweepQuorum
-	(v1.ClaimStatus)(0),         // 12: bcr.v1.ClaimStatus
-	(*v1.EventProof)(nil),       // 13: bcr.v1.EventProof
-	(v1.Reason)(0),              // 14: bcr.v1.Reason
-	(*v1.Balance)(nil),          // 15: bcr.v1.Balance
-	(*v1.AppliedTransfer)(nil),  // 16: bcr.v1.AppliedTransfer
-	(*v1.Evidence)(nil),         // 17: bcr.v1.Evidence
+	(*Settings)(nil),              // 0: bcr.internal.registry.v1.Settings
+	(*Revocation)(nil),            // 1: bcr.internal.registry.v1.Revocation
+	(*Claim)(nil),                 // 2: bcr.internal.registry.v1.Claim
+	(*Series)(nil),                // 3: bcr.internal.registry.v1.Series
+	(*Run)(nil),                   // 4: bcr.internal.registry.v1.Run
+	(*Settlement)(nil),            // 5: bcr.internal.registry.v1.Settlement
+	(*Outcome)(nil),               // 6: bcr.internal.registry.v1.Outcome
+	(*Balance)(nil),               // 7: bcr.internal.registry.v1.Balance
+	(*ProvenEvents)(nil),          // 8: bcr.internal.registry.v1.ProvenEvents
+	(*FeedRecord)(nil),            // 9: bcr.internal.registry.v1.FeedRecord
+	(*v1.SourceDescriptor)(nil),   // 10: bcr.v1.SourceDescriptor
+	(*v1.Checkpoint)(nil),         // 11: bcr.v1.Checkpoint
+	(*v1.Limits)(nil),             // 12: bcr.v1.Limits
+	(*v1.SweepQuorum)(nil),        // 13: bcr.v1.SweepQuorum
+	(*v1.DesignatedAccounts)(nil), // 14: bcr.v1.DesignatedAccounts
+	(v1.ClaimStatus)(0),           // 15: bcr.v1.ClaimStatus
+	(*v1.EventProof)(nil),         // 16: bcr.v1.EventProof
+	(v1.Reason)(0),                // 17: bcr.v1.Reason
+	(*v1.Balance)(nil),            // 18: bcr.v1.Balance
+	(*v1.AppliedTransfer)(nil),    // 19: bcr.v1.AppliedTransfer
+	(*v1.Evidence)(nil),           // 20: bcr.v1.Evidence
 }
 var file_bcr_internal_registry_v1_records_proto_depIdxs = []int32{
-	8,  // 0: bcr.internal.registry.v1.Settings.source:type_name -> bcr.v1.SourceDescriptor
-	9,  // 1: bcr.internal.registry.v1.Settings.checkpoint:type_name -> bcr.v1.Checkpoint
+	10, // 0: bcr.internal.registry.v1.Settings.source:type_name -> bcr.v1.SourceDescriptor
+	11, // 1: bcr.internal.registry.v1.Settings.checkpoint:type_name -> bcr.v1.Checkpoint
 	1,  // 2: bcr.internal.registry.v1.Settings.revocations:type_name -> bcr.internal.registry.v1.Revocation
-	10, // 3: bcr.internal.registry.v1.Settings.limits:type_name -> bcr.v1.Limits
-	11, // 4: bcr.internal.registry.v1.Settings.sweep:type_name -> bcr.v1.SweepQuorum
-	12, // 5: bcr.internal.registry.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
-	13, // 6: bcr.internal.registry.v1.Settlement.omission:type_name -> bcr.v1.EventProof
-	14, // 7: bcr.internal.registry.v1.Outcome.reason:type_name -> bcr.v1.Reason
-	15, // 8: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
-	16, // 9: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
-	17, // 10: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 3: bcr.internal.registry.v1.Settings.limits:type_name -> bcr.v1.Limits
+	13, // 4: bcr.internal.registry.v1.Settings.sweep:type_name -> bcr.v1.SweepQuorum
+	14, // 5: bcr.internal.registry.v1.Settings.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	4,  // 6: bcr.internal.registry.v1.Series.runs:type_name -> bcr.internal.registry.v1.Run
+	15, // 7: bcr.internal.registry.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
+	16, // 8: bcr.internal.registry.v1.Settlement.omission:type_name -> bcr.v1.EventProof
+	17, // 9: bcr.internal.registry.v1.Outcome.reason:type_name -> bcr.v1.Reason
+	18, // 10: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
+	19, // 11: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
+	20, // 12: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_records_proto_init() }
@@ -880,13 +1167,14 @@ func file_bcr_internal_registry_v1_records_proto_init() {
 	if File_bcr_internal_registry_v1_records_proto != nil {
 		return
 	}
+	file_bcr_internal_registry_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_registry_v1_records_proto_rawDesc), len(file_bcr_internal_registry_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -101,8 +101,10 @@ type SealedClaim struct {
 	Settlement *Settlement `protobuf:"bytes,13,opt,name=settlement,proto3" json:"settlement,omitempty"`
 	// An omission was proven after settlement, so the claim is not coverage.
 	HasLateEvidence bool `protobuf:"varint,14,opt,name=has_late_evidence,json=hasLateEvidence,proto3" json:"has_late_evidence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set for an all-wallet claim.
+	SeriesId      uint64 `protobuf:"varint,15,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealedClaim) Reset() {
@@ -231,6 +233,13 @@ func (x *SealedClaim) GetHasLateEvidence() bool {
 		return x.HasLateEvidence
 	}
 	return false
+}
+
+func (x *SealedClaim) GetSeriesId() uint64 {
+	if x != nil {
+		return x.SeriesId
+	}
+	return 0
 }
 
 // Settlement records how a bond left escrow. The three amounts sum to the bond.
@@ -747,7 +756,7 @@ var File_bcr_v1_decisions_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_decisions_proto_rawDesc = "" +
 	"\n" +
-	"\x16bcr/v1/decisions.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xcc\x04\n" +
+	"\x16bcr/v1/decisions.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xe9\x04\n" +
 	"\vSealedClaim\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\tR\aclaimId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -768,7 +777,8 @@ const file_bcr_v1_decisions_proto_rawDesc = "" +
 	"\n" +
 	"settlement\x18\r \x01(\v2\x12.bcr.v1.SettlementR\n" +
 	"settlement\x12*\n" +
-	"\x11has_late_evidence\x18\x0e \x01(\bR\x0fhasLateEvidence\"\xe1\x02\n" +
+	"\x11has_late_evidence\x18\x0e \x01(\bR\x0fhasLateEvidence\x12\x1b\n" +
+	"\tseries_id\x18\x0f \x01(\x04R\bseriesId\"\xe1\x02\n" +
 	"\n" +
 	"Settlement\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\tR\aclaimId\x12+\n" +

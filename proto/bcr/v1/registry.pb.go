@@ -1250,7 +1250,7 @@ func (x *GetRegistryResponse) GetDesignatedAccounts() *DesignatedAccounts {
 type ListSeriesRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
-	// If set, the answer waits up to 1 s for a checkpoint above this height.
+	// If set, the answer waits up to 1 s for a checkpoint above this height, or for a series to lose a claim.
 	AfterCheckpointHeight *uint64 `protobuf:"varint,2,opt,name=after_checkpoint_height,json=afterCheckpointHeight,proto3,oneof" json:"after_checkpoint_height,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -1306,6 +1306,11 @@ type ListSeriesResponse struct {
 	Series      []*Series              `protobuf:"bytes,2,rep,name=series,proto3" json:"series,omitempty"`
 	// The latest committed checkpoint; absent before the first.
 	Checkpoint    *Checkpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	RegistryEpoch uint64      `protobuf:"varint,4,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
+	ClockMs       uint64      `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// The attestor epoch that the latest unfreeze started, or 0.
+	UnfreezeEpoch uint64 `protobuf:"varint,6,opt,name=unfreeze_epoch,json=unfreezeEpoch,proto3" json:"unfreeze_epoch,omitempty"`
+	Frozen        bool   `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1359,6 +1364,34 @@ func (x *ListSeriesResponse) GetCheckpoint() *Checkpoint {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *ListSeriesResponse) GetRegistryEpoch() uint64 {
+	if x != nil {
+		return x.RegistryEpoch
+	}
+	return 0
+}
+
+func (x *ListSeriesResponse) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *ListSeriesResponse) GetUnfreezeEpoch() uint64 {
+	if x != nil {
+		return x.UnfreezeEpoch
+	}
+	return 0
+}
+
+func (x *ListSeriesResponse) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
 }
 
 type GetCheckpointRequest struct {
@@ -1621,7 +1654,9 @@ type ListClaimsRequest struct {
 	Status       ClaimStatus `protobuf:"varint,4,opt,name=status,proto3,enum=bcr.v1.ClaimStatus" json:"status,omitempty"`
 	FromSequence uint64      `protobuf:"varint,5,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
 	// Default 100, at most 1,000.
-	PageSize      uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageSize uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Another optional condition: the claim belongs to this series.
+	SeriesId      uint64 `protobuf:"varint,7,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1694,6 +1729,13 @@ func (x *ListClaimsRequest) GetFromSequence() uint64 {
 func (x *ListClaimsRequest) GetPageSize() uint32 {
 	if x != nil {
 		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListClaimsRequest) GetSeriesId() uint64 {
+	if x != nil {
+		return x.SeriesId
 	}
 	return 0
 }
@@ -3546,13 +3588,17 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x11ListSeriesRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12;\n" +
 	"\x17after_checkpoint_height\x18\x02 \x01(\x04H\x00R\x15afterCheckpointHeight\x88\x01\x01B\x1a\n" +
-	"\x18_after_checkpoint_height\"\x93\x01\n" +
+	"\x18_after_checkpoint_height\"\x94\x02\n" +
 	"\x12ListSeriesResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12&\n" +
 	"\x06series\x18\x02 \x03(\v2\x0e.bcr.v1.SeriesR\x06series\x122\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x12.bcr.v1.CheckpointR\n" +
-	"checkpoint\"\x8c\x01\n" +
+	"checkpoint\x12%\n" +
+	"\x0eregistry_epoch\x18\x04 \x01(\x04R\rregistryEpoch\x12\x19\n" +
+	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12%\n" +
+	"\x0eunfreeze_epoch\x18\x06 \x01(\x04R\runfreezeEpoch\x12\x16\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\"\x8c\x01\n" +
 	"\x14GetCheckpointRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12%\n" +
 	"\x0eattestor_epoch\x18\x02 \x01(\x04R\rattestorEpoch\x12\x16\n" +
@@ -3571,14 +3617,15 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x10GetClaimResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12)\n" +
 	"\x05claim\x18\x02 \x01(\v2\x13.bcr.v1.SealedClaimR\x05claim\x12\x1c\n" +
-	"\tpositions\x18\x03 \x01(\fR\tpositions\"\xed\x01\n" +
+	"\tpositions\x18\x03 \x01(\fR\tpositions\"\x8a\x02\n" +
 	"\x11ListClaimsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\x12+\n" +
 	"\x06status\x18\x04 \x01(\x0e2\x13.bcr.v1.ClaimStatusR\x06status\x12#\n" +
 	"\rfrom_sequence\x18\x05 \x01(\x04R\ffromSequence\x12\x1b\n" +
-	"\tpage_size\x18\x06 \x01(\rR\bpageSize\"\x89\x01\n" +
+	"\tpage_size\x18\x06 \x01(\rR\bpageSize\x12\x1b\n" +
+	"\tseries_id\x18\a \x01(\x04R\bseriesId\"\x89\x01\n" +
 	"\x12ListClaimsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x06claims\x18\x02 \x03(\v2\x13.bcr.v1.SealedClaimR\x06claims\x12#\n" +

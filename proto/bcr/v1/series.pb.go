@@ -111,15 +111,17 @@ type Series struct {
 	Definition *SeriesDefinition `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
 	// The series accepts no further claim.
 	Retired bool `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
-	// Apart from the gaps, claims cover every height from first_height through each of these three: final claims,
-	// swept claims, and claims in any of these states or open. Each is absent while there is no such claim.
+	// Apart from gaps and skipped_heights, claims cover every height from first_height through each of these three: final
+	// claims, swept claims, and claims in any of these states or open. Each is absent while there is no such claim.
 	FinalHeight *uint64 `protobuf:"varint,4,opt,name=final_height,json=finalHeight,proto3,oneof" json:"final_height,omitempty"`
 	SweptHeight *uint64 `protobuf:"varint,5,opt,name=swept_height,json=sweptHeight,proto3,oneof" json:"swept_height,omitempty"`
 	TipHeight   *uint64 `protobuf:"varint,6,opt,name=tip_height,json=tipHeight,proto3,oneof" json:"tip_height,omitempty"`
 	// The ranges below tip_height that need a new claim, ascending.
-	Gaps          []*HeightRange `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gaps []*HeightRange `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The blocks with too many matches for an all-wallet claim, ascending. Only per-wallet claims cover them.
+	SkippedHeights []uint64 `protobuf:"varint,8,rep,packed,name=skipped_heights,json=skippedHeights,proto3" json:"skipped_heights,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Series) Reset() {
@@ -201,6 +203,13 @@ func (x *Series) GetGaps() []*HeightRange {
 	return nil
 }
 
+func (x *Series) GetSkippedHeights() []uint64 {
+	if x != nil {
+		return x.SkippedHeights
+	}
+	return nil
+}
+
 // DesignatedAccounts names the keepers and checkpoint relays that have reserved capacity on every replica. Anyone else
 // may do the same work with ordinary capacity.
 type DesignatedAccounts struct {
@@ -266,7 +275,7 @@ const file_bcr_v1_series_proto_rawDesc = "" +
 	"\x04bond\x18\x03 \x01(\x04R\x04bond\x12\x1b\n" +
 	"\twindow_ms\x18\x04 \x01(\x04R\bwindowMs\x12&\n" +
 	"\ffirst_height\x18\x05 \x01(\x04H\x00R\vfirstHeight\x88\x01\x01B\x0f\n" +
-	"\r_first_height\"\xc7\x02\n" +
+	"\r_first_height\"\xf0\x02\n" +
 	"\x06Series\x12\x1b\n" +
 	"\tseries_id\x18\x01 \x01(\x04R\bseriesId\x128\n" +
 	"\n" +
@@ -277,7 +286,8 @@ const file_bcr_v1_series_proto_rawDesc = "" +
 	"\fswept_height\x18\x05 \x01(\x04H\x01R\vsweptHeight\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"tip_height\x18\x06 \x01(\x04H\x02R\ttipHeight\x88\x01\x01\x12'\n" +
-	"\x04gaps\x18\a \x03(\v2\x13.bcr.v1.HeightRangeR\x04gapsB\x0f\n" +
+	"\x04gaps\x18\a \x03(\v2\x13.bcr.v1.HeightRangeR\x04gaps\x12'\n" +
+	"\x0fskipped_heights\x18\b \x03(\x04R\x0eskippedHeightsB\x0f\n" +
 	"\r_final_heightB\x0f\n" +
 	"\r_swept_heightB\r\n" +
 	"\v_tip_height\"F\n" +

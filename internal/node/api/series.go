@@ -1,0 +1,91 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// seriesPollTimeout bounds the wait of a ListSeries request with after_checkpoint_height.
+const seriesPollTimeout = time.Second
+
+// ListSeries implements RegistryService.
+func (s *Server) ListSeries(ctx context.Context, request *bcrv1.ListSeriesRequest) (*bcrv1.ListSeriesResponse, error) {
+	if request.AfterCheckpointHeight != nil {
+		s.waitForUnclaimedRange(ctx, request.GetAfterCheckpointHeight())
+	}
+	return readConsistent(ctx, s, request.GetConsistency(), (*registry.View).ListSeries)
+}
+
+// waitForUnclaimedRange returns once the local state has a checkpoint above afterHeight, a series has lost a claim,
+// the state cannot be read, or seriesPollTimeout has elapsed.
+func (s *Server) waitForUnclaimedRange(ctx context.Context, afterHeight uint64) {
+	ctx, cancel := context.WithTimeout(ctx, seriesPollTimeout)
+	defer cancel()
+	// The methods that are used here stay valid after the view's release.
+	getView := func() (*registry.View, error) {
+		return readLocal(s, func(view *registry.View) (*registry.View, error) { return view, nil })
+	}
+	first, err := getView()
+	for view := first; err == nil && ctx.Err() == nil; view, err = getView() {
+		if checkpoint, _ := view.LatestCheckpoint(); checkpoint.Height > afterHeight || view.CountRemovedSeriesClaims() != first.CountRemovedSeriesClaims() {
+			return
+		}
+		select {
+		case <-view.Superseded():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// checkSeriesMembers refuses a verified all-wallet claim before its body is written. If the members prove that a block
+// is oversized, it first commits that the series skips the block.
+func (s *Server) checkSeriesMembers(ctx context.Context, seal *registry.Seal) error {
+	skipCommand, refusal := checkWrite(ctx, s, func(view *registry.View) ([]byte, error) {
+		// Another attempt may have sealed this claim meanwhile. Apply then returns its result.
+		if _, isSealed, err := view.GetStoredResult(seal.ID); isSealed || err != nil {
+			return nil, err
+		}
+		return view.CheckSeriesMembers(seal)
+	})
+	if skipCommand == nil {
+		return refusal
+	}
+	_, err := s.propose(ctx, replica.PriorityNormal, skipCommand)
+	return cmp.Or(err, refusal)
+}
+
+// AddSeries implements AdminService.
+func (s *Server) AddSeries(ctx context.Context, request *bcrv1.AddSeriesRequest) (*bcrv1.AddSeriesResponse, error) {
+	definition, err := claim.SeriesDefinitionFromProto(request.GetDefinition())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := policy.ResolveChainFilter(s.config.Genesis.Source.ChainID, 0, "", request.GetDefinition().GetFilter()); err != nil {
+		return nil, err
+	}
+	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeAddSeries(definition))
+	return &bcrv1.AddSeriesResponse{CommitIndex: result.CommitIndex}, err
+}
+
+// RetireSeries implements AdminService.
+func (s *Server) RetireSeries(ctx context.Context, request *bcrv1.RetireSeriesRequest) (*bcrv1.RetireSeriesResponse, error) {
+	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeRetireSeries(request.GetName()))
+	return &bcrv1.RetireSeriesResponse{CommitIndex: result.CommitIndex}, err
+}
+
+// SetDesignatedAccounts implements AdminService.
+func (s *Server) SetDesignatedAccounts(ctx context.Context, request *bcrv1.SetDesignatedAccountsRequest) (*bcrv1.SetDesignatedAccountsResponse, error) {
+	accounts, err := claim.DesignatedAccountsFromProto(request.GetAccounts())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeDesignatedAccounts(accounts))
+	return &bcrv1.SetDesignatedAccountsResponse{CommitIndex: result.CommitIndex}, err
+}

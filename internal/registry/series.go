@@ -1,0 +1,93 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// applyAddSeries registers a series, or lowers the first height of the active one with the same definition.
+func (t *transaction) applyAddSeries(message *bcrv1.SeriesDefinition) error {
+	definition, err := claim.SeriesDefinitionFromProto(message)
+	if err != nil {
+		return err
+	}
+	firstHeight := t.settings.resolveFirstHeight(definition.FirstHeight)
+	activeCount := 0
+	for _, series := range t.series {
+		if series.GetRetired() {
+			continue
+		}
+		activeCount++
+		active, err := t.loadDefinition(series)
+		if err != nil {
+			return err
+		}
+		if active.Name == definition.Name && active.HasSameClaims(definition) {
+			if firstHeight != nil && (active.FirstHeight == nil || *firstHeight < *active.FirstHeight) {
+				t.editSeries(series.GetId()).FirstHeight = firstHeight
+			}
+			return nil
+		}
+		if err := definition.CheckDistinct(active); err != nil {
+			return err
+		}
+	}
+	if activeCount == claim.MaxActiveSeries {
+		return apierror.New(apierror.FailedPrecondition, "%d series are active, which is the limit: retire one first", activeCount)
+	}
+	filterID, err := t.findFilterID(definition.Filter.Hash())
+	if err := cmp.Or(err, t.settings.limits.Check(definition.Bond, definition.WindowMs)); err != nil {
+		return err
+	}
+	if filterID == 0 {
+		filterID = t.registerFilter(definition.Filter)
+	}
+	t.appendSeries(&registrypb.Series{
+		Name: definition.Name, FilterId: filterID, Bond: definition.Bond, WindowMs: definition.WindowMs, FirstHeight: firstHeight,
+	})
+	return nil
+}
+
+// resolveFirstHeight returns the first height of a new series, or nil if the first checkpoint is to set it.
+func (s *settings) resolveFirstHeight(requested *uint64) *uint64 {
+	switch {
+	case requested != nil:
+		return new(max(*requested, s.source.FirstHeight))
+	case s.checkpoint != nil:
+		return new(s.checkpoint.Height)
+	default:
+		return nil
+	}
+}
+
+func (r *reader) loadDefinition(series *registrypb.Series) (claim.SeriesDefinition, error) {
+	filter, err := r.GetFilter(series.GetFilterId())
+	return claim.SeriesDefinition{
+		Name: series.GetName(), Filter: filter, Bond: series.GetBond(), WindowMs: series.GetWindowMs(), FirstHeight: series.FirstHeight,
+	}, err
+}
+
+// applyRetireSeries closes a series to new claims. Its claims settle as before, and stay coverage.
+func (t *transaction) applyRetireSeries(name string) error {
+	// Only the last series with a name can be active.
+	for _, series := range slices.Backward(t.series) {
+		if series.GetName() == name {
+			t.editSeries(series.GetId()).Retired = true
+			return nil
+		}
+	}
+	return apierror.New(apierror.NotFound, "no series has the name %.80q", name)
+}
+
+func (t *transaction) applyDesignatedAccounts(message *bcrv1.DesignatedAccounts) error {
+	accounts, err := claim.DesignatedAccountsFromProto(message)
+	if err == nil {
+		t.editSettings().designated = accounts
+	}
+	return err
+}

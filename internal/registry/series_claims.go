@@ -1,0 +1,146 @@
+package registry
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+)
+
+// This file keeps the runs of each series and seriesClaimTable in step with the status of its claims.
+
+func encodeSeriesClaim(stored storedClaim) (key, value []byte) {
+	return seriesClaimTable.makeKey(stored.record.GetSeriesId(), stored.record.GetThroughHeight()), binary.AppendUvarint(nil, stored.sequence)
+}
+
+// loadSeriesClaim returns the claim of a series that covers height, or else the next one. It loads no settlement.
+func (l *claimLoader) loadSeriesClaim(seriesID, height uint64) (storedClaim, error) {
+	key, value, err := l.seriesClaims.seek(seriesClaimTable.makeKey(seriesID, height))
+	if err != nil {
+		return storedClaim{}, err
+	}
+	sequence, _ := binary.Uvarint(value)
+	if sequence == 0 || readNumber(key[1:], 0) != seriesID {
+		return storedClaim{}, l.database.failCorrupt("claim of series %d at height %d is missing", seriesID, height)
+	}
+	record, err := l.loadRecord(sequence)
+	return storedClaim{sequence: sequence, record: record}, err
+}
+
+// addSeriesClaim adds a claim that has passed checkSeriesMembers to the coverage of its series.
+func (t *transaction) addSeriesClaim(sealed storedClaim) {
+	record := sealed.record
+	series := t.editSeries(record.GetSeriesId())
+	series.OpenClaimCount++
+	insertRun(series, &registrypb.Run{FromHeight: record.GetFromHeight(), FinalEndHeight: record.GetFromHeight(), EndHeight: record.GetThroughHeight() + 1})
+	t.putBytes(encodeSeriesClaim(sealed))
+	if record.GetThroughHeight() < record.GetCheckpointHeight() {
+		t.putBytes(backfillTable.makeKey(record.GetCheckpointHeight(), sealed.sequence), nil)
+	}
+}
+
+// removeSeriesClaim turns the range of stored into a gap, unless the claim has been removed before.
+func (t *transaction) removeSeriesClaim(stored storedClaim) (isRemoved bool, _ error) {
+	key, expected := encodeSeriesClaim(stored)
+	if current, err := t.getBytes(key); err != nil || !bytes.Equal(current, expected) {
+		return false, err
+	}
+	t.deleteKey(key)
+	series := t.editSeries(stored.record.GetSeriesId())
+	countRemoval(series, stored.record.GetThroughHeight())
+	openGap(series, seriesGap{from: stored.record.GetFromHeight(), end: stored.record.GetThroughHeight() + 1})
+	return true, nil
+}
+
+// finalizeSeriesClaims settles the swept series claims whose window has elapsed, and returns their sequences.
+func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
+	loader := t.newClaimLoader()
+	defer loader.close()
+	for _, series := range t.series {
+		due, err := loader.listDueClaims(series, baseSettledPerTick-len(finalized))
+		if err != nil {
+			return nil, err
+		}
+		for _, next := range due {
+			if err := t.settleClaim(next, next.settlement); err != nil {
+				return nil, err
+			}
+			finalized = append(finalized, next.sequence)
+			series = t.editSeries(series.GetId())
+			series.Runs[findRun(series, next.record.GetFromHeight())].FinalEndHeight = next.record.GetThroughHeight() + 1
+			series.OpenClaimCount--
+			series.FinalClaimCount++
+			mergeRuns(series)
+		}
+	}
+	t.counters.HasBacklog = t.counters.HasBacklog || len(finalized) == baseSettledPerTick
+	return finalized, nil
+}
+
+// listDueClaims returns up to maxCount open claims of series that can become final, each with that settlement. The open
+// claims of a run are in seal order and have equal windows, so they become due in order.
+func (l *claimLoader) listDueClaims(series *registrypb.Series, maxCount int) (due []storedClaim, _ error) {
+	for _, run := range series.GetRuns() {
+		for height := run.GetFinalEndHeight(); height < run.GetEndHeight() && len(due) < maxCount; {
+			next, err := l.loadSeriesClaim(series.GetId(), height)
+			if err != nil {
+				return nil, err
+			}
+			deadline, err := l.loadDeadline(next)
+			if err != nil {
+				return nil, err
+			}
+			if deadline > l.counters.ClockMs || !l.settings.hasQuorumPassed(next) {
+				break
+			}
+			next.settlement = &registrypb.Settlement{Status: statusFinal, DeadlineClockMs: deadline}
+			due, height = append(due, next), next.record.GetThroughHeight()+1
+		}
+	}
+	return due, nil
+}
+
+// revokeSeriesClaims removes from all series the claims whose checkpoint is above lastGoodHeight, and the oversized
+// blocks above it. Such a claim is in backfillTable, or ends at its checkpoint and is thus in a suffix of its series.
+func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
+	firstRevokedHeight := addSaturating(lastGoodHeight, 1)
+	loader := t.newClaimLoader()
+	defer loader.close()
+	for _, series := range t.series {
+		if err := t.truncateSeries(loader, t.editSeries(series.GetId()), firstRevokedHeight); err != nil {
+			return err
+		}
+	}
+	return t.scanRange(backfillTable.makeKey(firstRevokedHeight), backfillTable.makeUpperBound(), func(key, _ []byte) (bool, error) {
+		t.deleteKey(key)
+		revoked, err := loader.loadClaim(readNumber(key[1:], 1))
+		if err == nil {
+			_, err = t.removeSeriesClaim(revoked)
+		}
+		return true, err
+	})
+}
+
+// truncateSeries removes every claim and oversized block of series that reaches height.
+func (t *transaction) truncateSeries(loader *claimLoader, series *registrypb.Series, height uint64) error {
+	lower, upper := seriesClaimTable.makeKey(series.GetId(), height), seriesClaimTable.makeKey(series.GetId()+1)
+	previousCount := series.GetRemovedClaimCount()
+	err := t.scanRange(lower, upper, func(key, _ []byte) (bool, error) {
+		countRemoval(series, readNumber(key[1:], 1))
+		return true, nil
+	})
+	if err != nil {
+		return err
+	}
+	if series.GetRemovedClaimCount() > previousCount {
+		first, err := loader.loadSeriesClaim(series.GetId(), height)
+		if err != nil {
+			return err
+		}
+		height = min(height, first.record.GetFromHeight())
+		t.deleteRange(lower, upper)
+	}
+	openGap(series, seriesGap{from: height, end: math.MaxUint64})
+	return nil
+}
