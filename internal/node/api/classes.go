@@ -110,6 +110,7 @@ func (c *Classes) getClass(procedure string) *class {
 		bcrv1connect.RegistryServiceGetBalanceProcedure,
 		bcrv1connect.RegistryServiceGetSupplyProcedure,
 		bcrv1connect.RegistryServiceGetClaimProcedure,
+		bcrv1connect.RegistryServiceListSeriesProcedure,
 		bcrv1connect.RegistryServiceGetVerdictProcedure,
 		bcrv1connect.RegistryServiceGetGapsProcedure:
 		return c.reads

@@ -83,7 +83,12 @@ func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven clai
 	if err != nil {
 		return registry.Result{}, err
 	}
-	if _, err := checkWrite(ctx, s, func(view *registry.View) (any, error) { return nil, checkBondForSize(view, seal) }); err != nil {
+	if seal.Claim.IsAllWallet() {
+		err = s.checkSeriesMembers(ctx, seal)
+	} else {
+		_, err = checkWrite(ctx, s, func(view *registry.View) (any, error) { return nil, checkBondForSize(view, seal) })
+	}
+	if err != nil {
 		return registry.Result{}, err
 	}
 	if len(body) > s.config.InlineBodyBytes {
@@ -96,7 +101,7 @@ func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven clai
 // checkBondForSize refuses a claim whose bond is too small for the bytes that it stores.
 func checkBondForSize(view *registry.View, seal *registry.Seal) error {
 	statement, membersSize := seal.Claim, len(seal.Members.Members)
-	if minBond := view.Limits().GetMinBond(statement.Filter, membersSize); statement.Bond < minBond && !statement.IsAllWallet() {
+	if minBond := view.Limits().GetMinBond(statement.Filter, membersSize); statement.Bond < minBond {
 		return tagError(apierror.New(apierror.BondOutOfRange, "bond %d is below the minimum %d for %d bytes of members and %d of filter",
 			statement.Bond, minBond, membersSize, len(statement.Filter.Encode())), view.CommitIndex())
 	}
@@ -114,7 +119,7 @@ func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
 	if view.IsFrozen() {
 		return apierror.New(apierror.Frozen, "the registry is frozen until it has new attestors")
 	}
-	if err := view.Limits().Check(statement.Bond, statement.WindowMs); err != nil {
+	if err := view.Limits().Check(statement.Bond, statement.WindowMs); err != nil && !statement.IsAllWallet() {
 		return err
 	}
 	checkpoint, ok := view.LatestCheckpoint()
@@ -123,6 +128,11 @@ func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
 	}
 	if err := statement.CheckSealable(s.config.Genesis.Source, checkpoint.Height); err != nil {
 		return err
+	}
+	if statement.IsAllWallet() {
+		if err := view.CheckSeriesRange(statement); err != nil {
+			return err
+		}
 	}
 	if err := s.config.CheckDiskSpace(); err != nil {
 		return err

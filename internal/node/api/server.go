@@ -22,7 +22,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const evictionInterval = time.Second
@@ -46,9 +45,6 @@ type Config struct {
 
 // Server serves the client API. It is safe for concurrent use.
 type Server struct {
-	bcrv1connect.UnimplementedRegistryServiceHandler
-	bcrv1connect.UnimplementedAdminServiceHandler
-
 	config        Config
 	metrics       *metrics
 	verdicts      *verdict.Evaluator
