@@ -3279,7 +3279,11 @@ type StreamSweepRequest struct {
 	// The epoch that from_sequence belongs to; 0 if from_sequence is 0 or 1.
 	RegistryEpoch uint64 `protobuf:"varint,1,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
 	// The first claim to send, in any status. 0: the oldest open claim.
-	FromSequence  uint64 `protobuf:"varint,2,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	FromSequence uint64 `protobuf:"varint,2,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	// Send only series claims. Those that are settled may be left out.
+	SeriesOnly bool `protobuf:"varint,3,opt,name=series_only,json=seriesOnly,proto3" json:"series_only,omitempty"`
+	// Start at the oldest open claim if that follows from_sequence.
+	SkipSettled   bool `protobuf:"varint,4,opt,name=skip_settled,json=skipSettled,proto3" json:"skip_settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3328,7 +3332,21 @@ func (x *StreamSweepRequest) GetFromSequence() uint64 {
 	return 0
 }
 
-// SweepFilter defines a filter id, before the stream's first record that uses it.
+func (x *StreamSweepRequest) GetSeriesOnly() bool {
+	if x != nil {
+		return x.SeriesOnly
+	}
+	return false
+}
+
+func (x *StreamSweepRequest) GetSkipSettled() bool {
+	if x != nil {
+		return x.SkipSettled
+	}
+	return false
+}
+
+// SweepFilter defines a filter id, before the stream's first record that uses it. An id may be defined again.
 type SweepFilter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FilterId      uint64                 `protobuf:"varint,1,opt,name=filter_id,json=filterId,proto3" json:"filter_id,omitempty"`
@@ -3390,7 +3408,8 @@ type StreamSweepResponse struct {
 	RegistryEpoch uint64         `protobuf:"varint,2,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
 	ClockMs       uint64         `protobuf:"varint,3,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	Filters       []*SweepFilter `protobuf:"bytes,4,rep,name=filters,proto3" json:"filters,omitempty"`
-	// Packed sweep records with consecutive sequences, of which the last is next_sequence - 1.
+	// Packed sweep records with consecutive sequences, of which the last is next_sequence - 1. With series_only,
+	// the sequences ascend and are below next_sequence.
 	Records      []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
 	NextSequence uint64 `protobuf:"varint,6,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	// Claims refuted since the previous response, so that watchers drop their own attempts. A stream that is
@@ -3402,6 +3421,8 @@ type StreamSweepResponse struct {
 	// The last assigned_count records have not been sent to another subscriber of this replica. A watcher
 	// refutes those at once, and the others only after a delay.
 	AssignedCount uint32 `protobuf:"varint,9,opt,name=assigned_count,json=assignedCount,proto3" json:"assigned_count,omitempty"`
+	// Neither this response nor a later one uses a filter definition of an earlier response.
+	ResetsFilters bool `protobuf:"varint,10,opt,name=resets_filters,json=resetsFilters,proto3" json:"resets_filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3497,6 +3518,13 @@ func (x *StreamSweepResponse) GetAssignedCount() uint32 {
 		return x.AssignedCount
 	}
 	return 0
+}
+
+func (x *StreamSweepResponse) GetResetsFilters() bool {
+	if x != nil {
+		return x.ResetsFilters
+	}
+	return false
 }
 
 var File_bcr_v1_registry_proto protoreflect.FileDescriptor
@@ -3730,13 +3758,16 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14through_commit_index\x18\x02 \x01(\x04R\x12throughCommitIndex\"l\n" +
 	"\x17StreamDecisionsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12.\n" +
-	"\tdecisions\x18\x02 \x03(\v2\x10.bcr.v1.DecisionR\tdecisions\"`\n" +
+	"\tdecisions\x18\x02 \x03(\v2\x10.bcr.v1.DecisionR\tdecisions\"\xa4\x01\n" +
 	"\x12StreamSweepRequest\x12%\n" +
 	"\x0eregistry_epoch\x18\x01 \x01(\x04R\rregistryEpoch\x12#\n" +
-	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\"D\n" +
+	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\x12\x1f\n" +
+	"\vseries_only\x18\x03 \x01(\bR\n" +
+	"seriesOnly\x12!\n" +
+	"\fskip_settled\x18\x04 \x01(\bR\vskipSettled\"D\n" +
 	"\vSweepFilter\x12\x1b\n" +
 	"\tfilter_id\x18\x01 \x01(\x04R\bfilterId\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xe3\x02\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x8a\x03\n" +
 	"\x13StreamSweepResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12\x19\n" +
@@ -3746,7 +3777,9 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x06 \x01(\x04R\fnextSequence\x12+\n" +
 	"\x11refuted_sequences\x18\a \x03(\x04R\x10refutedSequences\x12%\n" +
 	"\x0eunfreeze_epoch\x18\b \x01(\x04R\runfreezeEpoch\x12%\n" +
-	"\x0eassigned_count\x18\t \x01(\rR\rassignedCount*\xb2\x01\n" +
+	"\x0eassigned_count\x18\t \x01(\rR\rassignedCount\x12%\n" +
+	"\x0eresets_filters\x18\n" +
+	" \x01(\bR\rresetsFilters*\xb2\x01\n" +
 	"\vReplicaRole\x12\x1c\n" +
 	"\x18REPLICA_ROLE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REPLICA_ROLE_RECOVERING\x10\x01\x12\x18\n" +
