@@ -35,8 +35,8 @@ type History struct {
 	MinBond uint64
 }
 
-// ClaimHistory seals claims over the ranges of history that no final or open claim with at least the same
-// bond and window covers yet. On an error it also returns the claims that it has sealed.
+// ClaimHistory seals claims over the ranges of history that no final claim, series or open claim of this account covers
+// with at least the same bond and window. On an error it also returns the claims that it has sealed.
 func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceServiceClient, history History) ([]*bcrv1.SubmitClaimResponse, error) {
 	registry, err := a.client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
 	if err != nil {
@@ -47,7 +47,8 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 		return nil, err
 	}
 	gaps, err := a.client.GetGaps(ctx, &bcrv1.GetGapsRequest{
-		Wallet: ledger.FormatAddress(history.Wallet),
+		Wallet:  ledger.FormatAddress(history.Wallet),
+		Account: ledger.FormatAddress(a.Address()),
 		Policy: &bcrv1.Policy{
 			Filter:      scope.Filter.ToEncodedProto(),
 			FirstHeight: scope.FromHeight,

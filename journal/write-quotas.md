@@ -50,3 +50,23 @@ were not timed separately here. Its virtual CPUs waited longer for the host in e
 |---|---|---|---|---|---|
 | 1a3337a | 8,989, 8,987, 8,977 | 66, 55, 77 | 61, 54, 49 | 508, 511, 517 | 0.5, 1.8, 9.6 |
 | bb8ab1a | 8,993, 8,992, 8,971 | 119, 80, 96 | 70, 91, 87 | 517, 513, 525 | 2.5, 7.1, 12.7 |
+
+## Overdrafts write nothing, and the bond follows the size
+
+The quota of stored refusals counted requests, but an overdrawn claim took the whole seal path, so its body reached every
+replica. A funded account did the same for a bond of 2.
+
+| Option for an overdraft | Result |
+|---|---|
+| Commit a refusal without the body | Keeps "always stored", but anyone still grows the state for free, and the quota stays |
+| Refuse it before the log, from a linearizable read (chosen) | Nothing is written, and the quota is deleted. After an unknown outcome the refusal is not conclusive, so the client resends until the expiry. |
+
+| Option for the size that a bond pays for | Result |
+|---|---|
+| Compressed bytes | A client would need the body codec, and the price would change with it |
+| Member count | Members differ in size several times over, and filters would be free |
+| Packed members and encoded filter, `min_bond` for each 4 KiB (chosen) | No new parameter. 9,999 real events need 824 at the default of 2, so the documented bond of 1,000 suffices. |
+
+The proposer checks this, as it does the proofs, so the state machine is unchanged. A funded account can still pass the checks and fail
+at apply, by moving its funds or by an expiry in between. Reserving bonds in flight covers only the first case, so each host has a
+byte quota for such claims instead.

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// exitNotFinal is the exit code of a wait for a claim that ends REFUTED or VOID.
+	// exitNotFinal is the exit code of a wait for a claim that is REFUTED, VOID or DISPROVED.
 	exitNotFinal = 2
 	// maxClaimPageSize is the largest page that ListClaims serves.
 	maxClaimPageSize = 1000
@@ -75,7 +75,7 @@ func newClaimWaitCommand(flags *clientFlags) *cobra.Command {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "wait CLAIM",
-		Short: "Wait until a claim is settled; exit 0 if it is FINAL, and 2 if it is REFUTED or VOID",
+		Short: "Wait until a claim is settled; exit 0 if it is FINAL, and 2 if it is REFUTED, VOID or DISPROVED",
 		Args:  cobra.ExactArgs(1),
 		RunE: flags.withClaim(func(command *cobra.Command, registry *client.Client, claimID string) error {
 			ctx := command.Context()
@@ -100,7 +100,7 @@ func newClaimWaitCommand(flags *clientFlags) *cobra.Command {
 
 func requireFinal(claims ...*bcrv1.SealedClaim) error {
 	for _, sealed := range claims {
-		if sealed.GetStatus() != bcrv1.ClaimStatus_CLAIM_STATUS_FINAL {
+		if sealed.GetStatus() != bcrv1.ClaimStatus_CLAIM_STATUS_FINAL || sealed.GetHasLateEvidence() {
 			return exitError{exitNotFinal}
 		}
 	}

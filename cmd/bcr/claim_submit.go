@@ -67,14 +67,27 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 		return err
 	}
 	seals, err := account.ClaimHistory(command.Context(), source, history)
+	var claimIDs []string
 	// These bonds are in escrow whatever fails next.
 	for _, seal := range seals {
+		claimIDs = append(claimIDs, seal.GetClaimId())
 		fmt.Fprintln(command.ErrOrStderr(), "Sealed claim", seal.GetClaimId())
 	}
 	if err != nil {
 		return err
 	}
-	return f.reportClaims(command, registry, seals)
+	if len(seals) == 0 && f.shouldWait { // An interrupted command can have left open claims.
+		open, err := listClaims(command.Context(), registry, &bcrv1.ListClaimsRequest{
+			Subject: history.Wallet.Hex(), Account: account.Address().Hex(), Status: bcrv1.ClaimStatus_CLAIM_STATUS_OPEN,
+		}, maxClaimPageSize)
+		if err != nil {
+			return err
+		}
+		for _, sealed := range open.GetClaims() {
+			claimIDs = append(claimIDs, sealed.GetClaimId())
+		}
+	}
+	return f.reportClaims(command, registry, claimIDs)
 }
 
 func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Client) (client.History, error) {
@@ -102,16 +115,16 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 	return history, cmp.Or(err, limits.Check(history.MinBond, history.WindowMs))
 }
 
-func (f *submitFlags) reportClaims(command *cobra.Command, registry *client.Client, seals []*bcrv1.SubmitClaimResponse) error {
+func (f *submitFlags) reportClaims(command *cobra.Command, registry *client.Client, claimIDs []string) error {
 	report := new(bcrv1.SubmissionReport)
-	for _, seal := range seals {
-		sealed, err := f.fetchClaim(command.Context(), registry, seal.GetClaimId())
+	for _, claimID := range claimIDs {
+		sealed, err := f.fetchClaim(command.Context(), registry, claimID)
 		if err != nil {
 			return err
 		}
 		report.Claims = append(report.Claims, sealed)
 	}
-	text := cmp.Or(display.FormatClaims(report.Claims...), "Nothing to claim: final or open claims already cover these heights.")
+	text := cmp.Or(display.FormatClaims(report.Claims...), "Nothing to claim: final claims, series or your open claims already cover these heights.")
 	if err := printResult(command, report, text); err != nil || !f.shouldWait {
 		return err
 	}

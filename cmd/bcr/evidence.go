@@ -22,7 +22,7 @@ func newEvidenceCommand() *cobra.Command {
 }
 
 func newEvidenceExportCommand(flags *clientFlags) *cobra.Command {
-	command := &cobra.Command{Use: "export CLAIM", Short: "Write the proof that a refuted claim is false, as JSON", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "export CLAIM", Short: "Write the proof that a refuted or disproved claim is false, as JSON", Args: cobra.ExactArgs(1)}
 	outputPath := command.Flags().StringP("output", "o", "", "`file` to write (default: standard output)")
 	cliflag.BindForce(command)
 	command.RunE = flags.withClaim(func(command *cobra.Command, registry *client.Client, claimID string) error {

@@ -216,6 +216,9 @@ func (l *claimLoader) describeClaim(stored storedClaim) (*bcrv1.SealedClaim, err
 		described.RemainingWindowMs = 0
 		described.Settlement = describeSettlement(stored)
 		described.HasLateEvidence = stored.settlement.GetHasLateEvidence()
+		if stored.getStatus() != statusRefuted {
+			described.LateEvidence = stored.settlement.GetOmission()
+		}
 	case deadline > l.counters.ClockMs:
 		described.RemainingWindowMs = min(deadline-l.counters.ClockMs, stored.record.GetWindowMs())
 	case deadline != 0:

@@ -109,6 +109,10 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	if target.settlement == nil {
 		return apierror.New(apierror.FailedPrecondition, "claim %s is open: submit the omission as a refutation", getID(target.record))
 	}
+	if t.rulesVersion >= 2 && target.settlement.GetOmission() == nil { // Earlier rules kept no proof.
+		target.settlement.Omission = proof.ToProto()
+		t.putMessage(settlementTable.makeKey(target.sequence), target.settlement)
+	}
 	if isNew, err := t.deduplicateEvidence(target, &proof.Event); err != nil || !isNew {
 		return err
 	}
@@ -136,7 +140,7 @@ func (t *transaction) deduplicateEvidence(target storedClaim, event *ledger.Even
 	}
 	key := evidenceTable.makeKey(target.sequence, event.Height, uint64(event.LogIndex))
 	stored, err := t.getBytes(key)
-	if err != nil || stored != nil || proto.Equal(target.settlement.GetOmission().GetEvent(), event.ToProto()) {
+	if err != nil || stored != nil || target.getStatus() == statusRefuted && proto.Equal(target.settlement.GetOmission().GetEvent(), event.ToProto()) {
 		return false, err
 	}
 	t.putBytes(key, nil)

@@ -19,8 +19,21 @@ func ParseClaimStatus(name string) (bcrv1.ClaimStatus, error) {
 	return bcrv1.ClaimStatus(status), nil
 }
 
-func formatStatus(status bcrv1.ClaimStatus) string {
-	return strings.TrimPrefix(status.String(), claimStatusPrefix)
+// formatStatus never calls a claim with late evidence FINAL.
+func formatStatus(sealed *bcrv1.SealedClaim) string {
+	if sealed.GetHasLateEvidence() && sealed.GetStatus() == bcrv1.ClaimStatus_CLAIM_STATUS_FINAL {
+		return "DISPROVED"
+	}
+	return strings.TrimPrefix(sealed.GetStatus().String(), claimStatusPrefix)
+}
+
+// describeBond names the amount at stake only while the bond is in escrow.
+func describeBond(sealed *bcrv1.SealedClaim) string {
+	text := fmt.Sprintf("%d from %s", sealed.GetClaim().GetBond(), sealed.GetClaim().GetAuthorization().GetAccount())
+	if sealed.GetSettlement() != nil {
+		return text
+	}
+	return fmt.Sprintf("%s; a refutation burns %d", text, sealed.GetBurnIfRefuted())
 }
 
 // FormatClaims describes each claim in full.
@@ -33,13 +46,13 @@ func FormatClaims(claims ...*bcrv1.SealedClaim) string {
 		rows.addRow("Status\t%s", describeStatus(sealed))
 		rows.addStatement(statement)
 		rows.addRow("Last block\t%s", formatTimestamp(sealed.GetThroughTimestamp()))
-		rows.addRow("Bond\t%d from %s; a refutation burns %d", statement.GetBond(), statement.GetAuthorization().GetAccount(), sealed.GetBurnIfRefuted())
+		rows.addRow("Bond\t%s", describeBond(sealed))
 		rows.addRow("Window\t%s", formatMilliseconds(statement.GetWindowMs()))
 		rows.addRow("Sealed\tas sequence %d, at commit index %d", sealed.GetSequence(), sealed.GetSealIndex())
 		if settlement := sealed.GetSettlement(); settlement != nil {
 			rows.addRow("Settled\tat commit index %d: %s", settlement.GetCommitIndex(), describeSettlement(settlement))
 		}
-		if omission := sealed.GetSettlement().GetOmission(); omission != nil {
+		if omission := cmp.Or(sealed.GetSettlement().GetOmission(), sealed.GetLateEvidence()); omission != nil {
 			rows.addRow("Omitted\t%s", FormatEvent(omission.GetEvent()))
 		}
 		texts[i] = rows.String()
@@ -56,7 +69,7 @@ func (t *table) addStatement(statement *bcrv1.Claim) {
 }
 
 func describeStatus(sealed *bcrv1.SealedClaim) string {
-	name := formatStatus(sealed.GetStatus())
+	name := formatStatus(sealed)
 	switch {
 	case sealed.GetAwaitingSweep():
 		return fmt.Sprintf("%s, awaiting the sweep of %s", name, strings.Join(sealed.GetLaggingWatchers(), ", "))
@@ -83,7 +96,7 @@ func FormatClaimList(list *bcrv1.ListClaimsResponse) string {
 	rows := table{"SEQUENCE\tSTATUS\tWALLET\tFILTER\tHEIGHTS\tMEMBERS\tBOND"}
 	for _, sealed := range list.GetClaims() {
 		statement, scope := sealed.GetClaim(), sealed.GetClaim().GetScope()
-		rows.addRow("%d\t%s\t%s\t%s\t%s\t%d\t%d", sealed.GetSequence(), formatStatus(sealed.GetStatus()), cmp.Or(scope.GetSubject(), "any"),
+		rows.addRow("%d\t%s\t%s\t%s\t%s\t%d\t%d", sealed.GetSequence(), formatStatus(sealed), cmp.Or(scope.GetSubject(), "any"),
 			formatFilter(scope.GetFilter()), formatHeights(scope), statement.GetMemberCount(), statement.GetBond())
 	}
 	if list.GetNextSequence() != 0 {

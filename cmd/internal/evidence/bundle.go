@@ -20,16 +20,20 @@ const (
 	maxBundleSize = 16 << 20
 )
 
-// Export returns the bundle for a refuted claim.
+// Export returns the bundle for a claim that is refuted or has late evidence.
 func Export(ctx context.Context, registry bcrv1connect.RegistryServiceClient, claimID string) (*bcrv1.EvidenceBundle, error) {
 	stored, err := registry.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: claimID})
 	if err != nil {
 		return nil, err
 	}
 	sealed := stored.GetClaim()
-	omission := sealed.GetSettlement().GetOmission()
+	omission := cmp.Or(sealed.GetSettlement().GetOmission(), sealed.GetLateEvidence())
+	if omission == nil && sealed.GetHasLateEvidence() {
+		return nil, apierror.New(apierror.FailedPrecondition,
+			"an earlier release stored the late evidence without its proof: run \"bcr refute %s\" first", claimID)
+	}
 	if omission == nil {
-		return nil, apierror.New(apierror.FailedPrecondition, "claim %s is not refuted", claimID)
+		return nil, apierror.New(apierror.FailedPrecondition, "claim %s is not refuted, and has no late evidence", claimID)
 	}
 	checkpoint, err := registry.GetCheckpoint(ctx, &bcrv1.GetCheckpointRequest{
 		AttestorEpoch: sealed.GetCheckpoint().GetAttestorEpoch(),

@@ -91,6 +91,18 @@ func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven clai
 	if err != nil {
 		return registry.Result{}, err
 	}
+	// No refusal of an all-wallet claim is stored, so a keeper does not depend on the other clients of its host.
+	if !seal.Claim.IsAllWallet() && !s.refusedBytesQuota.HasTokens(ctx) {
+		return registry.Result{}, apierror.New(apierror.Overloaded, "too many claims of this host were refused after they had been written")
+	}
+	result, err := s.commitSeal(ctx, seal, body)
+	if err != nil && apierror.From(err).Stored {
+		s.refusedBytesQuota.ChargeTokens(ctx, bytesPerRefusal+len(body))
+	}
+	return result, err
+}
+
+func (s *Server) commitSeal(ctx context.Context, seal *registry.Seal, body []byte) (registry.Result, error) {
 	if len(body) > s.config.InlineBodyBytes {
 		return s.sealWithExternalBody(ctx, seal, body)
 	}

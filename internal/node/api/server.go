@@ -45,12 +45,13 @@ type Config struct {
 
 // Server serves the client API. It is safe for concurrent use.
 type Server struct {
-	config        Config
-	metrics       *metrics
-	verdicts      *verdict.Evaluator
-	feeds         *feeds.Feeds
-	transferQuota *admission.Quota
-	evidenceQuota *admission.Quota
+	config            Config
+	metrics           *metrics
+	verdicts          *verdict.Evaluator
+	feeds             *feeds.Feeds
+	transferQuota     *admission.Quota
+	evidenceQuota     *admission.Quota
+	refusedBytesQuota *admission.Quota
 	// proposals maps the key of each coalesced command in flight to a channel that is closed when it ends.
 	proposals sync.Map
 	draining  chan struct{}
@@ -61,11 +62,12 @@ type Server struct {
 // New returns a Server. Serve it with Register, and call Run.
 func New(config Config) *Server {
 	server := &Server{
-		config:        config,
-		metrics:       newMetrics(config.Metrics, config.Classes),
-		transferQuota: admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
-		evidenceQuota: admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
-		draining:      make(chan struct{}),
+		config:            config,
+		metrics:           newMetrics(config.Metrics, config.Classes),
+		transferQuota:     admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
+		refusedBytesQuota: admission.NewQuota(refusedBytesPerSecond, refusedBytesBurst),
+		evidenceQuota:     admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
+		draining:          make(chan struct{}),
 	}
 	server.feeds = feeds.New(feeds.Config{State: config.State, CheckReady: server.CheckReady, RunRead: config.Classes.streams.run})
 	server.verdicts = verdict.NewEvaluator(server.loadMembers)

@@ -24,9 +24,9 @@ type Exchange struct {
 	// Body is valid until Close.
 	Body []byte
 
-	gate   *Gate
-	ticket *ticket
-	buffer *[]byte
+	gate    *Gate
+	ticket  *ticket
+	buffer  *[]byte
 	workers *Scheduler
 	// scheduler is set while the request holds one of its workers.
 	scheduler *Scheduler

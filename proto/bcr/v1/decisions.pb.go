@@ -99,8 +99,10 @@ type SealedClaim struct {
 	LaggingWatchers []string `protobuf:"bytes,12,rep,name=lagging_watchers,json=laggingWatchers,proto3" json:"lagging_watchers,omitempty"`
 	// Absent while the claim is open.
 	Settlement *Settlement `protobuf:"bytes,13,opt,name=settlement,proto3" json:"settlement,omitempty"`
-	// An omission was proven after settlement, so the claim is not coverage.
+	// An omission was proven after settlement, so the claim is disproved and is not coverage, whatever its status.
 	HasLateEvidence bool `protobuf:"varint,14,opt,name=has_late_evidence,json=hasLateEvidence,proto3" json:"has_late_evidence,omitempty"`
+	// The first such omission from a claim that is not refuted. Absent if v0.2.0 or earlier stored it, until it is resubmitted.
+	LateEvidence *EventProof `protobuf:"bytes,16,opt,name=late_evidence,json=lateEvidence,proto3" json:"late_evidence,omitempty"`
 	// Set for an all-wallet claim.
 	SeriesId      uint64 `protobuf:"varint,15,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -233,6 +235,13 @@ func (x *SealedClaim) GetHasLateEvidence() bool {
 		return x.HasLateEvidence
 	}
 	return false
+}
+
+func (x *SealedClaim) GetLateEvidence() *EventProof {
+	if x != nil {
+		return x.LateEvidence
+	}
+	return nil
 }
 
 func (x *SealedClaim) GetSeriesId() uint64 {
@@ -756,7 +765,7 @@ var File_bcr_v1_decisions_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_decisions_proto_rawDesc = "" +
 	"\n" +
-	"\x16bcr/v1/decisions.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xe9\x04\n" +
+	"\x16bcr/v1/decisions.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xa2\x05\n" +
 	"\vSealedClaim\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\tR\aclaimId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -777,7 +786,8 @@ const file_bcr_v1_decisions_proto_rawDesc = "" +
 	"\n" +
 	"settlement\x18\r \x01(\v2\x12.bcr.v1.SettlementR\n" +
 	"settlement\x12*\n" +
-	"\x11has_late_evidence\x18\x0e \x01(\bR\x0fhasLateEvidence\x12\x1b\n" +
+	"\x11has_late_evidence\x18\x0e \x01(\bR\x0fhasLateEvidence\x127\n" +
+	"\rlate_evidence\x18\x10 \x01(\v2\x12.bcr.v1.EventProofR\flateEvidence\x12\x1b\n" +
 	"\tseries_id\x18\x0f \x01(\x04R\bseriesId\"\xe1\x02\n" +
 	"\n" +
 	"Settlement\x12\x19\n" +
@@ -861,20 +871,21 @@ var file_bcr_v1_decisions_proto_depIdxs = []int32{
 	9,  // 1: bcr.v1.SealedClaim.checkpoint:type_name -> bcr.v1.Checkpoint
 	0,  // 2: bcr.v1.SealedClaim.status:type_name -> bcr.v1.ClaimStatus
 	2,  // 3: bcr.v1.SealedClaim.settlement:type_name -> bcr.v1.Settlement
-	0,  // 4: bcr.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
-	10, // 5: bcr.v1.Settlement.omission:type_name -> bcr.v1.EventProof
-	11, // 6: bcr.v1.Evidence.event:type_name -> bcr.v1.Event
-	6,  // 7: bcr.v1.Decision.cursor:type_name -> bcr.v1.Cursor
-	4,  // 8: bcr.v1.Decision.genesis_balance:type_name -> bcr.v1.Balance
-	5,  // 9: bcr.v1.Decision.transfer:type_name -> bcr.v1.AppliedTransfer
-	1,  // 10: bcr.v1.Decision.seal:type_name -> bcr.v1.SealedClaim
-	2,  // 11: bcr.v1.Decision.settlement:type_name -> bcr.v1.Settlement
-	3,  // 12: bcr.v1.Decision.evidence:type_name -> bcr.v1.Evidence
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 4: bcr.v1.SealedClaim.late_evidence:type_name -> bcr.v1.EventProof
+	0,  // 5: bcr.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
+	10, // 6: bcr.v1.Settlement.omission:type_name -> bcr.v1.EventProof
+	11, // 7: bcr.v1.Evidence.event:type_name -> bcr.v1.Event
+	6,  // 8: bcr.v1.Decision.cursor:type_name -> bcr.v1.Cursor
+	4,  // 9: bcr.v1.Decision.genesis_balance:type_name -> bcr.v1.Balance
+	5,  // 10: bcr.v1.Decision.transfer:type_name -> bcr.v1.AppliedTransfer
+	1,  // 11: bcr.v1.Decision.seal:type_name -> bcr.v1.SealedClaim
+	2,  // 12: bcr.v1.Decision.settlement:type_name -> bcr.v1.Settlement
+	3,  // 13: bcr.v1.Decision.evidence:type_name -> bcr.v1.Evidence
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_decisions_proto_init() }
