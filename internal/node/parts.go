@@ -147,6 +147,7 @@ func (n *node) openBodies() error {
 	n.closers = append(n.closers, store)
 	n.bodies = bodysync.New(bodysync.Config{
 		Store: store, Transport: n.transport, State: sealedBodies{n.state}, Logger: n.config.Logger, Metrics: n.metrics,
+		WaitForLog: func(ctx context.Context) error { return n.replica.WaitForLog(ctx) },
 	})
 	return nil
 }

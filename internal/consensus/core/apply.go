@@ -25,7 +25,6 @@ type state struct {
 
 	isBusy                bool // WorkerState has a job
 	jobStartedAt, retryAt time.Duration
-	isInstallingSnapshot  bool
 	// err is the failure of Apply or Sync, until Reopen succeeds.
 	err error
 	// generation changes whenever the state is replaced, which invalidates the results of other workers.
@@ -67,20 +66,27 @@ func decodeEntry(entry *raftpb.Entry) decodedEntry {
 	return decoded
 }
 
+// readApplied returns the last entry that the state reflects, and the membership at that entry. Jobs may call it.
+func (c *Config) readApplied() (raftlog.EntryID, Membership, error) {
+	applied, metadata := c.StateMachine.GetApplied(), &pb.AppliedMetadata{}
+	if err := proto.Unmarshal(applied.Metadata, metadata); err != nil {
+		return raftlog.EntryID{}, Membership{}, fmt.Errorf("decode the metadata of applied index %d: %w", applied.Index, err)
+	}
+	id := raftlog.EntryID{Term: metadata.GetTerm(), Index: applied.Index}
+	if metadata.GetMembership() == nil {
+		return id, newMembership(c.InitialMembers), nil
+	}
+	return id, membershipFromProto(metadata.GetMembership()), nil
+}
+
 // loadApplied reads the position of a state that was opened or replaced, and aligns the log with it.
 func (c *Core) loadApplied() error {
-	applied, metadata := c.config.StateMachine.GetApplied(), &pb.AppliedMetadata{}
-	if err := proto.Unmarshal(applied.Metadata, metadata); err != nil {
-		return fmt.Errorf("decode the metadata of applied index %d: %w", applied.Index, err)
+	applied, membership, err := c.config.readApplied()
+	if err != nil {
+		return err
 	}
 	c.state.generation++
-	c.state.applied = raftlog.EntryID{Term: metadata.GetTerm(), Index: applied.Index}
-	c.compaction.durableIndex = applied.Index
-	if metadata.GetMembership() == nil {
-		c.state.membership = newMembership(c.config.InitialMembers)
-	} else {
-		c.state.membership = membershipFromProto(metadata.GetMembership())
-	}
+	c.state.applied, c.state.membership, c.compaction.durableIndex = applied, membership, applied.Index
 	if applied.Index < c.log.GetBase().Index {
 		c.config.Logger.Error("the state is older than the compacted log and will be copied from a peer",
 			"applied_index", applied.Index, "compacted_index", c.log.GetBase().Index)
@@ -90,7 +96,7 @@ func (c *Core) loadApplied() error {
 		c.log.Reset(c.state.applied)
 	}
 	c.log.CommitIndex = max(c.log.CommitIndex, applied.Index)
-	c.log.RaiseTerm(metadata.GetTerm(), c.config.ID)
+	c.log.RaiseTerm(applied.Term, c.config.ID)
 	return nil
 }
 

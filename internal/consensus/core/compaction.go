@@ -89,11 +89,14 @@ func (c *Core) observeFollowerLag(now time.Duration) (afterIndex uint64, hasRece
 	return afterIndex, hasRecentLag
 }
 
-// requestLogRetention keeps the replicas from compacting the entries that follow the snapshot in transit, or those
-// that a follower has just missed. A recovering replica may copy them from any voter.
+// requestLogRetention keeps the replicas from compacting the entries that the snapshot in transit still lacks, or
+// those that a follower has just missed. A recovering replica may copy them from any voter.
 func (c *Core) requestLogRetention(now time.Duration) {
-	afterIndex, hasRecentLag := c.observeFollowerLag(now)
-	if !hasRecentLag && !c.state.isInstallingSnapshot || now < c.compaction.nextRequestAt {
+	afterIndex, isNeeded := c.observeFollowerLag(now)
+	if snapshot := c.installation.snapshot; snapshot != nil {
+		afterIndex, isNeeded = snapshot.GetReceivedIndex(), true
+	}
+	if !isNeeded || now < c.compaction.nextRequestAt {
 		return
 	}
 	c.compaction.nextRequestAt = now + retainRequestInterval

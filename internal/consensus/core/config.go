@@ -1,7 +1,6 @@
 package core
 
 import (
-	"io"
 	"log/slog"
 	"time"
 
@@ -49,7 +48,7 @@ type Environment interface {
 	// IsAcceptingRefutations reports whether the client listener admits refutations without delay.
 	IsAcceptingRefutations() bool
 	// OpenSnapshot streams a snapshot of source whose applied index is at least minIndex.
-	OpenSnapshot(source, minIndex uint64) (io.ReadCloser, error)
+	OpenSnapshot(source, minIndex uint64) (Snapshot, error)
 	// CopyBodies returns once the replica has the body of every applied claim.
 	CopyBodies() error
 }

@@ -38,15 +38,16 @@ type Core struct {
 	// lastAcknowledgement is the last one sent, until a repetition of it has been dropped.
 	lastAcknowledgement acknowledgement
 
-	election   election
-	pingRound  pingRound
-	quorum     quorum
-	disk       disk
-	state      state
-	startup    startup
-	proposals  proposals
-	reads      reads
-	compaction compaction
+	election     election
+	pingRound    pingRound
+	quorum       quorum
+	disk         disk
+	state        state
+	startup      startup
+	installation installation
+	proposals    proposals
+	reads        reads
+	compaction   compaction
 }
 
 // New reads the log and begins recovery. It is the only function of the package that blocks on the disk.

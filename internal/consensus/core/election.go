@@ -35,6 +35,8 @@ type election struct {
 	// isYielding makes a pre-candidate ignore its grants in favor of a better candidate. hasYielded allows that only
 	// once for each lost leader, because the better candidate may be unable to receive.
 	isYielding, hasYielded bool
+	// isBehindLeader reports that the leader's last append ended below its commit index.
+	isBehindLeader bool
 }
 
 // HandleDisconnect reports that a peer closed its connection. If that is the leader, its process has probably
@@ -105,6 +107,9 @@ func (c *Core) stepPeerMessage(message *raftpb.Message, contactAge time.Duration
 	if isFromLeader && message.GetTerm() == c.election.term {
 		c.election.leaderExpiresAt = now + c.config.ElectionTimeout
 		c.quorum.contactAt = max(c.quorum.contactAt, now-contactAge)
+		if message.GetType() == raftpb.MsgApp {
+			c.election.isBehindLeader = message.GetIndex()+uint64(len(message.GetEntries())) < message.GetCommit()
+		}
 	}
 }
 
@@ -163,6 +168,7 @@ func (c *Core) observeRole() {
 		c.election.failedTermCount = maxCampaignBackoff / 2 // Its log is the longest, so an early campaign would win.
 	}
 	c.leadership, c.pingRound, c.state.isHealthy = nil, pingRound{}, false
+	c.election.isBehindLeader = false
 	c.reads.rounds.resend()
 	if status.Lead == raft.None {
 		if isNewTerm {

@@ -9,9 +9,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
-// fetchBatchCount is the size of a reply to a recovering replica, in units of Limits.BatchBytes.
-const fetchBatchCount = 8
-
 // handleProbe answers a recovering replica, also while this one recovers, so that a whole cluster can restart.
 func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 	if c.isUnresponsive() {
@@ -38,7 +35,7 @@ func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 }
 
 func (c *Core) handleFetch(from uint64, fetch *pb.Fetch) {
-	reply := recovery.ServeFetch(c.log, fetch, fetchBatchCount*c.config.Limits.BatchBytes)
+	reply := recovery.ServeFetch(c.log, fetch, c.config.Limits.BatchBytes)
 	c.send(from, lanes.Log, &pb.Message{Body: &pb.Message_FetchReply{FetchReply: reply}})
 }
 

@@ -1,10 +1,57 @@
 package core
 
 import (
+	"errors"
+	"fmt"
+	"io"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
+
+// Snapshot is another replica's state in transit, with the entries that commit during the copy. A job reads the state,
+// then calls ReadLog, then Close. The core calls the other methods meanwhile, and they must not block.
+type Snapshot interface {
+	io.ReadCloser
+	// ReadLog returns the next entries, or nil at the end. The first ones may precede the state's applied index.
+	ReadLog() (*pb.LogChunk, error)
+	// GetReceivedIndex returns the index of the last entry that has arrived.
+	GetReceivedIndex() uint64
+	DescribeProgress() string
+}
+
+// errReplayFailed marks a failure after the state was replaced, from which only Reopen continues.
+var errReplayFailed = errors.New("apply the entries that follow the snapshot")
+
+// installation tracks the replacement of the state by a snapshot.
+type installation struct {
+	snapshot Snapshot // nil unless one is in transit
+	// err is the failure of the last attempt, until an attempt succeeds or the replica recovers without one.
+	err error
+}
+
+func (i *installation) describeProgress() (suffix string) {
+	if i.snapshot != nil {
+		suffix = ": " + i.snapshot.DescribeProgress()
+	}
+	if i.err != nil {
+		suffix += "; the last snapshot failed: " + i.err.Error()
+	}
+	return suffix
+}
+
+// ReadCommitted returns a batch of the committed entries after afterIndex, for a snapshot that this replica serves.
+func (c *Core) ReadCommitted(afterIndex uint64) *pb.LogChunk {
+	chunk := &pb.LogChunk{AfterIndex: afterIndex, Compacted: afterIndex < c.log.GetBase().Index}
+	if !chunk.GetCompacted() && afterIndex < c.log.CommitIndex {
+		entries := c.log.GetEntries(afterIndex, c.log.CommitIndex, c.config.Limits.BatchBytes)
+		chunk.Entries = raftlog.EntriesToProto(entries)
+		chunk.RemainingBytes = c.log.GetSizeBetween(afterIndex+uint64(len(entries)), c.log.CommitIndex)
+	}
+	return chunk
+}
 
 // handleSnapshotNotice reacts to a leader that has compacted its log through base. The message never reaches Raft:
 // the replica stops Raft and pulls a snapshot, exactly as in recovery.
@@ -19,24 +66,72 @@ func (c *Core) handleSnapshotNotice(leaderID uint64, base *raftpb.SnapshotMetada
 }
 
 func (c *Core) installSnapshot(source uint64, done func(error)) {
+	finish := func(err error) {
+		if err != nil && (c.installation.err == nil || c.installation.snapshot != nil) { // logStartupProgress repeats a refusal.
+			c.config.Logger.Warn("could not install a snapshot", "source", source, "error", err)
+		}
+		c.installation = installation{err: err}
+		done(err)
+	}
+	var snapshot Snapshot
 	minIndex := c.log.CommitIndex + 1
-	c.config.Logger.Info("copying a snapshot", "source", source, "commit_index", c.log.CommitIndex)
-	c.state.isInstallingSnapshot = true
-	c.startStateJob(func() error {
-		reader, err := c.environment.OpenSnapshot(source, minIndex)
+	c.startStateJob(func() (err error) {
+		snapshot, err = c.environment.OpenSnapshot(source, minIndex)
+		return err
+	}, func(err error) {
 		if err != nil {
+			finish(err)
+			return
+		}
+		c.config.Logger.Info("copying a snapshot", "source", source, "commit_index", c.log.CommitIndex)
+		c.startRestore(snapshot, finish)
+	})
+}
+
+func (c *Core) startRestore(snapshot Snapshot, done func(error)) {
+	c.installation.snapshot = snapshot
+	c.startStateJob(func() error {
+		defer snapshot.Close()
+		if err := c.config.StateMachine.RestoreSnapshot(snapshot); err != nil {
 			return err
 		}
-		defer reader.Close()
-		return c.config.StateMachine.RestoreSnapshot(reader)
+		if err := c.config.replayLog(snapshot); err != nil {
+			return fmt.Errorf("%w: %w", errReplayFailed, err)
+		}
+		return nil
 	}, func(err error) {
-		c.state.isInstallingSnapshot = false
 		if err == nil {
 			err = c.loadApplied()
-		}
-		if err != nil {
-			c.config.Logger.Warn("could not install a snapshot", "source", source, "error", err)
+		} else if errors.Is(err, errReplayFailed) {
+			c.handleStateFailure(err)
 		}
 		done(err)
 	})
+}
+
+// replayLog applies the entries of snapshot to its restored state. They bypass the replica's log, so the state must be
+// durable before that log restarts after them.
+func (c *Config) replayLog(snapshot Snapshot) error {
+	for {
+		chunk, err := snapshot.ReadLog()
+		if err != nil {
+			return err
+		}
+		if chunk == nil {
+			return c.StateMachine.Sync()
+		}
+		applied, membership, err := c.readApplied()
+		if err != nil {
+			return err
+		}
+		if chunk.GetAfterIndex() > applied.Index {
+			return fmt.Errorf("the entries start after index %d, but the applied index is %d", chunk.GetAfterIndex(), applied.Index)
+		}
+		entries := raftlog.EntriesFromProto(chunk.GetAfterIndex()+1, chunk.GetEntries())
+		if appliedCount := applied.Index - chunk.GetAfterIndex(); appliedCount < uint64(len(entries)) {
+			if err := (&batch{membership: membership}).apply(c.StateMachine, entries[appliedCount:]); err != nil {
+				return err
+			}
+		}
+	}
 }

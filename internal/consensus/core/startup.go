@@ -106,7 +106,7 @@ func (c *Core) catchUp() {
 			c.startup.retryAt = c.environment.Now() + retryInterval
 		} else if node == c.node {
 			c.config.Logger.Info("recovered", "applied_index", c.state.applied.Index, "term", c.log.Term)
-			c.startup.isRecovered = true
+			c.startup.isRecovered, c.installation.err = true, nil
 		}
 	}
 	c.startup.isCatchingUp = true
@@ -128,10 +128,14 @@ func (c *Core) logStartupProgress(now time.Duration) {
 }
 
 func (c *Core) describeStartup() string {
+	return c.describeStartupStep() + c.installation.describeProgress()
+}
+
+func (c *Core) describeStartupStep() string {
 	switch {
 	case c.startup.recovery != nil:
 		return c.startup.recovery.Describe()
-	case c.state.isInstallingSnapshot:
+	case c.installation.snapshot != nil || c.installation.err != nil:
 		return "copying a snapshot from the leader"
 	case c.node == nil:
 		return "writing its log"

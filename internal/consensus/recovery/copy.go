@@ -14,18 +14,21 @@ const (
 	MinFenceInterval = 3 * time.Second
 
 	fetchTimeout = 2 * time.Second
+	// maxFetchBatchCount bounds a reply. The count starts at 1 and follows the speed of the link.
+	maxFetchBatchCount = 8
 )
 
 // copyState is the progress of copying one replica's log.
 type copyState struct {
-	source   uint64
-	request  *pb.Fetch // the unanswered request, if any
-	deadline time.Duration
+	source     uint64
+	request    *pb.Fetch // the unanswered request, if any
+	deadline   time.Duration
+	batchCount uint64
 }
 
-// ServeFetch answers a recovering replica with about maxBytes of committed entries. Uncommitted entries are only
-// ever sent all at once, because a part of them could leave the receiver with an older log than it had.
-func ServeFetch(log *raftlog.Log, fetch *pb.Fetch, maxBytes uint64) *pb.FetchReply {
+// ServeFetch answers a recovering replica with batches of batchBytes of committed entries. Uncommitted entries are
+// only sent all at once, because a part of them could leave the receiver with an older log than it had.
+func ServeFetch(log *raftlog.Log, fetch *pb.Fetch, batchBytes uint64) *pb.FetchReply {
 	reply := &pb.FetchReply{Nonce: fetch.GetNonce(), CommitIndex: log.CommitIndex}
 	after := raftlog.EntryIDFromProto(fetch.GetAfter())
 	switch {
@@ -35,7 +38,7 @@ func ServeFetch(log *raftlog.Log, fetch *pb.Fetch, maxBytes uint64) *pb.FetchRep
 		reply.Status = pb.FetchStatus_FETCH_STATUS_MISMATCH
 	default:
 		reply.Status = pb.FetchStatus_FETCH_STATUS_COMPLETE
-		entries := log.GetEntries(after.Index, max(after.Index, log.CommitIndex), maxBytes)
+		entries := log.GetEntries(after.Index, max(after.Index, log.CommitIndex), fetch.GetBatchCount()*batchBytes)
 		if after.Index+uint64(len(entries)) < log.CommitIndex {
 			reply.Status = pb.FetchStatus_FETCH_STATUS_PARTIAL
 		} else if fetch.GetIncludeUncommitted() {
@@ -53,6 +56,11 @@ func (p *Procedure) HandleFetchReply(reply *pb.FetchReply) {
 		return
 	}
 	p.copy.request = nil
+	if remaining := p.copy.deadline - p.host.Now(); remaining < fetchTimeout/2 {
+		p.copy.batchCount = max(p.copy.batchCount/2, 1)
+	} else if remaining > fetchTimeout*3/4 && reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_PARTIAL {
+		p.copy.batchCount = min(p.copy.batchCount*2, maxFetchBatchCount)
+	}
 	switch reply.GetStatus() {
 	case pb.FetchStatus_FETCH_STATUS_PARTIAL, pb.FetchStatus_FETCH_STATUS_COMPLETE:
 		p.appendFetched(raftlog.EntryIDFromProto(request.GetAfter()), reply)
@@ -71,7 +79,7 @@ func (p *Procedure) HandleFetchReply(reply *pb.FetchReply) {
 }
 
 func (p *Procedure) startCopy(copyPhase phase, source uint64) {
-	p.phase, p.copy.source = copyPhase, source
+	p.phase, p.copy.source, p.copy.batchCount = copyPhase, source, 1
 	p.continueCopy()
 }
 
@@ -82,7 +90,9 @@ func (p *Procedure) continueCopy() {
 	}
 	after, _ := p.log.GetEntryID(p.log.CommitIndex)
 	p.description = fmt.Sprintf("copying the log after index %d from replica %d", after.Index, p.copy.source)
-	p.copy.request = &pb.Fetch{Nonce: p.host.CreateID(), After: after.ToProto(), IncludeUncommitted: p.phase == phaseCopyingFloor}
+	p.copy.request = &pb.Fetch{
+		Nonce: p.host.CreateID(), After: after.ToProto(), BatchCount: p.copy.batchCount, IncludeUncommitted: p.phase == phaseCopyingFloor,
+	}
 	p.copy.deadline = p.host.Now() + fetchTimeout
 	p.host.SendFetch(p.copy.source, p.copy.request)
 }

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,11 +38,26 @@ func TestMain(m *testing.M) {
 // command, up to the first zero byte.
 type commandList struct {
 	mutex   sync.Mutex
-	content struct {
-		Commands []string
-		Applied  statemachine.Applied
-	}
-	isRestored atomic.Bool
+	content commandListContent
+	disk    *limitedDisk
+	// paddingBytes is added to the size of a snapshot.
+	paddingBytes atomic.Uint64
+	restoreCount atomic.Int32
+}
+
+type commandListContent struct {
+	Commands []string
+	Applied  statemachine.Applied
+}
+
+// limitedDisk reports the free space that a test sets.
+type limitedDisk struct {
+	vfs.FS
+	availableBytes atomic.Uint64
+}
+
+func (d *limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.availableBytes.Load()}, nil
 }
 
 func (l *commandList) GetApplied() statemachine.Applied {
@@ -62,17 +79,40 @@ func (l *commandList) Apply(entries []statemachine.Entry, applied statemachine.A
 	return results, nil
 }
 
+func (l *commandList) GetSizeBytes() uint64 { return l.paddingBytes.Load() }
+
 func (l *commandList) WriteSnapshot(writer io.Writer) error {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return json.NewEncoder(writer).Encode(l.content)
+	content := l.content
+	l.mutex.Unlock()
+	padding := make([]byte, 8+l.GetSizeBytes())
+	binary.BigEndian.PutUint64(padding, uint64(len(padding)-8))
+	if _, err := writer.Write(padding); err != nil {
+		return err
+	}
+	return json.NewEncoder(writer).Encode(content)
 }
 
 func (l *commandList) RestoreSnapshot(reader io.Reader) error {
+	l.restoreCount.Add(1)
+	var paddingBytes uint64
+	if err := binary.Read(reader, binary.BigEndian, &paddingBytes); err != nil {
+		return err
+	}
+	if _, err := io.CopyN(io.Discard, reader, int64(paddingBytes)); err != nil {
+		return err
+	}
+	if paddingBytes > l.disk.availableBytes.Load() {
+		return syscall.ENOSPC
+	}
+	var content commandListContent
+	if err := json.NewDecoder(reader).Decode(&content); err != nil {
+		return err
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isRestored.Store(true)
-	return json.NewDecoder(reader).Decode(&l.content)
+	l.content = content
+	return nil
 }
 
 func (l *commandList) contains(command string) bool {
@@ -105,6 +145,9 @@ type testCluster struct {
 	directories  map[uint64]string
 	replicas     map[uint64]runningReplica
 	commandCount int
+	disk         limitedDisk
+	// afterLinkQuantum, if set, runs each time a dialed connection has received linkQuantumBytes.
+	afterLinkQuantum atomic.Pointer[func()]
 }
 
 // startCluster starts replicas 1 to voterCount, and prepares connections for up to hostCount.
@@ -112,8 +155,11 @@ func startCluster(t testing.TB, voterCount int, hostCount uint64) *testCluster {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	c := &testCluster{t: t, voterCount: voterCount, directories: map[uint64]string{}, replicas: map[uint64]runningReplica{}}
+	c.disk.FS = vfs.Default
+	c.disk.availableBytes.Store(1 << 40)
 	for i := range hostCount {
 		config := transporttest.NewConfig(t, authority, i+1)
+		config.Dial = c.dialMetered
 		c.members = append(c.members, replica.Member{ID: i + 1, PeerAddress: config.Address})
 		c.transports = append(c.transports, transporttest.Start(t, config))
 	}
@@ -130,11 +176,11 @@ func (c *testCluster) startReplica(id uint64) {
 	if c.directories[id] == "" {
 		c.directories[id] = c.t.TempDir()
 	}
-	state := &commandList{}
+	state := &commandList{disk: &c.disk}
 	started, err := replica.New(replica.Config{
 		ID:                     id,
 		InitialMembers:         c.members[:c.voterCount],
-		FS:                     vfs.Default,
+		FS:                     &c.disk,
 		Directory:              c.directories[id],
 		StateMachine:           state,
 		Transport:              c.transports[id-1],

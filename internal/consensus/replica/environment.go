@@ -1,28 +1,26 @@
 package replica
 
 import (
-	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/consensus/snapshot"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 )
 
 const (
-	messageMethod = "replica"
-	// snapshotMethod streams a snapshot in reply to a minimum applied index of 8 bytes.
-	snapshotMethod      = "snapshot"
-	snapshotBufferBytes = 256 << 10
+	messageMethod           = "replica"
+	snapshotMethod          = "snapshot"
+	snapshotAttemptInterval = 500 * time.Millisecond
 )
 
 // environment is the core.Environment of production.
@@ -33,6 +31,9 @@ type environment struct {
 	jobs      [core.WorkerCount]chan job
 	// jobContext ends with the event loop. It is set before any job runs.
 	jobContext context.Context
+
+	snapshots        *snapshot.Receiver
+	snapshotAttempts *rate.Limiter
 }
 
 type job struct {
@@ -40,8 +41,11 @@ type job struct {
 	done func(error)
 }
 
-func newEnvironment(replica *Replica) *environment {
-	e := &environment{replica: replica, transport: replica.config.Transport, startTime: time.Now()}
+func newEnvironment(replica *Replica, snapshots *snapshot.Receiver) *environment {
+	e := &environment{
+		replica: replica, transport: replica.config.Transport, startTime: time.Now(),
+		snapshots: snapshots, snapshotAttempts: rate.NewLimiter(rate.Every(snapshotAttemptInterval), 1),
+	}
 	for i := range e.jobs {
 		e.jobs[i] = make(chan job, 1) // The core has one job outstanding for each worker, so StartJob never blocks.
 	}
@@ -105,29 +109,26 @@ func (e *environment) IsAcceptingRefutations() bool { return e.replica.config.Is
 
 func (e *environment) CopyBodies() error { return e.replica.config.Bodies.CopyMissing(e.jobContext) }
 
-func (e *environment) OpenSnapshot(source, minIndex uint64) (io.ReadCloser, error) {
+func (e *environment) OpenSnapshot(source, minIndex uint64) (core.Snapshot, error) {
+	if err := e.snapshotAttempts.Wait(e.jobContext); err != nil {
+		return nil, err
+	}
 	stream, err := e.transport.OpenStream(e.jobContext, source, snapshotMethod)
 	if err != nil {
 		return nil, err
 	}
-	if err := binary.Write(stream, binary.LittleEndian, minIndex); err != nil {
+	download, err := e.snapshots.StartDownload(e.jobContext, stream, minIndex)
+	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	return stream, nil
+	return download, nil
 }
 
-func (e *environment) serveSnapshot(_ context.Context, _ uint64, stream io.ReadWriter) error {
-	var minIndex uint64
-	if err := binary.Read(stream, binary.LittleEndian, &minIndex); err != nil {
-		return err
-	}
-	machine := e.replica.config.StateMachine
-	if index := machine.GetApplied().Index; index < minIndex {
-		return fmt.Errorf("applied index %d is below the requested snapshot index %d", index, minIndex)
-	}
-	writer := bufio.NewWriterSize(stream, snapshotBufferBytes)
-	if err := machine.WriteSnapshot(writer); err != nil {
-		return err
-	}
-	return writer.Flush()
+func (e *environment) serveSnapshot(ctx context.Context, _ uint64, stream io.ReadWriter) error {
+	replica := e.replica
+	return snapshot.Serve(ctx, stream, replica.config.StateMachine, func(afterIndex uint64) (*pb.LogChunk, error) {
+		result, err := replica.callCore(ctx, func(done func(any, error)) { done(replica.core.ReadCommitted(afterIndex), nil) })
+		chunk, _ := result.(*pb.LogChunk)
+		return chunk, err
+	})
 }

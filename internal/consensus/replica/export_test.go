@@ -2,9 +2,9 @@ package replica
 
 import "testing"
 
-// CompactEarly makes the replicas of a test retain only a few dozen entries.
-func CompactEarly(t *testing.T) {
+// LimitRetainedLog makes the replicas of a test retain about retainedBytes of log, whatever a peer requests.
+func LimitRetainedLog(t *testing.T, retainedBytes uint64) {
 	original := limits
 	t.Cleanup(func() { limits = original })
-	limits.SyncIntervalBytes, limits.RetainedBytes = 8<<10, 8<<10
+	limits.SyncIntervalBytes, limits.RetainedBytes, limits.MaxRetainedBytes = 8<<10, retainedBytes, retainedBytes
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	"github.com/wuyan-lending/bcr/internal/consensus/snapshot"
 )
 
 var workerLabels = [core.WorkerCount]string{
@@ -16,7 +17,7 @@ type metrics struct {
 	droppedMessages prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metrics {
+func newMetrics(registerer prometheus.Registerer, getStatus func() Status, getStateBytes func() uint64) *metrics {
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, getValue func(Status) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(getStatus())) })
@@ -26,6 +27,8 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metr
 	addGauge("bcr_raft_commit_index", "Highest index known to be committed.", func(status Status) uint64 { return status.CommitIndex })
 	addGauge("bcr_raft_applied_index", "Highest applied index.", func(status Status) uint64 { return status.AppliedIndex })
 	addGauge("bcr_raft_log_bytes", "Memory occupied by the retained log.", func(status Status) uint64 { return status.LogBytes })
+	addGauge("bcr_snapshot_required_bytes", "Free disk space that a snapshot of the present state would need.",
+		func(Status) uint64 { return snapshot.GetRequiredBytes(getStateBytes()) })
 	return &metrics{
 		jobDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "bcr_raft_job_duration_seconds",

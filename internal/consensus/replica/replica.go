@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	"github.com/wuyan-lending/bcr/internal/consensus/snapshot"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 )
@@ -103,8 +104,11 @@ func New(config Config) (*Replica, error) {
 		return nil, fmt.Errorf("election timeout %v is below the minimum of %v", config.ElectionTimeout, MinElectionTimeout)
 	}
 	r := &Replica{config: config, events: make(chan func(), eventQueueLength), stopped: make(chan struct{})}
-	r.environment = newEnvironment(r)
-	var err error
+	snapshots, err := snapshot.NewReceiver(config.FS, config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	r.environment = newEnvironment(r, snapshots)
 	r.core, err = core.New(core.Config{
 		ID:              config.ID,
 		InitialMembers:  config.InitialMembers,
@@ -122,7 +126,7 @@ func New(config Config) (*Replica, error) {
 	}
 	r.published.Store(&publication{superseded: make(chan struct{})})
 	r.publish(r.core.GetStatus())
-	r.metrics = newMetrics(config.Registerer, r.GetStatus)
+	r.metrics = newMetrics(config.Registerer, r.GetStatus, config.StateMachine.GetSizeBytes)
 	r.environment.registerHandlers()
 	return r, nil
 }

@@ -125,7 +125,7 @@ func TestAddMemberRejectsThePeerAddressOfAnotherMember(t *testing.T) {
 }
 
 func TestEmptyDiskIsRefilledFromStreamedSnapshot(t *testing.T) {
-	replica.CompactEarly(t)
+	replica.LimitRetainedLog(t, 8<<10)
 	cluster := startCluster(t, 3, 3)
 	for range 200 {
 		cluster.requireReplicated(1, 2)
@@ -134,5 +134,5 @@ func TestEmptyDiskIsRefilledFromStreamedSnapshot(t *testing.T) {
 	delete(cluster.directories, 3)
 	cluster.startReplica(3)
 	cluster.requireReplicated(1, 3)
-	require.True(t, cluster.replicas[3].state.isRestored.Load())
+	require.Positive(t, cluster.replicas[3].state.restoreCount.Load())
 }

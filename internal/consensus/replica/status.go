@@ -28,6 +28,12 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 	return nil
 }
 
+// WaitForLog returns once the replica is not catching up on the log. Bulk downloads call it before each request: their
+// connections would otherwise take so much of a slow link that the replica needs another snapshot.
+func (r *Replica) WaitForLog(ctx context.Context) error {
+	return r.waitForStatus(ctx, func(status Status) bool { return !status.CopyingLog })
+}
+
 // CancelOnRefusal returns a copy of ctx that ends once the replica refuses requests, with that refusal as its cause.
 // Work that precedes a proposal uses it to fail as promptly as Propose would.
 func (r *Replica) CancelOnRefusal(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -76,15 +82,16 @@ func (r *Replica) publish(status Status) {
 
 // statusSummary is a comparable form of a Status. The membership changes only with the applied index.
 type statusSummary struct {
-	counters    [6]uint64
-	isRecovered bool
-	refusal     string
+	counters                  [6]uint64
+	isRecovered, isCopyingLog bool
+	refusal                   string
 }
 
 func summarizeStatus(status Status) statusSummary {
 	summary := statusSummary{
-		counters:    [...]uint64{status.LeaderID, status.Term, status.CommitIndex, status.AppliedIndex, status.LogBytes, uint64(status.Role)},
-		isRecovered: status.Recovered,
+		counters:     [...]uint64{status.LeaderID, status.Term, status.CommitIndex, status.AppliedIndex, status.LogBytes, uint64(status.Role)},
+		isRecovered:  status.Recovered,
+		isCopyingLog: status.CopyingLog,
 	}
 	if status.Refusal != nil {
 		summary.refusal = status.Refusal.Error()

@@ -1451,6 +1451,185 @@ func (x *PingReply) GetRoundId() uint64 {
 	return 0
 }
 
+// SnapshotOffer starts a snapshot stream.
+type SnapshotOffer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The state is at this index or a later one, and the entries follow this index.
+	AppliedIndex uint64 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The size of the state on the source's disk.
+	StateBytes    uint64 `protobuf:"varint,2,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotOffer) Reset() {
+	*x = SnapshotOffer{}
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotOffer) ProtoMessage() {}
+
+func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
+func (*SnapshotOffer) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SnapshotOffer) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *SnapshotOffer) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+// SnapshotChunk has either the next bytes of the state or the next entries.
+type SnapshotChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         []byte                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Log           *LogChunk              `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotChunk) Reset() {
+	*x = SnapshotChunk{}
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotChunk) ProtoMessage() {}
+
+func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
+func (*SnapshotChunk) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SnapshotChunk) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetLog() *LogChunk {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+// LogChunk holds consecutive committed entries.
+type LogChunk struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AfterIndex uint64                 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	Entries    []*Entry               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The size of the committed entries that follow these.
+	RemainingBytes uint64 `protobuf:"varint,3,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	// The entry after after_index is no longer retained.
+	Compacted     bool `protobuf:"varint,4,opt,name=compacted,proto3" json:"compacted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogChunk) Reset() {
+	*x = LogChunk{}
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogChunk) ProtoMessage() {}
+
+func (x *LogChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
+func (*LogChunk) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LogChunk) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *LogChunk) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *LogChunk) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *LogChunk) GetCompacted() bool {
+	if x != nil {
+		return x.Compacted
+	}
+	return false
+}
+
 var File_bcr_internal_replication_v1_message_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
@@ -1554,7 +1733,20 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\bround_id\x18\x01 \x01(\x06R\aroundId\x12\x18\n" +
 	"\apadding\x18\x02 \x01(\fR\apadding\"&\n" +
 	"\tPingReply\x12\x19\n" +
-	"\bround_id\x18\x01 \x01(\x06R\aroundId*\\\n" +
+	"\bround_id\x18\x01 \x01(\x06R\aroundId\"U\n" +
+	"\rSnapshotOffer\x12#\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x1f\n" +
+	"\vstate_bytes\x18\x02 \x01(\x04R\n" +
+	"stateBytes\"^\n" +
+	"\rSnapshotChunk\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\fR\x05state\x127\n" +
+	"\x03log\x18\x02 \x01(\v2%.bcr.internal.replication.v1.LogChunkR\x03log\"\xb0\x01\n" +
+	"\bLogChunk\x12\x1f\n" +
+	"\vafter_index\x18\x01 \x01(\x04R\n" +
+	"afterIndex\x12<\n" +
+	"\aentries\x18\x02 \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\x12'\n" +
+	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\x12\x1c\n" +
+	"\tcompacted\x18\x04 \x01(\bR\tcompacted*\\\n" +
 	"\x05Queue\x12\x15\n" +
 	"\x11QUEUE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10QUEUE_REFUTATION\x10\x01\x12\x14\n" +
@@ -1580,7 +1772,7 @@ func file_bcr_internal_replication_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_internal_replication_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bcr_internal_replication_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_bcr_internal_replication_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_bcr_internal_replication_v1_message_proto_goTypes = []any{
 	(Queue)(0),              // 0: bcr.internal.replication.v1.Queue
 	(FetchStatus)(0),        // 1: bcr.internal.replication.v1.FetchStatus
@@ -1602,9 +1794,12 @@ var file_bcr_internal_replication_v1_message_proto_goTypes = []any{
 	(*HandoverOffer)(nil),   // 17: bcr.internal.replication.v1.HandoverOffer
 	(*Ping)(nil),            // 18: bcr.internal.replication.v1.Ping
 	(*PingReply)(nil),       // 19: bcr.internal.replication.v1.PingReply
-	(*EntryID)(nil),         // 20: bcr.internal.replication.v1.EntryID
-	(*Member)(nil),          // 21: bcr.internal.replication.v1.Member
-	(*Entry)(nil),           // 22: bcr.internal.replication.v1.Entry
+	(*SnapshotOffer)(nil),   // 20: bcr.internal.replication.v1.SnapshotOffer
+	(*SnapshotChunk)(nil),   // 21: bcr.internal.replication.v1.SnapshotChunk
+	(*LogChunk)(nil),        // 22: bcr.internal.replication.v1.LogChunk
+	(*EntryID)(nil),         // 23: bcr.internal.replication.v1.EntryID
+	(*Member)(nil),          // 24: bcr.internal.replication.v1.Member
+	(*Entry)(nil),           // 25: bcr.internal.replication.v1.Entry
 }
 var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	3,  // 0: bcr.internal.replication.v1.Message.forward:type_name -> bcr.internal.replication.v1.Forward
@@ -1625,17 +1820,19 @@ var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	17, // 15: bcr.internal.replication.v1.Message.handover_offer:type_name -> bcr.internal.replication.v1.HandoverOffer
 	0,  // 16: bcr.internal.replication.v1.Forward.queue:type_name -> bcr.internal.replication.v1.Queue
 	10, // 17: bcr.internal.replication.v1.ProbeReply.probe:type_name -> bcr.internal.replication.v1.Probe
-	20, // 18: bcr.internal.replication.v1.ProbeReply.last:type_name -> bcr.internal.replication.v1.EntryID
+	23, // 18: bcr.internal.replication.v1.ProbeReply.last:type_name -> bcr.internal.replication.v1.EntryID
 	12, // 19: bcr.internal.replication.v1.ProbeReply.voter_sets:type_name -> bcr.internal.replication.v1.VoterSet
-	21, // 20: bcr.internal.replication.v1.ProbeReply.members:type_name -> bcr.internal.replication.v1.Member
-	20, // 21: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
+	24, // 20: bcr.internal.replication.v1.ProbeReply.members:type_name -> bcr.internal.replication.v1.Member
+	23, // 21: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
 	1,  // 22: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
-	22, // 23: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 23: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
+	22, // 24: bcr.internal.replication.v1.SnapshotChunk.log:type_name -> bcr.internal.replication.v1.LogChunk
+	25, // 25: bcr.internal.replication.v1.LogChunk.entries:type_name -> bcr.internal.replication.v1.Entry
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_replication_v1_message_proto_init() }
@@ -1669,7 +1866,7 @@ func file_bcr_internal_replication_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_replication_v1_message_proto_rawDesc), len(file_bcr_internal_replication_v1_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

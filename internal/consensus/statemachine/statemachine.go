@@ -50,6 +50,8 @@ type StateMachine interface {
 	HasBacklog() bool
 	// Sync makes durable every Apply that returned before the call.
 	Sync() error
+	// GetSizeBytes estimates the disk space that RestoreSnapshot needs for a snapshot of the current state.
+	GetSizeBytes() uint64
 	// WriteSnapshot writes a consistent, checksummed and self-delimiting copy of the state and its Applied value.
 	WriteSnapshot(writer io.Writer) error
 	// RestoreSnapshot atomically and durably replaces the state. After an error the state is unchanged.

@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
@@ -91,19 +90,40 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 
 func (p *process) IsAcceptingRefutations() bool { return p.host.cluster.now >= p.host.sheddingUntil }
 
-func (p *process) OpenSnapshot(sourceID, minIndex uint64) (io.ReadCloser, error) {
+func (p *process) OpenSnapshot(sourceID, minIndex uint64) (core.Snapshot, error) {
 	c := p.host.cluster
 	source := c.getHost(sourceID).process
 	if source == nil || !c.areConnected(sourceID, p.host.id) || source.store.GetApplied().Index < minIndex {
 		return nil, errors.New("the source has no snapshot to offer")
 	}
-	var snapshot bytes.Buffer
-	err := source.store.WriteSnapshot(&snapshot)
+	snapshot := &snapshotStream{source: source, receiver: p.host, receivedIndex: source.status.AppliedIndex}
+	err := source.store.WriteSnapshot(snapshot)
 	if c.drawChance(5 * c.lossProbability) {
 		snapshot.Truncate(snapshot.Len() / 2)
 	}
 	c.snapshotCount++
-	return io.NopCloser(&snapshot), err
+	return snapshot, err
 }
+
+// snapshotStream holds the state at the time of OpenSnapshot, and reads the later entries from the source's log.
+type snapshotStream struct {
+	bytes.Buffer
+	source        *process
+	receiver      *host
+	receivedIndex uint64
+}
+
+func (s *snapshotStream) ReadLog() (*pb.LogChunk, error) {
+	chunk := s.source.core.ReadCommitted(s.receivedIndex)
+	if len(chunk.GetEntries()) == 0 || !s.source.isRunning() || !s.receiver.cluster.areConnected(s.source.host.id, s.receiver.id) {
+		return nil, nil
+	}
+	s.receivedIndex += uint64(len(chunk.GetEntries()))
+	return chunk, nil
+}
+
+func (s *snapshotStream) GetReceivedIndex() uint64 { return s.receivedIndex }
+func (s *snapshotStream) DescribeProgress() string { return "in transit" }
+func (s *snapshotStream) Close() error             { return nil }
 
 func (p *process) CopyBodies() error { return nil }

@@ -370,3 +370,22 @@ func TestLaggingFollowerInstallsSnapshotWithoutElection(t *testing.T) {
 	require.Equal(t, 1, c.snapshotCount)
 	require.Equal(t, term, leader.getStatus().Term)
 }
+
+func TestEntriesAppliedWithSnapshotSurvivePowerLoss(t *testing.T) {
+	c := startCluster(t, 3)
+	leader, followers := c.getRoles()
+	lagging := followers[0]
+	c.partition(lagging)
+	c.runFor(15 * time.Second)
+	c.healNetwork()
+	c.waitUntil("the snapshot is opened", func() bool { return c.snapshotCount == 1 })
+	snapshotIndex := c.getLastAppliedIndex()
+	lagging.applyStalledUntil = c.now + time.Second
+	writtenIndex := c.requireWrite(leader)
+	c.waitUntil("the snapshot is installed", func() bool { return lagging.getStatus().AppliedIndex >= snapshotIndex })
+	c.partition(lagging)
+	c.waitUntil("the log is durable", lagging.hasStartedRaft)
+	lagging.cutPower()
+	lagging.start()
+	require.GreaterOrEqual(t, lagging.getStatus().AppliedIndex, writtenIndex)
+}

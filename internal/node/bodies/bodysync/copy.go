@@ -129,6 +129,11 @@ func (s *Syncer) copyBody(ctx context.Context, reference Reference) error {
 	if s.hasBody(reference) {
 		return nil
 	}
+	if s.config.WaitForLog != nil {
+		if err := s.config.WaitForLog(ctx); err != nil {
+			return err
+		}
+	}
 	body, err := s.fetchBody(ctx, reference)
 	if err != nil {
 		return err

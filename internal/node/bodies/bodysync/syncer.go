@@ -59,13 +59,15 @@ type State interface {
 	ListBodies(afterSequence uint64) (references []Reference, lastSequence uint64, err error)
 }
 
-// Config configures a Syncer. Logger and Metrics are optional.
+// Config configures a Syncer. WaitForLog, Logger and Metrics are optional.
 type Config struct {
 	Store     *bodystore.Store
 	Transport *transport.Transport
 	State     State
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// WaitForLog precedes each fetch of a bulk copy, and blocks while the Raft log needs the link.
+	WaitForLog func(context.Context) error
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Syncer is one replica's part in body replication. It is safe for concurrent use.
