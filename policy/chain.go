@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -9,50 +10,65 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+// Chain is an EIP-155 chain id. It selects the contracts behind the name of a built-in policy. As a receiver, 0
+// means Mainnet.
+type Chain uint64
+
+// The chains that have built-in policies.
+const (
+	Mainnet   Chain = ledger.MainnetChainID
+	OPMainnet Chain = 10
+	Base      Chain = 8453
+	Arbitrum  Chain = 42161
+)
+
 // ResolveChainFilter returns the filter of a request that gives either the name of a built-in policy or a filter,
-// for a registry or source of the chain registryChainID. policyChainID is the chain that the request names, or 0.
-func ResolveChainFilter(registryChainID, policyChainID uint64, builtin string, message *bcrv1.Filter) (*claim.Filter, error) {
-	filter, err := ResolveFilter(builtin, message)
+// for a registry or source of the chain sourceChainID. policyChainID is the chain that the request names, or 0.
+func ResolveChainFilter(sourceChainID, policyChainID uint64, builtin string, message *bcrv1.Filter) (*claim.Filter, error) {
+	var resolved Policy
+	var err error
+	switch {
+	case (builtin == "") == (message == nil):
+		err = apierror.New(apierror.InvalidArgument, "set exactly one of builtin and filter")
+	case message != nil:
+		resolved.Filter, err = claim.FilterFromProto(message)
+	default:
+		resolved, err = Chain(sourceChainID).GetBuiltin(builtin)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return filter, CheckChain(registryChainID, policyChainID, filter)
+	return resolved.Filter, CheckChain(sourceChainID, cmp.Or(policyChainID, resolved.ChainID), resolved.Filter)
 }
 
-// CheckChain returns a FailedPrecondition error unless a registry of the chain registryChainID can answer for filter,
+// CheckChain returns a FailedPrecondition error unless a registry of the chain sourceChainID can answer for filter,
 // which is about the chain policyChainID. If that is 0, a filter with a contract that is listed for Ethereum mainnet
 // is about mainnet, and any other filter is about any chain.
-func CheckChain(registryChainID, policyChainID uint64, filter *claim.Filter) error {
-	if policyChainID == 0 && registryChainID != ledger.MainnetChainID && slices.ContainsFunc(filter.Terms(), isMainnetTerm) {
+func CheckChain(sourceChainID, policyChainID uint64, filter *claim.Filter) error {
+	isMainnetTerm := func(term claim.Term) bool { return Mainnet.FindProtocol(term.Contract) != nil }
+	if policyChainID == 0 && sourceChainID != ledger.MainnetChainID && slices.ContainsFunc(filter.Terms(), isMainnetTerm) {
 		policyChainID = ledger.MainnetChainID
 	}
 	switch {
-	case policyChainID == 0 || policyChainID == registryChainID:
+	case policyChainID == 0 || policyChainID == sourceChainID:
 		return nil
-	case registryChainID == 0:
+	case sourceChainID == 0:
 		return apierror.New(apierror.FailedPrecondition,
 			"the policy is for chain %d, but the registry does not name its chain: its operator must add source.chain_id to genesis.json", policyChainID)
 	}
-	return apierror.New(apierror.FailedPrecondition, "the policy is for chain %d, but the source's chain is %d", policyChainID, registryChainID)
-}
-
-func isMainnetTerm(term claim.Term) bool {
-	return slices.ContainsFunc(protocols, func(protocol Protocol) bool { return slices.Contains(protocol.Contracts, term.Contract) })
+	return apierror.New(apierror.FailedPrecondition, "the policy is for chain %d, but the source's chain is %d", policyChainID, sourceChainID)
 }
 
 // ResolveFirstHeight returns the height from which filter needs coverage under a policy that starts at firstHeight.
-// That is the source's first height if it is higher and no contract of filter existed below it.
+// That is the source's first height if it is higher and no contract of filter existed below it. So every height that
+// the source has stays required, which the simulated chain relies on: its contracts emit events from height 0.
 func ResolveFirstHeight(source ledger.Source, filter *claim.Filter, firstHeight uint64) uint64 {
-	if firstHeight >= source.FirstHeight {
-		return firstHeight
+	mayPrecedeSource := func(term claim.Term) bool {
+		protocol := Chain(source.ChainID).FindProtocol(term.Contract)
+		return source.ChainID == 0 || protocol == nil || protocol.MinDeploymentHeight < source.FirstHeight
 	}
-	for _, term := range filter.Terms() {
-		isDeployedLater := func(protocol Protocol) bool {
-			return protocol.MinDeploymentHeight >= source.FirstHeight && slices.Contains(protocol.Contracts, term.Contract)
-		}
-		if source.ChainID != ledger.MainnetChainID || !slices.ContainsFunc(protocols, isDeployedLater) {
-			return firstHeight
-		}
+	if firstHeight >= source.FirstHeight || slices.ContainsFunc(filter.Terms(), mayPrecedeSource) {
+		return firstHeight
 	}
 	return source.FirstHeight
 }

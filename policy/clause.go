@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,43 +13,54 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
+// overrideKey is the key with which a clause says that it means an unknown event, or a slot other than the borrower's.
+const overrideKey = "allow_nonstandard"
+
+// fileClause is a clause of a policy file.
+type fileClause struct {
+	contracts, events, slots stringList
+	allowNonstandard         bool
+	chain                    Chain
+}
+
 // parseClause returns one claim.Clause for each event of a clause in a policy file.
-func parseClause(node *yaml.Node) ([]claim.Clause, error) {
-	var contracts, events, slots stringList
-	if err := decodeMapping(node, map[string]any{"contracts": &contracts, "events": &events, "slots": &slots}); err != nil {
+func parseClause(node *yaml.Node, chain Chain) ([]claim.Clause, error) {
+	parsed := fileClause{chain: chain}
+	targets := map[string]any{"contracts": &parsed.contracts, "events": &parsed.events, "slots": &parsed.slots, overrideKey: &parsed.allowNonstandard}
+	if err := decodeMapping(node, targets); err != nil {
 		return nil, err
 	}
-	clauses, err := expandClause(contracts, events, slots)
+	clauses, err := parsed.expandEvents()
 	if err != nil {
 		return nil, fmt.Errorf("clause at line %d: %w", node.Line, err)
 	}
 	return clauses, nil
 }
 
-func expandClause(addresses, events, slotNames []string) ([]claim.Clause, error) {
-	if len(addresses) == 0 || len(events) == 0 || len(slotNames) == 0 {
+func (f fileClause) expandEvents() ([]claim.Clause, error) {
+	if len(f.contracts) == 0 || len(f.events) == 0 || len(f.slots) == 0 {
 		return nil, errors.New("contracts, events and slots each need at least one entry")
 	}
-	contracts, err := parseContracts(addresses)
+	contracts, err := parseContracts(f.contracts)
 	if err != nil {
 		return nil, err
 	}
-	clauses := make([]claim.Clause, len(events))
-	for i, event := range events {
-		if clauses[i], err = buildClause(contracts, event, slotNames); err != nil {
+	clauses := make([]claim.Clause, len(f.events))
+	for i, event := range f.events {
+		if clauses[i], err = f.buildClause(contracts, event); err != nil {
 			return nil, fmt.Errorf("event %.300q: %w", event, err)
 		}
 	}
 	return clauses, nil
 }
 
-func buildClause(contracts []common.Address, event string, slotNames []string) (claim.Clause, error) {
+func (f fileClause) buildClause(contracts []common.Address, event string) (claim.Clause, error) {
 	layout, err := resolveLayout(event)
 	if err != nil {
 		return claim.Clause{}, err
 	}
 	clause := claim.Clause{Topic0: layout.Topic0, Contracts: contracts}
-	for _, name := range slotNames {
+	for _, name := range f.slots {
 		slot, named := layout.namedSlots[name]
 		if !named {
 			if slot, err = claim.ParseSlot(name); err != nil {
@@ -59,7 +69,21 @@ func buildClause(contracts []common.Address, event string, slotNames []string) (
 		}
 		clause.Slots |= slot.Mask()
 	}
-	return clause, cmp.Or(layout.checkSlots(clause.Slots), checkAgainstProtocols(clause, layout.Name()))
+	if err := layout.checkSlots(clause.Slots); err != nil {
+		return claim.Clause{}, err
+	}
+	for _, contract := range contracts {
+		if protocol := f.chain.FindProtocol(contract); protocol != nil {
+			if err := f.checkAgainstProtocol(protocol, layout, clause.Slots); err != nil {
+				return claim.Clause{}, fmt.Errorf("in %s contract %s %w", protocol.Title, contract, err)
+			}
+		}
+	}
+	// An unlisted contract that emits a listed liquidation in the same layout is a new market or a fork.
+	if listed, found := FindEvent(layout.Topic0); found && listed.Kind == Liquidation && listed.AddressSlots == layout.AddressSlots {
+		return clause, f.checkBorrowerSlot(listed, clause.Slots)
+	}
+	return clause, nil
 }
 
 // resolveLayout returns what is known of an event that is given as text or as a topic 0 in hex. Only a
@@ -102,24 +126,31 @@ func (l EventLayout) checkSlots(slots claim.SlotMask) error {
 	return nil
 }
 
-// checkAgainstProtocols refuses a clause that contradicts what a listed contract is known to emit.
-func checkAgainstProtocols(clause claim.Clause, eventName string) error {
-	for _, protocol := range protocols {
-		index := slices.IndexFunc(clause.Contracts, func(contract common.Address) bool { return slices.Contains(protocol.Contracts, contract) })
-		if index < 0 {
-			continue
+// checkAgainstProtocol refuses an event or slots that differ from what a listed protocol is known to emit.
+func (f fileClause) checkAgainstProtocol(protocol *Protocol, layout EventLayout, slots claim.SlotMask) error {
+	var names []string
+	for _, event := range protocol.Events {
+		if event.Topic0 == layout.Topic0 {
+			return cmp.Or(event.checkSlots(slots), f.checkBorrowerSlot(event, slots))
 		}
-		for _, event := range protocol.Events {
-			var err error
-			if event.Topic0 == clause.Topic0 {
-				err = event.checkSlots(clause.Slots)
-			} else if strings.EqualFold(event.Name(), eventName) {
-				err = fmt.Errorf("the signature is %s", event.Signature)
-			}
-			if err != nil {
-				return fmt.Errorf("in %s contract %s %w", protocol.Title, clause.Contracts[index], err)
-			}
+		if strings.EqualFold(event.Name(), layout.Name()) {
+			return fmt.Errorf("the signature is %s", event.Signature)
 		}
+		names = append(names, event.Name())
 	}
-	return nil
+	return f.refuseNonstandard("the known events are " + strings.Join(names, ", "))
+}
+
+func (f fileClause) checkBorrowerSlot(listed EventLayout, slots claim.SlotMask) error {
+	if slots&listed.BorrowerSlot.Mask() != 0 {
+		return nil
+	}
+	return f.refuseNonstandard(fmt.Sprintf("the borrower is in slot %s, not %s", listed.BorrowerSlot, slots))
+}
+
+func (f fileClause) refuseNonstandard(cause string) error {
+	if f.allowNonstandard {
+		return nil
+	}
+	return fmt.Errorf("%s; if the clause is intended, add %q to it", cause, overrideKey+": true")
 }

@@ -25,9 +25,15 @@ import (
 // MaxFileSize is the size of the largest policy file.
 const MaxFileSize = 1 << 20
 
-// Load returns the built-in policy with the given name, or else the policy in the file at that path.
-func Load(nameOrPath string) (Policy, error) {
-	policy, builtinErr := GetBuiltin(nameOrPath)
+// Load is Mainnet.Load.
+func Load(nameOrPath string) (Policy, error) { return Mainnet.Load(nameOrPath) }
+
+// Parse is Mainnet.Parse.
+func Parse(content []byte) (Policy, error) { return Mainnet.Parse(content) }
+
+// Load returns the built-in policy of c with the given name, or else the policy in the file at that path.
+func (c Chain) Load(nameOrPath string) (Policy, error) {
+	policy, builtinErr := c.GetBuiltin(nameOrPath)
 	if builtinErr == nil {
 		return policy, nil
 	}
@@ -43,7 +49,7 @@ func Load(nameOrPath string) (Policy, error) {
 	if err != nil {
 		return Policy{}, err
 	}
-	if policy, err = Parse(content); err != nil {
+	if policy, err = c.Parse(content); err != nil {
 		return Policy{}, fmt.Errorf("policy %s: %w", nameOrPath, err)
 	}
 	policy.Name = cmp.Or(policy.Name, strings.TrimSuffix(filepath.Base(nameOrPath), filepath.Ext(nameOrPath)))
@@ -51,8 +57,8 @@ func Load(nameOrPath string) (Policy, error) {
 }
 
 // Parse reads a policy in YAML or JSON. It is strict, because a filter that matches nothing would make every
-// wallet CLEAN.
-func Parse(content []byte) (Policy, error) {
+// wallet CLEAN. A file without chain_id includes the built-in policies of c.
+func (c Chain) Parse(content []byte) (Policy, error) {
 	root, err := parseDocument(content)
 	if err != nil {
 		return Policy{}, err
@@ -65,18 +71,25 @@ func Parse(content []byte) (Policy, error) {
 	err = decodeMapping(root, map[string]any{
 		"name":         &policy.Name,
 		"description":  &policy.Description,
+		"chain_id":     (*decimal)(&policy.ChainID),
+		"date":         (*date)(&policy.Date),
+		"exclusions":   (*stringList)(&policy.Exclusions),
 		"include":      &included,
 		"clauses":      &clauseNodes,
 		"first_height": (*decimal)(&policy.FirstHeight),
 		"min_bond":     (*decimal)(&policy.MinBond),
 		"min_window":   (*duration)(&policy.MinWindow),
 		"max_age":      (*duration)(&policy.MaxAge),
+		"max_lag":      (*lag)(&policy.MaxLag),
+		"max_head_age": (*positiveDuration)(&policy.MaxHeadAge),
 	})
 	if err != nil {
 		return Policy{}, err
 	}
-	policy.Filter, err = buildFilter(included, clauseNodes)
-	return policy, err
+	if err := policy.buildFilter(c, included, clauseNodes); err != nil {
+		return Policy{}, err
+	}
+	return policy, CheckWindow(policy.ToReport())
 }
 
 func parseDocument(content []byte) (*yaml.Node, error) {
@@ -108,26 +121,40 @@ func convertJSONString(quoted []byte) []byte {
 	return strconv.AppendQuoteToASCII(nil, text)
 }
 
-func buildFilter(included []string, clauseNodes []yaml.Node) (*claim.Filter, error) {
+// buildFilter sets p.Filter. p takes the chain and the exclusions of the included policies, and their date if it is earlier.
+func (p *Policy) buildFilter(sourceChain Chain, included []string, clauseNodes []yaml.Node) (err error) {
 	var clauses []claim.Clause
-	for _, name := range included {
-		builtin, err := GetBuiltin(name)
-		if err != nil {
-			return nil, fmt.Errorf("include: %w", err)
-		}
-		clauses = append(clauses, builtin.Filter.Clauses()...)
-	}
 	for i := range clauseNodes {
-		parsed, err := parseClause(&clauseNodes[i])
+		parsed, err := parseClause(&clauseNodes[i], cmp.Or(Chain(p.ChainID), sourceChain))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		clauses = append(clauses, parsed...)
 	}
-	if len(clauses) == 0 {
-		return nil, errors.New("the policy has neither clauses nor include")
+	// An included policy follows the source's chain, but the file's own contracts cannot.
+	if ownFilter, err := claim.NewFilterFromClauses(clauses); err == nil && p.ChainID == 0 {
+		if err := CheckChain(uint64(cmp.Or(sourceChain, Mainnet)), 0, ownFilter); err != nil {
+			return fmt.Errorf("a clause has a contract of Ethereum mainnet, and the file has no chain_id: %w", err)
+		}
 	}
-	return claim.NewFilterFromClauses(clauses)
+	for _, name := range included {
+		builtin, err := cmp.Or(Chain(p.ChainID), sourceChain).GetBuiltin(name)
+		if err != nil {
+			return fmt.Errorf("include: %w", err)
+		}
+		clauses = append(clauses, builtin.Filter.Clauses()...)
+		p.ChainID, p.Date = builtin.ChainID, min(cmp.Or(p.Date, builtin.Date), builtin.Date)
+		for _, exclusion := range builtin.Exclusions {
+			if !slices.Contains(p.Exclusions, exclusion) {
+				p.Exclusions = append(p.Exclusions, exclusion)
+			}
+		}
+	}
+	if len(clauses) == 0 {
+		return errors.New("the policy has neither clauses nor include")
+	}
+	p.Filter, err = claim.NewFilterFromClauses(clauses)
+	return err
 }
 
 // decodeMapping decodes each value of a mapping into the target for its key. An unknown key, a repeated key
@@ -194,6 +221,40 @@ func (d *duration) UnmarshalYAML(node *yaml.Node) error {
 	value, err := ParseDuration(node.Value)
 	*d = duration(value)
 	return err
+}
+
+// positiveDuration is the duration of a field in which 0 selects the default.
+type positiveDuration time.Duration
+
+func (d *positiveDuration) UnmarshalYAML(node *yaml.Node) error {
+	if err := (*duration)(d).UnmarshalYAML(node); err != nil || *d > 0 {
+		return err
+	}
+	return fmt.Errorf("expected a positive duration, got %q", node.Value)
+}
+
+// lag is a positive duration or "off", which a YAML 1.1 tool rewrites as false.
+type lag time.Duration
+
+func (l *lag) UnmarshalYAML(node *yaml.Node) error {
+	if strings.EqualFold(node.Value, "off") || node.Value == "false" {
+		*l = lag(MaxLagOff)
+		return nil
+	}
+	if (*positiveDuration)(l).UnmarshalYAML(node) != nil {
+		return fmt.Errorf("expected a positive duration such as 10s, or off, got %q", node.Value)
+	}
+	return nil
+}
+
+type date string
+
+func (d *date) UnmarshalYAML(node *yaml.Node) error {
+	if _, err := time.Parse(time.DateOnly, node.Value); err != nil {
+		return fmt.Errorf("expected a date of the form YYYY-MM-DD, got %q", node.Value)
+	}
+	*d = date(node.Value)
+	return nil
 }
 
 // ParseDuration parses a whole number of days such as "7d", or a non-negative time.ParseDuration value.

@@ -25,14 +25,17 @@ func formatClause(contract, event, slot string) []byte {
 
 func TestYAMLAndJSONGiveTheSamePolicy(t *testing.T) {
 	for _, content := range []string{
-		"name: lender\ninclude: spark\nfirst_height: 010\nmin_bond: 1_000\nmin_window: 2d\nmax_age: 1h30m\n",
-		"\ufeff{\r\n\t" + `"name":"lender","include":["spark"],"first_height":"10","min_bond":1000,"min_window":"48h","max_age":"90m"}`,
+		"name: lender\ninclude: spark\nfirst_height: 010\nmin_bond: 1_000\nmax_age: 2d\nmin_window: 1h30m\nmax_lag: off\nmax_head_age: 5m\n",
+		"\ufeff{\r\n\t" + `"name":"lender","include":["spark"],"first_height":"10","min_bond":1000,"max_age":"48h","min_window":"90m","max_lag":"off","max_head_age":"300s"}`,
 	} {
 		parsed, err := policy.Parse([]byte(content))
 		require.NoError(t, err)
 		require.Equal(t, getBuiltin(t, "spark").Filter.Hash(), parsed.Filter.Hash())
 		parsed.Filter = nil
-		require.Equal(t, policy.Policy{Name: "lender", FirstHeight: 10, MinBond: 1000, MinWindow: 48 * time.Hour, MaxAge: 90 * time.Minute}, parsed)
+		require.Equal(t, policy.Policy{
+			Name: "lender", ChainID: 1, Date: getBuiltin(t, "spark").Date, Exclusions: getBuiltin(t, "spark").Exclusions, FirstHeight: 10, MinBond: 1000,
+			MinWindow: 90 * time.Minute, MaxAge: 48 * time.Hour, MaxLag: policy.MaxLagOff, MaxHeadAge: 5 * time.Minute,
+		}, parsed)
 	}
 }
 
@@ -49,7 +52,7 @@ func TestEverySpellingOfAnEventGivesItsTerm(t *testing.T) {
 	}{
 		{aaveLiquidation, "topic3", aaveLiquidation, claim.Topic3},
 		{aaveLiquidationHash, "user", aaveLiquidation, claim.Topic3},
-		{strings.ToUpper(aaveLiquidationHash), "data2", aaveLiquidation, claim.Data2},
+		{strings.ToUpper(aaveLiquidationHash), "topic3", aaveLiquidation, claim.Topic3},
 		{"Seize( uint , address )", "topic1", "Seize(uint256,address)", claim.Topic1},
 		{"Seize(uint256,address)", "data1", "Seize(uint256,address)", claim.Data1},
 		{"event Seize(uint id, address payable indexed owner);", "owner", "Seize(uint256,address)", claim.Topic1},
@@ -87,6 +90,26 @@ func TestClauseThatCannotMatchIsAnError(t *testing.T) {
 	}
 }
 
+func TestNonstandardClauseNeedsAnOverride(t *testing.T) {
+	const optimizerLiquidation = "Liquidated(address,address,address,uint256,address,uint256)"
+	for _, test := range []struct{ contract, event, slot, expected string }{
+		{aaveV2Pool, aaveLiquidation, "topic2", "the borrower is in slot topic3, not topic2"},
+		{aaveV2Pool, aaveLiquidationHash, "liquidator", "the borrower is in slot topic3, not data2"},
+		{unlistedContract, aaveLiquidation, "[topic1, topic2]", "the borrower is in slot topic3"},
+		{aaveV2Pool, strings.Replace(aaveLiquidation, "Call", "", 1), "topic3", "the known events are LiquidationCall, Borrow, Repay"},
+		{aaveV2Pool, "LiquidateBorrow(address,address,uint256,address,uint256)", "data1", "the known events are"},
+		{aaveV2Pool, strings.Replace(aaveLiquidationHash, "e4", "e5", 1), "topic3", "the known events are"},
+		{"0x8888882f8f843896699869179fb6e4f7e3b58888", optimizerLiquidation, "topic2", "the borrower is in slot topic1"},
+		{"0x33333aea097c193e66081e930c33020272b33333", optimizerLiquidation, "topic1", "the borrower is in slot topic2"},
+	} {
+		content := formatClause(test.contract, test.event, test.slot)
+		_, err := policy.Parse(content)
+		require.ErrorContains(t, err, test.expected)
+		_, err = policy.Parse(append(content, "    allow_nonstandard: true"...))
+		require.NoError(t, err)
+	}
+}
+
 func TestMalformedFileNamesTheCause(t *testing.T) {
 	for content, expected := range map[string]string{
 		"":                                 "the file is empty",
@@ -100,6 +123,11 @@ func TestMalformedFileNamesTheCause(t *testing.T) {
 		"include: spark\nmin_bond: 1.5":    `line 2: min_bond: expected an unsigned 64-bit decimal integer, got "1.5"`,
 		"include: spark\nmax_age: 3600":    `line 2: max_age: expected a duration`,
 		"include: spark\nmin_window: -1h":  `line 2: min_window: expected a duration`,
+		"include: spark\nmin_window: 2d":   "min_window 48h0m0s must be below max_age 24h0m0s",
+		"include: spark\nmax_lag: 0s":      "max_lag: expected a positive duration",
+		"include: spark\nmax_head_age: 0s": "max_head_age: expected a positive duration",
+		"include: spark\ndate: 01/02/2027": "date: expected a date",
+		"include: spark\nchain_id: 137":    "not a built-in policy of chain 137",
 		"include: spark\n---\nmin_bond: 5": "content after its first document",
 	} {
 		_, err := policy.Parse([]byte(content))

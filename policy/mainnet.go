@@ -9,17 +9,32 @@ var (
 	aaveV3Repay = defineEvent(Repay, "user", "Repay(address indexed reserve, address indexed user, address indexed repayer, uint256, bool)")
 )
 
-// protocols lists the deployments on Ethereum mainnet. A change to its contracts or liquidation events
+// mainnetProtocols lists the deployments on Ethereum mainnet. A change to its contracts or liquidation events
 // changes the built-in filters, and existing claims do not cover the added terms.
-var protocols = []Protocol{
+//
+// A MinDeploymentHeight that is a whole number of millions is an indexer's start block, rounded down. The others
+// come from the protocol's own deployment files.
+var mainnetProtocols = []Protocol{
 	{
-		Name:    "aave-v2",
-		Title:   "Aave v2",
-		Markets: "the main, AMM and Arc pools",
+		Name:      "aave-v1",
+		Title:     "Aave v1",
+		Markets:   "the main pool",
+		Contracts: defineContracts("0x398eC7346DcD622eDc5ae82352F02bE94C62d119"),
+		Events: []EventLayout{
+			defineEvent(Liquidation, "user", "LiquidationCall(address indexed collateral, address indexed reserve, address indexed user,"+
+				" uint256, uint256, uint256, address liquidator, bool, uint256)"),
+		},
+	},
+	{
+		Name:                "aave-v2",
+		Title:               "Aave v2",
+		Markets:             "the main, AMM, Arc and RWA pools",
+		MinDeploymentHeight: 11_000_000,
 		Contracts: defineContracts(
 			"0x7d2768dE32b0b80b7a3454c06BdAc94A69DDc7A9", // main
 			"0x7937D4799803FbBe595ed57278Bc4cA21f3bFfCB", // AMM
 			"0x37D7306019a38Af123e4b245Eb6C28AF552e0bB0", // Arc
+			"0xA1a8c33C9a9a9DE231b13a2271a7C09c11C849F1", // RWA, from third-party lists
 		),
 		Events: []EventLayout{
 			aaveLiquidation,
@@ -28,9 +43,10 @@ var protocols = []Protocol{
 		},
 	},
 	{
-		Name:    "aave-v3",
-		Title:   "Aave v3",
-		Markets: "the main, Lido, EtherFi and Horizon pools",
+		Name:                "aave-v3",
+		Title:               "Aave v3",
+		Markets:             "the main, Lido, EtherFi and Horizon pools",
+		MinDeploymentHeight: 16_000_000,
 		Contracts: defineContracts(
 			"0x87870Bca3F3fD6335C3F4ce8392D69350B4fA4E2", // main
 			"0x4e033931ad43597d96D6bcc25c280717730B58B1", // Lido
@@ -47,7 +63,7 @@ var protocols = []Protocol{
 	{
 		Name:    "aave-v4",
 		Title:   "Aave v4",
-		Markets: "12 spokes",
+		Markets: "17 spokes",
 		Contracts: defineContracts(
 			"0x973a023A77420ba610f06b3858aD991Df6d85A08", // BLUECHIP_SPOKE
 			"0x58131E79531caB1d52301228d1f7b842F26B9649", // ETHENA_CORRELATED_SPOKE
@@ -61,18 +77,25 @@ var protocols = []Protocol{
 			"0x3131FE68C4722e726fe6B2819ED68e514395B9a4", // KELP_ESPOKE
 			"0xe1900480ac69f0B296841Cd01cC37546d92F35Cd", // LIDO_ESPOKE
 			"0x774b9655413c34809c1f1b16b654465A89EBE989", // USDG_MAPLE_ESPOKE
+			"0xAD75cE6354f87F3135cE10621d385d8D1e2562C2", // PAXG_GOLD_SPOKE
+			"0x115aF1C2db26cD8ECa3f29055E4E424AF4edF616", // PAXG_PAXOS_ESPOKE
+			"0x9EbF0C19BF7dFE859820Cc09E846114b53814e52", // Sentora RLUSD_YIELD_SPOKE
+			"0xbb97b61Ad6747D337E5805F2d159d275BB1f0828", // Sentora OUSD_YIELD_SPOKE
+			"0xA37e7cdC557f3C7f745FB3F337b6439979662c46", // Sentora BLUECHIP_SPOKE
 		),
 		Events: []EventLayout{
 			defineEvent(Liquidation, "user", "LiquidationCall(uint256 indexed collateralReserveId, uint256 indexed debtReserveId, address indexed user,"+
 				" address, bool, uint256, uint256, (int256, int256, uint256), uint256, uint256, uint256)"),
 			defineEvent(Borrow, "user", "Borrow(uint256 indexed reserveId, address indexed caller, address indexed user, uint256, uint256)"),
 			defineEvent(Repay, "user", "Repay(uint256 indexed reserveId, address indexed caller, address indexed user, uint256, uint256, (int256, int256, uint256))"),
+			defineEvent(BadDebt, "user", "ReportDeficit(uint256 indexed reserveId, address indexed user, uint256, (int256, int256, uint256))"),
 		},
 	},
 	{
-		Name:    "spark",
-		Title:   "Spark",
-		Markets: "the SparkLend pool",
+		Name:                "spark",
+		Title:               "Spark",
+		Markets:             "the SparkLend pool",
+		MinDeploymentHeight: 16_000_000,
 		Contracts: defineContracts(
 			"0xC13e21B648A5Ee794902342038FF3aDAB66BE987", // pool
 		),
@@ -83,9 +106,10 @@ var protocols = []Protocol{
 		},
 	},
 	{
-		Name:    "compound-v2",
-		Title:   "Compound v2",
-		Markets: "20 cToken markets",
+		Name:                "compound-v2",
+		Title:               "Compound v2",
+		Markets:             "20 cToken markets",
+		MinDeploymentHeight: 7_710_671,
 		Contracts: defineContracts(
 			"0xe65cdb6479bac1e22340e4e755fae7e509ecd06c", // cAAVE
 			"0x6C8c6b02E7b2BE14d4fA6022Dfd6d75921D90E4E", // cBAT
@@ -115,9 +139,10 @@ var protocols = []Protocol{
 		},
 	},
 	{
-		Name:    "compound-v3",
-		Title:   "Compound v3",
-		Markets: "the USDC, WETH, USDT, wstETH, USDS and WBTC markets",
+		Name:                "compound-v3",
+		Title:               "Compound v3",
+		Markets:             "the USDC, WETH, USDT, wstETH, USDS, WBTC and two institutional markets",
+		MinDeploymentHeight: 15_000_000,
 		Contracts: defineContracts(
 			"0xc3d688B66703497DAA19211EEdff47f25384cdc3", // USDC
 			"0xA17581A9E3356d9A858b789D68B4d866e593aE94", // WETH
@@ -125,19 +150,22 @@ var protocols = []Protocol{
 			"0x3D0bb1ccaB520A66e607822fC55BC921738fAFE3", // wstETH
 			"0x5D409e56D886231aDAf00c8775665AD0f9897b56", // USDS
 			"0xe85Dc543813B8c2CFEaAc371517b925a166a9293", // WBTC
+			"0x207158a267CBD2598BB3d611D8CBdEE2709F2F8C", // institutional USDC
+			"0xe58fC3D0ECcB7dE485CD1F477427b680c96436d0", // institutional USDG, from an unmerged branch
 		),
 		Events: []EventLayout{
 			defineEvent(Liquidation, "borrower", "AbsorbDebt(address indexed absorber, address indexed borrower, uint256, uint256)"),
 			defineEvent(Liquidation, "borrower", "AbsorbCollateral(address indexed absorber, address indexed borrower, address indexed asset, uint256, uint256)"),
-			// These two also report plain withdrawals and deposits.
-			defineEvent(Borrow, "src", "Withdraw(address indexed src, address indexed to, uint256)"),
-			defineEvent(Repay, "dst", "Supply(address indexed from, address indexed dst, uint256)"),
+			defineEvent(BalanceChange, "src", "Withdraw(address indexed src, address indexed to, uint256)"),
+			defineEvent(BalanceChange, "dst", "Supply(address indexed from, address indexed dst, uint256)"),
 		},
 	},
 	{
-		Name:    "morpho-blue",
-		Title:   "Morpho Blue",
-		Markets: "all markets",
+		Name:                "morpho-blue",
+		Title:               "Morpho Blue",
+		Markets:             "all markets",
+		MinDeploymentHeight: 18_883_124,
+		Exclusions:          []string{"Morpho pre-liquidations, which contracts of a factory emit"},
 		Contracts: defineContracts(
 			"0xBBBBBbbBBb9cC5e90e3b3Af64bdAF62C37EEFFCb", // all markets
 		),
@@ -146,5 +174,61 @@ var protocols = []Protocol{
 			defineEvent(Borrow, "onBehalf", "Borrow(bytes32 indexed id, address, address indexed onBehalf, address indexed receiver, uint256, uint256)"),
 			defineEvent(Repay, "onBehalf", "Repay(bytes32 indexed id, address indexed caller, address indexed onBehalf, uint256, uint256)"),
 		},
+	},
+	{
+		Name:                "morpho-midnight",
+		Title:               "Morpho Midnight",
+		Markets:             "all markets",
+		MinDeploymentHeight: 25_798_183,
+		Contracts:           defineContracts("0x471686c42792F93528B000beF54bC10E3aa2045f"),
+		Events: []EventLayout{
+			defineEvent(Liquidation, "borrower", "Liquidate(address, bytes32 indexed id, address indexed collateral, uint256, uint256, address indexed borrower,"+
+				" bool, address, address, uint256, uint256, uint256)"),
+		},
+	},
+	{
+		Name:                "morpho-optimizers-v2",
+		Title:               "Morpho v2 optimizers",
+		Markets:             "the Compound and Aave v2 optimizers",
+		MinDeploymentHeight: 14_000_000,
+		Contracts:           defineContracts("0x8888882f8f843896699869179fb6e4f7e3b58888", "0x777777c9898d384f785ee44acfe945efdff5f3e0"),
+		Events: []EventLayout{
+			defineEvent(Liquidation, "liquidated",
+				"Liquidated(address liquidator, address indexed liquidated, address indexed poolTokenBorrowed, uint256, address indexed poolTokenCollateral, uint256)"),
+		},
+	},
+	{
+		Name:                "morpho-optimizer-v3",
+		Title:               "Morpho v3 optimizer",
+		Markets:             "the Aave v3 optimizer",
+		MinDeploymentHeight: 17_000_000,
+		Contracts:           defineContracts("0x33333aea097c193e66081e930c33020272b33333"),
+		Events: []EventLayout{
+			defineEvent(Liquidation, "borrower",
+				"Liquidated(address indexed liquidator, address indexed borrower, address indexed underlyingBorrowed, uint256, address, uint256)"),
+		},
+	},
+	{
+		Name:                "liquity-v1",
+		Title:               "Liquity v1",
+		Markets:             "all troves",
+		MinDeploymentHeight: 12_178_551,
+		Contracts:           defineContracts("0xA39739EF8b0231DbFA0DcdA07d7e29faAbCf4bb2"),
+		Events:              []EventLayout{defineEvent(Liquidation, "borrower", "TroveLiquidated(address indexed borrower, uint256, uint256, uint8)")},
+	},
+	{
+		Name:       "crvusd",
+		Title:      "crvUSD",
+		Markets:    "the first six controllers",
+		Exclusions: []string{"Soft liquidations of crvUSD, and the later controllers of its factory"},
+		Contracts: defineContracts(
+			"0x8472A9A7632b173c8Cf3a86D3afec50c35548e76", // sfrxETH
+			"0x100daa78fc509db39ef7d04de0c1abd299f4c6ce", // wstETH
+			"0x4e59541306910ad6dc1dac0ac9dfb29bd9f15c67", // WBTC
+			"0xa920de414ea4ab66b97da1bfe9e6eca7d4219635", // WETH
+			"0xec0820efafc41d8943ee8de495fc9ba8495b15cf", // sfrxETH v2
+			"0x1c91da0223c763d2e0173243eadaa0a2ea47e704", // tBTC
+		),
+		Events: []EventLayout{defineEvent(Liquidation, "user", "Liquidate(address indexed liquidator, address indexed user, uint256, uint256, uint256)")},
 	},
 }

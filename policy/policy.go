@@ -4,11 +4,7 @@ package policy
 
 import (
 	"cmp"
-	"fmt"
 	"math"
-	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -17,8 +13,6 @@ import (
 )
 
 const (
-	// NeverLiquidated names the union of the other built-in policies.
-	NeverLiquidated = "never-liquidated"
 	// DefaultMaxAge is the MaxAge of the built-in policies, and of a file that sets none.
 	DefaultMaxAge = 24 * time.Hour
 	// DefaultMaxLag applies if MaxLag is 0.
@@ -33,7 +27,13 @@ const (
 type Policy struct {
 	Name        string
 	Description string
-	Filter      *claim.Filter
+	// ChainID is the chain of the contracts in Filter. A registry of another chain refuses the policy. See CheckChain for 0.
+	ChainID uint64
+	// Date is the day, as YYYY-MM-DD, on which the contracts in Filter were last reviewed. It may be empty.
+	Date string
+	// Exclusions describes what Filter is known not to cover.
+	Exclusions []string
+	Filter     *claim.Filter
 	// FirstHeight is the height at which coverage must start. Earlier events do not count.
 	FirstHeight uint64
 	MinBond     uint64
@@ -60,13 +60,35 @@ func (p Policy) ToProtoAtTime(now time.Time) *bcrv1.Policy {
 	message := p.buildProto()
 	message.Target = &bcrv1.Policy_ThroughTimestamp{ThroughTimestamp: uint64(max(now.Add(-p.MaxAge).Unix(), 0))}
 	message.NowTimestamp = uint64(max(now.Unix(), 1))
+	message.MaxAgeMs = uint64(max(p.MaxAge.Milliseconds(), 1))
 	return message
+}
+
+// CheckWindow returns an InvalidArgument error if no wallet can ever be CLEAN under message: a final claim is at least
+// one window old, so its minimum window must be below its maximum age. A fixed target has no maximum age.
+func CheckWindow(message *bcrv1.Policy) error {
+	maxAgeMs := message.GetMaxAgeMs()
+	switch message.GetTarget().(type) {
+	case *bcrv1.Policy_ThroughHeight:
+		return nil
+	case nil:
+		maxAgeMs = cmp.Or(maxAgeMs, uint64(DefaultMaxAge.Milliseconds()))
+	}
+	if maxAgeMs == 0 || message.GetMinWindowMs() < maxAgeMs {
+		return nil
+	}
+	toDuration := func(ms uint64) time.Duration {
+		return time.Duration(min(ms, math.MaxInt64/1_000_000)) * time.Millisecond
+	}
+	return apierror.New(apierror.InvalidArgument, "min_window %s must be below max_age %s: a final claim is at least one window old, so no wallet could be CLEAN",
+		toDuration(message.GetMinWindowMs()), toDuration(maxAgeMs))
 }
 
 // buildProto sends the filter even for a built-in policy, since a replica's version can define it differently.
 func (p Policy) buildProto() *bcrv1.Policy {
 	message := &bcrv1.Policy{
 		Filter:       p.Filter.ToEncodedProto(),
+		ChainId:      p.ChainID,
 		FirstHeight:  p.FirstHeight,
 		MinBond:      p.MinBond,
 		MinWindowMs:  uint64(p.MinWindow.Milliseconds()),
@@ -79,77 +101,17 @@ func (p Policy) buildProto() *bcrv1.Policy {
 	return message
 }
 
-var getBuiltins = sync.OnceValue(func() []Policy {
-	var (
-		builtins   []Policy
-		allClauses []claim.Clause
-		titles     []string
-	)
-	for _, protocol := range protocols {
-		var clauses []claim.Clause
-		for _, event := range protocol.Events {
-			if event.Kind == Liquidation {
-				clauses = append(clauses, claim.Clause{Topic0: event.Topic0, Slots: event.BorrowerSlot.Mask(), Contracts: protocol.Contracts})
-			}
-		}
-		builtins = append(builtins, defineBuiltin(protocol.Name, protocol.Title+": "+protocol.Markets, clauses))
-		allClauses, titles = append(allClauses, clauses...), append(titles, protocol.Title)
-	}
-	return append(builtins, defineBuiltin(NeverLiquidated, strings.Join(titles, ", "), allClauses))
-})
-
-func defineBuiltin(name, coverage string, clauses []claim.Clause) Policy {
-	return Policy{
-		Name:        name,
-		Description: fmt.Sprintf("No liquidation on Ethereum mainnet in %s.", coverage),
-		Filter:      mustDefine(claim.NewFilterFromClauses(clauses)),
-		MaxAge:      DefaultMaxAge,
-	}
-}
-
-// ListBuiltins returns one policy for each protocol, and then NeverLiquidated.
-func ListBuiltins() []Policy { return slices.Clone(getBuiltins()) }
-
-// GetBuiltin returns the named built-in policy, or an InvalidArgument error that lists the names.
-func GetBuiltin(name string) (Policy, error) {
-	for _, builtin := range getBuiltins() {
-		if builtin.Name == name {
-			return builtin, nil
-		}
-	}
-	var names []string
-	for _, builtin := range getBuiltins() {
-		names = append(names, builtin.Name)
-	}
-	return Policy{}, apierror.New(apierror.InvalidArgument, "%.200q is not a built-in policy (%s)", name, strings.Join(names, ", "))
-}
-
 // ResolveFilter returns the filter of a request that gives either the name of a built-in policy or a filter.
 func ResolveFilter(builtin string, filter *bcrv1.Filter) (*claim.Filter, error) {
-	if (builtin == "") == (filter == nil) {
-		return nil, apierror.New(apierror.InvalidArgument, "set exactly one of builtin and filter")
-	}
-	if filter != nil {
-		return claim.FilterFromProto(filter)
-	}
-	policy, err := GetBuiltin(builtin)
-	return policy.Filter, err
+	return ResolveChainFilter(uint64(Mainnet), 0, builtin, filter)
 }
 
 // ToReport returns all of p as a message, which a request can use as it is. The replica's clock then applies.
 func (p Policy) ToReport() *bcrv1.Policy {
 	message := p.buildProto()
 	message.Name, message.Description = p.Name, p.Description
+	message.Date, message.Exclusions = p.Date, p.Exclusions
 	message.Filter, message.FilterHash, message.TermCount = p.Filter.ToProto(), p.Filter.Hash().Hex(), uint32(len(p.Filter.Terms()))
 	message.MaxAgeMs = uint64(max(p.MaxAge.Milliseconds(), 1))
 	return message
-}
-
-// ReportBuiltins returns the built-in policies as a message.
-func ReportBuiltins() *bcrv1.PolicyList {
-	list := new(bcrv1.PolicyList)
-	for _, builtin := range getBuiltins() {
-		list.Policies = append(list.Policies, builtin.ToReport())
-	}
-	return list
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 const (
@@ -33,13 +34,19 @@ func TestBuiltinsSelectTheBorrowerOfEachLiquidation(t *testing.T) {
 		topic0    string
 		slot      claim.Slot
 	}{
-		"aave-v2":     {3, aaveLiquidationHash, claim.Topic3},
-		"aave-v3":     {4, aaveLiquidationHash, claim.Topic3},
-		"aave-v4":     {12, "0x2a1f12d996f530f89d8038aa293f9fde81cac44b6dfd6225e3358d09b78a4a37", claim.Topic3},
-		"spark":       {1, aaveLiquidationHash, claim.Topic3},
-		"compound-v2": {20, "0x298637f684da70674f26509b10f07ec2fbc77a335ab1e7d6215a4b2484d8bb52", claim.Data1},
-		"compound-v3": {12, "0x1547a878dc89ad3c367b6338b4be6a65a5dd74fb77ae044da1e8747ef1f4f62f", claim.Topic2},
-		"morpho-blue": {1, "0xa4946ede45d0c6f06a0f5ce92c9ad3b4751452d2fe0e25010783bcab57a67e41", claim.Topic3},
+		"aave-v2":              {4, aaveLiquidationHash, claim.Topic3},
+		"aave-v3":              {4, aaveLiquidationHash, claim.Topic3},
+		"aave-v4":              {17, "0x2a1f12d996f530f89d8038aa293f9fde81cac44b6dfd6225e3358d09b78a4a37", claim.Topic3},
+		"spark":                {1, aaveLiquidationHash, claim.Topic3},
+		"compound-v2":          {20, "0x298637f684da70674f26509b10f07ec2fbc77a335ab1e7d6215a4b2484d8bb52", claim.Data1},
+		"compound-v3":          {16, "0x1547a878dc89ad3c367b6338b4be6a65a5dd74fb77ae044da1e8747ef1f4f62f", claim.Topic2},
+		"morpho-blue":          {1, "0xa4946ede45d0c6f06a0f5ce92c9ad3b4751452d2fe0e25010783bcab57a67e41", claim.Topic3},
+		"aave-v1":              {1, "0x56864757fd5b1fc9f38f5f3a981cd8ae512ce41b902cf73fc506ee369c6bc237", claim.Topic3},
+		"morpho-midnight":      {1, "0xb137b989b9fd54b984273db8f16364f52f383aaca56076a320c1896e9fc2dad9", claim.Topic3},
+		"morpho-optimizers-v2": {2, "0xc2c75a73164c2efcbb9f74bfa511cd0866489d90687831a7217b3dbeeb697088", claim.Topic1},
+		"morpho-optimizer-v3":  {1, "0xc2c75a73164c2efcbb9f74bfa511cd0866489d90687831a7217b3dbeeb697088", claim.Topic2},
+		"liquity-v1":           {1, "0xea67486ed7ebe3eea8ab3390efd4a3c8aae48be5bea27df104a8af786c408434", claim.Topic1},
+		"crvusd":               {6, "0x642dd4d37ddd32036b9797cec464c0045dd2118c549066ae6b0f88e32240c2d0", claim.Topic2},
 	} {
 		filter := getBuiltin(t, name).Filter
 		require.Len(t, filter.Terms(), expected.termCount, name)
@@ -75,17 +82,22 @@ func TestProtocolsMatchTheReferenceTable(t *testing.T) {
 		require.Equal(t, row[1], layout.Signature)
 		require.Equal(t, row[3]+row[4], layout.BorrowerSlot.String(), row[1])
 	}
-	for _, protocol := range policy.ListProtocols() {
-		var expected []common.Address
-		for line := range strings.Lines(string(content)) {
-			if strings.HasPrefix(line, "| "+protocol.Title) {
-				for _, address := range regexp.MustCompile(`0x\w{40}\b`).FindAllString(line, -1) {
-					expected = append(expected, common.HexToAddress(address))
-				}
+	additions, err := os.ReadFile("../../shared/testdata/lending-events-additions.md")
+	require.NoError(t, err)
+	var expected, listed []common.Address
+	for _, row := range regexp.MustCompile(`(?m)^\| (Aave|Spark|Compound|Morpho|Liquity|crvUSD).*`).FindAllStringSubmatch(string(content)+string(additions), -1) {
+		for _, address := range regexp.MustCompile(`0x\w{40}\b`).FindAllString(row[0], -1) {
+			if contract := common.HexToAddress(address); !strings.Contains(row[0], "factory") {
+				expected = append(expected, contract)
+				require.NotNil(t, policy.Mainnet.FindProtocol(contract), row[0])
+				require.Contains(t, policy.Mainnet.FindProtocol(contract).Title, regexp.MustCompile(row[1]+`( v\d| Blue)?`).FindString(row[0]))
 			}
 		}
-		require.Equal(t, expected, protocol.Contracts, protocol.Name)
 	}
+	for _, protocol := range policy.ListProtocols() {
+		listed = append(listed, protocol.Contracts...)
+	}
+	require.ElementsMatch(t, expected, listed)
 }
 
 func TestMaxAgeBecomesATimestampOnTheLendersClock(t *testing.T) {
@@ -110,17 +122,48 @@ func TestTailSettingsAreSentWithTheLendersClock(t *testing.T) {
 
 func TestResolveFilterNeedsExactlyOneOfNameAndFilter(t *testing.T) {
 	expected := getBuiltin(t, "spark").Filter
-	byName, err := policy.ResolveFilter("spark", nil)
+	byName, err := policy.ResolveChainFilter(1, 0, "spark", nil)
 	require.NoError(t, err)
 	require.Same(t, expected, byName)
-	byValue, err := policy.ResolveFilter("", expected.ToProto())
+	byValue, err := policy.ResolveChainFilter(1, 0, "", expected.ToProto())
 	require.NoError(t, err)
 	require.Equal(t, expected.Hash(), byValue.Hash())
 
-	_, neitherErr := policy.ResolveFilter("", nil)
-	_, bothErr := policy.ResolveFilter("spark", expected.ToProto())
-	_, unknownErr := policy.ResolveFilter("maker", nil)
+	_, neitherErr := policy.ResolveChainFilter(1, 0, "", nil)
+	_, bothErr := policy.ResolveChainFilter(1, 0, "spark", expected.ToProto())
+	_, unknownErr := policy.ResolveChainFilter(1, 0, "maker", nil)
 	for _, err := range []error{neitherErr, bothErr, unknownErr} {
 		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
 	}
+}
+
+func TestBuiltinsGiveTheirDateAndExclusions(t *testing.T) {
+	report := getBuiltin(t, policy.NeverLiquidated).ToReport()
+	_, err := time.Parse(time.DateOnly, report.GetDate())
+	require.NoError(t, err)
+	for _, expected := range []string{"pre-liquidations", "factories", "proxy"} {
+		require.Contains(t, strings.Join(report.GetExclusions(), "\n"), expected)
+	}
+}
+
+func TestLoanPoliciesHoldOnlyUnambiguousEvents(t *testing.T) {
+	for name, eventName := range map[string]string{policy.Borrows: " Borrow", policy.Repayments: " Repay"} {
+		builtin := getBuiltin(t, name)
+		require.Len(t, builtin.Filter.Terms(), 47)
+		require.Contains(t, builtin.Exclusions, "Compound v3")
+		for _, term := range builtin.Filter.Terms() {
+			require.Contains(t, policy.NameEvent(term.Contract, term.Topic0), eventName)
+		}
+	}
+}
+
+func TestMinWindowMustBeBelowMaxAge(t *testing.T) {
+	lenderPolicy := getBuiltin(t, "spark")
+	lenderPolicy.MinWindow = 24 * time.Hour
+	for _, message := range []*bcrv1.Policy{lenderPolicy.ToReport(), lenderPolicy.ToProtoAtTime(time.Now()), {MinWindowMs: 86_400_000}} {
+		require.ErrorContains(t, policy.CheckWindow(message), "min_window 24h0m0s must be below max_age 24h0m0s")
+	}
+	require.NoError(t, policy.CheckWindow(lenderPolicy.ToProtoAtHeight(7)))
+	require.NoError(t, policy.CheckWindow(&bcrv1.Policy{MinWindowMs: 86_400_000, Target: &bcrv1.Policy_ThroughTimestamp{ThroughTimestamp: 5}}))
+	require.NoError(t, policy.CheckWindow(&bcrv1.Policy{MinWindowMs: 86_399_999}))
 }

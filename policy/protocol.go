@@ -12,12 +12,14 @@ import (
 // EventKind is the meaning of a lending event.
 type EventKind int
 
-// The built-in filters hold exactly the events of kind Liquidation.
+// Each built-in filter holds the events of one kind.
 const (
 	Liquidation EventKind = iota + 1
 	BadDebt
 	Borrow
 	Repay
+	// BalanceChange is an event that does not distinguish a borrow from a withdrawal, or a repayment from a deposit.
+	BalanceChange
 )
 
 // EventLayout describes the topics and data of one event.
@@ -48,31 +50,54 @@ type Protocol struct {
 	Events    []EventLayout
 	// MinDeploymentHeight is a height below which none of Contracts existed, or 0 if none is known.
 	MinDeploymentHeight uint64
+	// Exclusions describes the liquidations that Events do not report.
+	Exclusions []string
 }
 
-// ListProtocols returns the protocols behind the built-in policies. The caller must not modify them.
-func ListProtocols() []Protocol { return protocols }
+// buildClauses returns the clauses that select the borrower of each event of a kind.
+func (p *Protocol) buildClauses(kind EventKind) (clauses []claim.Clause) {
+	for _, event := range p.Events {
+		if event.Kind == kind {
+			clauses = append(clauses, claim.Clause{Topic0: event.Topic0, Slots: event.BorrowerSlot.Mask(), Contracts: p.Contracts})
+		}
+	}
+	return clauses
+}
 
-// FindEvent returns the layout that the listed protocols use for topic0, and whether any does.
-func FindEvent(topic0 common.Hash) (EventLayout, bool) {
-	for _, protocol := range protocols {
-		for _, event := range protocol.Events {
-			if event.Topic0 == topic0 {
-				return event, true
+// listEvents yields each event of each listed protocol on any chain, beginning with Mainnet.
+func listEvents(yield func(*Protocol, EventLayout) bool) {
+	for _, catalog := range listCatalogs() {
+		for i := range catalog.protocols {
+			for _, event := range catalog.protocols[i].Events {
+				if !yield(&catalog.protocols[i], event) {
+					return
+				}
 			}
 		}
 	}
-	return EventLayout{}, false
+}
+
+// FindEvent returns the layout that the listed protocols use for topic0. It reports false if none has the event, or
+// if they index different parameters of it.
+func FindEvent(topic0 common.Hash) (layout EventLayout, found bool) {
+	for _, event := range listEvents {
+		if event.Topic0 != topic0 {
+			continue
+		}
+		if found && event.BorrowerSlot != layout.BorrowerSlot {
+			return EventLayout{}, false
+		}
+		layout, found = event, true
+	}
+	return layout, found
 }
 
 // NameEvent returns a name such as "Aave v2 LiquidationCall" for an event of a listed protocol, and otherwise
 // topic0 in hex.
 func NameEvent(contract common.Address, topic0 common.Hash) string {
-	if layout, found := FindEvent(topic0); found {
-		for _, protocol := range protocols {
-			if slices.Contains(protocol.Contracts, contract) {
-				return protocol.Title + " " + layout.Name()
-			}
+	for protocol, event := range listEvents {
+		if event.Topic0 == topic0 && slices.Contains(protocol.Contracts, contract) {
+			return protocol.Title + " " + event.Name()
 		}
 	}
 	return topic0.Hex()

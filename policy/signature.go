@@ -179,14 +179,14 @@ func newArrayType(element abiType, suffix string) abiType {
 	return concatenateTypes(element.canonical+suffix, slices.Repeat([]abiType{element}, length))
 }
 
-func concatenateTypes(canonical string, parts []abiType) abiType {
+func concatenateTypes(canonical string, components []abiType) abiType {
 	result := abiType{canonical: canonical}
-	for _, part := range parts {
-		if part.dynamic {
+	for _, component := range components {
+		if component.dynamic {
 			return newDynamicType(canonical)
 		}
-		result.addressWords |= part.addressWords << result.wordCount
-		result.wordCount = min(result.wordCount+part.wordCount, maxWordCount)
+		result.addressWords |= component.addressWords << result.wordCount
+		result.wordCount = min(result.wordCount+component.wordCount, maxWordCount)
 	}
 	return result
 }

@@ -13,9 +13,11 @@ func formatFilter(message *bcrv1.Filter) string {
 	if message == nil {
 		return ""
 	}
-	for _, builtin := range policy.ListBuiltins() {
-		if proto.Equal(builtin.Filter.ToProto(), message) {
-			return builtin.Name
+	for _, chain := range []policy.Chain{policy.Mainnet, policy.OPMainnet, policy.Base, policy.Arbitrum} {
+		for _, builtin := range chain.ListBuiltins() {
+			if proto.Equal(builtin.Filter.ToProto(), message) {
+				return builtin.Name
+			}
 		}
 	}
 	termCount := 0
@@ -42,11 +44,26 @@ func FormatPolicy(lenderPolicy policy.Policy) string {
 	if report.GetDescription() != "" {
 		rows.addRow("Description\t%s", report.GetDescription())
 	}
+	if report.GetChainId() != 0 {
+		rows.addRow("Chain id\t%d", report.GetChainId())
+	}
+	if report.GetDate() != "" {
+		rows.addRow("Date\t%s", report.GetDate())
+	}
+	for _, exclusion := range report.GetExclusions() {
+		rows.addRow("Excludes\t%s", exclusion)
+	}
 	rows.addRow("Filter\t%s, hash %s", formatCount(int(report.GetTermCount()), "term"), report.GetFilterHash())
 	rows.addRow("First height\t%d", report.GetFirstHeight())
 	rows.addRow("Minimum bond\t%d", report.GetMinBond())
 	rows.addRow("Minimum window\t%s", formatMilliseconds(report.GetMinWindowMs()))
 	rows.addRow("Maximum age\t%s", formatMilliseconds(report.GetMaxAgeMs()))
+	if report.GetMaxLagOff() {
+		rows.addRow("Maximum lag\toff")
+	} else {
+		rows.addRow("Maximum lag\t%s", formatMilliseconds(report.GetMaxLagMs()))
+		rows.addRow("Maximum head age\t%s", formatMilliseconds(report.GetMaxHeadAgeMs()))
+	}
 	rows.addRow("\nCONTRACT\tSLOTS\tEVENT")
 	for _, clause := range lenderPolicy.Filter.Clauses() {
 		for _, contract := range clause.Contracts {

@@ -140,7 +140,9 @@ func TestEveryBuiltinPolicyFindsLiquidations(t *testing.T) {
 			}
 		}
 	})
-	for _, builtin := range policy.ListBuiltins() {
+	for _, name := range []string{"aave-v2", "aave-v3", "aave-v4", "spark", "compound-v2", "compound-v3", "morpho-blue", policy.NeverLiquidated} {
+		builtin, err := policy.GetBuiltin(name)
+		require.NoError(t, err)
 		liquidated := make(map[common.Address]bool)
 		for i := range marketEvents {
 			for _, match := range claim.AppendMatches(nil, &marketEvents[i]) {

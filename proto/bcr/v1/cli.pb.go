@@ -119,6 +119,77 @@ func (x *PolicyList) GetPolicies() []*Policy {
 	return nil
 }
 
+// PolicyCheck is the output of `bcr policy check --json`.
+type PolicyCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The heights over which terms is counted.
+	Counted *HeightRange            `protobuf:"bytes,1,opt,name=counted,proto3" json:"counted,omitempty"`
+	Terms   []*PolicyCheck_Activity `protobuf:"bytes,2,rep,name=terms,proto3" json:"terms,omitempty"`
+	// The heights that were searched for unlisted contracts that emit an event of the policy.
+	Scanned       *HeightRange            `protobuf:"bytes,3,opt,name=scanned,proto3" json:"scanned,omitempty"`
+	Unlisted      []*PolicyCheck_Activity `protobuf:"bytes,4,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyCheck) Reset() {
+	*x = PolicyCheck{}
+	mi := &file_bcr_v1_cli_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyCheck) ProtoMessage() {}
+
+func (x *PolicyCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_cli_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyCheck.ProtoReflect.Descriptor instead.
+func (*PolicyCheck) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PolicyCheck) GetCounted() *HeightRange {
+	if x != nil {
+		return x.Counted
+	}
+	return nil
+}
+
+func (x *PolicyCheck) GetTerms() []*PolicyCheck_Activity {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *PolicyCheck) GetScanned() *HeightRange {
+	if x != nil {
+		return x.Scanned
+	}
+	return nil
+}
+
+func (x *PolicyCheck) GetUnlisted() []*PolicyCheck_Activity {
+	if x != nil {
+		return x.Unlisted
+	}
+	return nil
+}
+
 // SubmissionReport is the output of `bcr claim submit --json`.
 type SubmissionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -130,7 +201,7 @@ type SubmissionReport struct {
 
 func (x *SubmissionReport) Reset() {
 	*x = SubmissionReport{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[2]
+	mi := &file_bcr_v1_cli_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +213,7 @@ func (x *SubmissionReport) String() string {
 func (*SubmissionReport) ProtoMessage() {}
 
 func (x *SubmissionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[2]
+	mi := &file_bcr_v1_cli_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +226,7 @@ func (x *SubmissionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReport.ProtoReflect.Descriptor instead.
 func (*SubmissionReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{2}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubmissionReport) GetClaims() []*SealedClaim {
@@ -180,7 +251,7 @@ type RefutationReport struct {
 
 func (x *RefutationReport) Reset() {
 	*x = RefutationReport{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[3]
+	mi := &file_bcr_v1_cli_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +263,7 @@ func (x *RefutationReport) String() string {
 func (*RefutationReport) ProtoMessage() {}
 
 func (x *RefutationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[3]
+	mi := &file_bcr_v1_cli_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +276,7 @@ func (x *RefutationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefutationReport.ProtoReflect.Descriptor instead.
 func (*RefutationReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{3}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RefutationReport) GetCommitIndex() uint64 {
@@ -255,7 +326,7 @@ type EvidenceBundle struct {
 
 func (x *EvidenceBundle) Reset() {
 	*x = EvidenceBundle{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[4]
+	mi := &file_bcr_v1_cli_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +338,7 @@ func (x *EvidenceBundle) String() string {
 func (*EvidenceBundle) ProtoMessage() {}
 
 func (x *EvidenceBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[4]
+	mi := &file_bcr_v1_cli_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +351,7 @@ func (x *EvidenceBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceBundle.ProtoReflect.Descriptor instead.
 func (*EvidenceBundle) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{4}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EvidenceBundle) GetFormatVersion() uint32 {
@@ -345,7 +416,7 @@ type EvidenceReport struct {
 
 func (x *EvidenceReport) Reset() {
 	*x = EvidenceReport{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[5]
+	mi := &file_bcr_v1_cli_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +428,7 @@ func (x *EvidenceReport) String() string {
 func (*EvidenceReport) ProtoMessage() {}
 
 func (x *EvidenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[5]
+	mi := &file_bcr_v1_cli_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +441,7 @@ func (x *EvidenceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceReport.ProtoReflect.Descriptor instead.
 func (*EvidenceReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{5}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EvidenceReport) GetClaimId() string {
@@ -413,7 +484,7 @@ type RotationProposal struct {
 
 func (x *RotationProposal) Reset() {
 	*x = RotationProposal{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[6]
+	mi := &file_bcr_v1_cli_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +496,7 @@ func (x *RotationProposal) String() string {
 func (*RotationProposal) ProtoMessage() {}
 
 func (x *RotationProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[6]
+	mi := &file_bcr_v1_cli_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +509,7 @@ func (x *RotationProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotationProposal.ProtoReflect.Descriptor instead.
 func (*RotationProposal) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{6}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RotationProposal) GetRotation() *Rotation {
@@ -455,6 +526,93 @@ func (x *RotationProposal) GetCurrent() *AttestorSet {
 	return nil
 }
 
+// Activity is the events of one contract and signature.
+type PolicyCheck_Activity struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Contract   string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
+	Topic0     string                 `protobuf:"bytes,2,opt,name=topic0,proto3" json:"topic0,omitempty"`
+	EventCount uint64                 `protobuf:"varint,3,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	// The height of the latest event, if there is one.
+	LastHeight uint64 `protobuf:"varint,4,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	// For a term: its slot, and the address in that slot of the latest event, if it holds one.
+	Slot          string `protobuf:"bytes,5,opt,name=slot,proto3" json:"slot,omitempty"`
+	LastWallet    string `protobuf:"bytes,6,opt,name=last_wallet,json=lastWallet,proto3" json:"last_wallet,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyCheck_Activity) Reset() {
+	*x = PolicyCheck_Activity{}
+	mi := &file_bcr_v1_cli_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyCheck_Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyCheck_Activity) ProtoMessage() {}
+
+func (x *PolicyCheck_Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_cli_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyCheck_Activity.ProtoReflect.Descriptor instead.
+func (*PolicyCheck_Activity) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *PolicyCheck_Activity) GetContract() string {
+	if x != nil {
+		return x.Contract
+	}
+	return ""
+}
+
+func (x *PolicyCheck_Activity) GetTopic0() string {
+	if x != nil {
+		return x.Topic0
+	}
+	return ""
+}
+
+func (x *PolicyCheck_Activity) GetEventCount() uint64 {
+	if x != nil {
+		return x.EventCount
+	}
+	return 0
+}
+
+func (x *PolicyCheck_Activity) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
+	}
+	return 0
+}
+
+func (x *PolicyCheck_Activity) GetSlot() string {
+	if x != nil {
+		return x.Slot
+	}
+	return ""
+}
+
+func (x *PolicyCheck_Activity) GetLastWallet() string {
+	if x != nil {
+		return x.LastWallet
+	}
+	return ""
+}
+
 var File_bcr_v1_cli_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_cli_proto_rawDesc = "" +
@@ -465,7 +623,22 @@ const file_bcr_v1_cli_proto_rawDesc = "" +
 	"\bkey_file\x18\x02 \x01(\tR\akeyFile\"8\n" +
 	"\n" +
 	"PolicyList\x12*\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x0e.bcr.v1.PolicyR\bpolicies\"?\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x0e.bcr.v1.PolicyR\bpolicies\"\x91\x03\n" +
+	"\vPolicyCheck\x12-\n" +
+	"\acounted\x18\x01 \x01(\v2\x13.bcr.v1.HeightRangeR\acounted\x122\n" +
+	"\x05terms\x18\x02 \x03(\v2\x1c.bcr.v1.PolicyCheck.ActivityR\x05terms\x12-\n" +
+	"\ascanned\x18\x03 \x01(\v2\x13.bcr.v1.HeightRangeR\ascanned\x128\n" +
+	"\bunlisted\x18\x04 \x03(\v2\x1c.bcr.v1.PolicyCheck.ActivityR\bunlisted\x1a\xb5\x01\n" +
+	"\bActivity\x12\x1a\n" +
+	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x16\n" +
+	"\x06topic0\x18\x02 \x01(\tR\x06topic0\x12\x1f\n" +
+	"\vevent_count\x18\x03 \x01(\x04R\n" +
+	"eventCount\x12\x1f\n" +
+	"\vlast_height\x18\x04 \x01(\x04R\n" +
+	"lastHeight\x12\x12\n" +
+	"\x04slot\x18\x05 \x01(\tR\x04slot\x12\x1f\n" +
+	"\vlast_wallet\x18\x06 \x01(\tR\n" +
+	"lastWallet\"?\n" +
 	"\x10SubmissionReport\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.bcr.v1.SealedClaimR\x06claims\"\xba\x01\n" +
 	"\x10RefutationReport\x12!\n" +
@@ -508,47 +681,54 @@ func file_bcr_v1_cli_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_cli_proto_rawDescData
 }
 
-var file_bcr_v1_cli_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_bcr_v1_cli_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_bcr_v1_cli_proto_goTypes = []any{
-	(*AccountReport)(nil),    // 0: bcr.v1.AccountReport
-	(*PolicyList)(nil),       // 1: bcr.v1.PolicyList
-	(*SubmissionReport)(nil), // 2: bcr.v1.SubmissionReport
-	(*RefutationReport)(nil), // 3: bcr.v1.RefutationReport
-	(*EvidenceBundle)(nil),   // 4: bcr.v1.EvidenceBundle
-	(*EvidenceReport)(nil),   // 5: bcr.v1.EvidenceReport
-	(*RotationProposal)(nil), // 6: bcr.v1.RotationProposal
-	(*Policy)(nil),           // 7: bcr.v1.Policy
-	(*SealedClaim)(nil),      // 8: bcr.v1.SealedClaim
-	(*Event)(nil),            // 9: bcr.v1.Event
-	(*Settlement)(nil),       // 10: bcr.v1.Settlement
-	(*Claim)(nil),            // 11: bcr.v1.Claim
-	(*SignedCheckpoint)(nil), // 12: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),         // 13: bcr.v1.Rotation
-	(*EventProof)(nil),       // 14: bcr.v1.EventProof
-	(*AbsenceProof)(nil),     // 15: bcr.v1.AbsenceProof
-	(*Checkpoint)(nil),       // 16: bcr.v1.Checkpoint
-	(*AttestorSet)(nil),      // 17: bcr.v1.AttestorSet
+	(*AccountReport)(nil),        // 0: bcr.v1.AccountReport
+	(*PolicyList)(nil),           // 1: bcr.v1.PolicyList
+	(*PolicyCheck)(nil),          // 2: bcr.v1.PolicyCheck
+	(*SubmissionReport)(nil),     // 3: bcr.v1.SubmissionReport
+	(*RefutationReport)(nil),     // 4: bcr.v1.RefutationReport
+	(*EvidenceBundle)(nil),       // 5: bcr.v1.EvidenceBundle
+	(*EvidenceReport)(nil),       // 6: bcr.v1.EvidenceReport
+	(*RotationProposal)(nil),     // 7: bcr.v1.RotationProposal
+	(*PolicyCheck_Activity)(nil), // 8: bcr.v1.PolicyCheck.Activity
+	(*Policy)(nil),               // 9: bcr.v1.Policy
+	(*HeightRange)(nil),          // 10: bcr.v1.HeightRange
+	(*SealedClaim)(nil),          // 11: bcr.v1.SealedClaim
+	(*Event)(nil),                // 12: bcr.v1.Event
+	(*Settlement)(nil),           // 13: bcr.v1.Settlement
+	(*Claim)(nil),                // 14: bcr.v1.Claim
+	(*SignedCheckpoint)(nil),     // 15: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),             // 16: bcr.v1.Rotation
+	(*EventProof)(nil),           // 17: bcr.v1.EventProof
+	(*AbsenceProof)(nil),         // 18: bcr.v1.AbsenceProof
+	(*Checkpoint)(nil),           // 19: bcr.v1.Checkpoint
+	(*AttestorSet)(nil),          // 20: bcr.v1.AttestorSet
 }
 var file_bcr_v1_cli_proto_depIdxs = []int32{
-	7,  // 0: bcr.v1.PolicyList.policies:type_name -> bcr.v1.Policy
-	8,  // 1: bcr.v1.SubmissionReport.claims:type_name -> bcr.v1.SealedClaim
-	9,  // 2: bcr.v1.RefutationReport.omitted_events:type_name -> bcr.v1.Event
-	10, // 3: bcr.v1.RefutationReport.settlement:type_name -> bcr.v1.Settlement
-	11, // 4: bcr.v1.EvidenceBundle.claim:type_name -> bcr.v1.Claim
-	12, // 5: bcr.v1.EvidenceBundle.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	13, // 6: bcr.v1.EvidenceBundle.rotations:type_name -> bcr.v1.Rotation
-	14, // 7: bcr.v1.EvidenceBundle.omission:type_name -> bcr.v1.EventProof
-	15, // 8: bcr.v1.EvidenceBundle.absence:type_name -> bcr.v1.AbsenceProof
-	11, // 9: bcr.v1.EvidenceReport.claim:type_name -> bcr.v1.Claim
-	16, // 10: bcr.v1.EvidenceReport.checkpoint:type_name -> bcr.v1.Checkpoint
-	9,  // 11: bcr.v1.EvidenceReport.omitted_event:type_name -> bcr.v1.Event
-	13, // 12: bcr.v1.RotationProposal.rotation:type_name -> bcr.v1.Rotation
-	17, // 13: bcr.v1.RotationProposal.current:type_name -> bcr.v1.AttestorSet
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 0: bcr.v1.PolicyList.policies:type_name -> bcr.v1.Policy
+	10, // 1: bcr.v1.PolicyCheck.counted:type_name -> bcr.v1.HeightRange
+	8,  // 2: bcr.v1.PolicyCheck.terms:type_name -> bcr.v1.PolicyCheck.Activity
+	10, // 3: bcr.v1.PolicyCheck.scanned:type_name -> bcr.v1.HeightRange
+	8,  // 4: bcr.v1.PolicyCheck.unlisted:type_name -> bcr.v1.PolicyCheck.Activity
+	11, // 5: bcr.v1.SubmissionReport.claims:type_name -> bcr.v1.SealedClaim
+	12, // 6: bcr.v1.RefutationReport.omitted_events:type_name -> bcr.v1.Event
+	13, // 7: bcr.v1.RefutationReport.settlement:type_name -> bcr.v1.Settlement
+	14, // 8: bcr.v1.EvidenceBundle.claim:type_name -> bcr.v1.Claim
+	15, // 9: bcr.v1.EvidenceBundle.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	16, // 10: bcr.v1.EvidenceBundle.rotations:type_name -> bcr.v1.Rotation
+	17, // 11: bcr.v1.EvidenceBundle.omission:type_name -> bcr.v1.EventProof
+	18, // 12: bcr.v1.EvidenceBundle.absence:type_name -> bcr.v1.AbsenceProof
+	14, // 13: bcr.v1.EvidenceReport.claim:type_name -> bcr.v1.Claim
+	19, // 14: bcr.v1.EvidenceReport.checkpoint:type_name -> bcr.v1.Checkpoint
+	12, // 15: bcr.v1.EvidenceReport.omitted_event:type_name -> bcr.v1.Event
+	16, // 16: bcr.v1.RotationProposal.rotation:type_name -> bcr.v1.Rotation
+	20, // 17: bcr.v1.RotationProposal.current:type_name -> bcr.v1.AttestorSet
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_cli_proto_init() }
@@ -566,7 +746,7 @@ func file_bcr_v1_cli_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_cli_proto_rawDesc), len(file_bcr_v1_cli_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -187,14 +187,17 @@ type Policy struct {
 	// The lender's clock in Unix seconds. 0: the replica's clock.
 	NowTimestamp uint64 `protobuf:"varint,12,opt,name=now_timestamp,json=nowTimestamp,proto3" json:"now_timestamp,omitempty"`
 	// The EIP-155 id of the chain that the filter is about. A registry of another chain refuses the policy.
-	// 0: that of builtin, or any chain for a filter.
+	// 0: the registry's chain, except that a filter with a built-in contract of Ethereum mainnet is about mainnet.
 	ChainId uint64 `protobuf:"varint,13,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	// If set, it must be the hash of the filter.
 	FilterHash string `protobuf:"bytes,14,opt,name=filter_hash,json=filterHash,proto3" json:"filter_hash,omitempty"`
 	// These describe the policy and do not affect a verdict.
-	Name          string `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
-	Description   string `protobuf:"bytes,16,opt,name=description,proto3" json:"description,omitempty"`
-	TermCount     uint32 `protobuf:"varint,17,opt,name=term_count,json=termCount,proto3" json:"term_count,omitempty"`
+	Name        string `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
+	Description string `protobuf:"bytes,16,opt,name=description,proto3" json:"description,omitempty"`
+	TermCount   uint32 `protobuf:"varint,17,opt,name=term_count,json=termCount,proto3" json:"term_count,omitempty"`
+	// The day on which the filter's contracts were last reviewed, as YYYY-MM-DD, and what they are known not to cover.
+	Date          string   `protobuf:"bytes,18,opt,name=date,proto3" json:"date,omitempty"`
+	Exclusions    []string `protobuf:"bytes,19,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +360,20 @@ func (x *Policy) GetTermCount() uint32 {
 		return x.TermCount
 	}
 	return 0
+}
+
+func (x *Policy) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+func (x *Policy) GetExclusions() []string {
+	if x != nil {
+		return x.Exclusions
+	}
+	return nil
 }
 
 type isPolicy_Target interface {
@@ -664,7 +681,7 @@ var File_bcr_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\n" +
-	"\x14bcr/v1/verdict.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xc7\x04\n" +
+	"\x14bcr/v1/verdict.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xfb\x04\n" +
 	"\x06Policy\x12\x18\n" +
 	"\abuiltin\x18\x01 \x01(\tR\abuiltin\x12&\n" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.bcr.v1.FilterR\x06filter\x12!\n" +
@@ -687,7 +704,11 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x04name\x18\x0f \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x10 \x01(\tR\vdescription\x12\x1d\n" +
 	"\n" +
-	"term_count\x18\x11 \x01(\rR\ttermCountB\b\n" +
+	"term_count\x18\x11 \x01(\rR\ttermCount\x12\x12\n" +
+	"\x04date\x18\x12 \x01(\tR\x04date\x12\x1e\n" +
+	"\n" +
+	"exclusions\x18\x13 \x03(\tR\n" +
+	"exclusionsB\b\n" +
 	"\x06target\"\xc4\x01\n" +
 	"\bCoverage\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
