@@ -91,7 +91,7 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 }
 
 func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Client) (client.History, error) {
-	lenderPolicy, policyErr := f.loadPolicy(command)
+	lenderPolicy, policyErr := f.loadPolicy(command, registry)
 	wallet, walletErr := f.resolveAddress(registry, "--wallet", f.wallet)
 	if err := cmp.Or(policyErr, walletErr); err != nil {
 		return client.History{}, err

@@ -65,7 +65,7 @@ A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is C
 }
 
 func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Client, _ []string) error {
-	lenderPolicy, err := f.loadPolicy(command)
+	lenderPolicy, err := f.loadPolicy(command, registry)
 	if err != nil {
 		return err
 	}
