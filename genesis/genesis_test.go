@@ -38,6 +38,22 @@ func TestLoadReturnsWhatWasSaved(t *testing.T) {
 	require.Equal(t, newGenesis(), loaded)
 }
 
+func TestSeriesAndDesignatedAccountsSurviveEncoding(t *testing.T) {
+	filter, err := claim.NewFilter([]claim.Term{{Contract: common.Address{4}, Slot: claim.Data1}})
+	require.NoError(t, err)
+	original := newGenesis()
+	original.Series = []claim.SeriesDefinition{{Name: "book", Filter: filter, Bond: 7, WindowMs: original.Limits.MinWindowMs, FirstHeight: new(uint64)}}
+	original.DesignatedAccounts.Keepers = []common.Address{{5}}
+	content, err := original.Encode()
+	require.NoError(t, err)
+	parsed, err := genesis.Parse(content)
+	require.NoError(t, err)
+	require.Equal(t, original.Series[0].ToProto().String(), parsed.Series[0].ToProto().String())
+	require.Equal(t, original.DesignatedAccounts, parsed.DesignatedAccounts)
+	original.Series = append(original.Series, original.Series[0])
+	require.ErrorContains(t, original.Validate(), "has the name book")
+}
+
 func TestParseNamesTheInvalidField(t *testing.T) {
 	content, err := newGenesis().Encode()
 	require.NoError(t, err)

@@ -17,8 +17,8 @@ type funds struct{ available, escrowed uint64 }
 
 func (f funds) checkAvailable(account common.Address, amount uint64) error {
 	if f.available < amount {
-		return apierror.New(apierror.InsufficientFunds, "account %s has %d available, but %d is required",
-			ledger.FormatAddress(account), f.available, amount)
+		values := []any{ledger.FormatAddress(account), f.available, amount}
+		return attachValues(apierror.New(apierror.InsufficientFunds, refusalFormats[apierror.InsufficientFunds], values...), values...)
 	}
 	return nil
 }
@@ -76,7 +76,7 @@ func (t *transaction) applyTransfer(message *bcrv1.Transfer) (Result, error) {
 }
 
 func (t *transaction) moveFunds(id common.Hash, transfer *claim.Transfer) error {
-	if err := transfer.Check(t.settings.registryID, t.settings.epoch, t.counters.ClockMs); err != nil {
+	if err := t.checkAuthorization(&transfer.Authorization); err != nil {
 		return err
 	}
 	amount := funds{available: transfer.Amount}

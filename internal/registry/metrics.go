@@ -16,6 +16,7 @@ func (s *Store) registerMetrics() error {
 			func() float64 { return read(s.latest.Load()) }))
 	}
 	return errors.Join(
+		s.config.Metrics.Register(seriesCollector{s}),
 		s.config.Metrics.Register(prometheus.NewCounterFunc(
 			prometheus.CounterOpts{Name: "bcr_claims_sealed_total", Help: "Claims sealed since genesis."},
 			func() float64 { return float64(s.latest.Load().ClaimCount()) })),
@@ -40,4 +41,54 @@ func (s *Store) registerMetrics() error {
 				return 0
 			}),
 	)
+}
+
+var (
+	seriesLagDescription = prometheus.NewDesc("bcr_series_lag_heights",
+		"Attested heights of an active series, other than oversized blocks, that no claim of at least this stage covers.", []string{"series", "stage"}, nil)
+	seriesSkippedDescription = prometheus.NewDesc("bcr_series_skipped_heights",
+		"Blocks of an active series with too many matches for an all-wallet claim.", []string{"series"}, nil)
+	seriesRemovedDescription = prometheus.NewDesc("bcr_series_claims_removed_total",
+		"Claims that an active series has lost to a refutation, late evidence or an unfreeze.", []string{"series"}, nil)
+)
+
+// seriesCollector exports the coverage of each active series.
+type seriesCollector struct{ store *Store }
+
+func (seriesCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- seriesLagDescription
+	descriptions <- seriesSkippedDescription
+	descriptions <- seriesRemovedDescription
+}
+
+// Collect exports nothing if storage has failed, so that the scrape still reports that failure.
+func (c seriesCollector) Collect(metrics chan<- prometheus.Metric) {
+	view, err := c.store.View()
+	if err != nil {
+		return
+	}
+	defer view.Release()
+	coverages, _ := view.ListSeriesCoverage()
+	for i, coverage := range coverages {
+		if coverage.IsRetired {
+			continue
+		}
+		series := view.series[i]
+		skippedCount := uint64(len(describeSeries(series, nil).GetSkippedHeights()))
+		var attestedCount uint64
+		if checkpoint, ok := view.LatestCheckpoint(); ok && checkpoint.Height >= series.GetFirstHeight() {
+			attestedCount = checkpoint.Height + 1 - series.GetFirstHeight()
+		}
+		for stage, label := range map[Stage]string{StageOpen: "open", StageSwept: "swept", StageFinal: "final"} {
+			lag := attestedCount - skippedCount
+			for _, covered := range coverage.Ranges {
+				if covered.Stage >= stage {
+					lag -= covered.ThroughHeight + 1 - covered.FromHeight
+				}
+			}
+			metrics <- prometheus.MustNewConstMetric(seriesLagDescription, prometheus.GaugeValue, float64(lag), coverage.Name, label)
+		}
+		metrics <- prometheus.MustNewConstMetric(seriesSkippedDescription, prometheus.GaugeValue, float64(skippedCount), coverage.Name)
+		metrics <- prometheus.MustNewConstMetric(seriesRemovedDescription, prometheus.CounterValue, float64(series.GetRemovedClaimCount()), coverage.Name)
+	}
 }

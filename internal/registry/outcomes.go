@@ -1,8 +1,6 @@
 package registry
 
 import (
-	"strings"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
 
@@ -25,8 +23,7 @@ func (t *transaction) applyOnce(id common.Hash, absentAtIndex uint64, storesRefu
 	}
 	outcome := &registrypb.Outcome{CommitIndex: t.counters.CommitIndex, Sequence: sequence}
 	if err != nil {
-		refusal := apierror.From(err)
-		outcome.Reason, outcome.Message = refusal.Reason, strings.ToValidUTF8(refusal.Message, "?")
+		t.encodeRefusal(outcome, err)
 	}
 	t.putMessage(outcomeTable.makeBytesKey(id[:]), outcome)
 	t.cache.addOutcome(id, t.counters.CommitIndex)
@@ -38,7 +35,7 @@ func resultFromOutcome(outcome *registrypb.Outcome) Result {
 	if outcome.GetReason() != 0 {
 		result.Err = &apierror.Error{
 			Reason:      outcome.GetReason(),
-			Message:     outcome.GetMessage(),
+			Message:     renderRefusal(refusalFormats, outcome),
 			CommitIndex: outcome.GetCommitIndex(),
 			Stored:      true,
 		}

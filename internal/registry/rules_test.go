@@ -1,7 +1,9 @@
 package registry_test
 
 import (
+	"bytes"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,6 +56,52 @@ func TestEachRulesVersionReproducesTheStateOfItsRelease(t *testing.T) {
 		state.RulesVersion = uint32(version)
 		applyReferenceLog(state)
 		require.Equal(t, expected, hashState(t, state).Hex(), "rules version %d", version)
+	}
+}
+
+// applyRefusedRequests applies one request for each reason that can be stored, and returns the results.
+func applyRefusedRequests(state *registrytest.Registry) (results []registry.Result) {
+	state.AdvanceClock(7)
+	for _, edit := range []func(*claim.Claim){
+		func(statement *claim.Claim) { statement.RegistryEpoch = 9 },
+		func(statement *claim.Claim) { statement.ExpiryClockMs = 3 },
+		func(statement *claim.Claim) { statement.Bond = 1 },
+		func(statement *claim.Claim) { statement.WindowMs = 5 },
+		func(statement *claim.Claim) { statement.Account = watcher },
+	} {
+		statement := state.NewClaim(0, 9)
+		edit(statement)
+		results = append(results, state.Apply(registry.EncodeSeal(state.BuildSeal(statement))))
+		state.Apply(registry.EncodeTransfer(&claim.Transfer{Authorization: statement.Authorization, Recipient: borrower, Amount: 1}))
+	}
+	return results
+}
+
+func TestReleasedRulesStoreTheRefusalTextOfTheirRelease(t *testing.T) {
+	for version := range uint32(2) {
+		state := newRegistry(t)
+		state.RulesVersion = version
+		require.Equal(t, "bond 1 is below the minimum 2", applyRefusedRequests(state)[2].Err.Message)
+		// v0.2.0 computed this hash.
+		require.Equal(t, "0xb52a45cbffbf8edc847b9b95c66672a944985e119bcf1eb2e19904e6340aed54", hashState(t, state).Hex())
+	}
+}
+
+func TestStoredRefusalHasItsValuesButNoText(t *testing.T) {
+	state := newRegistry(t)
+	results := applyRefusedRequests(state)
+	var snapshot bytes.Buffer
+	require.NoError(t, state.Store.WriteSnapshot(&snapshot))
+	for i, expected := range []string{
+		"registry_epoch is 9, but the current epoch is 1",
+		"expiry_clock_ms is 3, and the challenge clock is at 7 ms",
+		"bond 1 is below min_bond 2",
+		"window_ms 5 is outside the limits 100 to 1073741824",
+		"has 0 available, but 101 is required",
+	} {
+		require.True(t, results[i].Err.Stored)
+		require.True(t, strings.HasSuffix(results[i].Err.Message, expected), results[i].Err.Message)
+		require.NotContains(t, snapshot.String(), expected)
 	}
 }
 

@@ -52,16 +52,16 @@ func (t *transaction) applySeal(seal *registrypb.Seal, entry *statemachine.Entry
 func (t *transaction) checkSeal(seal *registrypb.Seal, entry *statemachine.Entry) error {
 	record := seal.GetClaim()
 	authorization := getAuthorization(record, common.BytesToHash(seal.GetRegistryId()))
-	if err := authorization.Check(t.settings.registryID, t.settings.epoch, t.counters.ClockMs); err != nil {
+	if err := t.checkAuthorization(&authorization); err != nil {
 		return err
 	}
 	if err := t.settings.checkNotFrozen(); err != nil {
 		return err
 	}
 	// The operator has fixed the bond and window of a series, and later limits must not stop it.
-	if !seal.GetIsAllWallet() {
-		if err := t.settings.limits.Check(record.GetBond(), record.GetWindowMs()); err != nil {
-			return err
+	if limits := t.settings.limits; !seal.GetIsAllWallet() {
+		if err := limits.Check(record.GetBond(), record.GetWindowMs()); err != nil {
+			return attachValues(err, record.GetBond(), limits.MinBond, record.GetWindowMs(), limits.MinWindowMs, limits.MaxWindowMs)
 		}
 	}
 	if err := t.checkSealCheckpoint(record); err != nil {
@@ -69,7 +69,7 @@ func (t *transaction) checkSeal(seal *registrypb.Seal, entry *statemachine.Entry
 	}
 	scope := getScope(record, common.BytesToHash(seal.GetSourceId()), nil)
 	if err := scope.CheckAttested(t.settings.source, record.GetCheckpointHeight()); err != nil {
-		return err
+		return attachValues(err, scope.SourceID.Hex(), t.settings.source.ID.Hex(), scope.FromHeight, scope.ThroughHeight, record.GetCheckpointHeight())
 	}
 	isCurrent := entry.Index <= seal.GetKeepUntilIndex() &&
 		entry.Term == seal.GetTerm() && entry.ConfigurationIndex == seal.GetConfigurationIndex()

@@ -1,5 +1,5 @@
 // Package audit checks a running registry through its API: it recomputes every balance and settlement from the
-// decision feed, checks each body against its root, and compares the replicas' state hashes.
+// decision feed, checks each series against the feed and each body against its root, and compares the replicas' state hashes.
 package audit
 
 import (
@@ -100,15 +100,19 @@ func (a *auditor) runChecks(ctx context.Context) error {
 	if err := a.replayFeed(ctx, a.report.GetCommitIndex(), nil); err != nil {
 		return err
 	}
-	observations, err := a.observeBalances(ctx)
+	observations, err := a.observeState(ctx)
 	if err != nil {
-		return fmt.Errorf("read balances: %w", err)
+		return fmt.Errorf("read balances and series: %w", err)
 	}
 	return a.replayFeed(ctx, observations[len(observations)-1].commitIndex, observations)
 }
 
-// observeBalances reads the supply and the balance of every account so far, and sorts them by commit index.
-func (a *auditor) observeBalances(ctx context.Context) ([]observation, error) {
+// observeState reads the supply, the series and the balance of every account so far, and sorts them by commit index.
+func (a *auditor) observeState(ctx context.Context) ([]observation, error) {
+	series, err := a.registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
+	if err != nil {
+		return nil, err
+	}
 	supply, err := a.registry.GetSupply(ctx, &bcrv1.GetSupplyRequest{})
 	if err != nil {
 		return nil, err
@@ -129,6 +133,9 @@ func (a *auditor) observeBalances(ctx context.Context) ([]observation, error) {
 		return nil, err
 	}
 	observations = append(observations, observation{supply.GetCommitIndex(), func() error { return a.replay.checkSupply(supply) }})
+	for _, reported := range series.GetSeries() {
+		observations = append(observations, observation{series.GetCommitIndex(), func() error { return a.replay.checkSeries(reported) }})
+	}
 	slices.SortFunc(observations, func(left, right observation) int { return cmp.Compare(left.commitIndex, right.commitIndex) })
 	return observations, nil
 }

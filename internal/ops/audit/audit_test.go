@@ -77,6 +77,11 @@ func (m *mockCluster) GetSupply(context.Context, *bcrv1.GetSupplyRequest) (*bcrv
 	return applyTamper(m, m.view.GetSupply(), nil)
 }
 
+func (m *mockCluster) ListSeries(context.Context, *bcrv1.ListSeriesRequest) (*bcrv1.ListSeriesResponse, error) {
+	response, err := m.view.ListSeries()
+	return applyTamper(m, response, err)
+}
+
 func (m *mockCluster) GetBalance(_ context.Context, request *bcrv1.GetBalanceRequest) (*bcrv1.GetBalanceResponse, error) {
 	response, err := m.view.GetBalance(common.HexToAddress(request.GetAccount()))
 	return applyTamper(m, response, err)
@@ -119,6 +124,10 @@ func startMock(t *testing.T, tamper func(proto.Message) error) audit.Config {
 	cluster := &mockCluster{pinIndex: transferFunds(), tamper: tamper}
 	state.SubmitEvidence(unrefuted, ledger.Position{})
 	transferFunds()
+	state.AddBlocks(1)
+	state.AddSeries(3)
+	state.Seal(state.NewSeriesClaim(3, 3))
+	state.AddSeries(0)
 	cluster.view = state.View()
 
 	mux := http.NewServeMux()
@@ -157,7 +166,7 @@ func editDecision(index int, edit func(*bcrv1.Decision)) func(proto.Message) err
 func TestCorrectRegistryPasses(t *testing.T) {
 	report := auditMock(t, func(proto.Message) error { return nil })
 	require.Empty(t, report.GetViolations())
-	require.EqualValues(t, 8, report.GetDecisionCount())
+	require.EqualValues(t, 9, report.GetDecisionCount())
 	require.EqualValues(t, 2, report.GetBodyCount())
 	require.Equal(t, registrytest.InitialBalance, report.GetTotalSupply())
 	require.Len(t, report.GetStateHashes(), 2)
@@ -169,7 +178,7 @@ func TestProgressReachesTheClaimCount(t *testing.T) {
 	config.ReportProgress = func(phase string, done, total uint64) { lastReports[phase] = [2]uint64{done, total} }
 	_, err := audit.Run(t.Context(), config)
 	require.NoError(t, err)
-	require.Equal(t, [2]uint64{2, 2}, lastReports["claims"])
+	require.Equal(t, [2]uint64{3, 3}, lastReports["claims"])
 }
 
 func TestOutageIsAnErrorAndNotAViolation(t *testing.T) {
@@ -209,6 +218,8 @@ func TestEachDefectIsReported(t *testing.T) {
 	for expected, tamper := range map[string]func(proto.Message) error{
 		"but the feed gives": editResponse(func(r *bcrv1.GetBalanceResponse) { r.Available++ }),
 		"supply is":          editResponse(func(r *bcrv1.GetSupplyResponse) { r.Burned-- }),
+		"covers height 0":    editResponse(func(r *bcrv1.ListSeriesResponse) { r.Series[0].Gaps = nil }),
+		"covers height 3":    editResponse(func(r *bcrv1.ListSeriesResponse) { r.Series[0].FinalHeight = r.Series[0].TipHeight }),
 		"its members_root": editResponse(func(r *bcrv1.GetBodyResponse) {
 			members, _ := bodystore.Decompress(r.GetBody())
 			members, _ = new(ledger.Event).Decode(members)

@@ -30,12 +30,14 @@ type replay struct {
 	genesisSupply uint64
 	// claims has an entry for every seal, which is nil once the claim is settled.
 	claims map[common.Hash]*openClaim
+	// seriesClaims holds the series claims that are open, or final without late evidence.
+	seriesClaims map[common.Hash]seriesClaim
 	// last is the latest decision, or nil.
 	last *bcrv1.Decision
 }
 
 func newReplay() *replay {
-	return &replay{balances: make(map[string]balance), claims: make(map[common.Hash]*openClaim)}
+	return &replay{balances: make(map[string]balance), claims: make(map[common.Hash]*openClaim), seriesClaims: make(map[common.Hash]seriesClaim)}
 }
 
 // applyDecision returns an error if decision violates a rule.
@@ -66,6 +68,7 @@ func (r *replay) applyDecision(decision *bcrv1.Decision) error {
 	case *bcrv1.Decision_Settlement:
 		return r.applySettlement(kind.Settlement, decision.GetClockMs())
 	case *bcrv1.Decision_Evidence:
+		delete(r.seriesClaims, common.HexToHash(kind.Evidence.GetClaimId()))
 		if open, isSealed := r.claims[common.HexToHash(kind.Evidence.GetClaimId())]; !isSealed || open != nil {
 			return fmt.Errorf("evidence names claim %s, which is not settled", kind.Evidence.GetClaimId())
 		}
@@ -108,6 +111,9 @@ func (r *replay) applySeal(sealed *bcrv1.SealedClaim, clockMs uint64) error {
 	}
 	open := &openClaim{account: ledger.FormatAddress(statement.Account), bond: statement.Bond, earliestFinalMs: clockMs + statement.WindowMs}
 	r.claims[id] = open
+	if statement.IsAllWallet() {
+		r.seriesClaims[id] = seriesClaim{seriesID: sealed.GetSeriesId(), fromHeight: statement.FromHeight, throughHeight: statement.ThroughHeight}
+	}
 	if err := r.debitAccount(open.account, balance{available: open.bond}); err != nil {
 		return err
 	}
@@ -128,6 +134,9 @@ func (r *replay) applySettlement(settlement *bcrv1.Settlement, clockMs uint64) e
 		return fmt.Errorf("claim %s is settled, but it is not open", id)
 	}
 	r.claims[id] = nil
+	if settlement.GetStatus() != bcrv1.ClaimStatus_CLAIM_STATUS_FINAL {
+		delete(r.seriesClaims, id)
+	}
 	if err := r.debitAccount(open.account, balance{escrowed: open.bond}); err != nil {
 		return err
 	}
