@@ -124,7 +124,7 @@ func (c *Core) applyCommitted() {
 	}
 	entries := c.log.GetEntries(c.state.applied.Index, c.log.CommitIndex, c.config.Limits.BatchBytes)
 	work := &batch{membership: c.state.membership}
-	c.startStateJob(func() error { return work.apply(c.config.StateMachine, entries) }, func(err error) {
+	c.startStateJob(func() error { return work.applyEntries(c.config.StateMachine, entries) }, func(err error) {
 		if err != nil {
 			c.handleStateFailure(err)
 			return
@@ -137,7 +137,7 @@ func (c *Core) applyCommitted() {
 	})
 }
 
-func (b *batch) apply(machine statemachine.StateMachine, entries []*raftpb.Entry) error {
+func (b *batch) applyEntries(machine statemachine.StateMachine, entries []*raftpb.Entry) error {
 	inputs := make([]statemachine.Entry, 0, len(entries))
 	b.entries = make([]appliedEntry, 0, len(entries))
 	for _, entry := range entries {
@@ -208,6 +208,6 @@ func (c *Core) acknowledgeApply(work *batch, entries []*raftpb.Entry) {
 			}
 		}
 	}
-	c.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
+	c.stepRaft(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
 	c.observeRole()
 }

@@ -92,7 +92,7 @@ func (c *Core) isApplyBacklogFull() bool {
 func (c *Core) sendWithBacklog(to uint64, lane lanes.Lane, message *pb.Message) {
 	c.state.reportedBacklogBytes = c.getApplyBacklogBytes()
 	message.ApplyBacklogBytes = c.state.reportedBacklogBytes
-	c.send(to, lane, message)
+	c.sendMessage(to, lane, message)
 }
 
 // releaseBackpressure runs after each Apply. A follower lets a leader that waits for it resume before their next

@@ -105,6 +105,6 @@ func (c *Core) requestLogRetention(now time.Duration) {
 		peers = c.startup.recovery.ListPeers()
 	}
 	for _, peer := range peers {
-		c.send(peer, lanes.Raft, &pb.Message{Body: &pb.Message_RetainLog{RetainLog: &pb.RetainLog{AfterIndex: afterIndex}}})
+		c.sendMessage(peer, lanes.Raft, &pb.Message{Body: &pb.Message_RetainLog{RetainLog: &pb.RetainLog{AfterIndex: afterIndex}}})
 	}
 }

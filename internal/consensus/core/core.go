@@ -177,7 +177,7 @@ func (c *Core) Flush() (delay time.Duration) {
 	return c.flushDelay
 }
 
-func (c *Core) send(to uint64, lane lanes.Lane, message *pb.Message) {
+func (c *Core) sendMessage(to uint64, lane lanes.Lane, message *pb.Message) {
 	if to == c.config.ID {
 		c.loopback = append(c.loopback, message)
 		return

@@ -40,7 +40,7 @@ type election struct {
 }
 
 // HandleDisconnect reports that a peer closed its connection. If that is the leader, its process has probably
-// exited, so the election need not wait for the timeout. Pre-vote makes a wrong guess harmless.
+// exited, so the election need not wait for the timeout. Pre-vote makes a false positive harmless.
 func (c *Core) HandleDisconnect(peerID uint64) {
 	if c.node != nil && c.election.leaderID == peerID {
 		c.forgetLeader()
@@ -57,25 +57,25 @@ func (c *Core) handleElectionTimer(now, elapsed time.Duration) {
 			c.forgetLeader()
 		}
 	case now >= c.election.campaignAt:
-		c.campaign()
+		c.startCampaign()
 	}
 }
 
 // forgetLeader ends the leader's lease, so that the replica grants votes. Its own campaign follows once the other
 // followers have done the same.
 func (c *Core) forgetLeader() {
-	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	c.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 	c.observeRole()
 	c.election.campaignAt = c.environment.Now() + TimerInterval + c.drawDuration(c.config.ElectionTimeout/8)
 }
 
-func (c *Core) campaign() {
+func (c *Core) startCampaign() {
 	c.postponeCampaign()
 	if c.isDiskStalled() || c.isUnresponsive() {
 		return
 	}
 	c.election.isYielding = false
-	c.step(&raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
+	c.stepRaft(&raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
 	c.observeRole()
 }
 
@@ -101,7 +101,7 @@ func (c *Core) stepPeerMessage(message *raftpb.Message, contactAge time.Duration
 			c.leadership.getFollower(message.GetFrom()).acknowledgedAt = now
 		}
 	}
-	c.step(message)
+	c.stepRaft(message)
 	c.observeRole()
 	isFromLeader := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat
 	if isFromLeader && message.GetTerm() == c.election.term {
@@ -120,10 +120,10 @@ func (c *Core) raiseTerm(term uint64) {
 		return
 	}
 	keepsLeading := c.leadership != nil && !c.isHandingOver() && !c.hasOfferedHandover()
-	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	c.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
 	c.observeRole()
 	if keepsLeading {
-		c.campaign()
+		c.startCampaign()
 	}
 }
 
@@ -169,7 +169,7 @@ func (c *Core) observeRole() {
 	}
 	c.leadership, c.pingRound, c.state.isHealthy = nil, pingRound{}, false
 	c.election.isBehindLeader = false
-	c.reads.rounds.resend()
+	c.reads.rounds.scheduleResend()
 	if status.Lead == raft.None {
 		if isNewTerm {
 			c.election.failedTermCount++

@@ -14,7 +14,7 @@ const AnyVoter = raft.None
 func (c *Core) RequestHandover(id uint64) {
 	if c.election.leaderID != raft.None {
 		request := &pb.HandoverRequest{ReplicaId: id}
-		c.send(c.election.leaderID, lanes.Raft, &pb.Message{Body: &pb.Message_HandoverRequest{HandoverRequest: request}})
+		c.sendMessage(c.election.leaderID, lanes.Raft, &pb.Message{Body: &pb.Message_HandoverRequest{HandoverRequest: request}})
 	}
 }
 

@@ -54,7 +54,7 @@ func (c *Core) reportHealth(term uint64, tick *pb.Tick) {
 	if wasHealthy && c.state.isHealthy && term == c.election.term {
 		c.forwardQueue(pb.Queue_QUEUE_REFUTATION, lanes.Refutation)
 		report := &pb.HealthReport{Term: term, TickSequence: tick.GetSequence()}
-		c.send(c.election.leaderID, lanes.Refutation, &pb.Message{Body: &pb.Message_HealthReport{HealthReport: report}})
+		c.sendMessage(c.election.leaderID, lanes.Refutation, &pb.Message{Body: &pb.Message_HealthReport{HealthReport: report}})
 	}
 }
 

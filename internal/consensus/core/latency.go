@@ -110,7 +110,7 @@ func (c *Core) offerHandover(roundTrip time.Duration, uncommittedBytes uint64) {
 		successor = slices.MaxFunc(candidates, func(left, right uint64) int { return cmp.Compare(progress[left].Match, progress[right].Match) })
 	}
 	monitor.offerCount++
-	c.send(successor, lanes.Raft, &pb.Message{Body: &pb.Message_HandoverOffer{HandoverOffer: &pb.HandoverOffer{
+	c.sendMessage(successor, lanes.Raft, &pb.Message{Body: &pb.Message_HandoverOffer{HandoverOffer: &pb.HandoverOffer{
 		Term:         c.election.term,
 		PayloadBytes: min(uncommittedBytes, c.config.Limits.UnappliedBytes) * uint64(len(candidates)),
 		TimeoutMs:    uint64(roundTrip.Milliseconds() / 2),
@@ -131,7 +131,7 @@ func (c *Core) handleHandoverOffer(from uint64, offer *pb.HandoverOffer) {
 			return
 		}
 		c.config.Logger.Warn("replacing a slow leader", "leader", from, "leader_round_trip", 2*timeout, "round_trip", roundTrip)
-		c.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &from, Term: &offer.Term})
+		c.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &from, Term: &offer.Term})
 		c.observeRole()
 	})
 }
@@ -152,13 +152,13 @@ func (c *Core) startPingRound(payloadBytes uint64, done func(roundTrip time.Dura
 	}
 	ping := &pb.Ping{RoundId: c.pingRound.id, Padding: make([]byte, payloadBytes/uint64(max(len(voters), 1)))}
 	for _, voter := range voters {
-		c.send(voter, lanes.Log, &pb.Message{Body: &pb.Message_Ping{Ping: ping}})
+		c.sendMessage(voter, lanes.Log, &pb.Message{Body: &pb.Message_Ping{Ping: ping}})
 	}
 }
 
 func (c *Core) handlePing(from uint64, ping *pb.Ping) {
 	if c.node != nil && !c.isUnresponsive() { // Otherwise the replica would neither vote nor acknowledge an append.
-		c.send(from, lanes.Raft, &pb.Message{Body: &pb.Message_PingReply{PingReply: &pb.PingReply{RoundId: ping.GetRoundId()}}})
+		c.sendMessage(from, lanes.Raft, &pb.Message{Body: &pb.Message_PingReply{PingReply: &pb.PingReply{RoundId: ping.GetRoundId()}}})
 	}
 }
 

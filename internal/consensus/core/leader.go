@@ -93,7 +93,7 @@ func (c *Core) handleLeaderTimer(now time.Duration) {
 	if now >= leader.heartbeatAt {
 		leader.heartbeatAt = now + c.getHeartbeatInterval() - TimerInterval/2
 		if now < leader.firstReplyAt {
-			c.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+			c.stepRaft(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 			return
 		}
 		c.node.Tick()
@@ -111,7 +111,7 @@ func (c *Core) handleForward(from uint64, forward *pb.Forward) {
 	}
 	queue.push(forward.GetPayloads())
 	receipt := &pb.ForwardReceipt{ForwardId: forward.GetForwardId()}
-	c.send(from, lanes.Raft, &pb.Message{Body: &pb.Message_ForwardReceipt{ForwardReceipt: receipt}})
+	c.sendMessage(from, lanes.Raft, &pb.Message{Body: &pb.Message_ForwardReceipt{ForwardReceipt: receipt}})
 }
 
 // appendProposals moves queued proposals to the log. Refutations precede the tick that could close their window.
@@ -136,7 +136,7 @@ func (c *Core) appendProposals() {
 	}
 	entries = append(entries, c.takeNormalCommands(len(entries) > 0)...)
 	if len(entries) > 0 {
-		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
+		c.stepRaft(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
 	}
 }
 

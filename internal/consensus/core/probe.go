@@ -27,16 +27,16 @@ func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 	reply := c.describeLog()
 	fencedAt, hasFenced := c.startup.fencedAt[from]
 	reply.Probe = probe
-	// A cluster that makes no progress has nothing to lose by a fence, and may need the prober for its quorum.
+	// A fence interrupts no write in a cluster that makes no progress, which may need the prober for its quorum.
 	reply.FenceDeferred = hasFenced && now-fencedAt < recovery.MinFenceInterval && c.getRefusal() == nil
 	c.runAfterSync(func() {
-		c.send(from, lanes.Raft, &pb.Message{Body: &pb.Message_ProbeReply{ProbeReply: reply}})
+		c.sendMessage(from, lanes.Raft, &pb.Message{Body: &pb.Message_ProbeReply{ProbeReply: reply}})
 	})
 }
 
 func (c *Core) handleFetch(from uint64, fetch *pb.Fetch) {
 	reply := recovery.ServeFetch(c.log, fetch, c.config.Limits.BatchBytes)
-	c.send(from, lanes.Log, &pb.Message{Body: &pb.Message_FetchReply{FetchReply: reply}})
+	c.sendMessage(from, lanes.Log, &pb.Message{Body: &pb.Message_FetchReply{FetchReply: reply}})
 }
 
 func (c *Core) handleRecoveryReply(from uint64, message *pb.Message) {

@@ -118,7 +118,7 @@ func (c *Core) forwardQueue(queue pb.Queue, lane lanes.Lane) {
 		pending.forward, message.Payloads[i] = sent, pending.payload
 	}
 	c.proposals.unconfirmed = append(c.proposals.unconfirmed, sent)
-	c.send(c.election.leaderID, lane, &pb.Message{Body: &pb.Message_Forward{Forward: message}})
+	c.sendMessage(c.election.leaderID, lane, &pb.Message{Body: &pb.Message_Forward{Forward: message}})
 }
 
 func (c *Core) handleForwardReceipt(receipt *pb.ForwardReceipt) {

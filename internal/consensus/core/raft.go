@@ -97,8 +97,8 @@ func (c *Core) handleRaftMessage(from uint64, encoded []byte, contactAge time.Du
 	c.stepPeerMessage(message, contactAge)
 }
 
-// step passes a message to Raft, which reports an error only for a message that it ignores.
-func (c *Core) step(message *raftpb.Message) {
+// stepRaft passes a message to Raft, which reports an error only for a message that it ignores.
+func (c *Core) stepRaft(message *raftpb.Message) {
 	if err := c.node.Step(message); err != nil {
 		c.config.Logger.Debug("Raft ignored a message", "type", message.GetType(), "error", err)
 	}
@@ -149,7 +149,7 @@ func (c *Core) deliverAfterSync(messages []*raftpb.Message) {
 func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 	if message.GetTo() == c.config.ID {
 		if message.GetType() != raftpb.MsgPreVoteResp || c.isPreVoteResponseUsable(message) {
-			c.step(message)
+			c.stepRaft(message)
 		}
 		return
 	}

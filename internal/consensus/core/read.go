@@ -62,7 +62,7 @@ func (c *Core) requestReadIndex() {
 	request := &pb.ReadRequest{RoundId: c.createID()}
 	c.reads.rounds.startRound(c.environment.Now(), request.GetRoundId())
 	if !c.startPoll(request.GetRoundId()) {
-		c.send(c.election.leaderID, lanes.Raft, &pb.Message{Body: &pb.Message_ReadRequest{ReadRequest: request}})
+		c.sendMessage(c.election.leaderID, lanes.Raft, &pb.Message{Body: &pb.Message_ReadRequest{ReadRequest: request}})
 	}
 }
 
@@ -90,7 +90,7 @@ func (c *Core) handleConfirmedRead(confirmed raft.ReadState) {
 	}
 	for _, reader := range c.leadership.reads.finishRound(binary.LittleEndian.Uint64(confirmed.RequestCtx)) {
 		reply := &pb.ReadReply{RoundId: reader.roundID, Index: confirmed.Index}
-		c.send(reader.from, lanes.Raft, &pb.Message{Body: &pb.Message_ReadReply{ReadReply: reply}})
+		c.sendMessage(reader.from, lanes.Raft, &pb.Message{Body: &pb.Message_ReadReply{ReadReply: reply}})
 	}
 }
 

@@ -31,8 +31,8 @@ type round[Reader any] struct {
 
 func (r *rounds[Reader]) addReader(reader Reader) { r.unsent = append(r.unsent, reader) }
 
-// resend makes a new round due if any is unanswered.
-func (r *rounds[Reader]) resend() { r.resendAt = 0 }
+// scheduleResend makes a new round due if any is unanswered.
+func (r *rounds[Reader]) scheduleResend() { r.resendAt = 0 }
 
 // getNextRoundTime returns when the next round is due, which may be in the past or never.
 func (r *rounds[Reader]) getNextRoundTime() time.Duration {

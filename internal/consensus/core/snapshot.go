@@ -129,7 +129,7 @@ func (c *Config) replayLog(snapshot Snapshot) error {
 		}
 		entries := raftlog.EntriesFromProto(chunk.GetAfterIndex()+1, chunk.GetEntries())
 		if appliedCount := applied.Index - chunk.GetAfterIndex(); appliedCount < uint64(len(entries)) {
-			if err := (&batch{membership: membership}).apply(c.StateMachine, entries[appliedCount:]); err != nil {
+			if err := (&batch{membership: membership}).applyEntries(c.StateMachine, entries[appliedCount:]); err != nil {
 				return err
 			}
 		}

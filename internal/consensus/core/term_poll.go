@@ -15,7 +15,7 @@ const (
 	// neither paced nor shared between replicas, so this bounds their messages.
 	ReadersPerPoll = 16
 	maxPollCredit  = 64 * ReadersPerPoll
-	// sparseRoundInterval is the time since the last round from which one reader pays for a poll. The leader's round
+	// sparseRoundInterval is the time since the last round from which one reader is enough for a poll. The leader's round
 	// would then serve few other replicas, and a poll needs fewer messages.
 	sparseRoundInterval = 10 * time.Millisecond
 )
@@ -25,15 +25,15 @@ const (
 // term after the poll began, no later leader had been elected by then. That is all that the heartbeats of Raft's
 // ReadIndex prove. journal/verdict-reads.md has the measurements.
 //
-// A poll is only a shortcut: if it is incomplete after maxBatchDelay, the next round goes through the leader.
+// A poll is only a fast path: if it is incomplete after maxBatchDelay, the next round goes through the leader.
 type termPoll struct {
-	// credit counts the recent readers that have not paid for a poll.
+	// credit counts the recent readers that no poll has been charged to.
 	credit int
 	// roundID is that of the last poll.
 	roundID uint64
 	// replies holds the replies to the last poll by sender, or is nil if that poll is complete.
 	replies map[uint64]*pb.TermReply
-	// missCount counts the polls that remained incomplete. It rotates the choice of voters.
+	// missCount counts the polls that remained incomplete. It offsets the choice of voters.
 	missCount uint64
 }
 
@@ -44,7 +44,7 @@ func (p *termPoll) addCredit(readerCount int, sinceLastRound time.Duration) {
 	p.credit = min(p.credit+readerCount, maxPollCredit)
 }
 
-// startPoll polls for the round that has just started, unless that is not worthwhile.
+// startPoll polls for the round that has just started, unless it has too few readers or an earlier round is unanswered.
 func (c *Core) startPoll(roundID uint64) (hasStarted bool) {
 	poll, rounds := &c.reads.poll, &c.reads.rounds
 	if poll.credit < ReadersPerPoll || len(rounds.sent) > 1 {
@@ -58,7 +58,7 @@ func (c *Core) startPoll(roundID uint64) (hasStarted bool) {
 	rounds.resendAt = rounds.lastSentAt + maxBatchDelay
 	request := &pb.Message{Body: &pb.Message_TermRequest{TermRequest: &pb.TermRequest{RoundId: roundID}}}
 	for _, id := range c.choosePolledVoters() {
-		c.send(id, lanes.Raft, request)
+		c.sendMessage(id, lanes.Raft, request)
 	}
 	return true
 }
@@ -90,7 +90,7 @@ func (c *Core) handleTermRequest(from uint64, request *pb.TermRequest) {
 	if committed, _ := c.log.GetEntryID(c.log.CommitIndex); status.RaftState == raft.StateLeader && committed.Term == reply.GetTerm() {
 		reply.CommitIndex, reply.VoterIds = c.log.CommitIndex, c.state.membership.GetVoters()
 	}
-	c.send(from, lanes.Raft, &pb.Message{Body: &pb.Message_TermReply{TermReply: reply}})
+	c.sendMessage(from, lanes.Raft, &pb.Message{Body: &pb.Message_TermReply{TermReply: reply}})
 }
 
 func (c *Core) handleTermReply(from uint64, reply *pb.TermReply) {

@@ -68,13 +68,13 @@ func (p *Procedure) HandleFetchReply(reply *pb.FetchReply) {
 		p.description = fmt.Sprintf("copying a snapshot from replica %d", p.copy.source)
 		p.host.InstallSnapshot(p.copy.source, func(err error) {
 			if err != nil {
-				p.restart()
+				p.startAttempt()
 				return
 			}
 			p.continueCopy()
 		})
 	default:
-		p.restart()
+		p.startAttempt()
 	}
 }
 
@@ -85,7 +85,7 @@ func (p *Procedure) startCopy(copyPhase phase, source uint64) {
 
 func (p *Procedure) continueCopy() {
 	if p.phase == phaseCopyingFloor && p.log.GetLast().Compare(p.floor) >= 0 {
-		p.finish()
+		p.adoptFenceTerm()
 		return
 	}
 	after, _ := p.log.GetEntryID(p.log.CommitIndex)
@@ -104,7 +104,7 @@ func (p *Procedure) appendFetched(after raftlog.EntryID, reply *pb.FetchReply) {
 	}
 	isComplete := reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_COMPLETE
 	if isComplete && p.phase == phaseCopyingFloor && last.Compare(p.floor) < 0 {
-		p.restart() // The source has lost or replaced the floor since it reported it.
+		p.startAttempt() // The source has lost or replaced the floor since it reported it.
 		return
 	}
 	p.log.Append(entries)

@@ -83,7 +83,7 @@ type attempt struct {
 func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
 	procedure := &Procedure{id: id, log: log, host: host, addresses: map[uint64]string{}}
 	procedure.learnMembers(host.DescribeLog())
-	procedure.restart()
+	procedure.startAttempt()
 	return procedure
 }
 
@@ -110,11 +110,11 @@ func (p *Procedure) HandleTimer() {
 	case phaseProbing, phaseAwaitingFence, phaseFencing:
 		if p.host.Now() >= p.nextProbeAt {
 			p.sendProbes()
-			p.advance()
+			p.advancePhase()
 		}
 	case phaseCopyingCommitted, phaseCopyingFloor:
 		if p.copy.request != nil && p.host.Now() >= p.copy.deadline {
-			p.restart()
+			p.startAttempt()
 		}
 	}
 }
@@ -130,10 +130,10 @@ func (p *Procedure) HandleProbeReply(from uint64, reply *pb.ProbeReply) {
 	} else {
 		p.fenced[from] = reply
 	}
-	p.advance()
+	p.advancePhase()
 }
 
-func (p *Procedure) restart() {
+func (p *Procedure) startAttempt() {
 	p.attempt = attempt{description: "probing the other voters", nonce: p.host.CreateID(), probed: replies{}, fenced: replies{}}
 }
 
@@ -155,7 +155,7 @@ func (p *Procedure) sendProbes() {
 	}
 }
 
-func (p *Procedure) advance() {
+func (p *Procedure) advancePhase() {
 	switch p.phase {
 	case phaseProbing:
 		p.evaluateProbes()
@@ -222,7 +222,7 @@ func (p *Procedure) evaluateFence() {
 		return
 	}
 	if !p.checkCoverage(p.probed.selectComplete(), newest) {
-		p.restart() // The membership changed, so fenceTerm was computed from too few of its voters.
+		p.startAttempt() // The membership changed, so fenceTerm was computed from too few of its voters.
 		return
 	}
 	holder := witnesses.findFloorHolder()
@@ -257,7 +257,7 @@ func (p *Procedure) describeMissingVoters(voters []uint64, count, required int) 
 		required, voters, count, advice)
 }
 
-func (p *Procedure) finish() {
+func (p *Procedure) adoptFenceTerm() {
 	p.log.Term = max(p.log.Term, p.fenceTerm)
 	p.log.Vote, p.log.Complete, p.phase = p.id, true, phaseDone
 }

@@ -200,8 +200,8 @@ func (c *testCluster) startReplica(id uint64) {
 	c.replicas[id] = runningReplica{Replica: started, state: state, stop: stop}
 }
 
-// retry repeats attempt as a client would, because a busy machine can cause an election at any time.
-func retry(attempt func() error) error {
+// retryUntilTimeout repeats attempt as a client would, because a busy machine can cause an election at any time.
+func retryUntilTimeout(attempt func() error) error {
 	deadline := time.Now().Add(testTimeout)
 	for {
 		if err := attempt(); !apierror.IsRetryable(err) || time.Now().After(deadline) {
@@ -213,11 +213,11 @@ func retry(attempt func() error) error {
 
 func (c *testCluster) requireSuccess(attempt func() error) {
 	c.t.Helper()
-	require.NoError(c.t, retry(attempt))
+	require.NoError(c.t, retryUntilTimeout(attempt))
 }
 
 func (c *testCluster) propose(id uint64, command string) (result any, err error) {
-	err = retry(func() error {
+	err = retryUntilTimeout(func() error {
 		result, err = c.replicas[id].Propose(c.t.Context(), replica.PriorityNormal, []byte(command))
 		return err
 	})

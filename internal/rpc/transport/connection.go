@@ -41,8 +41,8 @@ func newConnection(socket *secureSocket) *connection {
 	return &connection{socket: socket, wake: make(chan struct{}, 1)}
 }
 
-// enqueue never blocks. After an error the frame is certainly not sent.
-func (c *connection) enqueue(outgoing frame) error {
+// enqueueFrame never blocks. After an error the frame is certainly not sent.
+func (c *connection) enqueueFrame(outgoing frame) error {
 	if err := outgoing.checkLimits(); err != nil {
 		return err
 	}
@@ -56,13 +56,13 @@ func (c *connection) enqueue(outgoing frame) error {
 	}
 	c.queue = append(c.queue, outgoing)
 	c.queuedBytes += len(outgoing.payload)
-	notify(c.wake)
+	setSignal(c.wake)
 	return nil
 }
 
-// run passes each incoming frame to handle, in order, until ctx ends or the connection fails. The context
+// exchangeFrames passes each incoming frame to handle, in order, until ctx ends or the connection fails. The context
 // that handle receives ends with the connection.
-func (c *connection) run(ctx context.Context, handle func(context.Context, frame) error) error {
+func (c *connection) exchangeFrames(ctx context.Context, handle func(context.Context, frame) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.writeFrames(ctx) })
 	group.Go(func() error { return c.readFrames(ctx, handle) })
@@ -120,8 +120,8 @@ func getHeartbeatDelay() time.Duration {
 	return heartbeatInterval - time.Duration(time.Now().UnixNano())%heartbeatInterval
 }
 
-// notify sets a signal channel of capacity 1 without blocking.
-func notify(signal chan<- struct{}) {
+// setSignal sets a signal channel of capacity 1 without blocking.
+func setSignal(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:

@@ -37,7 +37,7 @@ type (
 // handlerTable maps method names to handlers. It is safe for concurrent use.
 type handlerTable[Handler any] struct{ handlers sync.Map }
 
-func (h *handlerTable[Handler]) find(method string) (Handler, error) {
+func (h *handlerTable[Handler]) findHandler(method string) (Handler, error) {
 	value, _ := h.handlers.Load(method)
 	handler, found := value.(Handler)
 	if !found {
@@ -61,7 +61,7 @@ func (t *Transport) HandleStream(method string, handler StreamHandler) {
 	t.streamHandlers.handlers.Store(method, handler)
 }
 
-// HandleDisconnect sets the function that is called when a peer closes or resets its LaneRaft connection to
+// HandleDisconnect sets the function that is called when a peer closes or resets its lanes.Raft connection to
 // this replica, which is the earliest sign of a crash. A timeout is not reported.
 func (t *Transport) HandleDisconnect(handler func(peerID uint64)) {
 	t.mutex.Lock()
@@ -120,7 +120,7 @@ func (t *Transport) serveConnection(plain net.Conn) error {
 }
 
 func (t *Transport) serveStream(from uint64, method string, socket *secureSocket) error {
-	handler, refusal := t.streamHandlers.find(method)
+	handler, refusal := t.streamHandlers.findHandler(method)
 	if err := writeFrame(socket, encodeResult(0, nil, refusal)); err != nil || refusal != nil {
 		return err
 	}
@@ -137,7 +137,7 @@ func (t *Transport) serveLane(from uint64, laneName string, socket *secureSocket
 	}
 	lane := &inboundLane{transport: t, from: from, connection: newConnection(socket)}
 	lane.calls.SetLimit(maxCallsPerConnection)
-	err := lane.connection.run(t.ctx, lane.dispatchFrame)
+	err := lane.connection.exchangeFrames(t.ctx, lane.dispatchFrame)
 	if laneName == laneNames[lanes.Raft] && t.ctx.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.reportDisconnect(from)
 	}
@@ -158,7 +158,7 @@ type inboundLane struct {
 func (l *inboundLane) dispatchFrame(ctx context.Context, incoming frame) error {
 	switch incoming.kind {
 	case frameMessage:
-		if handler, err := l.transport.messageHandlers.find(incoming.method); err == nil {
+		if handler, err := l.transport.messageHandlers.findHandler(incoming.method); err == nil {
 			handler(l.from, incoming.payload)
 		}
 		return nil
@@ -167,7 +167,7 @@ func (l *inboundLane) dispatchFrame(ctx context.Context, incoming frame) error {
 			return nil
 		}
 		refusal := apierror.New(apierror.Overloaded, "the peer has %d calls in progress", maxCallsPerConnection)
-		return l.connection.enqueue(encodeResult(incoming.callID, nil, refusal))
+		return l.connection.enqueueFrame(encodeResult(incoming.callID, nil, refusal))
 	default:
 		return fmt.Errorf("unexpected frame of kind %d", incoming.kind)
 	}
@@ -176,11 +176,11 @@ func (l *inboundLane) dispatchFrame(ctx context.Context, incoming frame) error {
 // answerCall closes the connection if it cannot queue the result, so that the caller never waits for it.
 func (l *inboundLane) answerCall(ctx context.Context, request frame) error {
 	var response []byte
-	handler, err := l.transport.callHandlers.find(request.method)
+	handler, err := l.transport.callHandlers.findHandler(request.method)
 	if err == nil {
 		response, err = handler(ctx, l.from, request.payload)
 	}
-	if err := l.connection.enqueue(encodeResult(request.callID, response, err)); err != nil {
+	if err := l.connection.enqueueFrame(encodeResult(request.callID, response, err)); err != nil {
 		l.connection.socket.Close()
 		return fmt.Errorf("answer method %q: %w", request.method, err)
 	}

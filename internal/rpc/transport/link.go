@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
@@ -17,7 +18,7 @@ const (
 
 var errDisconnected = errors.New("no connection")
 
-// link is the dialing end of one lane to one peer. Its run goroutine keeps it connected.
+// link is the dialing end of one lane to one peer. One goroutine runs maintainConnection.
 type link struct {
 	transport *Transport
 	peerID    uint64
@@ -49,25 +50,26 @@ func newLink(transport *Transport, peerID uint64, address string, lane lanes.Lan
 	}
 }
 
-func (l *link) run(ctx context.Context) {
+func (l *link) maintainConnection(ctx context.Context) {
 	opening := frame{kind: frameOpenLane, method: laneNames[l.lane], payload: []byte(l.transport.config.Address)}
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+	backoff := wait.Backoff{Min: minRedialDelay, Max: maxRedialDelay}
+	for {
 		if socket, err := l.transport.connect(ctx, l.peerID, l.address, opening); err == nil {
-			l.serve(ctx, newConnection(socket))
-			delay = minRedialDelay
+			l.serveConnection(ctx, newConnection(socket))
+			backoff.Reset()
 		}
 		l.markAttempted()
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.redial:
-		case <-time.After(delay):
+		case <-time.After(backoff.DrawDelay()):
 		}
 	}
 }
 
-// serve uses established until it fails, and then fails the calls that it has not answered.
-func (l *link) serve(ctx context.Context, established *connection) {
+// serveConnection uses established until it fails, and then fails the calls that it has not answered.
+func (l *link) serveConnection(ctx context.Context, established *connection) {
 	l.mutex.Lock()
 	l.connection = established
 	l.mutex.Unlock()
@@ -75,7 +77,7 @@ func (l *link) serve(ctx context.Context, established *connection) {
 	l.transport.metrics.connectedLanes.Inc()
 	defer l.transport.metrics.connectedLanes.Dec()
 
-	err := established.run(ctx, func(_ context.Context, result frame) error {
+	err := established.exchangeFrames(ctx, func(_ context.Context, result frame) error {
 		if results := l.removeCall(result.callID); results != nil {
 			results <- result
 		}
@@ -100,7 +102,7 @@ func (l *link) getConnection() *connection {
 	return l.connection
 }
 
-func (l *link) call(ctx context.Context, method string, request []byte) ([]byte, error) {
+func (l *link) callMethod(ctx context.Context, method string, request []byte) ([]byte, error) {
 	select {
 	case <-l.attempted:
 	case <-ctx.Done():
@@ -134,7 +136,7 @@ func (l *link) startCall(ctx context.Context, request frame, results chan frame)
 	}
 	l.lastCallID++
 	request.callID = l.lastCallID
-	if err := l.connection.enqueue(request); err != nil {
+	if err := l.connection.enqueueFrame(request); err != nil {
 		return 0, err
 	}
 	l.pendingCalls[request.callID] = results

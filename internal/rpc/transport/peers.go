@@ -33,13 +33,6 @@ func (t *Transport) SetPeers(addresses map[uint64]string) {
 	}
 }
 
-// AddPeer adds one configured peer, or changes its address.
-func (t *Transport) AddPeer(id uint64, address string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.configurePeer(id, address)
-}
-
 // ListPeers returns the ids of all known peers in ascending order, connected or not.
 func (t *Transport) ListPeers() []uint64 {
 	t.mutex.RLock()
@@ -86,7 +79,7 @@ func (t *Transport) retainPeer(id uint64, advertisedAddress string) (release fun
 	}
 	known.inboundCount++
 	for _, laneLink := range known.links {
-		notify(laneLink.redial)
+		setSignal(laneLink.redial)
 	}
 	return func() {
 		t.mutex.Lock()
@@ -123,7 +116,7 @@ func (t *Transport) startPeer(id uint64, address string) *peer {
 			laneLink.markAttempted()
 			continue
 		}
-		t.goroutines.Go(func() { laneLink.run(ctx) })
+		t.goroutines.Go(func() { laneLink.maintainConnection(ctx) })
 	}
 	t.peers[id] = started
 	return started

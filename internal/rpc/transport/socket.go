@@ -35,13 +35,13 @@ func (s *secureSocket) Read(buffer []byte) (int, error) { return s.secure.Read(b
 
 // Write sends each bufferBytes with one system call and a new deadline, so a large payload can cross a slow network.
 func (s *secureSocket) Write(buffer []byte) (writtenBytes int, _ error) {
-	for part := range slices.Chunk(buffer, bufferBytes) {
+	for chunk := range slices.Chunk(buffer, bufferBytes) {
 		s.plain.startBatch()
-		_, err := s.secure.Write(part)
+		_, err := s.secure.Write(chunk)
 		if err := cmp.Or(err, s.plain.flushBatch()); err != nil {
 			return writtenBytes, err
 		}
-		writtenBytes += len(part)
+		writtenBytes += len(chunk)
 	}
 	return writtenBytes, nil
 }

@@ -119,7 +119,7 @@ func (t *Transport) ID() uint64 { return t.config.Identity.ReplicaID }
 // disconnected or full. Queued messages arrive in order, unless the connection fails.
 func (t *Transport) Send(to uint64, lane lanes.Lane, method string, payload []byte) bool {
 	established := t.findConnection(to, lane)
-	if established == nil || established.enqueue(frame{kind: frameMessage, method: method, payload: payload}) != nil {
+	if established == nil || established.enqueueFrame(frame{kind: frameMessage, method: method, payload: payload}) != nil {
 		t.metrics.droppedMessages.Inc()
 		return false
 	}
@@ -134,7 +134,7 @@ func (t *Transport) Call(ctx context.Context, to uint64, lane lanes.Lane, method
 	if laneLink == nil {
 		return nil, fmt.Errorf("call %s: %w: replica %d is not a peer", method, ErrNotSent, to)
 	}
-	return laneLink.call(ctx, method, request)
+	return laneLink.callMethod(ctx, method, request)
 }
 
 // OpenStream connects to a peer's StreamHandler. The stream is closed when ctx ends, and a read or write fails

@@ -50,7 +50,7 @@ func (p *endpointPair) startServer(t testing.TB) {
 	config := transporttest.NewConfig(t, p.authority, 2)
 	p.server = transporttest.Start(t, config)
 	p.server.HandleCall("echo", echoRequest)
-	p.client.AddPeer(2, config.Address)
+	p.client.SetPeers(map[uint64]string{2: config.Address})
 	transporttest.WaitUntilConnected(t, p.client, 2)
 }
 

@@ -226,14 +226,14 @@ func (f *faultInjector) replaceDisk(target *host) {
 	if !isOld {
 		backup = newDisk()
 	}
-	part := drawElement(&f.scheduler, "log and state", "log and state", "log", "state")
-	switch part {
+	component := drawElement(&f.scheduler, "log and state", "log and state", "log", "state")
+	switch component {
 	case "log":
 		backup.state = target.disk.state
 	case "state":
 		backup.log = target.disk.log
 	}
-	f.logger.Info("fault", "kind", "replaced disk", "replica", target.id, "is_old", isOld, "part", part)
+	f.logger.Info("fault", "kind", "replaced disk", "replica", target.id, "is_old", isOld, "component", component)
 	f.damagedHosts, f.hasOldDisk = append(f.damagedHosts, target), isOld
 	f.replacedDiskCount++
 	target.restartWithDisk(backup)

@@ -157,7 +157,7 @@ func TestReplicateNeedsResponsiveMajority(t *testing.T) {
 	}
 	sender := transporttest.Start(t, senderConfig)
 	transporttest.Start(t, peerConfig)
-	sender.AddPeer(2, peerConfig.Address)
+	sender.SetPeers(map[uint64]string{2: peerConfig.Address})
 	transporttest.WaitUntilConnected(t, sender, 2)
 
 	isPaused.Store(true)
