@@ -39,7 +39,8 @@ type Authority struct {
 // NewAuthority generates a self-signed authority.
 func NewAuthority() (*Authority, error) {
 	pair, err := issueCertificate(nil, &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "bcr cluster CA"},
+		// Some TLS libraries try only the first trusted authority with a matching subject.
+		Subject:               pkix.Name{CommonName: "bcr cluster CA", SerialNumber: rand.Text()},
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
@@ -62,6 +63,27 @@ func LoadAuthority(pair KeyPair) (*Authority, error) {
 
 // KeyPair returns the authority's own certificate and key.
 func (a *Authority) KeyPair() KeyPair { return a.pair }
+
+// EncodeCertificate returns the authority's PEM certificate, without the other trusted ones that KeyPair may list.
+func (a *Authority) EncodeCertificate() []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: a.issuer.Leaf.Raw})
+}
+
+// HasIssued reports whether the authority signed certificate.
+func (a *Authority) HasIssued(certificate *x509.Certificate) bool {
+	return certificate.CheckSignatureFrom(a.issuer.Leaf) == nil
+}
+
+// Reissue returns credentials with the names and usages of previous, and a new key and validity period.
+func (a *Authority) Reissue(previous *x509.Certificate) (KeyPair, error) {
+	return issueCertificate(&a.issuer, &x509.Certificate{
+		Subject:     previous.Subject,
+		DNSNames:    previous.DNSNames,
+		IPAddresses: previous.IPAddresses,
+		KeyUsage:    previous.KeyUsage,
+		ExtKeyUsage: previous.ExtKeyUsage,
+	})
+}
 
 // IssuePeer returns the credentials with which a replica opens and accepts peer connections.
 func (a *Authority) IssuePeer(replicaID uint64) (KeyPair, error) {
@@ -113,7 +135,7 @@ func issueCertificate(issuer *tls.Certificate, template *x509.Certificate) (KeyP
 		return KeyPair{}, err
 	}
 	return KeyPair{
-		CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
+		CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificateDER}),
 		KeyPEM:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
 	}, nil
 }

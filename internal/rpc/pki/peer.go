@@ -14,14 +14,14 @@ const (
 	peerNameSuffix = ".peer.bcr.invalid"
 )
 
-// PeerIdentity holds a replica's peer certificate and the authority that it trusts.
+// PeerIdentity holds a replica's peer certificate and the authorities that it trusts.
 type PeerIdentity struct {
 	ReplicaID   uint64
 	certificate tls.Certificate
 	roots       *x509.CertPool
 }
 
-// NewPeerIdentity checks that pair is a peer certificate issued by the authority in caPEM.
+// NewPeerIdentity checks that pair is a peer certificate issued by an authority in caPEM.
 func NewPeerIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(caPEM) {
@@ -40,6 +40,9 @@ func NewPeerIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
 	}
 	return &PeerIdentity{ReplicaID: replicaID, certificate: certificate, roots: roots}, nil
 }
+
+// GetCertificate returns the replica's peer certificate.
+func (p *PeerIdentity) GetCertificate() *x509.Certificate { return p.certificate.Leaf }
 
 // NewClientConfig returns a TLS configuration that accepts only the peer certificate of replica peerID.
 func (p *PeerIdentity) NewClientConfig(peerID uint64) *tls.Config {

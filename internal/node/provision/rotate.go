@@ -1,0 +1,154 @@
+package provision
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/rpc/pki"
+)
+
+// Each function here changes only the cluster directory, returns the paths that it wrote, and can be repeated after
+// an interruption.
+
+// RotateOperatorToken replaces the operator token, and its hash in every genesis file.
+func RotateOperatorToken(layout Layout) ([]string, error) {
+	token := rand.Text()
+	paths, err := updateGenesis(layout, func(document *genesis.Genesis) { document.OperatorTokenHash = sha256.Sum256([]byte(token)) })
+	if err != nil {
+		return nil, err
+	}
+	return append(paths, layout.OperatorTokenPath()), filesystem.ReplaceFile(layout.OperatorTokenPath(), []byte(token+"\n"), privateFileMode)
+}
+
+// AddAuthority generates the authority that issues all later certificates. The earlier ones stay trusted.
+func AddAuthority(layout Layout) ([]string, error) {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	pair := authority.KeyPair()
+	paths, err := updateGenesis(layout, func(document *genesis.Genesis) {
+		document.CACertificate = string(pair.CertificatePEM) + document.CACertificate
+		pair.CertificatePEM = []byte(document.CACertificate)
+	})
+	if err != nil {
+		return nil, err
+	}
+	pathPrefix := layout.join(authorityName)
+	return append(paths, pathPrefix+certificateExtension, pathPrefix+keyExtension), writeKeyPair(pathPrefix, pair)
+}
+
+// RotateCertificates replaces each certificate that one of the cluster's authorities issued, and its key.
+func RotateCertificates(layout Layout) (paths []string, _ error) {
+	authority, issued, err := loadIssuedCertificates(layout)
+	if err != nil {
+		return nil, err
+	}
+	for _, previous := range issued {
+		pair, err := authority.Reissue(previous.certificate)
+		if err == nil {
+			err = writeKeyPair(previous.pathPrefix, pair)
+		}
+		if err != nil {
+			return nil, err
+		}
+		paths = append(paths, previous.pathPrefix+certificateExtension, previous.pathPrefix+keyExtension)
+	}
+	return paths, nil
+}
+
+// RetireAuthorities ends the trust in all but the newest authority. It fails while a certificate depends on another.
+func RetireAuthorities(layout Layout) ([]string, error) {
+	authority, issued, err := loadIssuedCertificates(layout)
+	if err != nil {
+		return nil, err
+	}
+	for _, current := range issued {
+		if !authority.HasIssued(current.certificate) {
+			return nil, fmt.Errorf("an earlier authority issued %s; run bcr rotate certificates and install its files first",
+				current.pathPrefix+certificateExtension)
+		}
+	}
+	certificate, path := authority.EncodeCertificate(), layout.join(authorityName+certificateExtension)
+	paths, err := updateGenesis(layout, func(document *genesis.Genesis) { document.CACertificate = string(certificate) })
+	if err != nil {
+		return nil, err
+	}
+	return append(paths, path), filesystem.ReplaceFile(path, certificate, publicFileMode)
+}
+
+// updateGenesis edits the genesis file of layout, and copies it to every replica directory, including added ones.
+func updateGenesis(layout Layout, edit func(*genesis.Genesis)) ([]string, error) {
+	document, err := genesis.Load(layout.GenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(layout.join(replicaFile)); err == nil {
+		return nil, fmt.Errorf("%s is one replica's directory; expected the cluster directory that bcr init wrote", layout)
+	}
+	edit(document)
+	paths := append(layout.listPaths("replica-*/"+genesisFile), layout.GenesisPath())
+	for _, path := range paths {
+		if err := document.Save(path); err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
+}
+
+func (l Layout) listPaths(pattern string) (paths []string) {
+	names, _ := fs.Glob(os.DirFS(string(l)), pattern) // It fails only for a malformed pattern.
+	for _, name := range names {
+		paths = append(paths, l.join(name))
+	}
+	return paths
+}
+
+type issuedCertificate struct {
+	pathPrefix  string
+	certificate *x509.Certificate
+}
+
+// loadIssuedCertificates returns the newest authority, and the certificates in layout and its replica directories that
+// any trusted authority issued.
+func loadIssuedCertificates(layout Layout) (*pki.Authority, []issuedCertificate, error) {
+	authority, err := loadAuthority(layout)
+	if err != nil {
+		return nil, nil, err
+	}
+	trusted, err := pki.ParseCertificates(authority.KeyPair().CertificatePEM)
+	if err != nil {
+		return nil, nil, err
+	}
+	var issued []issuedCertificate
+	for _, path := range append(layout.listPaths("replica-*/*"+certificateExtension), layout.listPaths("*"+certificateExtension)...) {
+		chain, err := pki.ReadCertificates(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		leaf := chain[0]
+		if !leaf.IsCA && slices.ContainsFunc(trusted, func(issuer *x509.Certificate) bool { return leaf.CheckSignatureFrom(issuer) == nil }) {
+			issued = append(issued, issuedCertificate{strings.TrimSuffix(path, certificateExtension), leaf})
+		}
+	}
+	if len(issued) == 0 {
+		return nil, nil, fmt.Errorf("%s has no replica directory; bcr init replica writes one with new certificates", layout)
+	}
+	return authority, issued, nil
+}
+
+func loadAuthority(layout Layout) (*pki.Authority, error) {
+	pair, err := readKeyPair(layout.join(authorityName))
+	if err != nil {
+		return nil, err
+	}
+	return pki.LoadAuthority(pair)
+}
