@@ -53,6 +53,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A replica has less than 10% or 2 GiB of its disk free.
+      - alert: BcrSnapshotSpaceLow
+        expr: bcr_disk_available_bytes < 1.25 * bcr_snapshot_required_bytes
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica will soon lack the disk space to recover from a snapshot.
       - alert: BcrReplicaRefusing
         expr: sum by (job, instance) (rate(bcr_requests_total{result=~"OVERLOADED|STORAGE_FAILURE|INTERNAL"}[5m])) > 0
         for: 10m

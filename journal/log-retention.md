@@ -22,3 +22,26 @@ the profile is as flat as without a fault. Over half of the 13 s is the copy of 
 
 A review found that retention halved the simulation's snapshots, from 445 to 221 in 300 seeds, so each seed now also runs
 without it. It also found that no workload made a replica with an intact disk copy a snapshot. `lagging-replica.json` does.
+
+## A snapshot that outlasts the log
+
+At 6M claims, 4,000 claims a second and 100 Mbit/s, a replica copied one snapshot after another. Reading the code gave four causes:
+retention was capped at 1 GiB; it ended 10 s after the copy, before that log could be fetched; a fetch of 8 MiB had 2 s, which
+needs 34 Mbit/s; and body copies, on one connection to each peer, could take most of the link from the log.
+
+| Option | Result |
+|---|---|
+| Keep the retention until the replica has caught up | Not built. It moves the limit, and every voter holds 1 GiB of heap. |
+| Serve old entries from the source's segment files | Not built. One slow replica would fill the disks of the healthy ones. |
+| A second stream for the log | Not built. TCP would give it half the link, whatever the writes need. |
+| One stream on which entries have priority, spooled by the receiver (chosen) | One copy, against 107 in 30 s without convergence (`TestSnapshotThatOutlastsRetainedLogConverges`) |
+
+With priority, the source's log is compacted past the stream only if the link cannot carry the writes, so the diagnosis is exact.
+Fetches now start at 1 MiB and follow the link, and bulk body copies wait while the leader's appends end below its commit index.
+
+## A snapshot that does not fit
+
+The old state stays until the new one is complete, so a disk over half full of state failed with `ENOSPC` at the end of every copy.
+Deleting the old state first would recover, but it turns a lagging replica into an empty disk, of which recovery tolerates only a
+minority. We chose to decline the source's offer and name the space. The spool's size is unknown in advance, so a copy that comes
+within 64 MiB of a full disk stops, and later ones require half as much again.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -15,11 +14,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/internal/base/version"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
-
-// version is set by the linker in a release build.
-var version string
 
 // commandConstructors is filled by the init function of each command's file.
 var commandConstructors []func() *cobra.Command
@@ -53,7 +50,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "bcr",
 		Short:         "A replicated registry of bonded completeness claims",
-		Version:       getVersion(),
+		Version:       version.Get(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -85,13 +82,6 @@ func addUsageToArgumentErrors(command *cobra.Command) {
 	for _, subcommand := range command.Commands() {
 		addUsageToArgumentErrors(subcommand)
 	}
-}
-
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
 }
 
 // printError writes err to standard error and, under --json, also as an object to standard output.

@@ -176,7 +176,7 @@ func (r *restoration) readGenesis(stream io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("read genesis: %w", err)
 	}
-	if r.document.CACertificate == r.cluster.CACertificate {
+	if r.document.RegistryID == r.cluster.RegistryID {
 		return errors.New("backup is of this cluster directory, whose replicas could rejoin: create a new one with bcr init")
 	}
 	r.document.Replicas, r.document.CACertificate, r.document.OperatorTokenHash = r.cluster.Replicas, r.cluster.CACertificate, r.cluster.OperatorTokenHash
