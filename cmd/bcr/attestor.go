@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -20,8 +21,9 @@ func init() { register(newAttestorCommand) }
 
 // attestorFlags are the flags of bcr attestor.
 type attestorFlags struct {
-	dataDirectory, descriptorPath, keyPath, rpcURL string
-	listener                                       httpserver.Config
+	dataDirectory, descriptorPath, keyPath string
+	endpoint                               endpointFlags
+	listener                               httpserver.Config
 }
 
 func newAttestorCommand() *cobra.Command {
@@ -35,17 +37,21 @@ func newAttestorCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "the attestor's data `directory`")
 	command.Flags().StringVar(&flags.descriptorPath, "descriptor", "", "the source's "+source.DescriptorFile+" `file`")
 	command.Flags().StringVar(&flags.keyPath, "key", "", "the attestor's key `file`")
-	command.Flags().StringVar(&flags.rpcURL, "rpc-url", "", "`URL` of the attestor's own JSON-RPC endpoint")
-	requireFlags(command, "data-dir", "descriptor", "key", "rpc-url")
+	flags.endpoint.bind(command)
+	requireFlags(command, "data-dir", "descriptor", "key")
 	cliflag.BindListener(command.Flags(), &flags.listener, "127.0.0.1:7390")
 	command.AddCommand(newAttestorKeyCommand(), newProposeRotationCommand(), newSignRotationCommand(), newSubmitRotationCommand())
 	return command
 }
 
 func (f *attestorFlags) runAttestor(command *cobra.Command, _ []string) error {
+	rpcURL, err := f.endpoint.loadURL()
+	if rpcURL == "" {
+		return cmp.Or(err, errors.New("set --rpc-url, --rpc-url-file or BCR_RPC_URL to the attestor's own JSON-RPC endpoint"))
+	}
 	descriptor, descriptorErr := source.LoadDescriptor(f.descriptorPath)
 	keys, keyErr := attestor.LoadKeys(f.keyPath)
-	endpoint, endpointErr := evm.NewEndpoint(f.rpcURL, slog.Default())
+	endpoint, endpointErr := evm.NewEndpoint(rpcURL, descriptor.Source.ChainID, slog.Default())
 	listener, listenErr := httpserver.Listen(f.listener)
 	if err := cmp.Or(descriptorErr, keyErr, endpointErr, listenErr); err != nil {
 		return err

@@ -1,9 +1,16 @@
 package main
 
 import (
+	"cmp"
+	"errors"
+	"slices"
+
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	"github.com/wuyan-lending/bcr/cmd/internal/policycheck"
+	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -41,6 +48,58 @@ func newPolicyCommand() *cobra.Command {
 	for _, offline := range []*cobra.Command{list, show} {
 		offline.Flags().Uint64Var((*uint64)(&chain), "chain-id", uint64(policy.Mainnet), "`id` of the chain whose built-in policies to use")
 	}
-	command.AddCommand(list, show)
+	command.AddCommand(list, show, newPolicyCheckCommand())
 	return command
+}
+
+type policyCheckFlags struct {
+	connectionFlags
+	scanBlockCount uint64
+}
+
+func newPolicyCheckCommand() *cobra.Command {
+	var flags policyCheckFlags
+	command := &cobra.Command{
+		Use:   "check NAME|FILE",
+		Short: "Count each term's events on a source, and list other contracts that emit the policy's events",
+		Long: `Count each term's events on a source, and list other contracts that emit the policy's events.
+
+The exit code is 2 if there is such a contract, or if no term has an event.`,
+		Args: cobra.ExactArgs(1),
+		RunE: flags.checkPolicy,
+	}
+	flags.bind(command)
+	flags.bindSource(command)
+	command.Flags().Uint64Var(&flags.scanBlockCount, "scan-blocks", 50_000, "`number` of recent blocks to search for unlisted contracts")
+	return command
+}
+
+func (f *policyCheckFlags) checkPolicy(command *cobra.Command, args []string) error {
+	source, sourceErr := f.newSource()
+	httpClient, clientErr := f.newHTTPClient()
+	if err := cmp.Or(sourceErr, clientErr); err != nil {
+		return err
+	}
+	state, err := source.GetSource(command.Context(), &bcrv1.GetSourceRequest{})
+	if state.GetHead() == nil {
+		return cmp.Or(err, errors.New("the source has no attested checkpoint yet"))
+	}
+	identity, _, identityErr := ledger.SourceFromProto(state.GetSource())
+	loaded, policyErr := loadChainPolicy(identity.ChainID, args[0])
+	if err := cmp.Or(identityErr, policyErr); err != nil {
+		return err
+	}
+	checker := policycheck.Checker{Source: source, Index: remote.NewClient(httpClient, f.sourceURLs[0]), Identity: identity, HeadHeight: state.GetHead().GetHeight()}
+	report, err := checker.CheckFilter(command.Context(), loaded.Filter, f.scanBlockCount)
+	if err != nil {
+		return err
+	}
+	if err := printResult(command, report, display.FormatPolicyCheck(report)); err != nil {
+		return err
+	}
+	hasEvents := func(term *bcrv1.PolicyCheck_Activity) bool { return term.GetEventCount() > 0 }
+	if len(report.GetUnlisted()) > 0 || !slices.ContainsFunc(report.GetTerms(), hasEvents) {
+		return exitError{2}
+	}
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -57,6 +56,7 @@ func newSourceInitCommand(dataDirectory *string) *cobra.Command {
 			return printSourceReport(command, &bcrv1.SourceReport{Source: descriptor.Source.ToProto(descriptor.Attestors)})
 		},
 	}
+	bindChainID(command, &options.ChainID)
 	flags := command.Flags()
 	flags.Uint64Var(&options.FirstHeight, "first-height", 0, "the lowest `height` of the source")
 	flags.IntVar(&options.AttestorCount, "attestors", 0,
@@ -97,6 +97,7 @@ func newSourceBuildCommand(dataDirectory *string) *cobra.Command {
 }
 
 func newSourceImportCommand(dataDirectory *string) *cobra.Command {
+	var chainID uint64
 	command := &cobra.Command{
 		Use:   "import FILE...",
 		Short: "Add consecutive EVM blocks from files, creating the source if need be",
@@ -106,7 +107,7 @@ func newSourceImportCommand(dataDirectory *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := ensureSource(*dataDirectory, blocks[0].Height); err != nil {
+			if err := source.Ensure(*dataDirectory, source.InitOptions{FirstHeight: blocks[0].Height, ChainID: chainID}); err != nil {
 				return err
 			}
 			openChain := func(identity ledger.Source, _ uint64) (source.Chain, error) {
@@ -123,23 +124,16 @@ func newSourceImportCommand(dataDirectory *string) *cobra.Command {
 			return buildSource(command, opened, excludedLogCount)
 		},
 	}
+	bindChainID(command, &chainID)
 	bindJSONFlag(command)
 	return command
-}
-
-// ensureSource creates a source with the default attestors unless dataDirectory holds one.
-func ensureSource(dataDirectory string, firstHeight uint64) error {
-	if _, err := source.Init(dataDirectory, source.InitOptions{FirstHeight: firstHeight}); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
 }
 
 func buildSource(command *cobra.Command, opened *source.Source, excludedLogCount int) error {
 	if err := opened.Build(command.Context(), newProgressLogger()); err != nil {
 		return err
 	}
-	identity := opened.Headers.Source()
+	identity := opened.GetIdentity()
 	return printSourceReport(command, &bcrv1.SourceReport{
 		Source:           identity.ToProto(opened.GetAttestors()),
 		BlockCount:       opened.Headers.NextHeight() - identity.FirstHeight,
@@ -156,6 +150,14 @@ func newProgressLogger() func(index.Progress) {
 func printSourceReport(command *cobra.Command, report *bcrv1.SourceReport) error {
 	descriptor := report.GetSource()
 	text := fmt.Sprintf("Source %s\nFirst height: %d\nBlocks: %d", descriptor.GetSourceId(), descriptor.GetFirstHeight(), report.GetBlockCount())
+	switch chainID := descriptor.GetChainId(); chainID {
+	case 0:
+		text += "\nChain id: not set; bcr init assumes Ethereum mainnet until the source has followed a chain"
+	case evm.PrivateChainID:
+		text += fmt.Sprintf("\nChain id: %d, a private or unidentified chain without built-in policies", chainID)
+	default:
+		text += fmt.Sprintf("\nChain id: %d", chainID)
+	}
 	if count := report.GetExcludedLogCount(); count > 0 {
 		text += fmt.Sprintf("\nUnprovable state-sync logs left out: %d", count)
 	}

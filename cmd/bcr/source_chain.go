@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/evm"
@@ -25,10 +27,40 @@ const (
 	endpointPollInterval  = time.Second
 )
 
+// endpointFlags give the URL of a JSON-RPC endpoint. It often holds an API key, and other users can read a command line.
+type endpointFlags struct{ url, path string }
+
+func (f *endpointFlags) bind(command *cobra.Command) {
+	command.Flags().StringVar(&f.url, "rpc-url", "", "EVM chain: `URL` of the JSON-RPC endpoint to follow (BCR_RPC_URL)")
+	command.Flags().StringVar(&f.path, "rpc-url-file", "", "EVM chain: `file` with that URL, which keeps an API key off the command line")
+	command.MarkFlagsMutuallyExclusive("rpc-url", "rpc-url-file")
+}
+
+// loadURL returns "" if no endpoint is named.
+func (f *endpointFlags) loadURL() (string, error) {
+	if f.path == "" {
+		return cmp.Or(f.url, os.Getenv("BCR_RPC_URL")), nil
+	}
+	content, err := secret.ReadFile(f.path)
+	if err != nil {
+		return "", fmt.Errorf("--rpc-url-file: %w", err)
+	}
+	url := strings.TrimSpace(string(content))
+	if url == "" {
+		return "", fmt.Errorf("--rpc-url-file: %s is empty", f.path)
+	}
+	return url, nil
+}
+
+func bindChainID(command *cobra.Command, chainID *uint64) {
+	command.Flags().Uint64Var(chainID, "chain-id", 0, "EVM chain: its EIP-155 `id` (default: what the endpoint or the blocks show)")
+}
+
 // chainFlags choose the chain behind a source: an EVM chain, or by default a simulated one.
 type chainFlags struct {
 	flags       *pflag.FlagSet
-	rpcURL      string
+	endpoint    endpointFlags
+	chainID     uint64
 	firstHeight uint64
 	shard       index.Shard
 
@@ -49,7 +81,8 @@ func (f *chainFlags) bind(command *cobra.Command) {
 	bindShardFlag(command, &f.shard)
 	f.flags = command.Flags()
 	f.flags.AddFlagSet(f.simulatedFlags)
-	f.flags.StringVar(&f.rpcURL, "rpc-url", "", "EVM chain: `URL` of the JSON-RPC endpoint to follow")
+	f.endpoint.bind(command)
+	bindChainID(command, &f.chainID)
 	f.flags.Uint64Var(&f.firstHeight, "first-height", 0, "EVM chain: the lowest `height` of the source")
 }
 
@@ -68,8 +101,8 @@ func newShapeFlags(config *simulated.Config) *pflag.FlagSet {
 
 // openSource opens the data directory of config with the chosen chain, and creates the source if need be.
 func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*source.Source, error) {
-	isEVM := f.rpcURL != "" || evm.HasChain(config.DataDirectory)
-	var err error
+	rpcURL, err := f.endpoint.loadURL()
+	isEVM := rpcURL != "" || evm.HasChain(config.DataDirectory)
 	f.flags.Visit(func(flag *pflag.Flag) {
 		if isEVM && f.simulatedFlags.Lookup(flag.Name) != nil {
 			err = fmt.Errorf("--%s applies only to a simulated chain", flag.Name)
@@ -78,7 +111,10 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 	if err != nil {
 		return nil, err
 	}
-	if err := ensureSource(config.DataDirectory, f.firstHeight); err != nil {
+	if !isEVM && f.chainID != 0 {
+		return nil, errors.New("--chain-id needs --rpc-url: a simulated chain has the id of Ethereum mainnet")
+	}
+	if err := source.Ensure(config.DataDirectory, source.InitOptions{FirstHeight: f.firstHeight, ChainID: f.chainID}); err != nil {
 		return nil, err
 	}
 	config.Shard = f.shard
@@ -87,9 +123,11 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 		case f.flags.Changed("first-height") && f.firstHeight != identity.FirstHeight:
 			return nil, fmt.Errorf("--first-height is %d, but the source starts at height %d", f.firstHeight, identity.FirstHeight)
 		case isEVM:
-			return openEVMChain(config.DataDirectory, identity, f.rpcURL)
+			return openEVMChain(config.DataDirectory, identity, rpcURL)
 		case identity.FirstHeight != 0:
 			return nil, fmt.Errorf("a source that starts at height %d needs --rpc-url or bcr source import", identity.FirstHeight)
+		case identity.ChainID > ledger.MainnetChainID:
+			return nil, fmt.Errorf("a source of chain %d needs --rpc-url or bcr source import", identity.ChainID)
 		}
 		return f.openSimulatedChain(config.DataDirectory, nextHeight)
 	}
@@ -102,7 +140,7 @@ func openEVMChain(dataDirectory string, identity ledger.Source, rpcURL string) (
 	}
 	var endpoint *evm.Endpoint
 	if rpcURL != "" {
-		if endpoint, err = evm.NewEndpoint(rpcURL, slog.Default()); err != nil {
+		if endpoint, err = evm.NewEndpoint(rpcURL, identity.ChainID, slog.Default()); err != nil {
 			return nil, err
 		}
 	}

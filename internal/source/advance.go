@@ -54,6 +54,9 @@ func (s *Source) Run(ctx context.Context, pollInterval time.Duration, onProgress
 // addBlocks stores the headers of, and indexes, the blocks of one Chain.Sync, also those that precede a failure.
 func (s *Source) addBlocks(ctx context.Context, onProgress func(index.Progress)) (isBehind bool, err error) {
 	nextHeight, isBehind, syncErr := s.Chain.Sync(ctx)
+	if err := s.resolveChainID(); err != nil {
+		return false, err
+	}
 	firstHeight := s.Headers.Source().FirstHeight
 	err = s.Headers.Extend(ctx, s.Chain, nextHeight, func() {
 		if reachedHeight := s.Headers.NextHeight(); reachedHeight < nextHeight {
@@ -87,6 +90,7 @@ func (s *Source) scanBlocks(ctx context.Context, fromHeight, throughHeight uint6
 		if block.Header(header.SourceID) != header {
 			return apierror.New(apierror.StorageFailure, "block %d differs from its stored header", header.Height)
 		}
+		s.unlisted.ObserveBlock(&block)
 		if err := visit(&block); err != nil {
 			return err
 		}

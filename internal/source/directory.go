@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -43,6 +44,8 @@ type Descriptor struct {
 // InitOptions describes a new source.
 type InitOptions struct {
 	FirstHeight uint64
+	// ChainID 0 leaves it to the chain to give its id, once the source follows one.
+	ChainID uint64
 	// AttestorCount is the number of keys to generate in the data directory. Without ExternalKeys, 0 means
 	// DefaultAttestorCount.
 	AttestorCount int
@@ -77,15 +80,46 @@ func Init(dataDirectory string, options InitOptions) (Descriptor, error) {
 	}
 	publicKeys := slices.Concat(localKeys, options.ExternalKeys)
 	descriptor := Descriptor{
-		Source:    ledger.Source{FirstHeight: options.FirstHeight},
+		Source:    ledger.Source{FirstHeight: options.FirstHeight, ChainID: options.ChainID},
 		Attestors: NewAttestorSet(1, options.Threshold, publicKeys),
 	}
 	rand.Read(descriptor.Source.ID[:])
-	text, err := protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal(descriptor.Source.ToProto(descriptor.Attestors))
-	if err := cmp.Or(descriptor.Attestors.Validate(), err); err != nil {
+	if err := descriptor.Attestors.Validate(); err != nil {
 		return Descriptor{}, err
 	}
-	return descriptor, filesystem.CreateFile(path, append(text, '\n'), 0o644)
+	return descriptor, descriptor.saveFile(path)
+}
+
+// Ensure is Init unless dataDirectory holds a source. An existing source takes options.ChainID if it has no chain id,
+// and must not have another.
+func Ensure(dataDirectory string, options InitOptions) error {
+	if _, err := Init(dataDirectory, options); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	lock, err := filesystem.LockDirectory(dataDirectory, lockFile)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	path := filepath.Join(dataDirectory, DescriptorFile)
+	descriptor, err := LoadDescriptor(path)
+	switch {
+	case err != nil || options.ChainID == 0 || options.ChainID == descriptor.Source.ChainID:
+		return err
+	case descriptor.Source.ChainID != 0:
+		return fmt.Errorf("the chain id is %d, but chain_id in %s is %d", options.ChainID, path, descriptor.Source.ChainID)
+	}
+	descriptor.Source.ChainID = options.ChainID
+	return descriptor.saveFile(path)
+}
+
+// saveFile atomically writes a DescriptorFile. The caller holds the directory's lock.
+func (d Descriptor) saveFile(path string) error {
+	text, err := protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal(d.Source.ToProto(d.Attestors))
+	if err != nil {
+		return err
+	}
+	return filesystem.ReplaceFile(path, append(text, '\n'), 0o644)
 }
 
 // NewAttestorSet returns an unvalidated set. A threshold of 0 means more than two thirds of the keys.

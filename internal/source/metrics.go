@@ -21,9 +21,10 @@ func (d *signingDirectory) RegisterMetrics(metrics prometheus.Registerer) {
 	})
 }
 
-// RegisterMetrics exports the progress of the header log and of the attestations.
+// RegisterMetrics exports the progress of the header log and of the attestations, and the unlisted emitters.
 func (s *Source) RegisterMetrics(metrics prometheus.Registerer) {
 	s.signingDirectory.RegisterMetrics(metrics)
+	metrics.MustRegister(&s.unlisted)
 	registerGauge(metrics, "checkpoint_timestamp_seconds", "The timestamp of the latest attested block, or 0.", func() uint64 {
 		checkpoint := s.GetCheckpoint()
 		if checkpoint == nil {

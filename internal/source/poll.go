@@ -17,7 +17,7 @@ func (d *signingDirectory) GetStallReason() string {
 }
 
 // pollChain calls step until ctx ends: at once while it reports being behind, and otherwise after interval.
-// A failed step is retried for ever, so that no block is skipped.
+// A failed step is retried indefinitely, so that no block is skipped.
 func (d *signingDirectory) pollChain(ctx context.Context, interval time.Duration, step func() (isBehind bool, err error)) {
 	for {
 		isBehind, err := step()

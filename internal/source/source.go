@@ -18,6 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
+	"github.com/wuyan-lending/bcr/internal/source/unlisted"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -51,6 +52,12 @@ type Source struct {
 	Chain Chain
 	Index *index.Writer
 
+	dataDirectory string
+	// descriptor is the content of DescriptorFile when the source was opened.
+	descriptor Descriptor
+	chainID    atomic.Uint64
+	unlisted   unlisted.Tracker
+
 	collector attestor.Collector
 	attestors atomic.Pointer[ledger.AttestorSet]
 	// checkpoint is the latest attested checkpoint, or nil.
@@ -79,6 +86,7 @@ func (s *Source) openComponents(ctx context.Context, config Config) error {
 	if err := s.openDirectory(config.DataDirectory, descriptor.Source, keys, config.Logger); err != nil {
 		return err
 	}
+	s.dataDirectory, s.descriptor = config.DataDirectory, descriptor
 	s.attestors.Store(&descriptor.Attestors)
 	s.collector = attestor.Collector{Log: s.Headers, Signers: slices.Clone(config.RemoteSigners)}
 	if len(keys) > 0 {
@@ -106,10 +114,11 @@ func (s *Source) openComponents(ctx context.Context, config Config) error {
 		Shard:     config.Shard,
 		Logger:    config.Logger,
 	})
-	if err == nil {
-		s.closers = append(s.closers, s.Index)
+	if err != nil {
+		return err
 	}
-	return err
+	s.closers = append(s.closers, s.Index)
+	return s.resolveChainID()
 }
 
 // GetAttestors returns the set under which the source collects attestations.

@@ -1,6 +1,10 @@
 package display
 
 import (
+	"cmp"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/policy"
@@ -69,6 +73,31 @@ func FormatPolicy(lenderPolicy policy.Policy) string {
 		for _, contract := range clause.Contracts {
 			rows.addRow("%s\t%s\t%s", contract, clause.Slots, policy.NameEvent(contract, clause.Topic0))
 		}
+	}
+	return rows.String()
+}
+
+// FormatPolicyCheck lists the events of each term, and then the unlisted contracts.
+func FormatPolicyCheck(report *bcrv1.PolicyCheck) string {
+	rows := table{"CONTRACT\tEVENT\tSLOT\tEVENTS\tLATEST"}
+	emptyCount := 0
+	for _, term := range report.GetTerms() {
+		latest := fmt.Sprintf("height %d, %s", term.GetLastHeight(), cmp.Or(term.GetLastWallet(), "no address in the slot"))
+		if term.GetEventCount() == 0 {
+			latest, emptyCount = "-", emptyCount+1
+		}
+		name := policy.NameEvent(common.HexToAddress(term.GetContract()), common.HexToHash(term.GetTopic0()))
+		rows.addRow("%s\t%s\t%s\t%d\t%s", term.GetContract(), name, term.GetSlot(), term.GetEventCount(), latest)
+	}
+	rows.addRow("\nTerms without events in heights %d to %d: %d of %d",
+		report.GetCounted().GetFromHeight(), report.GetCounted().GetThroughHeight(), emptyCount, len(report.GetTerms()))
+	if scanned := report.GetScanned(); scanned != nil {
+		rows.addRow("Unlisted emitters of these events in heights %d to %d: %d", scanned.GetFromHeight(), scanned.GetThroughHeight(), len(report.GetUnlisted()))
+	}
+	for _, emitter := range report.GetUnlisted() {
+		layout, _ := policy.FindEvent(common.HexToHash(emitter.GetTopic0()))
+		rows.addRow("%s\t%s\t%s, the latest at height %d",
+			emitter.GetContract(), cmp.Or(layout.Name(), emitter.GetTopic0()), formatCount(int(emitter.GetEventCount()), "event"), emitter.GetLastHeight())
 	}
 	return rows.String()
 }

@@ -2,12 +2,14 @@ package attestor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -47,7 +49,7 @@ type remoteSigner struct {
 func (r remoteSigner) SignCheckpoint(ctx context.Context, attestorEpoch, height uint64) (ledger.SignedCheckpoint, error) {
 	response, err := r.service.SignCheckpoint(ctx, &bcrv1.SignCheckpointRequest{AttestorEpoch: attestorEpoch, Height: height})
 	if err != nil {
-		return ledger.SignedCheckpoint{}, fmt.Errorf("attestor %s: %w", r.url, err)
+		return ledger.SignedCheckpoint{}, errors.New(secret.Redact(fmt.Sprintf("attestor %s: %v", r.url, err), r.url))
 	}
 	return ledger.SignedCheckpointFromProto(response.GetCheckpoint())
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func syncOnce(t *testing.T, directory, url string) (storedCount uint64, err erro
 }
 
 func newTestEndpoint(t *testing.T, url string) *Endpoint {
-	endpoint, err := NewEndpoint(url, slog.New(slog.DiscardHandler))
+	endpoint, err := NewEndpoint(url, 0, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(endpoint.Close)
 	endpoint.retryDelay = time.Millisecond
@@ -126,6 +127,8 @@ func TestTransientFailuresAreRetried(t *testing.T) {
 		"HTTP 429":            respondWithStatus(http.StatusTooManyRequests),
 		"HTTP 503":            respondWithStatus(http.StatusServiceUnavailable),
 		"JSON-RPC rate limit": respondWithErrorCode(-32005),
+		"provider rate limit": respondWithErrorCode(-32007),
+		"proxy rate limit":    respondWithErrorCode(-32016),
 		"JSON-RPC timeout":    respondWithErrorCode(-32002),
 		"closed connection":   closeConnection,
 		"no response": func(_ http.ResponseWriter, request *http.Request) {
@@ -143,18 +146,58 @@ func TestTransientFailuresAreRetried(t *testing.T) {
 func TestPermanentFailuresAreNotRetried(t *testing.T) {
 	server := sourcetest.NewEndpoint(t, sourcetest.LoadBlocks(t, "mainnet-14000010"))
 	for _, fault := range []http.HandlerFunc{respondWithStatus(http.StatusUnauthorized), respondWithErrorCode(-32601)} {
+		endpoint := newTestEndpoint(t, server.URL)
+		_, err := endpoint.CheckChainID(t.Context())
+		require.NoError(t, err)
 		server.InjectFaults(fault)
-		_, err := syncOnce(t, t.TempDir(), server.URL)
+		_, _, err = endpoint.FetchBlocks(t.Context(), runStart)
 		require.ErrorContains(t, err, "block 14000010")
 	}
 }
 
-func TestErrorOmitsEndpointPath(t *testing.T) {
-	server := sourcetest.NewEndpoint(t, sourcetest.LoadBlocks(t, "mainnet-14000010"))
-	server.InjectFaults(slices.Repeat([]http.HandlerFunc{closeConnection}, maxAttempts)...)
-	_, err := syncOnce(t, t.TempDir(), server.URL+"/v3/api-key")
-	require.ErrorContains(t, err, "block 14000010")
-	require.NotContains(t, err.Error(), "api-key")
+func TestErrorOmitsTheURLAndTheEndpointsText(t *testing.T) {
+	blocks := sourcetest.LoadBlocks(t, "mainnet-14000010")
+	for expectedError, fault := range map[string]http.HandlerFunc{
+		"EOF": closeConnection,
+		"HTTP status 403 Forbidden": func(response http.ResponseWriter, request *http.Request) {
+			http.Error(response, "no access to "+request.URL.Path, http.StatusForbidden)
+		},
+		"JSON-RPC error -32000": func(response http.ResponseWriter, request *http.Request) {
+			fmt.Fprintf(response, `{"jsonrpc":"2.0","id":1,"error":{"code":-32000,"message":%q}}`, request.URL.Path)
+		},
+		"invalid character": func(response http.ResponseWriter, request *http.Request) {
+			fmt.Fprint(response, "<p>", request.URL.Path)
+		},
+		"the HTTP exchange failed": func(response http.ResponseWriter, request *http.Request) {
+			http.Redirect(response, request, request.URL.Path, http.StatusTemporaryRedirect)
+		},
+		"higher --first-height": respondWithErrorCode(4444),
+	} {
+		server := sourcetest.NewEndpoint(t, blocks)
+		server.InjectFaults(slices.Repeat([]http.HandlerFunc{fault}, 100)...)
+		_, err := syncOnce(t, t.TempDir(), server.URL+"/v3/api-key")
+		require.ErrorContains(t, err, "block 14000010")
+		require.ErrorContains(t, err, expectedError)
+		require.NotContains(t, err.Error(), "api-key")
+		require.NotContains(t, err.Error(), "127.0.0.1")
+	}
+}
+
+func TestEndpointOfAnotherChainSuppliesNoBlocks(t *testing.T) {
+	server := sourcetest.NewEndpoint(t, sourcetest.LoadBlocks(t, runPattern))
+	server.ChainID.Store(8453)
+	endpoint := newTestEndpoint(t, server.URL)
+	endpoint.chainID = 1
+	blocks, _, err := endpoint.FetchBlocks(t.Context(), runStart)
+	require.ErrorContains(t, err, "the endpoint serves chain 8453, but the source's chain is 1")
+	require.Empty(t, blocks)
+}
+
+func TestOnlyMainnetBlocksMatchItsSchedule(t *testing.T) {
+	paths := sourcetest.FindBlockFiles(t, "*")
+	for i, block := range sourcetest.LoadBlocks(t, "*") {
+		require.Equal(t, strings.Contains(paths[i], "/mainnet-"), matchesMainnetSchedule(block.Header.Number.Uint64(), block.Header.Time), paths[i])
+	}
 }
 
 func TestAppendBlocksAcceptsOnlyContinuation(t *testing.T) {

@@ -21,16 +21,19 @@ const (
 )
 
 // Endpoint reads finalized blocks from a JSON-RPC endpoint. It trusts the endpoint to say which chain is
-// final, and verifies everything else.
+// final, and verifies everything else. One goroutine calls its methods.
 type Endpoint struct {
 	client                     *rpc.Client
 	transport                  *http.Transport
 	logger                     *slog.Logger
 	requestTimeout, retryDelay time.Duration
+	// chainID is the expected id, or 0, until isChainChecked.
+	chainID        uint64
+	isChainChecked bool
 }
 
-// NewEndpoint returns the Endpoint at an HTTP or HTTPS URL. It does no I/O.
-func NewEndpoint(endpointURL string, logger *slog.Logger) (*Endpoint, error) {
+// NewEndpoint returns the Endpoint at an HTTP or HTTPS URL, which must serve the chain chainID unless that is 0. It does no I/O.
+func NewEndpoint(endpointURL string, chainID uint64, logger *slog.Logger) (*Endpoint, error) {
 	if _, err := genesis.ParseURL(endpointURL); err != nil {
 		// err quotes the URL, which often holds an API key.
 		return nil, errors.New("the JSON-RPC URL is not of the form http://HOST or https://HOST")
@@ -41,7 +44,9 @@ func NewEndpoint(endpointURL string, logger *slog.Logger) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Endpoint{client: client, transport: transport, logger: logger, requestTimeout: defaultRequestTimeout, retryDelay: defaultRetryDelay}, nil
+	return &Endpoint{
+		client: client, transport: transport, logger: logger, chainID: chainID, requestTimeout: defaultRequestTimeout, retryDelay: defaultRetryDelay,
+	}, nil
 }
 
 // Close closes the endpoint's connections.
@@ -50,6 +55,9 @@ func (e *Endpoint) Close() { e.transport.CloseIdleConnections() }
 // FetchBlocks returns the next batch of finalized blocks from fromHeight, each the child of the one before.
 // With an error it returns the blocks that precede the failure. isBehind means that more blocks are final.
 func (e *Endpoint) FetchBlocks(ctx context.Context, fromHeight uint64) (blocks []ledger.Block, isBehind bool, err error) {
+	if _, err := e.CheckChainID(ctx); err != nil {
+		return nil, false, fmt.Errorf("wait for block %d: %w", fromHeight, err)
+	}
 	finalized, err := e.fetchHeader(ctx, rpc.FinalizedBlockNumber)
 	if err != nil {
 		return nil, false, fmt.Errorf("wait for block %d: read the finalized block: %w", fromHeight, err)

@@ -33,7 +33,7 @@ type Registry interface {
 func Run(ctx context.Context, origin *source.Source, registry Registry, logger *slog.Logger) {
 	warnings := rate.Sometimes{Interval: warningInterval}
 	for {
-		if err := synchronize(ctx, origin, registry); err != nil && ctx.Err() == nil {
+		if err := relayCheckpoint(ctx, origin, registry); err != nil && ctx.Err() == nil {
 			warnings.Do(func() { logger.Warn("checkpoint not relayed", "error", err) })
 		}
 		select {
@@ -45,8 +45,8 @@ func Run(ctx context.Context, origin *source.Source, registry Registry, logger *
 	}
 }
 
-// synchronize reads the registry's state and submits at most one checkpoint.
-func synchronize(ctx context.Context, origin *source.Source, registry Registry) error {
+// relayCheckpoint reads the registry's state and submits at most one checkpoint.
+func relayCheckpoint(ctx context.Context, origin *source.Source, registry Registry) error {
 	state, err := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
 	if err != nil {
 		return err
@@ -54,6 +54,11 @@ func synchronize(ctx context.Context, origin *source.Source, registry Registry) 
 	registrySource, attestors, err := ledger.SourceFromProto(state.GetSource())
 	if err := cmp.Or(err, origin.Headers.Source().CheckID(registrySource.ID)); err != nil {
 		return fmt.Errorf("the registry's source: %w", err)
+	}
+	if chainID := origin.GetIdentity().ChainID; chainID == 0 {
+		return nil // The source stalls until its endpoint answers, and reports that itself.
+	} else if registrySource.ChainID != 0 && registrySource.ChainID != chainID {
+		return fmt.Errorf("the source's chain is %d, but source.chain_id in the registry's genesis.json is %d", chainID, registrySource.ChainID)
 	}
 	origin.SetAttestors(attestors)
 	if state.GetFrozen() {

@@ -52,7 +52,7 @@ func TestFirstCheckpointHasNoConsistencyProof(t *testing.T) {
 	origin := sourcetest.Build(t, t.TempDir(), sourcetest.NewChain(1))
 	registry := newRegistry(origin)
 	registry.state.Checkpoint = nil
-	require.NoError(t, synchronize(t.Context(), origin, registry))
+	require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
 	require.Zero(t, registry.requireSubmission(t).Height)
 	require.Empty(t, registry.submissions[0].GetConsistencyProof())
 }
@@ -61,13 +61,13 @@ func TestNewCheckpointExtendsCommittedOne(t *testing.T) {
 	chain := sourcetest.NewChain(3)
 	origin := sourcetest.Build(t, t.TempDir(), chain)
 	registry, committed := newRegistry(origin), origin.GetCheckpoint().Checkpoint
-	require.NoError(t, synchronize(t.Context(), origin, registry))
+	require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
 	require.Empty(t, registry.submissions)
 
 	chain.AddBlock()
 	chain.AddBlock()
 	require.NoError(t, origin.Build(t.Context(), sourcetest.IgnoreProgress))
-	require.NoError(t, synchronize(t.Context(), origin, registry))
+	require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
 	submitted := registry.requireSubmission(t)
 	require.EqualValues(t, 4, submitted.Height)
 	proof, err := ledger.ParseHashes("proof", registry.submissions[0].GetConsistencyProof())
@@ -79,9 +79,9 @@ func TestSourceAdoptsRegistryEpoch(t *testing.T) {
 	origin := sourcetest.Build(t, t.TempDir(), sourcetest.NewChain(3))
 	registry := newRegistry(origin)
 	registry.state.Checkpoint, registry.state.Source.Attestors.Epoch = nil, 2
-	require.NoError(t, synchronize(t.Context(), origin, registry))
+	require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
 	require.NoError(t, origin.Build(t.Context(), sourcetest.IgnoreProgress))
-	require.NoError(t, synchronize(t.Context(), origin, registry))
+	require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
 	require.EqualValues(t, 2, registry.requireSubmission(t).AttestorEpoch)
 }
 
@@ -95,7 +95,7 @@ func TestForkIsSubmittedAtCommittedHeight(t *testing.T) {
 	fork := sourcetest.NewChain(2)
 	fork.AddBlock(ledger.Event{})
 	fork.AddBlock()
-	require.NoError(t, synchronize(t.Context(), sourcetest.Build(t, copiedDirectory, fork), registry))
+	require.NoError(t, relayCheckpoint(t.Context(), sourcetest.Build(t, copiedDirectory, fork), registry))
 	submitted := registry.requireSubmission(t)
 	require.Equal(t, registry.state.Checkpoint.GetHeight(), submitted.Height)
 	require.NotEqual(t, registry.state.Checkpoint.GetHeadersRoot(), submitted.HeadersRoot.Hex())
@@ -105,6 +105,14 @@ func TestRegistryOfAnotherSourceIsIgnored(t *testing.T) {
 	origin := sourcetest.Build(t, t.TempDir(), sourcetest.NewChain(2))
 	attestors := origin.GetAttestors()
 	registry := newRegistry(sourcetest.Build(t, t.TempDir(), sourcetest.NewChain(1)))
-	require.Equal(t, apierror.WrongSource, apierror.ReasonOf(synchronize(t.Context(), origin, registry)))
+	require.Equal(t, apierror.WrongSource, apierror.ReasonOf(relayCheckpoint(t.Context(), origin, registry)))
 	require.Equal(t, attestors, origin.GetAttestors())
+}
+
+func TestRegistryOfAnotherChainGetsNoCheckpoint(t *testing.T) {
+	origin := sourcetest.Build(t, t.TempDir(), sourcetest.NewChain(1))
+	registry := newRegistry(origin)
+	registry.state.Checkpoint, registry.state.Source.ChainId = nil, 8453
+	require.ErrorContains(t, relayCheckpoint(t.Context(), origin, registry), "the source's chain is 1")
+	require.Empty(t, registry.submissions)
 }

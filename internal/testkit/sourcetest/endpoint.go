@@ -10,8 +10,10 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
@@ -67,6 +69,8 @@ func ForkBlocks(blocks []EVMBlock, sharedCount int) []EVMBlock {
 // Endpoint is a JSON-RPC server on loopback. It is safe for concurrent use.
 type Endpoint struct {
 	URL string
+	// ChainID is the answer to eth_chainId. It starts as that of Ethereum mainnet.
+	ChainID atomic.Uint64
 
 	mutex  sync.Mutex
 	blocks map[rpc.BlockNumber]EVMBlock
@@ -77,6 +81,7 @@ type Endpoint struct {
 func NewEndpoint(t testing.TB, blocks []EVMBlock) *Endpoint {
 	endpoint := &Endpoint{}
 	endpoint.SetBlocks(blocks)
+	endpoint.ChainID.Store(1)
 	methods := rpc.NewServer()
 	require.NoError(t, methods.RegisterName("eth", ethService{endpoint}))
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
@@ -129,6 +134,10 @@ func (e *Endpoint) getBlock(number rpc.BlockNumber) EVMBlock {
 }
 
 type ethService struct{ endpoint *Endpoint }
+
+func (s ethService) ChainId() hexutil.Uint64 { //nolint:revive,staticcheck // The name gives the method eth_chainId.
+	return hexutil.Uint64(s.endpoint.ChainID.Load())
+}
 
 func (s ethService) GetBlockByNumber(number rpc.BlockNumber, _ bool) any {
 	if header := s.endpoint.getBlock(number).Header; header != nil {
