@@ -44,6 +44,7 @@ func TestRandomFaults(t *testing.T) {
 				changeCount.Add(int64(finished.countMembershipChanges()))
 			})
 			t.Run(fmt.Sprint("seed ", seed, " with term polls"), func(t *testing.T) { runRandomFaults(t, seed, enableTermPolls) })
+			t.Run(fmt.Sprint("seed ", seed, " with slow leaders"), func(t *testing.T) { runRandomFaults(t, seed, scheduleSlowLeaders) })
 			t.Run(fmt.Sprint("seed ", seed, " without log retention"), func(t *testing.T) {
 				unretainedSnapshotCount.Add(int64(runRandomFaults(t, seed, disableLogRetention).snapshotCount))
 			})
@@ -57,6 +58,17 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func enableTermPolls(c *cluster) { c.readerCount = core.ReadersPerPoll }
+
+// scheduleSlowLeaders repeatedly delays the messages of the current leader, so that handovers overlap the other faults.
+func scheduleSlowLeaders(c *cluster) {
+	c.repeat(func() time.Duration { return c.drawDuration(1500 * time.Millisecond) }, func() bool {
+		if leader := c.findLeader(); leader != nil {
+			leader.sendDelay = 100*time.Millisecond + c.drawDuration(200*time.Millisecond)
+			c.schedule(c.drawDuration(2*time.Second), func() { leader.sendDelay = 0 })
+		}
+		return c.now < faultPhaseDuration
+	})
+}
 
 // disableLogRetention makes RetainLog ineffective, so that an outage within maxFaultDuration can require a snapshot.
 func disableLogRetention(c *cluster) { c.limits.MaxRetainedBytes = c.limits.RetainedBytes }
