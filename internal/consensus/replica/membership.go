@@ -133,8 +133,8 @@ func (r *Replica) fetchStatus(ctx context.Context) (Status, error) {
 	return status, err
 }
 
-// TransferLeader makes voter id the leader. It may be called on any replica.
-func (r *Replica) TransferLeader(ctx context.Context, id uint64) error {
+// HandOverLeadership makes voter id the leader. It may be called on any replica.
+func (r *Replica) HandOverLeadership(ctx context.Context, id uint64) error {
 	if voters := r.GetStatus().Membership.GetVoters(); !slices.Contains(voters, id) {
 		return apierror.New(apierror.FailedPrecondition, "replica %d is not among the voters %v", id, voters)
 	}

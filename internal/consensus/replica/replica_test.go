@@ -38,7 +38,7 @@ func TestLinearizableReadSeesWriteOfAnotherReplica(t *testing.T) {
 
 func TestStoppedLeaderIsReplacedAndRejoins(t *testing.T) {
 	cluster := startCluster(t, 3, 3)
-	cluster.requireSuccess(func() error { return cluster.replicas[2].TransferLeader(t.Context(), 1) })
+	cluster.requireSuccess(func() error { return cluster.replicas[2].HandOverLeadership(t.Context(), 1) })
 	cluster.replicas[1].stop()
 	cluster.requireReplicated(2, 3)
 	cluster.startReplica(1)
@@ -91,7 +91,7 @@ func TestMemberIsAddedAndLeaderIsRemoved(t *testing.T) {
 		_, err := cluster.replicas[2].AddMember(t.Context(), cluster.members[3])
 		return err
 	})
-	cluster.requireSuccess(func() error { return cluster.replicas[2].TransferLeader(t.Context(), 1) })
+	cluster.requireSuccess(func() error { return cluster.replicas[2].HandOverLeadership(t.Context(), 1) })
 	cluster.requireSuccess(func() error {
 		_, err := cluster.replicas[2].RemoveMember(t.Context(), 1)
 		return err
@@ -114,7 +114,7 @@ func TestInvalidAdministrationIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "remove it first")
 	_, err = single.AddMember(t.Context(), replica.Member{})
 	require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
-	require.ErrorContains(t, single.TransferLeader(t.Context(), 2), "not among the voters")
+	require.ErrorContains(t, single.HandOverLeadership(t.Context(), 2), "not among the voters")
 	require.ErrorContains(t, single.Vouch(t.Context()), "not waiting")
 }
 

@@ -43,7 +43,7 @@ func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplica
 
 // TransferLeader implements AdminService.
 func (s *Server) TransferLeader(ctx context.Context, request *bcrv1.TransferLeaderRequest) (*bcrv1.TransferLeaderResponse, error) {
-	err := s.config.Replica.TransferLeader(ctx, request.GetReplicaId())
+	err := s.config.Replica.HandOverLeadership(ctx, request.GetReplicaId())
 	return &bcrv1.TransferLeaderResponse{CommitIndex: s.config.Replica.GetStatus().AppliedIndex}, err
 }
 
