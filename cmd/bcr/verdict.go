@@ -24,7 +24,7 @@ type verdictFlags struct {
 	policyFlags
 	wallet        string
 	walletsPath   string
-	column        string
+	columns       book.Columns
 	outputPath    string
 	minBond       uint64
 	minWindow     time.Duration
@@ -49,7 +49,8 @@ A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is C
 	flags.bindPolicy(command)
 	command.Flags().StringVar(&flags.wallet, "wallet", "", "the wallet's `address`")
 	command.Flags().StringVar(&flags.walletsPath, "wallets", "", "CSV `file` with a column of wallets, or - for standard input")
-	command.Flags().StringVar(&flags.column, "column", "", "`header` or number of the wallets' column, if several hold addresses")
+	command.Flags().StringVar(&flags.columns.Wallet, "column", "", "`header` or number of the wallets' column, if several hold addresses")
+	command.Flags().StringSliceVar(&flags.columns.Kept, "keep-columns", nil, "`headers` or numbers of input columns to copy to the output, as text")
 	command.Flags().StringVarP(&flags.outputPath, "output", "o", "", "`file` for a book's verdicts; JSON Lines if it ends in .jsonl (default: standard output)")
 	command.Flags().Uint64Var(&flags.minBond, "min-bond", 0, "ignore claims with a bond below this `amount` (default: the policy's)")
 	command.Flags().DurationVar(&flags.minWindow, "min-window", 0, "ignore claims with a window below this `duration` (default: the policy's)")
@@ -57,7 +58,7 @@ A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is C
 	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "coverage must reach this `height`, whatever its age")
 	cliflag.BindForce(command)
 	command.MarkFlagsOneRequired("wallet", "wallets")
-	for _, name := range []string{"wallets", "column", "output"} {
+	for _, name := range []string{"wallets", "column", "keep-columns", "output"} {
 		command.MarkFlagsMutuallyExclusive("wallet", name)
 	}
 	command.MarkFlagsMutuallyExclusive("max-age", "through-height")
@@ -88,7 +89,7 @@ func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Cl
 }
 
 func (f *verdictFlags) underwriteBook(command *cobra.Command, registry *client.Client, requirement *bcrv1.Policy) error {
-	entries, err := readTextInput(command, f.walletsPath, func(input io.Reader) ([]book.Entry, error) { return book.Read(input, f.column) })
+	entries, err := readTextInput(command, f.walletsPath, func(input io.Reader) ([]book.Entry, error) { return book.Read(input, f.columns) })
 	if err != nil {
 		return err
 	}
@@ -99,6 +100,7 @@ func (f *verdictFlags) underwriteBook(command *cobra.Command, registry *client.C
 	underwriter := book.Underwriter{
 		Registry:       registry,
 		Policy:         requirement,
+		KeptColumns:    f.columns.Kept,
 		JSONLines:      isJSONRequested(command) || filepath.Ext(f.outputPath) == ".jsonl",
 		ReportProgress: func(rowCount int) { _ = progress.Add(rowCount) },
 	}

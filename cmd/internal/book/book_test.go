@@ -27,24 +27,33 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // addressExpander turns $1, $2 and $3 into the addresses whose first byte is 1, 2 and 3.
 var addressExpander = strings.NewReplacer("$1", common.Address{1}.Hex(), "$2", common.Address{2}.Hex(), "$3", common.Address{3}.Hex())
 
-func readBook(content, column string) ([]book.Entry, error) {
-	return book.Read(strings.NewReader(addressExpander.Replace(content)), column)
+func readBook(content, column string, keptColumns ...string) ([]book.Entry, error) {
+	return book.Read(strings.NewReader(addressExpander.Replace(content)), book.Columns{Wallet: column, Kept: keptColumns})
 }
 
 func TestReadFindsTheWalletOfEveryRow(t *testing.T) {
 	// expected has "line:first byte" for each entry; the byte is 0 in an invalid one.
 	for name, test := range map[string]struct{ content, column, expected string }{
-		"no header":             {"$1\n$2\n$1", "", "1:1 2:2 3:1"},
-		"title and blank rows":  {"Wallets in Q3\n\nwallet\n$1\n,\n$2\n", "", "4:1 6:2"},
-		"semicolons":            {"sep=;\r\nSumme;Konto\r\n1,5;$1\r\n", "", "3:1"},
-		"tabs and empty cells":  {"id\tnote\twallet\n1\t\t$1\n", "", "2:1"},
-		"carriage returns":      {"wallet,id\r$1,1\r$2,2\r", "", "2:1 3:2"},
-		"quotes and padding":    {"note,wallet\n\"a,\nb\", \"$1\"\nc,\u00a0'$2\u200b \n", "", "2:1 4:2"},
-		"wallet among tokens":   {"Token,Borrower Address\n$3,$1\n", "", "2:1"},
-		"column by header":      {"from,to\n$1,$2\n", "TO", "2:2"},
-		"column by number":      {"$1,$2\n", "2", "1:2"},
-		"damaged first address": {"0x12\n$1\n", "", "1:0 2:1"},
-		"rows without a wallet": {"id,wallet\n1,n/a\n2\n3,$1\n4,1.2E+47\n", "", "2:0 3:0 4:1 5:0"},
+		"no header":                {"$1\n$2\n$1", "", "1:1 2:2 3:1"},
+		"title and blank rows":     {"Wallets in Q3\n\nwallet\n$1\n,\n$2\n", "", "4:1 6:2"},
+		"semicolons":               {"sep=;\r\nSumme;Konto\r\n1,5;$1\r\n", "", "3:1"},
+		"tabs and empty cells":     {"id\tnote\twallet\n1\t\t$1\n", "", "2:1"},
+		"carriage returns":         {"wallet,id\r$1,1\r$2,2\r", "", "2:1 3:2"},
+		"quotes and padding":       {"note,wallet\n\"a,\nb\", \"$1\"\nc,\u00a0'$2\u200b \n", "", "2:1 4:2"},
+		"wallet among tokens":      {"Token,Borrower Address\n$3,$1\n", "", "2:1"},
+		"column by header":         {"from,to\n$1,$2\n", "TO", "2:2"},
+		"column by number":         {"$1,$2\n", "2", "1:2"},
+		"damaged first address":    {"0x12\n$1\n", "", "1:0 2:1"},
+		"name in the first row":    {"bob.eth\n$1\n", "", "1:0 2:1"},
+		"text in the first row":    {"no wallet\n$1\n", "", "1:0 2:1"},
+		"first loan is pending":    {"1,pending\n2,$1\n", "", "1:0 2:1"},
+		"first loan is unnumbered": {"Bob,TBD,n/a\nAnn,$1,5\n", "2", "1:0 2:1"},
+		"name beside a guarantor":  {"Loan,Wallet,Guarantor\n1,bob.eth,$3\n", "", "2:0"},
+		"guarantor's wallet":       {"Loan,Borrower,Guarantor wallet\n1,n/a,$3\n", "", "2:0"},
+		"borrower's name":          {"Borrower,ETH Address\nBob,$1\n", "", "2:1"},
+		"header word in a row":     {"Loan,Wallet,Role\nA,n/a,Borrower\nB,$1,Borrower\n", "", "2:0 3:1"},
+		"repeated header":          {"Wallet\nTBD\nWallet\n$1\n", "", "2:0 3:0 4:1"},
+		"rows without a wallet":    {"id,wallet\n1,n/a\n2\n3,$1\n4,1.2E+47\n", "", "2:0 3:0 4:1 5:0"},
 	} {
 		entries, err := readBook(test.content, test.column)
 		require.NoError(t, err, name)
@@ -61,13 +70,26 @@ func TestAmbiguousOrMalformedBookIsAnError(t *testing.T) {
 	for _, test := range []struct{ content, column, expected string }{
 		{"", "", "holds an address"},
 		{"wallet\n", "wallet", "no rows below its header"},
-		{"from,to\n$1,$2\n", "", `columns 1 ("from"), 2 ("to") all hold addresses; choose one with --column`},
+		{"from,to\n$1,$2\n", "", `columns 1 ("from"), 2 ("to") can all hold addresses; choose one with --column`},
 		{"from,to\n$1,$2\n", "owner", `no column has the header "owner"`},
+		{"1,bob.eth,$3\n", "", "columns 2 (\"\"), 3 (\"\") can all hold addresses"},
+		{"1,,$3\n", "", "choose one with --column"},
+		{strings.Repeat("1,n/a,$3\n", 1100) + "2,$1,$3\n", "", "line 1101: columns 2"},
+		{"wallet,wallet\n$1,$2\n", "wallet", "have the same header"},
+		{"PK\x03\x04\x14\x00", "", "save its sheet as CSV"},
 		{"$1,\"note\n$2,note\n", "", "record on line 1"},
 	} {
 		_, err := readBook(test.content, test.column)
 		require.ErrorContains(t, err, test.expected)
 	}
+}
+
+func TestHeaderDecidesAboveManyBlankWallets(t *testing.T) {
+	entries, err := readBook("Loan,Wallet,Guarantor\n"+strings.Repeat("1,,$3\n", 1100)+"2,$1,$3\n", "")
+	require.NoError(t, err)
+	require.Len(t, entries, 1101)
+	require.Equal(t, 1100, slices.IndexFunc(entries, func(entry book.Entry) bool { return entry.Err == nil }))
+	require.Equal(t, common.Address{1}, entries[1100].Wallet)
 }
 
 func FuzzRead(f *testing.F) {
@@ -139,4 +161,23 @@ func TestNoOutputCellIsAFormula(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, book.Invalid, summary.GetWorstKind())
 	require.NotRegexp(t, `[,;\t\n]"?[=+@-]`, output.String())
+}
+
+func TestKeptColumnsStayText(t *testing.T) {
+	underwriter := book.Underwriter{Registry: cleanRegistry{}, KeptColumns: []string{"Loan", "Detail"}, ReportProgress: func(int) {}}
+	entries, err := readBook("Loan,Wallet,Detail\n007,$1,=1+1\nL-2,n/a,a;@b\n3,$2\n", "", underwriter.KeptColumns...)
+	require.NoError(t, err)
+	var output bytes.Buffer
+	_, err = underwriter.WriteVerdicts(t.Context(), entries, &output)
+	require.NoError(t, err)
+	records, err := csv.NewReader(&output).ReadAll()
+	require.NoError(t, err)
+	for i, expected := range [][]string{{"Loan", "input_Detail"}, {"007", "'=1+1"}, {"L-2", "a;'@b"}, {"3", ""}} {
+		require.Equal(t, expected, records[i][len(records[i])-2:])
+	}
+
+	underwriter.JSONLines = true
+	_, err = underwriter.WriteVerdicts(t.Context(), entries, &output)
+	require.NoError(t, err)
+	require.Contains(t, output.String(), `"input":{"Detail":"=1+1","Loan":"007"}`)
 }

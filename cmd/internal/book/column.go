@@ -2,91 +2,187 @@ package book
 
 import (
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
+const (
+	// qualifierWords and addressWords are the words of a header that names the borrower's own wallet.
+	qualifierWords = `eth|ethereum|evm|customer|client|applicant|user|owner|public|id|of`
+	addressWords   = `wallets?|borrower['’]?s?|address(es)?|addr|accounts?`
+)
+
 var (
 	// hexCellPattern also matches a damaged address, so that its row is reported and not taken for a header.
 	hexCellPattern = regexp.MustCompile(`^(0[xX]\S{0,50}|[[:xdigit:]]{36,44})$`)
-	// addressHeaderPattern matches the usual headers of any column of addresses.
-	addressHeaderPattern = regexp.MustCompile(`(?i)^(wallet|borrower|address|account)|[ _-]address$`)
-	// walletHeaderPattern matches a header that selects one of several columns of addresses.
-	walletHeaderPattern = regexp.MustCompile(`(?i)^(wallet|borrower)s?([ _-]?(wallet|address))?$`)
+	// addressHeaderPattern matches "Wallet", "borrower_address" and "Address (ETH)", but not "Guarantor wallet".
+	addressHeaderPattern = regexp.MustCompile(fmt.Sprintf(`(?i)^((%[1]s)[\pZ\s_-]*)*(%[2]s)([\pZ\s_-]*(%[1]s|%[2]s))*[\s:*]*(\(.*\))?$`, qualifierWords, addressWords))
+	walletWordPattern    = regexp.MustCompile(`(?i)wallet`)
+	// preferredHeaderPattern selects one of several columns whose headers match addressHeaderPattern.
+	preferredHeaderPattern = regexp.MustCompile(`(?i)wallet|borrower`)
+	// otherHeaderPattern matches the usual headers of a book's other columns.
+	otherHeaderPattern = regexp.MustCompile(`(?i)^(loan.?)?(loan|id|name|amount|principal|date)$`)
+	placeholderPattern = regexp.MustCompile(`(?i)^(n/?a|tbd|none|null|pending|unknown|missing|[?-]+)$`)
+	numberPattern      = regexp.MustCompile(`^\PL*\d\PL*$`)
 )
 
-// locateWallets returns the index of the wallets' column, and of the first row below the header.
-func locateWallets(rows []row, column string) (columnIndex, firstRow int, err error) {
-	if number, err := strconv.Atoi(column); err == nil && number > 0 {
-		return number - 1, findHeader(rows, number-1) + 1, nil
-	}
-	if column != "" {
-		for i, row := range rows {
-			if index := slices.IndexFunc(row.cells, func(cell string) bool { return strings.EqualFold(cell, column) }); index >= 0 {
-				return index, i + 1, nil
-			}
-		}
-		return 0, 0, fmt.Errorf("no column has the header %q", column)
-	}
-	if columnIndex, err = chooseColumn(rows); err != nil {
-		return 0, 0, err
-	}
-	return columnIndex, findHeader(rows, columnIndex) + 1, nil
+// isWalletLike reports whether a cell holds an address, possibly damaged, or an ENS name.
+func isWalletLike(cell string) bool {
+	return strings.EqualFold(cell[max(0, len(cell)-len(".eth")):], ".eth") || hexCellPattern.MatchString(cell)
 }
 
-func chooseColumn(rows []row) (int, error) {
-	hasAddress := make(map[int]bool)
-	for _, row := range rows {
-		for column, cell := range row.cells {
-			if hexCellPattern.MatchString(cell) {
-				hasAddress[column] = true
-			}
-		}
-	}
-	if len(hasAddress) == 0 {
-		return 0, fmt.Errorf("no cell of the first %d rows holds an address", sampleRowCount)
-	}
-	var matches []int
-	var descriptions []string
-	for _, column := range slices.Sorted(maps.Keys(hasAddress)) {
-		var header string
-		if index := findHeader(rows, column); index >= 0 {
-			header = rows[index].getCell(column)
-		}
-		if len(hasAddress) == 1 || walletHeaderPattern.MatchString(header) {
-			matches = append(matches, column)
-		}
-		descriptions = append(descriptions, fmt.Sprintf("%d (%.40q)", column+1, header))
-	}
-	if len(matches) != 1 {
-		return 0, fmt.Errorf("columns %.400s all hold addresses; choose one with --column", strings.Join(descriptions, ", "))
-	}
-	return matches[0], nil
+// layout locates the wallets in a file.
+type layout struct {
+	// header has no cells if the file has none.
+	header row
+	// firstRow is the index of the first row below the header.
+	firstRow     int
+	walletColumn int
+	// excludedColumns were ruled out only because they have no wallet in the sample. A later one makes the file ambiguous.
+	excludedColumns []int
 }
 
-// findHeader returns the index of a column's header row, or -1. Above the column's first address there can be
-// titles, then the header, then rows without a wallet. The header is the first of the widest rows
-// there. In a file of one column, it is the last row there with a usual name, if one has.
-func findHeader(rows []row, column int) int {
-	named, widest, maxWidth := -1, -1, 0
-	for i, row := range rows {
-		cell := row.getCell(column)
-		if hexCellPattern.MatchString(cell) {
+// detectLayout returns the layout of a file from its first rows. column is a header, a 1-based number or empty.
+func detectLayout(sample []row, column string) (result layout, err error) {
+	headerIndex := findHeader(sample)
+	if _, isNumber := parseColumnNumber(column); column != "" && !isNumber && (headerIndex < 0 || len(sample[headerIndex].findCells(column)) == 0) {
+		headerIndex = slices.IndexFunc(sample[:countPreambleRows(sample)], func(r row) bool { return len(r.findCells(column)) > 0 })
+	}
+	if headerIndex >= 0 {
+		result.header, result.firstRow = sample[headerIndex], headerIndex+1
+	}
+	if column == "" {
+		err = result.chooseWalletColumn(sample[result.firstRow:])
+	} else {
+		result.walletColumn, err = result.findColumn(column)
+	}
+	return result, err
+}
+
+func parseColumnNumber(text string) (index int, isNumber bool) {
+	number, err := strconv.Atoi(text)
+	return number - 1, err == nil && number > 0
+}
+
+// findColumn returns the index of the column with the given header or 1-based number.
+func (l *layout) findColumn(name string) (int, error) {
+	if index, isNumber := parseColumnNumber(name); isNumber {
+		return index, nil
+	}
+	switch columns := l.header.findCells(name); len(columns) {
+	case 0:
+		return 0, fmt.Errorf("no column has the header %q", name)
+	case 1:
+		return columns[0], nil
+	default:
+		return 0, fmt.Errorf("columns %s have the same header; choose one by its number", l.describeColumns(columns))
+	}
+}
+
+// chooseWalletColumn follows the header if it names the wallets' column, and otherwise requires that only one column can be meant.
+func (l *layout) chooseWalletColumn(rows []row) error {
+	columnCount := len(l.header.cells)
+	for _, r := range rows {
+		columnCount = max(columnCount, len(r.cells))
+	}
+	hasWallet, hasText := make([]bool, columnCount), make([]bool, columnCount)
+	for _, r := range rows {
+		for column := range r.cells {
+			hasWallet[column] = hasWallet[column] || isWalletLike(r.getCell(column))
+			hasText[column] = hasText[column] || r.getCell(column) != ""
+		}
+	}
+	// A column such as "Borrower" or "Account" that has text but no wallets holds labels, unless no other is named.
+	var preferred, named, labelled, unnamed, others []int
+	for column := range columnCount {
+		header := l.header.getCell(column)
+		switch isNamed := addressHeaderPattern.MatchString(header); {
+		case isNamed && hasText[column] && !hasWallet[column] && !walletWordPattern.MatchString(header):
+			labelled = append(labelled, column)
+		case isNamed && preferredHeaderPattern.MatchString(header):
+			preferred = append(preferred, column)
+		case isNamed:
+			named = append(named, column)
+		case hasWallet[column], !hasText[column] && walletWordPattern.MatchString(header),
+			l.firstRow == 0 && !hasText[column] && column > 0 && hasText[column-1] && slices.Contains(hasText[column:], true):
+			unnamed = append(unnamed, column)
+		default:
+			others = append(others, column)
+		}
+	}
+	for _, tier := range []struct{ candidates, excluded []int }{{preferred, nil}, {named, labelled}, {labelled, nil}, {unnamed, others}} {
+		if len(tier.candidates) > 1 {
+			return l.newAmbiguityError(tier.candidates...)
+		}
+		if len(tier.candidates) == 1 {
+			l.walletColumn, l.excludedColumns = tier.candidates[0], tier.excluded
+			return nil
+		}
+	}
+	return fmt.Errorf("no cell of the first %d rows holds an address, and no column has the header \"Wallet\"", sampleRowCount)
+}
+
+// checkRow returns an error if r has a wallet in an excluded column.
+func (l *layout) checkRow(r row) error {
+	for _, column := range l.excludedColumns {
+		if column >= len(r.cells) {
 			break
 		}
-		if addressHeaderPattern.MatchString(cell) {
-			named = i
-		}
-		width := len(slices.DeleteFunc(slices.Clone(row.cells), func(cell string) bool { return cell == "" }))
-		if cell != "" && width > maxWidth {
-			widest, maxWidth = i, width
+		if isWalletLike(r.getCell(column)) {
+			return fmt.Errorf("line %d: %w", r.line, l.newAmbiguityError(min(column, l.walletColumn), max(column, l.walletColumn)))
 		}
 	}
-	if maxWidth > 1 {
-		return widest
+	return nil
+}
+
+func (l *layout) newAmbiguityError(columns ...int) error {
+	return fmt.Errorf("columns %s can all hold addresses; choose one with --column", l.describeColumns(columns))
+}
+
+func (l *layout) describeColumns(columns []int) string {
+	var descriptions []string
+	for _, column := range columns[:min(len(columns), 10)] {
+		descriptions = append(descriptions, fmt.Sprintf("%d (%.40q)", column+1, l.header.getCell(column)))
 	}
-	return max(named, widest)
+	return strings.Join(descriptions, ", ")
+}
+
+// countPreambleRows returns the number of rows above the first one with a wallet. They can be titles, then the
+// header, then rows without a wallet.
+func countPreambleRows(rows []row) int {
+	for i, r := range rows {
+		if r.countCells(isWalletLike) > 0 {
+			return i
+		}
+	}
+	return len(rows)
+}
+
+// findHeader returns the index of the header row, or -1. The rows through it get no verdict, so a row must show that it
+// is a header: by a usual name, or by labels without digits above a number or several wallets. Of several, the first widest one is the header.
+func findHeader(rows []row) int {
+	headerIndex, maxWidth := -1, 0
+	for i, r := range rows[:countPreambleRows(rows)] {
+		width := r.countCells(func(cell string) bool { return cell != "" })
+		isNamed := r.countCells(addressHeaderPattern.MatchString) > 0
+		// In a file of one column, a title such as "Wallets" can be directly above the header.
+		followsTitle := isNamed && maxWidth == 1 && headerIndex == i-1
+		if followsTitle || (width > maxWidth && (isNamed || (width > 1 && i+1 < len(rows) && hasLabels(r, rows[i+1])))) {
+			headerIndex, maxWidth = i, width
+		}
+	}
+	return headerIndex
+}
+
+func hasLabels(r, next row) bool {
+	if r.countCells(otherHeaderPattern.MatchString) > 0 {
+		return r.countCells(numberPattern.MatchString) == 0
+	}
+	isAboveData := next.countCells(isWalletLike) > 1
+	for column := range r.cells {
+		isAboveData = isAboveData || (r.getCell(column) != "" && numberPattern.MatchString(next.getCell(column)))
+	}
+	return isAboveData && !strings.ContainsAny(strings.Join(r.cells, ""), "0123456789") && r.countCells(placeholderPattern.MatchString) == 0
 }

@@ -32,6 +32,17 @@ const (
 // delimiterPattern matches a cell that holds an address, and captures the delimiters around it.
 var delimiterPattern = regexp.MustCompile(`(?m)(?:^|([,;\t|]))[\pZ"']*0[xX][[:xdigit:]]{40}[\pZ"']*(?:([,;\t|])|\r|$)`)
 
+// workbookSignatures start a ZIP archive (.xlsx, .ods, .numbers) and a compound file (.xls).
+var workbookSignatures = []string{"PK\x03\x04", "\xd0\xcf\x11\xe0"}
+
+// Columns selects columns of a book, each by its header or 1-based number.
+type Columns struct {
+	// Wallet may be empty if only one column can be meant.
+	Wallet string
+	// Kept is copied to the output.
+	Kept []string
+}
+
 // Entry is one row of a book.
 type Entry struct {
 	// Line is the line of the file on which the row starts.
@@ -39,6 +50,8 @@ type Entry struct {
 	Wallet common.Address
 	// Err is set if the row has no valid wallet.
 	Err error
+	// KeptCells has one cell for each of Columns.Kept.
+	KeptCells []string
 }
 
 type row struct {
@@ -50,31 +63,70 @@ func (r row) getCell(column int) string {
 	if column >= len(r.cells) {
 		return ""
 	}
-	return r.cells[column]
+	return strings.TrimFunc(r.cells[column], isPadding)
 }
 
-func (r row) toEntry(column int) Entry {
-	wallet, err := ledger.ParseAddress("wallet", r.getCell(column))
-	return Entry{Line: r.line, Wallet: wallet, Err: err}
+func (r row) countCells(isMatch func(cell string) bool) (count int) {
+	for column := range r.cells {
+		if isMatch(r.getCell(column)) {
+			count++
+		}
+	}
+	return count
 }
 
-// Read returns an entry for every row of a UTF-8 CSV that is below the header and not blank. column is the
-// header or the 1-based number of the wallets' column, or empty if only one column can be meant.
-func Read(input io.Reader, column string) ([]Entry, error) {
+// findCells returns the columns whose cell is text, in any letter case.
+func (r row) findCells(text string) (columns []int) {
+	for column := range r.cells {
+		if strings.EqualFold(r.getCell(column), text) {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
+func (r row) toEntry(walletColumn int, keptColumns []int) Entry {
+	entry := Entry{Line: r.line, KeptCells: make([]string, len(keptColumns))}
+	entry.Wallet, entry.Err = ledger.ParseAddress("wallet", r.getCell(walletColumn))
+	for i, column := range keptColumns {
+		if column < len(r.cells) {
+			entry.KeptCells[i] = strings.Clone(r.cells[column]) // A cell shares the memory of its whole row.
+		}
+	}
+	return entry
+}
+
+// Read returns an entry for every row of a UTF-8 CSV that is below the header and not blank.
+func Read(input io.Reader, columns Columns) ([]Entry, error) {
 	limited := &io.LimitedReader{R: input, N: maxFileSize + 1}
-	reader := newCSVReader(limited)
+	reader, err := newCSVReader(limited)
+	if err != nil {
+		return nil, err
+	}
 	rows, err := readRows(reader)
 	if err != nil {
 		return nil, err
 	}
-	columnIndex, firstRow, err := locateWallets(rows, column)
+	layout, err := detectLayout(rows, columns.Wallet)
 	if err != nil {
 		return nil, err
 	}
+	keptColumns := make([]int, len(columns.Kept))
+	for i, name := range columns.Kept {
+		if keptColumns[i], err = layout.findColumn(name); err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(rows, func(r row) bool { return keptColumns[i] < len(r.cells) }) {
+			return nil, fmt.Errorf("the file has no column %s", name)
+		}
+	}
 	var entries []Entry
-	for rows = rows[firstRow:]; len(rows) > 0; {
+	for rows = rows[layout.firstRow:]; ; {
 		for _, row := range rows {
-			entries = append(entries, row.toEntry(columnIndex))
+			if err := layout.checkRow(row); err != nil {
+				return nil, err
+			}
+			entries = append(entries, row.toEntry(layout.walletColumn, keptColumns))
 		}
 		rows, err = readRows(reader)
 		if len(entries) > maxRowCount || limited.N == 0 {
@@ -82,6 +134,9 @@ func Read(input io.Reader, column string) ([]Entry, error) {
 		}
 		if err != nil {
 			return nil, err
+		}
+		if len(rows) == 0 {
+			break
 		}
 	}
 	if len(entries) == 0 {
@@ -91,9 +146,12 @@ func Read(input io.Reader, column string) ([]Entry, error) {
 }
 
 // newCSVReader takes as delimiter the character next to the first address.
-func newCSVReader(input io.Reader) *csv.Reader {
+func newCSVReader(input io.Reader) (*csv.Reader, error) {
 	buffered := bufio.NewReaderSize(input, sampleSize)
-	sample, _ := buffered.Peek(sampleSize) // The CSV reader meets a read error again.
+	sample, _ := buffered.Peek(sampleSize) // The CSV reader returns a read error again.
+	if slices.Contains(workbookSignatures, string(sample[:min(len(sample), 4)])) {
+		return nil, errors.New("the file is a workbook such as .xlsx, or an archive: save its sheet as CSV, and pass that file")
+	}
 	input = buffered
 	if !bytes.ContainsRune(sample, '\n') {
 		input = transform.NewReader(input, runes.Map(replaceCarriageReturn))
@@ -103,7 +161,7 @@ func newCSVReader(input io.Reader) *csv.Reader {
 		reader.Comma = rune(slices.Concat(match[1], match[2], []byte{','})[0])
 	}
 	reader.FieldsPerRecord, reader.TrimLeadingSpace = -1, reader.Comma != '\t'
-	return reader
+	return reader, nil
 }
 
 // replaceCarriageReturn converts the line endings of Excel's "CSV (Macintosh)" format.
@@ -125,12 +183,8 @@ func readRows(reader *csv.Reader) ([]row, error) {
 		if err != nil {
 			return nil, err
 		}
-		isBlank := true
-		for i, cell := range cells {
-			cells[i] = strings.TrimFunc(cell, isPadding)
-			isBlank = isBlank && cells[i] == ""
-		}
-		if line, _ := reader.FieldPos(0); !isBlank {
+		hasText := func(cell string) bool { return strings.TrimFunc(cell, isPadding) != "" }
+		if line, _ := reader.FieldPos(0); slices.ContainsFunc(cells, hasText) {
 			rows = append(rows, row{line, cells})
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"io"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,7 +16,7 @@ import (
 var csvHeader = []string{"line", "wallet", "verdict", "from_height", "through_height", "through_timestamp", "burn_if_refuted", "commit_index", "detail"}
 
 // result is one output row. A 64-bit integer is a decimal string, as in the API's JSON, and is empty where it
-// does not apply. No field starts with text from the input, so a spreadsheet evaluates none as a formula.
+// does not apply. Only Input can start with text from the input.
 type result struct {
 	Line             int    `json:"line"`
 	Wallet           string `json:"wallet,omitempty"`
@@ -25,6 +27,8 @@ type result struct {
 	BurnIfRefuted    string `json:"burn_if_refuted,omitempty"`
 	CommitIndex      string `json:"commit_index,omitempty"`
 	Detail           string `json:"detail,omitempty"`
+	// Input maps each of Underwriter.KeptColumns to its cell. Only JSON Lines uses it.
+	Input map[string]string `json:"input,omitempty"`
 
 	kind bcrv1.VerdictKind
 }
@@ -64,10 +68,16 @@ func newResult(line int, commitIndex uint64, verdict *bcrv1.Verdict) result {
 	return row
 }
 
-func (u Underwriter) encodeResults(output io.Writer, results []result, isFirstBatch bool) error {
+func (u Underwriter) encodeResults(output io.Writer, entries []Entry, results []result, isFirstBatch bool) error {
 	if u.JSONLines {
 		encoder := json.NewEncoder(output)
 		for i := range results {
+			if len(u.KeptColumns) > 0 {
+				results[i].Input = make(map[string]string)
+			}
+			for column, cell := range entries[i].KeptCells {
+				results[i].Input[u.KeptColumns[column]] = cell
+			}
 			if err := encoder.Encode(&results[i]); err != nil {
 				return err
 			}
@@ -76,14 +86,41 @@ func (u Underwriter) encodeResults(output io.Writer, results []result, isFirstBa
 	}
 	records := make([][]string, 0, 1+len(results))
 	if isFirstBatch {
-		records = append(records, csvHeader)
+		records = append(records, u.buildCSVHeader())
 	}
-	for _, row := range results {
-		records = append(records, []string{
+	for i, row := range results {
+		record := []string{
 			strconv.Itoa(row.Line), row.Wallet, row.Verdict, row.FromHeight, row.ThroughHeight, row.ThroughTimestamp, row.BurnIfRefuted, row.CommitIndex,
 			// Where the semicolon is the list separator, a spreadsheet starts a new cell after one.
 			strings.ReplaceAll(row.Detail, ";", `\x3b`),
-		})
+		}
+		for _, cell := range entries[i].KeptCells {
+			record = append(record, escapeFormula(cell))
+		}
+		records = append(records, record)
 	}
 	return csv.NewWriter(output).WriteAll(records)
+}
+
+// buildCSVHeader prefixes the name of a kept column with "input_" if another column has that name.
+func (u Underwriter) buildCSVHeader() []string {
+	header := slices.Clone(csvHeader)
+	for _, name := range u.KeptColumns {
+		for slices.ContainsFunc(header, func(existing string) bool { return strings.EqualFold(existing, name) }) {
+			name = "input_" + name
+		}
+		header = append(header, escapeFormula(name))
+	}
+	return header
+}
+
+// formulaPattern matches the start of a formula, at the start of a cell or after another list separator.
+var formulaPattern = regexp.MustCompile(`(^|[;\t\r\n])([ "]*[=+@-])`)
+
+// escapeFormula inserts the apostrophe with which a spreadsheet keeps a cell as text.
+func escapeFormula(cell string) string {
+	if !strings.ContainsAny(cell, "=+@-") {
+		return cell
+	}
+	return formulaPattern.ReplaceAllString(cell, "$1'$2")
 }

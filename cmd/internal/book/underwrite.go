@@ -54,6 +54,8 @@ func (s Summary) GetWorstKind() bcrv1.VerdictKind {
 type Underwriter struct {
 	Registry bcrv1connect.RegistryServiceClient
 	Policy   *bcrv1.Policy
+	// KeptColumns is the Columns.Kept with which the entries were read.
+	KeptColumns []string
 	// JSONLines selects JSON Lines as the output format instead of CSV.
 	JSONLines bool
 	// ReportProgress is called with the row count of each batch that is written, never concurrently.
@@ -73,12 +75,13 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 		previousWritten, written := lastWritten, make(chan struct{})
 		lastWritten = written
 		group.Go(func() error {
-			results, err := u.fetchResults(ctx, entries[start:min(start+batchSize, len(entries))])
+			batch := entries[start:min(start+batchSize, len(entries))]
+			results, err := u.fetchResults(ctx, batch)
 			if err != nil {
 				return err
 			}
 			var encoded bytes.Buffer
-			if err := u.encodeResults(&encoded, results, start == 0); err != nil {
+			if err := u.encodeResults(&encoded, batch, results, start == 0); err != nil {
 				return err
 			}
 			select {

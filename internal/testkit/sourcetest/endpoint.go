@@ -135,7 +135,7 @@ func (e *Endpoint) getBlock(number rpc.BlockNumber) EVMBlock {
 
 type ethService struct{ endpoint *Endpoint }
 
-func (s ethService) ChainId() hexutil.Uint64 { //nolint:revive,staticcheck // The name gives the method eth_chainId.
+func (s ethService) ChainId() hexutil.Uint64 { //nolint:revive // The name gives the method eth_chainId.
 	return hexutil.Uint64(s.endpoint.ChainID.Load())
 }
 
