@@ -89,11 +89,33 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterSt
 	for i, member := range members {
 		status.Replicas[i].ReplicaId = member.GetId()
 	}
+	markRestartable(status.GetReplicas(), len(newest.GetStatus().GetVoters()))
 	readCtx, cancel := context.WithTimeout(ctx, replicaStatusTimeout)
 	defer cancel()
 	// The replica's report says why it cannot be read.
 	status.Registry, _ = newReplicaClient(newest.GetClientUrl()).GetRegistry(readCtx, newStaleRegistryRequest())
 	return status, nil
+}
+
+// markRestartable takes the reports of all members, of which the first voterCount are the voters. The majority that
+// keeps committing is also enough for the recovery of the restarted replica.
+func markRestartable(reports []*bcrv1.ReplicaReport, voterCount int) {
+	for _, restarted := range reports {
+		readyCount := 0
+		for _, voter := range reports[:voterCount] {
+			if voter != restarted && voter.GetStatus().GetReady() {
+				readyCount++
+			}
+		}
+		restarted.Restartable = readyCount > voterCount/2
+	}
+}
+
+func formatRestartable(report *bcrv1.ReplicaReport) string {
+	if report.GetRestartable() {
+		return "yes"
+	}
+	return "no"
 }
 
 func fillReport(ctx context.Context, report *bcrv1.ReplicaReport, replica bcrv1connect.RegistryServiceClient) {
@@ -108,17 +130,18 @@ func fillReport(ctx context.Context, report *bcrv1.ReplicaReport, replica bcrv1c
 func formatReplicas(cluster *bcrv1.ClusterStatus) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprint(table, "ID\tURL\tROLE\tTERM\tCOMMIT INDEX\tCLOCK\tHEADERS\tMISSING BODIES\tSTATE")
+	fmt.Fprint(table, "ID\tURL\tROLE\tTERM\tCOMMIT INDEX\tCLOCK\tHEADERS\tMISSING BODIES\tVERSION\tRESTARTABLE\tSTATE")
 	for _, report := range cluster.GetReplicas() {
 		status := report.GetStatus()
 		if status == nil {
-			fmt.Fprintf(table, "\n%d\t%s\t-\t-\t-\t-\t-\t-\t%s", report.GetReplicaId(), report.GetClientUrl(), report.GetError())
+			fmt.Fprintf(table, "\n%d\t%s\t-\t-\t-\t-\t-\t-\t-\t%s\t%s",
+				report.GetReplicaId(), report.GetClientUrl(), formatRestartable(report), report.GetError())
 			continue
 		}
-		fmt.Fprintf(table, "\n%d\t%s\t%s\t%d\t%d\t%v\t%d\t%d\t%s", status.GetReplicaId(), report.GetClientUrl(),
+		fmt.Fprintf(table, "\n%d\t%s\t%s\t%d\t%d\t%v\t%d\t%d\t%s\t%s\t%s", status.GetReplicaId(), report.GetClientUrl(),
 			strings.ToLower(strings.TrimPrefix(status.GetRole().String(), "REPLICA_ROLE_")), status.GetTerm(), status.GetCommitIndex(),
 			time.Duration(status.GetClockMs())*time.Millisecond, status.GetHeaderCount(), status.GetMissingBodyCount(),
-			cmp.Or(status.GetDetail(), "ready"))
+			status.GetVersion(), formatRestartable(report), cmp.Or(status.GetDetail(), "ready"))
 	}
 	table.Flush()
 	return text.String()

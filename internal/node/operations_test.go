@@ -75,6 +75,25 @@ func TestRollingRestartLosesNoRequest(t *testing.T) {
 	load.stopAndVerify()
 }
 
+func TestStatusSaysWhichReplicasCanRestart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for stoppedCount, expected := range [][5]bool{{true, true, true, true, true}, {true, true, true, true, true}, {true, true, false, false, false}} {
+		if stoppedCount > 0 {
+			cluster.GetReplica(uint64(stoppedCount)).Stop()
+		}
+		cluster.waitUntil(func() bool {
+			var status bcrv1.ClusterStatus
+			require.NoError(t, protojson.Unmarshal([]byte(cluster.runCommand("status", "--json")), &status))
+			var actual [5]bool
+			for i, report := range status.GetReplicas() {
+				actual[i] = report.GetRestartable()
+			}
+			return actual == expected && status.GetReplicas()[4].GetStatus().GetVersion() != ""
+		})
+	}
+}
+
 func TestVouchedReplicaRestoresTheQuorum(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/version"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -127,6 +128,7 @@ func (s *Server) GetReplicaStatus(context.Context, *bcrv1.GetReplicaStatusReques
 		Ready:            status.Refusal == nil,
 		HeaderCount:      s.config.Headers.GetHeaderCount(),
 		MissingBodyCount: s.config.Bodies.GetMissingCount(),
+		Version:          version.Get(),
 	}
 	if status.Refusal != nil {
 		response.Detail = status.Refusal.Error()

@@ -2924,8 +2924,10 @@ type GetReplicaStatusResponse struct {
 	HeaderCount uint64 `protobuf:"varint,11,opt,name=header_count,json=headerCount,proto3" json:"header_count,omitempty"`
 	// Sealed bodies that this replica has yet to copy.
 	MissingBodyCount uint64 `protobuf:"varint,12,opt,name=missing_body_count,json=missingBodyCount,proto3" json:"missing_body_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The replica's release, as `bcr --version` prints it.
+	Version       string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetReplicaStatusResponse) Reset() {
@@ -3042,6 +3044,13 @@ func (x *GetReplicaStatusResponse) GetMissingBodyCount() uint64 {
 	return 0
 }
 
+func (x *GetReplicaStatusResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 // ReplicaReport is one replica's status, or the reason why it gave none.
 type ReplicaReport struct {
 	state     protoimpl.MessageState    `protogen:"open.v1"`
@@ -3049,7 +3058,9 @@ type ReplicaReport struct {
 	Status    *GetReplicaStatusResponse `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Error     string                    `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// 0 if no replica reported the membership.
-	ReplicaId     uint64 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	ReplicaId uint64 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// A majority of the voters is ready without this replica, so restarting it alone does not stop writes.
+	Restartable   bool `protobuf:"varint,5,opt,name=restartable,proto3" json:"restartable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3110,6 +3121,13 @@ func (x *ReplicaReport) GetReplicaId() uint64 {
 		return x.ReplicaId
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetRestartable() bool {
+	if x != nil {
+		return x.Restartable
+	}
+	return false
 }
 
 // ClusterStatus is the output of `bcr cluster status --json`.
@@ -3727,7 +3745,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0fGetGapsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\x19\n" +
-	"\x17GetReplicaStatusRequest\"\xa6\x03\n" +
+	"\x17GetReplicaStatusRequest\"\xc0\x03\n" +
 	"\x18GetReplicaStatusResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
@@ -3742,14 +3760,16 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\bclock_ms\x18\n" +
 	" \x01(\x04R\aclockMs\x12!\n" +
 	"\fheader_count\x18\v \x01(\x04R\vheaderCount\x12,\n" +
-	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\"\x9d\x01\n" +
+	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\x12\x18\n" +
+	"\aversion\x18\r \x01(\tR\aversion\"\xbf\x01\n" +
 	"\rReplicaReport\x12\x1d\n" +
 	"\n" +
 	"client_url\x18\x01 \x01(\tR\tclientUrl\x128\n" +
 	"\x06status\x18\x02 \x01(\v2 .bcr.v1.GetReplicaStatusResponseR\x06status\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x04 \x01(\x04R\treplicaId\"{\n" +
+	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12 \n" +
+	"\vrestartable\x18\x05 \x01(\bR\vrestartable\"{\n" +
 	"\rClusterStatus\x121\n" +
 	"\breplicas\x18\x01 \x03(\v2\x15.bcr.v1.ReplicaReportR\breplicas\x127\n" +
 	"\bregistry\x18\x02 \x01(\v2\x1b.bcr.v1.GetRegistryResponseR\bregistry\"n\n" +
