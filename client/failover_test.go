@@ -21,6 +21,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -71,7 +72,7 @@ func startServer(t *testing.T, handler http.Handler) string {
 }
 
 func startReplica(t *testing.T, replica *fakeReplica) string {
-	_, handler := bcrv1connect.NewRegistryServiceHandler(replica, httpserver.WithDefaults(1<<20))
+	_, handler := admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewRegistryServiceHandler(replica, httpserver.WithDefaults()))
 	return startServer(t, handler)
 }
 

@@ -43,6 +43,7 @@ func (n *node) serve(ctx context.Context) error {
 	listenerCtx, stopListener := context.WithCancel(backgroundCtx)
 	defer stopListener()
 
+	handler := n.newHandler()
 	failures := make(chan error, 2)
 	n.transport.Start()
 	background.Go(func() { failures <- n.replica.Run(backgroundCtx) })
@@ -50,7 +51,7 @@ func (n *node) serve(ctx context.Context) error {
 		background.Go(func() { run(backgroundCtx) })
 	}
 	var listener sync.WaitGroup
-	listener.Go(func() { failures <- httpserver.Serve(listenerCtx, n.listener, n.newHandler()) })
+	listener.Go(func() { failures <- httpserver.Serve(listenerCtx, n.listener, handler) })
 	n.config.Logger.Info("listening", "clients", n.listener.Addr().String(), "peers", n.identity.PeerAddress)
 
 	var err error

@@ -173,11 +173,10 @@ func (n *node) openServer() (err error) {
 	for _, initial := range n.identity.Genesis.Replicas {
 		members = append(members, replica.Member{ID: initial.ID, PeerAddress: initial.PeerAddress, ClientURL: initial.ClientURL})
 	}
-	classes := api.NewClasses(n.config.UploadMemoryBytes)
 	n.replica, err = replica.New(replica.Config{
 		ID: n.identity.ID, InitialMembers: members, FS: n.config.FS, Directory: n.getPath(provision.LogDirectory),
 		StateMachine: n.state, Transport: n.transport, Bodies: n.bodies,
-		IsAcceptingRefutations: func() bool { return n.probe.isServing.Load() && classes.IsAcceptingRefutations() },
+		IsAcceptingRefutations: func() bool { return n.probe.isServing.Load() && n.server.IsAcceptingRefutations() },
 		ElectionTimeout:        n.config.ElectionTimeout, Logger: n.config.Logger, Registerer: n.metrics,
 	})
 	if err != nil {
@@ -185,8 +184,9 @@ func (n *node) openServer() (err error) {
 	}
 	n.server = api.New(api.Config{
 		Genesis: n.identity.Genesis, Replica: n.replica, State: n.state, Bodies: n.bodies, Headers: n.headers,
-		Classes: classes, InlineBodyBytes: n.config.InlineBodyBytes, CheckDiskSpace: n.disk.checkSpace, Metrics: n.metrics,
+		UploadMemoryBytes: n.config.UploadMemoryBytes, InlineBodyBytes: n.config.InlineBodyBytes, CheckDiskSpace: n.disk.checkSpace, Metrics: n.metrics,
 	})
+	n.probe.probeWorkers = n.server.ProbeRefutationWorkers
 	return nil
 }
 

@@ -19,18 +19,24 @@ const (
 // listenerProbe connects to the replica's own client listener, as a refuter would. A listener at its connection
 // limit, or a process without file descriptors, sheds refutations before any handler can count them.
 type listenerProbe struct {
-	address   string
-	usesTLS   bool
-	isServing atomic.Bool
+	address string
+	usesTLS bool
+	// probeWorkers waits in the queue of refutations.
+	probeWorkers func(context.Context) error
+	isServing    atomic.Bool
 }
 
 func (p *listenerProbe) run(ctx context.Context) {
-	for p.poll(); wait.Sleep(ctx, probeInterval) == nil; {
-		p.poll()
+	for p.poll(ctx); wait.Sleep(ctx, probeInterval) == nil; {
+		p.poll(ctx)
 	}
 }
 
-func (p *listenerProbe) poll() { p.isServing.Store(p.connect() == nil) }
+func (p *listenerProbe) poll(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	p.isServing.Store(p.probeWorkers(ctx) == nil && p.connect() == nil)
+}
 
 // connect sends no request. The server closes such a connection once it has accepted it.
 func (p *listenerProbe) connect() error {

@@ -23,6 +23,7 @@ const (
 	// An Issuer's token expires in one to two renewalIntervals, so clocks may differ by one in either direction.
 	renewalInterval = time.Hour
 	maxLifetime     = 3 * renewalInterval
+	maxTokenLength  = 160
 )
 
 // Issuer signs one account's tokens for one registry. It is safe for concurrent use.
@@ -58,6 +59,9 @@ type Credential struct {
 
 // Parse recovers the account that signed token for registryID.
 func Parse(token string, registryID common.Hash) (Credential, error) {
+	if len(token) > maxTokenLength {
+		return Credential{}, fmt.Errorf("the credential exceeds %d bytes", maxTokenLength)
+	}
 	expiryText, signatureText, _ := strings.Cut(token, ".")
 	expiry, err := strconv.ParseUint(expiryText, 10, 40)
 	if err != nil {

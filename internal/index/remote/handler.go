@@ -8,55 +8,30 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// Each kind of call has its own concurrency limit, so that listings and downloads never displace a watcher's counts.
 const (
-	maxConcurrentCounts   = 1024
-	maxConcurrentListings = 64
-	// A listing of more events than a claim needs is large, and takes up to about 60 MiB.
-	maxConcurrentLargeListings = 4
-	maxConcurrentDownloads     = 16
-	downloadChunkSize          = 2 << 20
+	downloadChunkSize = 2 << 20
+	// listedEventBytes, reserved for each event of a listing, covers the search and the response.
+	listedEventBytes = 30
 )
 
-type handler struct {
-	reader                                     *index.Reader
-	counts, listings, largeListings, downloads *semaphore.Weighted
-}
+type handler struct{ reader *index.Reader }
 
 // NewHandler returns the path and handler of an IndexService for reader.
 func NewHandler(reader *index.Reader) (string, http.Handler) {
-	path, methods := bcrv1connect.NewIndexServiceHandler(&handler{
-		reader:        reader,
-		counts:        semaphore.NewWeighted(maxConcurrentCounts),
-		listings:      semaphore.NewWeighted(maxConcurrentListings),
-		largeListings: semaphore.NewWeighted(maxConcurrentLargeListings),
-		downloads:     semaphore.NewWeighted(maxConcurrentDownloads),
-	}, httpserver.WithDefaults(maxRequestBytes), httpserver.WithBudget())
-	mux := http.NewServeMux()
-	mux.Handle(bcrv1connect.IndexServiceCountEventsProcedure, httpserver.NewBudget(maxRequestBytes).Wrap(methods))
-	mux.Handle(path, httpserver.NewBudget(maxRequestBytes).Wrap(methods))
-	return path, mux
-}
-
-func newOverloadError(limit int, calls string) error {
-	return apierror.New(apierror.Overloaded, "the index is at its limit of %d concurrent %s", limit, calls)
+	return admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewIndexServiceHandler(&handler{reader}, httpserver.WithDefaults()))
 }
 
 func (h *handler) CountEvents(ctx context.Context, request *bcrv1.CountEventsRequest) (*bcrv1.CountEventsResponse, error) {
-	if !h.counts.TryAcquire(1) {
-		return nil, newOverloadError(maxConcurrentCounts, "batches")
-	}
-	defer h.counts.Release(1)
 	scopes, err := decodeBatch(request)
 	if err != nil {
 		return nil, err
@@ -78,15 +53,10 @@ func (h *handler) CountEvents(ctx context.Context, request *bcrv1.CountEventsReq
 }
 
 func (h *handler) ListHeights(ctx context.Context, request *bcrv1.ListHeightsRequest) (*bcrv1.ListHeightsResponse, error) {
-	if !h.listings.TryAcquire(1) {
-		return nil, newOverloadError(maxConcurrentListings, "listings")
-	}
-	defer h.listings.Release(1)
 	if request.GetEventLimit() > claim.MaxMembers+1 {
-		if !h.largeListings.TryAcquire(1) {
-			return nil, newOverloadError(maxConcurrentLargeListings, "large listings")
+		if err := admission.ReserveResponse(ctx, int(min(request.GetEventLimit(), index.MaxListedEvents))*listedEventBytes); err != nil {
+			return nil, err
 		}
-		defer h.largeListings.Release(1)
 	}
 	scope, err := claim.ScopeFromProto(request.GetScope())
 	if err != nil {
@@ -131,10 +101,6 @@ func CoverageToProto(coverage index.Coverage) *bcrv1.GetCoverageResponse {
 func (h *handler) DownloadSegment(
 	_ context.Context, request *bcrv1.DownloadSegmentRequest, stream *connect.ServerStream[bcrv1.DownloadSegmentResponse],
 ) error {
-	if !h.downloads.TryAcquire(1) {
-		return newOverloadError(maxConcurrentDownloads, "downloads")
-	}
-	defer h.downloads.Release(1)
 	file, err := h.reader.OpenSegmentFile(request.GetName())
 	if err != nil {
 		return err

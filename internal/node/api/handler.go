@@ -1,132 +1,69 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"net/http"
+	"strings"
 
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
+	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// Register adds both services to mux. The listener must be open, because the replica counts as accepting
-// refutations from now on.
-func (s *Server) Register(mux *http.ServeMux) {
-	options := connect.WithHandlerOptions(
-		httpserver.WithDefaults(maxClaimRequestBytes),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.metrics.observeUnary), connect.UnaryInterceptorFunc(s.scheduleCodec)),
-		// Admission charges the bytes on the wire, so a request must not expand after it.
-		connect.WithCompression("gzip", nil, nil),
-	)
-	_, registryHandler := bcrv1connect.NewRegistryServiceHandler(s, options)
-	s.registerService(mux, bcrv1.File_bcr_v1_registry_proto.Services().Get(0), registryHandler, false)
-	_, adminHandler := bcrv1connect.NewAdminServiceHandler(s, options)
-	s.registerService(mux, bcrv1.File_bcr_v1_admin_proto.Services().Get(0), adminHandler, true)
-	s.config.Classes.isServing.Store(true)
+// maxResponseBytes bounds a page of claims and a batch of verdicts, whose elements vary widely in size.
+const maxResponseBytes = 16 << 20
+
+func (s *Server) newGate() *admission.Gate {
+	return admission.NewGate(admission.Config{
+		UploadMemoryBytes: s.config.UploadMemoryBytes, Metrics: s.config.Metrics,
+		RegistryID: s.config.Genesis.RegistryID, IsDesignated: s.isDesignated,
+		CheckRequest: s.checkRequest, SplitBody: splitBody,
+		CountRefusal: func(_, procedure string, refusal error) { s.metrics.countRequest(procedure, refusal) },
+	})
 }
 
-func (s *Server) registerService(mux *http.ServeMux, service protoreflect.ServiceDescriptor, next http.Handler, needsToken bool) {
-	for i := range service.Methods().Len() {
-		procedure := "/" + string(service.FullName()) + "/" + string(service.Methods().Get(i).Name())
-		target := &route{procedure: procedure, class: s.config.Classes.getClass(procedure), needsToken: needsToken, next: next}
-		mux.HandleFunc(procedure, func(writer http.ResponseWriter, request *http.Request) {
-			if refusal := s.serveRoute(target, writer, request); refusal != nil {
-				s.metrics.countRequest(procedure, refusal)
-				httpserver.WriteRefusal(writer, request, refusal)
-			}
+// Register adds both services to mux. Call it once, before IsAcceptingRefutations.
+func (s *Server) Register(mux *http.ServeMux) {
+	addService := func(path string, next http.Handler) {
+		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+			s.handlers.RLock()
+			defer s.handlers.RUnlock()
+			next.ServeHTTP(writer, request)
 		})
 	}
+	options := httpserver.WithDefaults(s.metrics.observeUnary)
+	addService(s.gate.WrapService(bcrv1connect.NewRegistryServiceHandler(s, options)))
+	addService(s.gate.WrapService(bcrv1connect.NewAdminServiceHandler(s, options)))
 }
 
-// route is one procedure and its Connect handler.
-type route struct {
-	procedure  string
-	class      *class
-	needsToken bool
-	next       http.Handler
-}
-
-// serveRoute admits the request and serves it, or returns an error without having written anything.
-func (s *Server) serveRoute(target *route, writer http.ResponseWriter, request *http.Request) error {
-	s.handlers.RLock()
-	defer s.handlers.RUnlock()
-	if s.isDraining() {
+func (s *Server) checkRequest(request *http.Request) error {
+	switch procedure := request.URL.Path; {
+	case s.isDraining():
 		return errDraining
+	case strings.HasPrefix(procedure, "/"+bcrv1connect.AdminServiceName):
+		return s.checkOperatorToken(request.Header)
+	case procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure, procedure == bcrv1connect.RegistryServiceSubmitTransferProcedure:
+		// An upload, its queue, the worker queue or a state read on a slow disk could delay this refusal by seconds.
+		return s.config.Replica.GetStatus().Refusal
+	default:
+		return nil
 	}
-	if target.needsToken {
-		if err := s.checkOperatorToken(request.Header); err != nil {
-			return err
-		}
-	}
-	exchange, err := s.admitRequest(target.class, writer, request)
-	if err != nil {
-		return err
-	}
-	defer exchange.Close()
-
-	ctx, body := exchange.NewContext(request.Context(), target.class.workers), exchange.Body
-	if target.procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure {
-		if ctx, body, err = detachProvenMembers(ctx, request.Header.Get("Content-Type"), body); err != nil {
-			return err
-		}
-	}
-	if request.Method == http.MethodGet {
-		writer.Header().Set("Cache-Control", "no-store") // A cached read would not be linearizable.
-	}
-	if len(body) > maxUnscheduledDecodeBytes {
-		exchange.AcquireWorker(s.config.Classes.bulkReads.workers)
-	}
-	admitted := request.WithContext(ctx)
-	admitted.Body = io.NopCloser(bytes.NewReader(body))
-	target.next.ServeHTTP(exchange, admitted)
-	return nil
 }
 
-func (s *Server) admitRequest(target *class, writer http.ResponseWriter, request *http.Request) (*admission.Exchange, error) {
-	if target != s.config.Classes.claims {
-		return target.gate.Admit(writer, request)
-	}
-	// An upload, its queue, the worker queue or a state read on a slow disk could delay the refusal by seconds.
-	if refusal := s.config.Replica.GetStatus().Refusal; refusal != nil {
-		return nil, refusal
-	}
-	if request.Header.Get("Expect") != "" {
-		ctx, stop := s.config.Replica.CancelOnRefusal(request.Context())
-		defer stop()
-		ctx, cancel := context.WithCancelCause(ctx)
-		go func() {
-			select {
-			case <-s.draining:
-			case <-ctx.Done():
-			}
-			cancel(errDraining)
-		}()
-		request = request.WithContext(ctx)
-	}
-	return target.gate.Admit(writer, request)
+func (s *Server) isDesignated(account common.Address) bool {
+	isDesignated, _ := readLocal(s, func(view *registry.View) (bool, error) { return view.IsDesignated(account), nil })
+	return isDesignated
 }
 
-// scheduleCodec keeps the decoding of large requests and the encoding of large responses on the bulk workers.
-// Connect calls a unary interceptor after it has decoded the request, and before it encodes the response.
-func (s *Server) scheduleCodec(next connect.UnaryFunc) connect.UnaryFunc {
-	bulkReads := s.config.Classes.bulkReads
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		exchange := admission.GetExchange(ctx)
-		exchange.ReleaseWorker()
-		response, err := next(ctx, request)
-		if err == nil && s.config.Classes.getClass(request.Spec().Procedure) == bulkReads {
-			if err := exchange.WaitToRespond(ctx, proto.Size(response.Any().(proto.Message))); err != nil {
-				return nil, err
-			}
-			exchange.AcquireWorker(bulkReads.workers)
-		}
-		return response, err
-	}
+// IsAcceptingRefutations is an input to the challenge clock, together with ProbeRefutationWorkers.
+func (s *Server) IsAcceptingRefutations() bool {
+	return !s.isDraining() && !s.gate.IsShedding(bcrv1connect.RegistryServiceRefuteProcedure)
+}
+
+// ProbeRefutationWorkers fails if ctx ends before a new host's refutation would have been verified.
+func (s *Server) ProbeRefutationWorkers(ctx context.Context) error {
+	return s.gate.ProbeWorkers(ctx, bcrv1connect.RegistryServiceRefuteProcedure)
 }

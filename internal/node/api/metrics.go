@@ -20,14 +20,8 @@ type metrics struct {
 	staleSeals      prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer, classes *Classes) *metrics {
+func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
-	for _, class := range classes.all {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "bcr_admitted_bytes", Help: "Memory charged to the requests in progress.",
-			ConstLabels: prometheus.Labels{"class": class.name},
-		}, func() float64 { return float64(class.gate.GetUsedBytes()) })
-	}
 	return &metrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bcr_requests_total", Help: "Unary requests and refused streams, by result: OK or the error's reason.",

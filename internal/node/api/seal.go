@@ -9,6 +9,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -23,7 +24,7 @@ func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 	if err != nil {
 		return nil, err
 	}
-	if err := verifySignature(ctx, s.config.Classes.claims, &statement, request.GetSignature()); err != nil {
+	if err := verifySignature(ctx, &statement, request.GetSignature()); err != nil {
 		return nil, err
 	}
 	seal := &registry.Seal{ID: statement.ID(), Claim: &statement}
@@ -35,7 +36,7 @@ func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 	if stored != nil {
 		result, err = s.answerResend(ctx, seal, getProvenMembers(ctx, request), *stored)
 	} else if result, err = s.sealClaim(ctx, seal, getProvenMembers(ctx, request)); err == nil {
-		s.config.Classes.claims.gate.RecordLatency(time.Since(startTime))
+		admission.RecordLatency(ctx, time.Since(startTime))
 	}
 	if err != nil {
 		return nil, err
@@ -167,7 +168,7 @@ func (s *Server) verifyMembers(ctx context.Context, seal *registry.Seal, proven 
 		seal.Members, err = seal.Claim.VerifyMembersInBatches(proven, headers.GetEventsRoots)
 		return nil, err
 	}
-	err = s.config.Classes.runVerification(ctx, len(proven), func() (err error) {
+	err = admission.RunSizedTask(ctx, len(proven), func() (err error) {
 		if seal.Members, err = seal.Claim.VerifyMembersInBatches(proven, headers.GetEventsRoots); err != nil {
 			return err
 		}

@@ -8,13 +8,11 @@ package api
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
 	"github.com/wuyan-lending/bcr/internal/node/feeds"
@@ -23,8 +21,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
-
-const evictionInterval = time.Second
 
 var errDraining = apierror.New(apierror.Unavailable, "the replica is shutting down")
 
@@ -35,7 +31,8 @@ type Config struct {
 	State   *registry.Store
 	Bodies  *bodysync.Syncer
 	Headers *headers.Store
-	Classes *Classes
+	// UploadMemoryBytes bounds the claims and transfers in progress.
+	UploadMemoryBytes int
 	// InlineBodyBytes is the size of the largest compressed body that travels in its seal record.
 	InlineBodyBytes int
 	// CheckDiskSpace returns the refusal for new claims and transfers while the disk is nearly full. It must not block.
@@ -47,6 +44,7 @@ type Config struct {
 type Server struct {
 	config            Config
 	metrics           *metrics
+	gate              *admission.Gate
 	verdicts          *verdict.Evaluator
 	feeds             *feeds.Feeds
 	transferQuota     *admission.Quota
@@ -63,32 +61,27 @@ type Server struct {
 func New(config Config) *Server {
 	server := &Server{
 		config:            config,
-		metrics:           newMetrics(config.Metrics, config.Classes),
+		metrics:           newMetrics(config.Metrics),
 		transferQuota:     admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
 		refusedBytesQuota: admission.NewQuota(refusedBytesPerSecond, refusedBytesBurst),
 		evidenceQuota:     admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
 		draining:          make(chan struct{}),
 	}
-	server.feeds = feeds.New(feeds.Config{State: config.State, CheckReady: server.CheckReady, RunRead: config.Classes.streams.run})
+	server.feeds = feeds.New(feeds.Config{State: config.State, CheckReady: server.CheckReady, RunRead: admission.RunTask})
 	server.verdicts = verdict.NewEvaluator(server.loadMembers)
+	server.gate = server.newGate()
 	return server
 }
 
-// Run publishes the sweep feed and disconnects stalled clients until ctx ends.
+// Run publishes the sweep feed until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { s.feeds.Run(ctx) })
-	for wait.Sleep(ctx, evictionInterval) == nil {
-		for _, class := range s.config.Classes.all {
-			class.gate.EvictStalled()
-		}
-	}
 }
 
 // Drain refuses new requests and ends the streams. Unary requests in progress continue. Call it once.
 func (s *Server) Drain() {
-	s.config.Classes.isServing.Store(false)
 	close(s.draining)
 }
 

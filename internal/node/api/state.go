@@ -9,6 +9,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -88,7 +89,6 @@ func splitResult(result registry.Result) (registry.Result, error) {
 
 // unbondedWrite is a command that costs its sender nothing, so it must not reach the log unless it has an effect.
 type unbondedWrite struct {
-	class    *class
 	priority replica.Priority
 	// key is equal for commands of which the first to commit probably makes the others redundant.
 	key     common.Hash
@@ -127,7 +127,7 @@ func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (regis
 
 func (s *Server) simulate(ctx context.Context, write unbondedWrite) (result registry.Result, changesState bool, err error) {
 	result, err = checkWrite(ctx, s, func(view *registry.View) (simulated registry.Result, err error) {
-		err = write.class.run(ctx, func() (err error) {
+		err = admission.RunTask(ctx, func() (err error) {
 			simulated, changesState, err = view.Simulate(write.command)
 			return err
 		})

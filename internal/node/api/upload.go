@@ -5,13 +5,16 @@ import (
 	"context"
 	"encoding/binary"
 	"mime"
+	"net/http"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
@@ -26,28 +29,31 @@ var provenMembersField = (*bcrv1.SubmitClaimRequest)(nil).ProtoReflect().Descrip
 var (
 	errMalformedUpload = apierror.New(apierror.InvalidArgument, "the request body is not one uncompressed SubmitClaimRequest")
 	errClaimTooLarge   = apierror.New(apierror.LimitExceeded,
-		"the fields other than proven_members exceed %d bytes or %d values", maxMessageBytes, maxJSONCommas)
+		"the fields other than proven_members exceed %d bytes or %d values", admission.MaxMessageBytes, maxJSONCommas)
 )
 
-type provenMembersKey struct{}
+func splitBody(request *http.Request, body []byte) (message, provenMembers []byte, err error) {
+	if request.URL.Path != bcrv1connect.RegistryServiceSubmitClaimProcedure {
+		return body, nil, nil
+	}
+	return detachProvenMembers(request.Header.Get("Content-Type"), body)
+}
 
-// detachProvenMembers moves proven_members from the body of a binary SubmitClaimRequest to the context, where
-// it aliases body. Connect would otherwise copy those megabytes twice. It also bounds the other fields, whose
-// decoded form can be fifty times their size.
-func detachProvenMembers(ctx context.Context, contentType string, body []byte) (context.Context, []byte, error) {
+// detachProvenMembers removes proven_members from the body of a binary SubmitClaimRequest, and returns them as a slice of
+// body. Connect would otherwise copy those megabytes twice. It also bounds the other fields, whose decoded form can be
+// fifty times their size.
+func detachProvenMembers(contentType string, body []byte) (message, provenMembers []byte, err error) {
 	mediaType, _, _ := mime.ParseMediaType(contentType) // Connect refuses an invalid type.
 	switch mediaType {
 	case "application/proto":
-		remainder, proven, err := splitClaimMessage(nil, body)
-		return context.WithValue(ctx, provenMembersKey{}, proven), remainder, err
+		return splitClaimMessage(nil, body)
 	case "application/grpc", "application/grpc+proto", "application/grpc-web", "application/grpc-web+proto":
-		remainder, proven, err := splitClaimEnvelope(body)
-		return context.WithValue(ctx, provenMembersKey{}, proven), remainder, err
+		return splitClaimEnvelope(body)
 	}
 	if strings.HasSuffix(mediaType, "json") && bytes.Count(body, []byte(",")) > maxJSONCommas {
 		return nil, nil, errClaimTooLarge
 	}
-	return ctx, body, nil
+	return body, nil, nil
 }
 
 func splitClaimEnvelope(envelope []byte) (remainder []byte, proven claim.ProvenMembers, err error) {
@@ -73,7 +79,7 @@ func splitClaimMessage(remainder, message []byte) (_ []byte, proven claim.Proven
 		case number == provenMembersField && wireType == protowire.BytesType:
 			_, _, tagLength := protowire.ConsumeTag(message)
 			proven, _ = protowire.ConsumeBytes(message[tagLength:])
-		case len(remainder)+fieldLength > maxMessageBytes:
+		case len(remainder)+fieldLength > admission.MaxMessageBytes:
 			return nil, nil, errClaimTooLarge
 		default:
 			remainder = append(remainder, message[:fieldLength]...)
@@ -85,7 +91,7 @@ func splitClaimMessage(remainder, message []byte) (_ []byte, proven claim.Proven
 
 // getProvenMembers returns the request's proven_members, which are valid only until the handler returns.
 func getProvenMembers(ctx context.Context, request *bcrv1.SubmitClaimRequest) claim.ProvenMembers {
-	if proven, ok := ctx.Value(provenMembersKey{}).(claim.ProvenMembers); ok {
+	if proven := admission.GetPayload(ctx); proven != nil {
 		return proven
 	}
 	return request.GetProvenMembers()

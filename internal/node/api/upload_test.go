@@ -1,12 +1,15 @@
 package api
 
 import (
+	"encoding/base64"
 	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -24,7 +27,7 @@ func FuzzDetachProvenMembers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		var expected, actual bcrv1.SubmitClaimRequest
 		expectedErr := proto.Unmarshal(message, &expected)
-		ctx, remainder, err := detachProvenMembers(t.Context(), "application/grpc", wrapInEnvelope(message))
+		remainder, proven, err := detachProvenMembers("application/grpc", wrapInEnvelope(message))
 		if err == nil {
 			require.Equal(t, wrapInEnvelope(remainder[grpcPrefixBytes:]), remainder)
 			err = proto.Unmarshal(remainder[grpcPrefixBytes:], &actual)
@@ -32,7 +35,7 @@ func FuzzDetachProvenMembers(f *testing.F) {
 		require.Equal(t, expectedErr == nil, err == nil)
 		if err == nil {
 			require.Empty(t, actual.GetProvenMembers())
-			actual.ProvenMembers = getProvenMembers(ctx, &actual)
+			actual.ProvenMembers = proven
 			require.True(t, proto.Equal(&expected, &actual))
 		}
 	})
@@ -42,7 +45,11 @@ func TestEnvelopeMustHoldOneUncompressedMessage(t *testing.T) {
 	for name, envelope := range map[string][]byte{
 		"short prefix": {0, 0}, "compressed": {1, 0, 0, 0, 0}, "truncated": {0, 0, 0, 0, 1}, "two messages": make([]byte, 10),
 	} {
-		_, _, err := detachProvenMembers(t.Context(), "application/grpc+proto", envelope)
+		_, _, err := detachProvenMembers("application/grpc+proto", envelope)
 		require.ErrorIs(t, err, errMalformedUpload, name)
 	}
+}
+
+func TestLargestClaimFitsARequestInJSON(t *testing.T) {
+	require.LessOrEqual(t, base64.StdEncoding.EncodedLen(claim.MaxProvenMembersSize)+admission.MaxMessageBytes, admission.MaxRequestBytes)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -25,7 +26,6 @@ func (s *Server) Refute(ctx context.Context, request *bcrv1.RefuteRequest) (*bcr
 		return nil, err
 	}
 	result, err := s.submitUnbonded(ctx, unbondedWrite{
-		class:    s.config.Classes.refutations,
 		priority: replica.PriorityRefutation,
 		key:      claimID,
 		command:  registry.EncodeRefutation(claimID, payee, &proof),
@@ -42,7 +42,7 @@ func (s *Server) SubmitEvidence(ctx context.Context, request *bcrv1.SubmitEviden
 	if err != nil {
 		return nil, err
 	}
-	write := newNormalWrite(s.config.Classes.control, registry.EncodeEvidence(claimID, &proof))
+	write := newNormalWrite(registry.EncodeEvidence(claimID, &proof))
 	write.admit = s.admitEvidence // Evidence can end a wrong verdict, so it may use the reserved disk space.
 	result, err := s.submitUnbonded(ctx, write)
 	if err != nil {
@@ -69,10 +69,10 @@ func (s *Server) SubmitTransfer(ctx context.Context, request *bcrv1.SubmitTransf
 	if transfer.Recipient == (common.Address{}) {
 		return nil, apierror.New(apierror.InvalidArgument, "recipient is the zero address, from which nobody can spend")
 	}
-	if err := verifySignature(ctx, s.config.Classes.claims, &transfer, request.GetSignature()); err != nil {
+	if err := verifySignature(ctx, &transfer, request.GetSignature()); err != nil {
 		return nil, err
 	}
-	write := newNormalWrite(s.config.Classes.claims, registry.EncodeTransfer(&transfer))
+	write := newNormalWrite(registry.EncodeTransfer(&transfer))
 	write.admit = s.admitTransfer
 	result, err := s.submitUnbonded(ctx, write)
 	if err != nil {
@@ -87,10 +87,10 @@ func (s *Server) ReportSweep(ctx context.Context, request *bcrv1.ReportSweepRequ
 	if err != nil {
 		return nil, err
 	}
-	if err := verifySignature(ctx, s.config.Classes.control, &watermark, request.GetSignature()); err != nil {
+	if err := verifySignature(ctx, &watermark, request.GetSignature()); err != nil {
 		return nil, err
 	}
-	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeWatermark(&watermark)))
+	result, err := s.submitUnbonded(ctx, newNormalWrite(registry.EncodeWatermark(&watermark)))
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +107,7 @@ func (s *Server) SubmitCheckpoint(ctx context.Context, request *bcrv1.SubmitChec
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeCheckpoint(checkpoint, proof)))
+	result, err := s.submitUnbonded(ctx, newNormalWrite(registry.EncodeCheckpoint(checkpoint, proof)))
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (s *Server) SubmitConflict(ctx context.Context, request *bcrv1.SubmitConfli
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeConflict(first, second)))
+	result, err := s.submitUnbonded(ctx, newNormalWrite(registry.EncodeConflict(first, second)))
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func (s *Server) SubmitRotation(ctx context.Context, request *bcrv1.SubmitRotati
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitUnbonded(ctx, newNormalWrite(s.config.Classes.control, registry.EncodeRotation(rotation)))
+	result, err := s.submitUnbonded(ctx, newNormalWrite(registry.EncodeRotation(rotation)))
 	if err != nil {
 		return nil, err
 	}
@@ -145,8 +145,8 @@ func (s *Server) SubmitRotation(ctx context.Context, request *bcrv1.SubmitRotati
 }
 
 // newNormalWrite returns a write of normal priority, which is coalesced with identical ones.
-func newNormalWrite(requestClass *class, command []byte) unbondedWrite {
-	return unbondedWrite{class: requestClass, priority: replica.PriorityNormal, key: sha256.Sum256(command), command: command}
+func newNormalWrite(command []byte) unbondedWrite {
+	return unbondedWrite{priority: replica.PriorityNormal, key: sha256.Sum256(command), command: command}
 }
 
 // signedMessage is a claim, a transfer or a watermark.
@@ -154,10 +154,10 @@ type signedMessage interface {
 	VerifySignature(claim.Signature) error
 }
 
-func verifySignature(ctx context.Context, requestClass *class, message signedMessage, signatureText string) error {
+func verifySignature(ctx context.Context, message signedMessage, signatureText string) error {
 	signature, err := claim.ParseSignature(signatureText)
 	if err != nil {
 		return err
 	}
-	return requestClass.run(ctx, func() error { return message.VerifySignature(signature) })
+	return admission.RunTask(ctx, func() error { return message.VerifySignature(signature) })
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"sync"
 	"time"
 )
 
@@ -20,6 +21,7 @@ const (
 // wherever the queue is: Go's run queues, the disk, or another replica. The delay is the excess of an interval's
 // fastest request over the fastest ever, so it ignores both request size and round trips. See journal/admission.md.
 type concurrencyLimit struct {
+	mutex    sync.Mutex
 	maxCount int
 	// targetLatency is the latency without queueing, plus the allowed delay.
 	targetLatency time.Duration
@@ -34,14 +36,17 @@ func newConcurrencyLimit() concurrencyLimit {
 	return concurrencyLimit{maxCount: maxConcurrency, targetLatency: math.MaxInt64, minLatency: math.MaxInt64}
 }
 
-// addSample records the latency of a request that ended as one of activeCount in progress.
-func (l *concurrencyLimit) addSample(latency time.Duration, activeCount int) {
+// addSample records the latency of a request that ended as one of activeCount in progress, and returns the limit.
+func (l *concurrencyLimit) addSample(latency time.Duration, activeCount int) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.minLatency, l.peakCount = min(l.minLatency, latency), max(l.peakCount, activeCount)
 	// An interval outlasts a request, so that it shows the effect of the previous adjustment.
 	if time.Since(l.intervalStart) >= max(minAdjustmentInterval, l.minLatency) {
 		l.adjustLimit()
 		l.intervalStart, l.minLatency, l.peakCount = time.Now(), math.MaxInt64, 0
 	}
+	return l.maxCount
 }
 
 func (l *concurrencyLimit) adjustLimit() {

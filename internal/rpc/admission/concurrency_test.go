@@ -1,7 +1,8 @@
 package admission
 
 import (
-	"fmt"
+	"io"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,22 +82,28 @@ func TestSlowRequestsAmongFastOnesDoNotLowerTheLimit(t *testing.T) {
 	})
 }
 
-// newGateAtConcurrencyLimit returns a gate in which one host has as many requests as it may.
-func newGateAtConcurrencyLimit(t *testing.T) (*Gate, []*ticket) {
-	gate := NewGate(Limits{CapacityBytes: 1 << 20, OverheadBytes: 1})
-	gate.concurrency.maxCount = minConcurrency
-	tickets := admitUntilRefused(t, gate, func(i int) string { return fmt.Sprint("busy:", i) })
-	require.Len(t, tickets, minConcurrency)
-	return gate, tickets
+func newHandlerAtLowestConcurrency() http.Handler {
+	gate := NewGate(Config{})
+	handler := gate.WrapProcedure(claimProcedure, false, waitForCancellation)
+	gate.classes[claims].active.public.setCapacity(getCapacityFor(minConcurrency))
+	return handler
 }
 
 func TestHostThatCausesAnOverloadIsRefusedFirst(t *testing.T) {
-	gate, _ := newGateAtConcurrencyLimit(t)
-	require.Len(t, admitUntilRefused(t, gate, func(i int) string { return fmt.Sprint("other:", i) }), minConcurrency/4)
+	synctest.Test(t, func(t *testing.T) {
+		handler := newHandlerAtLowestConcurrency()
+		require.Equal(t, minConcurrency, countAdmitted(handler, newRequest(t.Context(), "busy:1")))
+		require.InDelta(t, minConcurrency/6, countAdmitted(handler, newRequest(t.Context(), "other:1")), 1)
+	})
 }
 
 func TestRequestThatWaitsForItsClientIsNotActive(t *testing.T) {
-	gate, tickets := newGateAtConcurrencyLimit(t)
-	gate.block(tickets[0], func() {})
-	require.Len(t, admitUntilRefused(t, gate, func(int) string { return "busy:0" }), 1)
+	synctest.Test(t, func(t *testing.T) {
+		handler, stalled := newHandlerAtLowestConcurrency(), newRequest(t.Context(), "busy:1")
+		stalled.Body, _ = io.Pipe()
+		defer stalled.Body.Close()
+		isAdmitted, _ := startRequest(handler, stalled)
+		require.True(t, isAdmitted)
+		require.Equal(t, minConcurrency, countAdmitted(handler, newRequest(t.Context(), "busy:1")))
+	})
 }

@@ -2,35 +2,99 @@ package admission
 
 import (
 	"context"
+	"time"
 
-	"github.com/wuyan-lending/bcr/apierror"
+	"connectrpc.com/connect"
+	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/proto"
 )
+
+// The functions of this file take the context that a Gate passed to a handler.
 
 type exchangeKey struct{}
 
-// NewContext returns the context of the exchange's handler, whose tasks run on workers.
-func (e *Exchange) NewContext(ctx context.Context, workers *Scheduler) context.Context {
-	e.workers = workers
-	return context.WithValue(ctx, exchangeKey{}, e)
+func getExchange(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
+
+// GetAccount returns the designated watcher, keeper or relay that authenticated the request, if any.
+func GetAccount(ctx context.Context) (common.Address, bool) {
+	if caller := getExchange(ctx).party; caller.isDesignated {
+		return common.Address([]byte(caller.name)), true
+	}
+	return common.Address{}, false
 }
 
-// GetExchange returns the exchange of a handler's context.
-func GetExchange(ctx context.Context) *Exchange { return ctx.Value(exchangeKey{}).(*Exchange) }
+// GetPayload returns the payload of Config.SplitBody, which is valid until the handler returns.
+func GetPayload(ctx context.Context) []byte { return getExchange(ctx).payload }
 
 // RunOnWorker calls a CPU-bound task on a worker of the request's class, unless the client has gone by then.
-func RunOnWorker[T any](ctx context.Context, task func() (T, error)) (result T, err error) {
-	exchange := GetExchange(ctx)
-	err = exchange.workers.Run(exchange.GetAddress(), func() (err error) {
-		if err := ctx.Err(); err != nil {
-			return apierror.New(apierror.Overloaded, "the request ended while it was queued: %v", err)
-		}
-		result, err = task()
-		return err
-	})
-	return result, err
+func RunOnWorker[T any](ctx context.Context, task func() (T, error)) (T, error) {
+	e := getExchange(ctx)
+	return runTask(ctx, e.gate.workers[e.class.workers], e.party, e.address, task)
 }
 
-// ReserveResponse charges the request for responseBytes of its response, which exists both as Go values and encoded.
+// RunTask is RunOnWorker for a task without a result.
+func RunTask(ctx context.Context, task func() error) error {
+	_, err := RunOnWorker(ctx, func() (any, error) { return nil, task() })
+	return err
+}
+
+// RunSizedTask is RunTask for a task whose duration grows with byteCount, by about a millisecond for 128 KiB.
+func RunSizedTask(ctx context.Context, byteCount int, task func() error) error {
+	if byteCount < 2*largeBytes {
+		return RunTask(ctx, task)
+	}
+	e := getExchange(ctx)
+	_, err := runTask(ctx, e.gate.workers[largeTaskWorkers], e.party, e.address, func() (any, error) { return nil, RunTask(ctx, task) })
+	return err
+}
+
+// ReserveResponse charges the request for responseBytes of the response that it is building, which exists both as Go values
+// and encoded. An error is a refusal.
 func ReserveResponse(ctx context.Context, responseBytes int) error {
-	return GetExchange(ctx).Reserve(2 * responseBytes)
+	e := getExchange(ctx)
+	if !e.memory.extend(2 * responseBytes) {
+		return errFull
+	}
+	e.reservedBytes += 2 * responseBytes
+	return nil
+}
+
+// RecordLatency reports how long the request took after its body had arrived, so that its class refuses requests while the
+// admitted ones queue. Report only requests that pass through every stage, because a faster one hides the queue.
+func RecordLatency(ctx context.Context, latency time.Duration) {
+	if e := getExchange(ctx); !e.party.isDesignated {
+		activeCount, _ := e.class.active.public.getUsage()
+		e.class.active.public.setCapacity(getCapacityFor(e.class.concurrency.addSample(latency, activeCount)))
+	}
+}
+
+// InterceptUnary must be the innermost interceptor of a handler behind a Gate. Connect calls it after it has decoded the
+// request, and before it encodes the response.
+func InterceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		e := getExchange(ctx)
+		e.releaseWorker()
+		response, err := next(ctx, request)
+		if err == nil && e.class.hasLargeResponses {
+			err = e.admitResponse(ctx, proto.Size(response.Any().(proto.Message)))
+		}
+		return response, err
+	}
+}
+
+func (e *exchange) admitResponse(ctx context.Context, byteCount int) error {
+	if byteCount <= largeBytes {
+		return nil
+	}
+	if unreservedBytes := byteCount - e.reservedBytes/2; unreservedBytes > 0 {
+		if err := ReserveResponse(ctx, unreservedBytes); err != nil {
+			return err
+		}
+	}
+	if e.class.queuesDownloads {
+		if err := e.waitToDownload(ctx, byteCount); err != nil {
+			return err
+		}
+	}
+	return e.holdWorker(ctx, e.class.workers)
 }

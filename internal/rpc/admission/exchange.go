@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -8,184 +10,182 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
-
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/base/upload"
 )
 
-// expiredDeadline makes pending and future I/O fail.
-var expiredDeadline = time.Unix(1, 0)
+var (
+	errFull     = apierror.New(apierror.Overloaded, "the server is at its admission limit for this kind of request")
+	errStalled  = apierror.New(apierror.Overloaded, "the request body arrived too slowly")
+	errQueueing = apierror.New(apierror.Overloaded, "the server receives requests of this kind faster than it completes them")
 
-// Exchange is an admitted request with its complete body. It is also the request's http.ResponseWriter, through
-// which the Gate detects a client that stops reading. It belongs to the handler's goroutine.
-type Exchange struct {
+	// expiredDeadline makes pending and future I/O fail.
+	expiredDeadline = time.Unix(1, 0)
+)
+
+// exchange is one request in a Gate. It is also the handler's http.ResponseWriter, through which the Gate detects a client
+// that stops reading. It belongs to the request's goroutine.
+type exchange struct {
 	http.ResponseWriter
-	// Body is valid until Close.
-	Body []byte
-
 	gate    *Gate
-	ticket  *ticket
+	class   *class
+	party   party
+	address string
+
+	memory  *lease
 	buffer  *[]byte
-	workers *Scheduler
-	// scheduler is set while the request holds one of its workers.
-	scheduler *Scheduler
-	// releaseDownload is set by WaitToRespond.
+	payload []byte
+	// The request holds these until its first output. Each may be zero.
+	active        *lease
+	worker        *scheduler
+	reservedBytes int
+	// abortStream is nil for a unary request. A stream never ends by itself, so it is always revocable.
+	abortStream     func()
 	releaseDownload func()
 }
 
-// Admit charges the request by its Content-Length, and only then reads its body. A body of unknown length is
-// charged as it arrives. An error is a refusal. The caller must close the Exchange before its handler returns.
-func (g *Gate) Admit(writer http.ResponseWriter, request *http.Request) (*Exchange, error) {
-	if err := g.checkLength(request.ContentLength); err != nil {
-		return nil, err
+// serveRequest calls next, or returns a refusal without having written a response.
+func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.Handler) error {
+	if err := cmp.Or(e.gate.checkRequest(request), e.checkLength(request.ContentLength)); err != nil {
+		return err
 	}
-	// A client that does not wait for "100 Continue" is already sending. On HTTP/2 its unread body would block the
-	// connection's other streams.
-	if request.ContentLength <= largeBytes || request.Header.Get("Expect") == "" {
-		return g.receiveRequest(writer, request)
+	e.party, e.address = e.gate.identifyParty(request), request.RemoteAddr
+	e.memory = e.class.memory.openLease(e.party)
+	defer e.close()
+	if e.class.maxConcurrency > 0 {
+		// A refusal precedes the upload, but the request counts only after it.
+		if e.active = e.class.active.openLease(e.party); !e.active.acquire(0) {
+			return errQueueing
+		}
 	}
-	var sendHeartbeat func()
-	// On HTTP/2, a body that is sent too early would stay in uncharged memory during the wait.
-	if request.Proto == "HTTP/1.1" && httpguts.HeaderValuesContainsToken(request.Header["Prefer"], upload.HeartbeatPreference) {
-		sendHeartbeat = func() { writeProcessing(writer) }
-	}
-	release, err := g.uploads.acquireBytes(request.Context(), GetHost(request.RemoteAddr), request.ContentLength, sendHeartbeat)
-	defer release()
-	if err != nil {
-		return nil, err
-	}
-	return g.receiveRequest(writer, request)
-}
-
-// writeProcessing sends "102 Processing". If the write fails, net/http cancels the request's context.
-func writeProcessing(writer http.ResponseWriter) {
-	controller := http.NewResponseController(writer) // Its calls fail only if the connection is closed.
-	_ = controller.SetWriteDeadline(time.Now().Add(StallTimeout))
-	writer.WriteHeader(http.StatusProcessing)
-	_ = controller.SetWriteDeadline(time.Time{})
-}
-
-func (g *Gate) receiveRequest(writer http.ResponseWriter, request *http.Request) (*Exchange, error) {
-	// The spare byte lets the last read report io.EOF without a larger buffer.
-	bufferBytes := roundBufferSize(int(request.ContentLength) + 1)
-	admitted, err := g.admit(request.RemoteAddr, bufferBytes)
-	if err != nil {
-		return nil, err
-	}
-	exchange := &Exchange{ResponseWriter: writer, gate: g, ticket: admitted, buffer: getBuffer(bufferBytes)}
-	err = exchange.readBody(request.Body)
-	if evicted := g.unblock(admitted); evicted {
-		err = errStalled
+	body, err := e.receiveBody(request)
+	if err == nil && e.gate.config.SplitBody != nil {
+		body, e.payload, err = e.gate.config.SplitBody(request, body)
 	}
 	if err != nil {
-		exchange.Close()
-		return nil, err
+		return err
 	}
-	return exchange, nil
+	if e.active != nil {
+		e.active.charge(1)
+	}
+	ctx := context.WithValue(request.Context(), exchangeKey{}, e)
+	if isStream {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		e.abortStream = func() { cancel(); e.abortWrite() }
+		e.memory.setAbort(e.abortStream, false)
+		e.Header().Set("X-Accel-Buffering", "no") // By default nginx forwards a response only in full buffers.
+	} else if len(body) > progressBytes {
+		if err := e.holdWorker(ctx, decodeWorkers); err != nil {
+			return err
+		}
+	}
+	if request.Method == http.MethodGet {
+		e.Header().Set("Cache-Control", "no-store") // A cached read would not be linearizable.
+	}
+	admitted := request.WithContext(ctx)
+	admitted.Body = io.NopCloser(bytes.NewReader(body))
+	next.ServeHTTP(e, admitted)
+	return nil
 }
 
-func (g *Gate) checkLength(byteCount int64) error {
-	if byteCount > int64(g.limits.MaxRequestBytes) {
-		return apierror.New(apierror.LimitExceeded, "the request body exceeds the limit of %d bytes", g.limits.MaxRequestBytes)
+func (e *exchange) checkLength(byteCount int64) error {
+	if byteCount > int64(e.class.maxRequestBytes) {
+		return apierror.New(apierror.LimitExceeded, "the request body exceeds the limit of %d bytes", e.class.maxRequestBytes)
 	}
 	return nil
 }
 
-func (e *Exchange) readBody(body io.Reader) error {
+// receiveBody charges the request by its Content-Length, and only then reads its body. A body of unknown length is
+// charged as it arrives.
+func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
+	releaseUpload, err := e.waitToUpload(request)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseUpload()
+	// The spare byte lets the last read report io.EOF without a larger buffer.
+	bufferBytes := roundBufferSize(int(request.ContentLength) + 1)
+	if !e.memory.acquire(e.class.overheadBytes + bufferBytes) {
+		return nil, errFull
+	}
+	e.buffer = getBuffer(bufferBytes)
+	body, err := e.readBody(request.Body)
+	if !e.memory.setAbort(nil, false) {
+		return nil, errStalled
+	}
+	return body, err
+}
+
+func (e *exchange) readBody(body io.Reader) ([]byte, error) {
 	for length, nextProgress := 0, 0; ; {
 		if length >= nextProgress {
-			e.gate.block(e.ticket, e.abortRead)
+			e.memory.setAbort(e.abortRead, true)
 			nextProgress = length + progressBytes
 		}
 		if length == len(*e.buffer) {
-			if err := e.doubleBuffer(); err != nil {
-				return err
+			if !e.memory.extend(length) {
+				return nil, errFull
 			}
+			larger := getBuffer(2 * length)
+			copy(*larger, *e.buffer)
+			putBuffer(e.buffer)
+			e.buffer = larger
 		}
 		count, readErr := body.Read((*e.buffer)[length:])
 		length += count
-		if err := e.gate.checkLength(int64(length)); err != nil {
-			return err
+		if err := e.checkLength(int64(length)); err != nil {
+			return nil, err
 		}
 		if errors.Is(readErr, io.EOF) {
-			e.Body = (*e.buffer)[:length:length]
-			return nil
+			return (*e.buffer)[:length:length], nil
 		}
 		if readErr != nil {
-			return apierror.New(apierror.Unavailable, "read the request body: %v", readErr)
+			return nil, apierror.New(apierror.Unavailable, "read the request body: %v", readErr)
 		}
 	}
 }
 
-func (e *Exchange) doubleBuffer() error {
-	if err := e.gate.grow(e.ticket, len(*e.buffer)); err != nil {
-		return err
-	}
-	larger := getBuffer(2 * len(*e.buffer))
-	copy(*larger, *e.buffer)
-	putBuffer(e.buffer)
-	e.buffer = larger
-	return nil
-}
-
-// GetAddress returns the client's host:port.
-func (e *Exchange) GetAddress() string { return e.ticket.address }
-
-// AcquireWorker waits for a worker of scheduler, for work that cannot be passed to Scheduler.Run because it
-// happens inside an RPC framework. The request holds the worker until ReleaseWorker, its first output or Close.
-func (e *Exchange) AcquireWorker(scheduler *Scheduler) {
-	scheduler.acquireWorker(e.ticket.address)
-	e.scheduler = scheduler
-}
-
-// ReleaseWorker releases the worker that the request holds, if any.
-func (e *Exchange) ReleaseWorker() {
-	if e.scheduler != nil {
-		e.scheduler.releaseWorker()
-		e.scheduler = nil
-	}
-}
-
-// Reserve charges byteCount more until Close, for building a large response. An error is a refusal.
-func (e *Exchange) Reserve(byteCount int) error {
-	if !e.gate.adjust(e.ticket, byteCount) {
-		return errFull
-	}
-	return nil
-}
-
-// WaitToRespond waits until a response of byteCount bytes may be in transit to the client's host. An error is a
-// refusal. Call it at most once.
-func (e *Exchange) WaitToRespond(ctx context.Context, byteCount int) error {
-	if byteCount <= largeBytes {
-		return nil
-	}
-	release, err := e.gate.downloads.acquireBytes(ctx, GetHost(e.ticket.address), int64(byteCount), nil)
-	// A download counts for a limited time, or slow readers behind one proxy would exclude its other clients.
-	expiry := time.AfterFunc(StallTimeout, release)
-	e.releaseDownload = func() {
-		if expiry.Stop() {
-			release()
-		}
+// holdWorker takes a worker for decoding or encoding, which happen inside Connect.
+func (e *exchange) holdWorker(ctx context.Context, group workerGroup) error {
+	err := e.gate.workers[group].acquireWorker(ctx, e.party, e.address)
+	if err == nil {
+		e.worker = e.gate.workers[group]
 	}
 	return err
 }
 
-// Write implements http.ResponseWriter. Large data is charged until the client has received it.
-func (e *Exchange) Write(data []byte) (int, error) {
-	e.ReleaseWorker()
-	if len(data) > largeBytes {
-		e.gate.adjust(e.ticket, len(data))
-		defer e.gate.adjust(e.ticket, -len(data))
+func (e *exchange) releaseWorker() {
+	if e.worker != nil {
+		e.worker.releaseWorker()
+		e.worker = nil
 	}
-	defer e.gate.unblock(e.ticket)
-	written := 0
+}
+
+// finishProcessing releases what the request needed to build its response.
+func (e *exchange) finishProcessing() {
+	e.releaseWorker()
+	if e.active != nil {
+		e.active.close()
+	}
+	if e.reservedBytes > 0 {
+		e.memory.charge(-e.reservedBytes)
+	}
+	e.active, e.reservedBytes = nil, 0
+}
+
+// Write implements http.ResponseWriter. Large data is charged until the client has received it.
+func (e *exchange) Write(data []byte) (written int, err error) {
+	if len(data) > progressBytes {
+		e.memory.charge(len(data))
+		defer e.memory.charge(-len(data))
+	}
+	e.finishProcessing()
+	defer e.memory.setAbort(e.abortStream, false)
 	for chunk := range slices.Chunk(data, progressBytes) {
-		e.gate.block(e.ticket, e.abortWrite)
+		e.startWriteTimeout()
 		count, err := e.ResponseWriter.Write(chunk)
-		written += count
-		if err != nil {
+		if written += count; err != nil {
 			return written, err
 		}
 	}
@@ -193,28 +193,37 @@ func (e *Exchange) Write(data []byte) (int, error) {
 }
 
 // Flush implements http.Flusher. A failure surfaces in the next Write.
-func (e *Exchange) Flush() {
-	e.ReleaseWorker()
-	e.gate.block(e.ticket, e.abortWrite)
-	defer e.gate.unblock(e.ticket)
+func (e *exchange) Flush() {
+	e.finishProcessing()
+	defer e.memory.setAbort(e.abortStream, false)
+	e.startWriteTimeout()
 	_ = http.NewResponseController(e.ResponseWriter).Flush()
 }
 
-// Close returns the request's charge and recycles Body.
-func (e *Exchange) Close() {
-	e.ReleaseWorker()
+func (e *exchange) startWriteTimeout() {
+	abort := e.abortStream
+	if abort == nil {
+		abort = e.abortWrite
+	}
+	e.memory.setAbort(abort, true)
+}
+
+func (e *exchange) close() {
+	e.finishProcessing()
 	if e.releaseDownload != nil {
 		e.releaseDownload()
 	}
-	e.gate.release(e.ticket)
-	putBuffer(e.buffer)
+	e.memory.close()
+	if e.buffer != nil {
+		putBuffer(e.buffer)
+	}
 }
 
-// abortRead and abortWrite run on the evicting goroutine. They fail only if the connection is already closed.
-func (e *Exchange) abortRead() {
+// abortRead and abortWrite run on the revoking goroutine. They fail only if the connection is already closed.
+func (e *exchange) abortRead() {
 	_ = http.NewResponseController(e.ResponseWriter).SetReadDeadline(expiredDeadline)
 }
 
-func (e *Exchange) abortWrite() {
+func (e *exchange) abortWrite() {
 	_ = http.NewResponseController(e.ResponseWriter).SetWriteDeadline(expiredDeadline)
 }

@@ -16,27 +16,28 @@ import (
 
 const testBodyBytes = 1 << 20
 
+var echoBody = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	for _, err := writer.Write(body); err == nil && request.URL.Path == "/repeat"; {
+		_, err = writer.Write(body)
+	}
+})
+
 // runWithEchoServer runs test over HTTP/1.1 and HTTP/2, against a server that echoes an admitted body (without
 // end on the path /repeat) and answers a refusal with its reason.
-func runWithEchoServer(t *testing.T, limits Limits, test func(*testing.T, *httptest.Server, *Gate)) {
+func runWithEchoServer(t *testing.T, capacityBytes int, test func(*testing.T, *httptest.Server, *pool)) {
 	for protocol, isHTTP2 := range map[string]bool{"HTTP1": false, "HTTP2": true} {
 		t.Run(protocol, func(t *testing.T) {
-			gate := NewGate(limits)
+			gate, target := NewGate(Config{}), &class{limits: &limits{maxRequestBytes: testBodyBytes}, memory: newResource(capacityBytes)}
 			server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				exchange, err := gate.Admit(writer, request)
-				if err != nil {
+				if err := (&exchange{ResponseWriter: writer, gate: gate, class: target}).serveRequest(request, false, echoBody); err != nil {
 					_, _ = io.WriteString(writer, apierror.ReasonOf(err).String())
-					return
-				}
-				defer exchange.Close()
-				for _, err = exchange.Write(exchange.Body); err == nil && request.URL.Path == "/repeat"; {
-					_, err = exchange.Write(exchange.Body)
 				}
 			}))
 			server.EnableHTTP2 = isHTTP2
 			server.StartTLS()
 			defer server.Close()
-			test(t, server, gate)
+			test(t, server, target.memory.public)
 		})
 	}
 }
@@ -57,27 +58,26 @@ func waitUntil(t *testing.T, condition func() bool) {
 }
 
 func TestBodyLimitHoldsWithAndWithoutContentLength(t *testing.T) {
-	limits := Limits{CapacityBytes: 64 << 20, MaxRequestBytes: testBodyBytes}
-	runWithEchoServer(t, limits, func(t *testing.T, server *httptest.Server, gate *Gate) {
+	runWithEchoServer(t, 64*mib, func(t *testing.T, server *httptest.Server, memory *pool) {
 		largest := strings.Repeat("0123456", testBodyBytes)[:testBodyBytes]
 		for body, expected := range map[string]string{"": "", largest: largest, largest + "x": apierror.LimitExceeded.String()} {
 			require.Equal(t, expected, postBody(server, strings.NewReader(body)))
 			require.Equal(t, expected, postBody(server, io.MultiReader(strings.NewReader(body))))
 		}
-		waitUntil(t, func() bool { return gate.GetUsedBytes() == 0 })
+		waitUntil(t, func() bool { usedBytes, _ := memory.getUsage(); return usedBytes == 0 })
 	})
 }
 
-// singleRequestLimits admits one request at a time.
-var singleRequestLimits = Limits{CapacityBytes: minBufferBytes, MaxRequestBytes: testBodyBytes}
+// singleRequestBytes admits one request at a time.
+const singleRequestBytes = minBufferBytes
 
 func TestStalledUploadIsRefusedWhenItsCapacityIsNeeded(t *testing.T) {
-	runWithEchoServer(t, singleRequestLimits, func(t *testing.T, server *httptest.Server, gate *Gate) {
+	runWithEchoServer(t, singleRequestBytes, func(t *testing.T, server *httptest.Server, memory *pool) {
 		stalledReader, stalledWriter := io.Pipe()
 		defer stalledWriter.Close()
 		stalledResult := make(chan string)
 		go func() { stalledResult <- postBody(server, io.MultiReader(strings.NewReader("half"), stalledReader)) }()
-		waitUntil(t, func() bool { return gate.GetUsedBytes() > 0 })
+		waitUntil(t, func() bool { usedBytes, _ := memory.getUsage(); return usedBytes > 0 })
 
 		waitUntil(t, func() bool { return postBody(server, strings.NewReader("whole")) == "whole" })
 		require.NoError(t, stalledWriter.Close())
@@ -86,7 +86,7 @@ func TestStalledUploadIsRefusedWhenItsCapacityIsNeeded(t *testing.T) {
 }
 
 func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
-	runWithEchoServer(t, singleRequestLimits, func(t *testing.T, server *httptest.Server, _ *Gate) {
+	runWithEchoServer(t, singleRequestBytes, func(t *testing.T, server *httptest.Server, _ *pool) {
 		unread, err := server.Client().Post(server.URL+"/repeat", "text/plain", bytes.NewReader(make([]byte, 4000)))
 		require.NoError(t, err)
 		defer unread.Body.Close()

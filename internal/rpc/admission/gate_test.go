@@ -1,108 +1,160 @@
 package admission
 
 import (
-	"fmt"
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/credential"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	claimProcedure  = bcrv1connect.RegistryServiceSubmitClaimProcedure
+	refuteProcedure = bcrv1connect.RegistryServiceRefuteProcedure
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// admitUntilRefused admits requests without a body, the i-th from getAddress(i), and returns their tickets.
-func admitUntilRefused(t *testing.T, gate *Gate, getAddress func(i int) string) (tickets []*ticket) {
-	for {
-		admitted, err := gate.admit(getAddress(len(tickets)), 0)
-		if err != nil {
-			require.Equal(t, apierror.Overloaded, apierror.ReasonOf(err))
-			return tickets
-		}
-		tickets = append(tickets, admitted)
+func newRequest(ctx context.Context, address string) *http.Request {
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil)
+	request.RemoteAddr = address
+	return request
+}
+
+// waitForCancellation is a handler that holds its capacity.
+var waitForCancellation = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+
+// startRequest reports whether handler blocked, and returns a channel that is closed when it returns.
+func startRequest(handler http.Handler, request *http.Request) (isAdmitted bool, done chan struct{}) {
+	done = make(chan struct{})
+	go func() {
+		defer close(done)
+		handler.ServeHTTP(httptest.NewRecorder(), request)
+	}()
+	synctest.Wait()
+	select {
+	case <-done:
+		return false, done
+	default:
+		return true, done
 	}
 }
 
-func TestShareOfCapacity(t *testing.T) {
-	for name, test := range map[string]struct {
-		getAddress    func(i int) string
-		expectedCount int
-		countsAsShed  bool
-	}{
-		"one connection":  {func(int) string { return "host:1" }, 50, false},
-		"one host":        {func(i int) string { return fmt.Sprint("host:", i) }, 75, true},
-		"one IPv6 subnet": {func(i int) string { return fmt.Sprintf("[2001:db8::%x]:1", i) }, 75, true},
-		"many hosts":      {func(i int) string { return fmt.Sprint("host", i, ":1") }, 100, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			gate := NewGate(Limits{CapacityBytes: 100, OverheadBytes: 1})
-			tickets := admitUntilRefused(t, gate, test.getAddress)
-			require.Len(t, tickets, test.expectedCount)
-			require.Equal(t, test.countsAsShed, !gate.GetLastShedTime().IsZero())
+func countAdmitted(handler http.Handler, request *http.Request) (admittedCount int) {
+	for isAdmitted, _ := startRequest(handler, request); isAdmitted; isAdmitted, _ = startRequest(handler, request) {
+		admittedCount++
+	}
+	return admittedCount
+}
 
-			for _, admitted := range tickets {
-				gate.release(admitted)
-			}
-			require.Zero(t, gate.GetUsedBytes())
-			require.Empty(t, gate.hostBytes)
-			require.Empty(t, gate.connectionRequests)
+func TestOnlyADesignatedCredentialForThisRegistryHasReservedCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		watcherKey, otherKey := crypto.ToECDSAUnsafe([]byte{1}), crypto.ToECDSAUnsafe([]byte{2})
+		designated, registryID := crypto.PubkeyToAddress(watcherKey.PublicKey), common.Hash{1}
+		gate := NewGate(Config{RegistryID: registryID, IsDesignated: func(account common.Address) bool { return account == designated }})
+		handler := gate.WrapProcedure("", true, waitForCancellation)
+		countAdmitted(handler, newRequest(t.Context(), "shared:1"))
+		isAdmitted := func(issuer *credential.Issuer, age time.Duration) bool {
+			token, err := issuer.GetToken()
+			require.NoError(t, err)
+			time.Sleep(age)
+			request := newRequest(t.Context(), "shared:1")
+			request.Header.Set(credential.Header, token)
+			isAdmitted, _ := startRequest(handler, request)
+			return isAdmitted
+		}
+		watcher := &credential.Issuer{Key: watcherKey, RegistryID: registryID}
+		require.True(t, isAdmitted(watcher, 0))
+		require.False(t, isAdmitted(watcher, 2*time.Hour), "expired")
+		require.False(t, isAdmitted(&credential.Issuer{Key: otherKey, RegistryID: registryID}, 0))
+		require.False(t, isAdmitted(&credential.Issuer{Key: watcherKey, RegistryID: common.Hash{2}}, 0))
+		require.True(t, isAdmitted(watcher, 0))
+		designated = common.Address{}
+		require.False(t, isAdmitted(watcher, 0), "no longer designated")
+	})
+}
+
+func TestStreamOfAnotherHostEndsTheOldestOfTheLargestHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := NewGate(Config{}).WrapProcedure("", true, waitForCancellation)
+		_, oldestDone := startRequest(handler, newRequest(t.Context(), "first:1"))
+		firstCount := countAdmitted(handler, newRequest(t.Context(), "first:1"))
+		require.GreaterOrEqual(t, countAdmitted(handler, newRequest(t.Context(), "second:1")), firstCount/2)
+		<-oldestDone
+	})
+}
+
+func TestFloodOfRefutationsFromTwoHostsIsNotShedding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{})
+		handler := gate.WrapProcedure(refuteProcedure, false, waitForCancellation)
+		for _, address := range []string{"first:1", "second:1", "refuter:1"} {
+			require.Greater(t, countAdmitted(handler, newRequest(t.Context(), address)), 16)
+		}
+		require.False(t, gate.IsShedding(refuteProcedure))
+		for i := range shareCount {
+			countAdmitted(handler, newRequest(t.Context(), newHost(i).name+":1"))
+		}
+		require.True(t, gate.IsShedding(refuteProcedure))
+		time.Sleep(shedDuration)
+		require.False(t, gate.IsShedding(refuteProcedure))
+	})
+}
+
+func TestWorkerProbeFailsOnlyIfANewHostWouldWait(t *testing.T) {
+	for name, test := range map[string]struct {
+		procedure    string
+		taskDuration time.Duration
+		isLate       bool
+	}{
+		"stuck claims":           {claimProcedure, time.Hour, false},
+		"backlog of refutations": {refuteProcedure, 100 * time.Millisecond, false},
+		"stuck refutations":      {refuteProcedure, time.Hour, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := NewGate(Config{})
+			handler := gate.WrapProcedure(test.procedure, false, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				_ = RunTask(request.Context(), func() error { return wait.Sleep(request.Context(), test.taskDuration) })
+			}))
+			countAdmitted(handler, newRequest(t.Context(), "host:1"))
+			ctx, cancel := context.WithTimeout(t.Context(), 250*time.Millisecond)
+			defer cancel()
+			require.Equal(t, test.isLate, gate.ProbeWorkers(ctx, refuteProcedure) != nil, name)
 		})
 	}
 }
 
-func TestArrivingUploadsLeaveCapacityForSmallRequests(t *testing.T) {
-	gate := NewGate(Limits{CapacityBytes: 4 << 20})
-	_, err := gate.admit("first:1", 2<<20)
-	require.NoError(t, err)
-	_, err = gate.admit("second:1", 1<<20)
-	require.ErrorIs(t, err, errFull)
-	_, err = gate.admit("third:1", minBufferBytes)
-	require.NoError(t, err)
-}
+type discardedResponse struct{ http.ResponseWriter }
 
-func TestStalledRequestLosesItsCapacityToANewOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(Limits{CapacityBytes: 2, OverheadBytes: 1})
-		tickets := admitUntilRefused(t, gate, func(i int) string { return fmt.Sprint("host", i, ":1") })
-		progressing, stalled := tickets[0], tickets[1]
-		wasAborted := false
-		gate.block(progressing, t.Fail)
-		gate.block(stalled, func() { wasAborted = true })
-		time.Sleep(contendedStallTimeout)
-		gate.block(progressing, t.Fail)
+func (discardedResponse) Write(data []byte) (int, error) { return len(data), nil }
 
-		require.Len(t, admitUntilRefused(t, gate, func(int) string { return "new:1" }), 1)
-		require.True(t, wasAborted)
-		require.True(t, gate.unblock(stalled))
-		gate.release(stalled)
-		require.Equal(t, 2, gate.GetUsedBytes())
+// BenchmarkAdmitClaim measures all that a Gate adds to a small claim.
+func BenchmarkAdmitClaim(b *testing.B) {
+	content := make([]byte, 1000)
+	handler := NewGate(Config{}).WrapProcedure(claimProcedure, false, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_ = RunTask(request.Context(), func() error { return nil })
+		RecordLatency(request.Context(), time.Millisecond)
+		_, _ = writer.Write(content[:100])
+	}))
+	b.ReportAllocs()
+	b.RunParallel(func(iterations *testing.PB) {
+		request, body := newRequest(b.Context(), "host:1"), bytes.NewReader(nil)
+		request.Body, request.ContentLength = io.NopCloser(body), int64(len(content))
+		for iterations.Next() {
+			body.Reset(content)
+			handler.ServeHTTP(discardedResponse{}, request)
+		}
 	})
-}
-
-func TestEvictStalledSparesRequestsThatWaitForTheServer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(Limits{CapacityBytes: 100, OverheadBytes: 1})
-		admitted, err := gate.admit("host:1", 0)
-		require.NoError(t, err)
-		gate.block(admitted, t.Fail)
-		gate.unblock(admitted)
-		time.Sleep(StallTimeout)
-		gate.EvictStalled()
-		require.Equal(t, 1, gate.GetUsedBytes())
-	})
-}
-
-func TestResponseMemoryCountsAgainstTheBudget(t *testing.T) {
-	gate := NewGate(Limits{CapacityBytes: 100, OverheadBytes: 1})
-	admitted, err := gate.admit("first:1", 0)
-	require.NoError(t, err)
-	require.True(t, gate.adjust(admitted, 99))
-	require.False(t, gate.adjust(admitted, 1))
-	_, err = gate.admit("second:1", 0)
-	require.ErrorIs(t, err, errFull)
-	gate.release(admitted)
-	require.Zero(t, gate.GetUsedBytes())
 }

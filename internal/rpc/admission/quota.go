@@ -8,19 +8,16 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// maxQuotaBuckets is the number of buckets that a Quota keeps. An evicted one starts full again.
-const maxQuotaBuckets = 1 << 14
-
 // Quota is a token bucket for each party. Its methods take the context of an admitted request. It is safe for concurrent use.
 type Quota struct {
 	perSecond rate.Limit
 	burst     int
-	buckets   *lru.Cache[string, *rate.Limiter]
+	buckets   *lru.Cache[party, *rate.Limiter]
 }
 
 // NewQuota returns a Quota that allows each party burst tokens at once, and perSecond in the long run.
 func NewQuota(perSecond rate.Limit, burst int) *Quota {
-	buckets, _ := lru.New[string, *rate.Limiter](maxQuotaBuckets) // Only a size below 1 fails.
+	buckets, _ := lru.New[party, *rate.Limiter](maxCacheEntries) // Only a size below 1 fails.
 	return &Quota{perSecond: perSecond, burst: burst, buckets: buckets}
 }
 
@@ -38,12 +35,12 @@ func (q *Quota) ChargeTokens(ctx context.Context, tokenCount int) {
 }
 
 func (q *Quota) getBucket(ctx context.Context) *rate.Limiter {
-	party := GetHost(GetExchange(ctx).GetAddress())
-	if bucket, ok := q.buckets.Get(party); ok {
+	owner := getExchange(ctx).party
+	if bucket, ok := q.buckets.Get(owner); ok {
 		return bucket
 	}
 	bucket := rate.NewLimiter(q.perSecond, q.burst)
-	if existing, ok, _ := q.buckets.PeekOrAdd(party, bucket); ok {
+	if existing, ok, _ := q.buckets.PeekOrAdd(owner, bucket); ok {
 		return existing
 	}
 	return bucket

@@ -9,8 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func newHostContext(address string) context.Context {
+	return context.WithValue(context.Background(), exchangeKey{}, &exchange{party: getHost(address)})
+}
+
 func drainTokens(quota *Quota, address string) (count int) {
-	for quota.TakeToken((&Exchange{ticket: &ticket{address: address}}).NewContext(context.Background(), nil)) {
+	for quota.TakeToken(newHostContext(address)) {
 		count++
 	}
 	return count
@@ -24,5 +28,16 @@ func TestEachHostHasItsOwnQuota(t *testing.T) {
 		require.Equal(t, 10, drainTokens(quota, "b:1"))
 		time.Sleep(3 * time.Second)
 		require.Equal(t, 6, drainTokens(quota, "a:1"))
+	})
+}
+
+func TestChargeAboveTheBurstIsRepaidInFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quota, ctx := NewQuota(1, 10), newHostContext("a:1")
+		quota.ChargeTokens(ctx, 35)
+		time.Sleep(24 * time.Second)
+		require.False(t, quota.HasTokens(ctx))
+		time.Sleep(2 * time.Second)
+		require.True(t, quota.HasTokens(ctx))
 	})
 }

@@ -1,110 +1,103 @@
 package admission
 
 import (
-	"container/list"
+	"context"
+	"strconv"
 	"sync"
-	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
 )
 
-// lateThreshold is the time in the queue after which a task counts as late.
-const lateThreshold = 250 * time.Millisecond
-
-// Scheduler runs CPU-bound tasks on a fixed number of workers. Waiting tasks are served round-robin between
-// hosts, and between the connections of a host, so a client's backlog delays only that client. The queue has
-// no limit of its own, because every task belongs to a request that a Gate admitted.
-type Scheduler struct {
+// scheduler runs CPU-bound tasks on a fixed number of workers. It serves waiting tasks round-robin: between hosts and
+// designated accounts, then between parties, then between connections. So a client's backlog delays only that client.
+// The queue needs no limit, because each task belongs to a request or connection that a pool admitted.
+type scheduler struct {
 	mutex sync.Mutex
 	// idleCount is 0 whenever a task waits.
 	idleCount int
 	waiting   fairQueue
-	// fairArrivals holds the arrival times of the waiting tasks that are within their connection's fair share.
-	fairArrivals list.List
-	lastLate     time.Time
 }
 
-// waiter is a queued task.
+// waiter is a queued task. It receives its worker from started, unless canceled is closed first.
 type waiter struct {
-	started chan struct{}
-	// arrival is the task's element of Scheduler.fairArrivals, or nil.
-	arrival *list.Element
+	started  chan struct{}
+	canceled <-chan struct{}
 }
 
-// NewScheduler returns a Scheduler that runs at most workerCount tasks at once.
-func NewScheduler(workerCount int) *Scheduler {
-	return &Scheduler{idleCount: workerCount}
-}
+func newScheduler(workerCount int) *scheduler { return &scheduler{idleCount: max(1, workerCount)} }
 
-// Run waits for the turn of the client at address (host:port), and calls task on the caller's goroutine.
-// task must not wait for the network.
-func (s *Scheduler) Run(address string, task func() error) error {
-	s.acquireWorker(address)
+// runTask waits for a worker, and calls task on the caller's goroutine.
+func runTask[T any](ctx context.Context, s *scheduler, owner party, address string, task func() (T, error)) (result T, err error) {
+	if err := s.acquireWorker(ctx, owner, address); err != nil {
+		return result, err
+	}
 	defer s.releaseWorker()
 	return task()
 }
 
-// GetLastLateTime returns the last time at which a task within its connection's fair share was late.
-func (s *Scheduler) GetLastLateTime() time.Time {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.updateLastLate()
-	return s.lastLate
-}
-
-func (s *Scheduler) acquireWorker(address string) {
-	if queued := s.enqueueWaiter(address); queued != nil {
-		<-queued.started
+// acquireWorker returns a refusal if ctx ends first. address identifies the connection.
+func (s *scheduler) acquireWorker(ctx context.Context, owner party, address string) error {
+	if ctx.Err() == nil {
+		started := s.enqueueWaiter(ctx, owner, address)
+		if started == nil {
+			return nil
+		}
+		select {
+		case <-started:
+			return nil
+		case <-ctx.Done():
+		}
 	}
+	return apierror.New(apierror.Overloaded, "the request ended while it was queued: %v", ctx.Err())
 }
 
 // enqueueWaiter returns nil if it took an idle worker instead.
-func (s *Scheduler) enqueueWaiter(address string) *waiter {
+func (s *scheduler) enqueueWaiter(ctx context.Context, owner party, address string) (started <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.idleCount > 0 {
 		s.idleCount--
 		return nil
 	}
-	queued := &waiter{started: make(chan struct{})}
-	if backlog := s.waiting.push(queued, GetHost(address), address); backlog <= fairShareRequests {
-		queued.arrival = s.fairArrivals.PushBack(time.Now())
-	}
-	return queued
+	queued := waiter{started: make(chan struct{}), canceled: ctx.Done()}
+	s.waiting.push(queued, strconv.FormatBool(owner.isDesignated), owner.name, address)
+	return queued.started
 }
 
-func (s *Scheduler) releaseWorker() {
+func (s *scheduler) releaseWorker() {
+	for next, ok := s.dequeueWaiter(); ok; next, ok = s.dequeueWaiter() {
+		select {
+		case next.started <- struct{}{}:
+			return
+		case <-next.canceled:
+		}
+	}
+}
+
+// dequeueWaiter makes the caller's worker idle if no task waits.
+func (s *scheduler) dequeueWaiter() (next waiter, ok bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.waiting.isEmpty() {
 		s.idleCount++
-		return
+		return next, false
 	}
-	next := s.waiting.pop()
-	if next.arrival != nil {
-		s.updateLastLate()
-		s.fairArrivals.Remove(next.arrival)
-	}
-	close(next.started)
+	return s.waiting.pop(), true
 }
 
-func (s *Scheduler) updateLastLate() {
-	if oldest := s.fairArrivals.Front(); oldest != nil && time.Since(oldest.Value.(time.Time)) > lateThreshold {
-		s.lastLate = time.Now()
-	}
-}
-
-// fairQueue is a tree of queues. A leaf is first in, first out; an inner node takes turns between its children,
-// none of which is empty.
+// fairQueue is a tree of queues. A leaf is first in, first out; an inner node is round-robin between its children, none
+// of which is empty.
 type fairQueue struct {
-	key      string
-	waiters  []*waiter
-	children map[string]*fairQueue
-	turns    []*fairQueue
+	key        string
+	waiters    []waiter
+	children   map[string]*fairQueue
+	childOrder []*fairQueue
 }
 
-func (q *fairQueue) isEmpty() bool { return len(q.waiters) == 0 && len(q.turns) == 0 }
+func (q *fairQueue) isEmpty() bool { return len(q.waiters) == 0 && len(q.childOrder) == 0 }
 
 // push appends queued to the leaf at path, and returns that leaf's length.
-func (q *fairQueue) push(queued *waiter, path ...string) int {
+func (q *fairQueue) push(queued waiter, path ...string) int {
 	if len(path) == 0 {
 		q.waiters = append(q.waiters, queued)
 		return len(q.waiters)
@@ -116,25 +109,25 @@ func (q *fairQueue) push(queued *waiter, path ...string) int {
 		}
 		child = &fairQueue{key: path[0]}
 		q.children[child.key] = child
-		q.turns = append(q.turns, child)
+		q.childOrder = append(q.childOrder, child)
 	}
 	return child.push(queued, path[1:]...)
 }
 
 // pop removes the next waiter. The queue must not be empty.
-func (q *fairQueue) pop() *waiter {
+func (q *fairQueue) pop() waiter {
 	if len(q.waiters) > 0 {
 		next := q.waiters[0]
 		q.waiters = q.waiters[1:]
 		return next
 	}
-	child := q.turns[0]
-	q.turns = q.turns[1:]
+	child := q.childOrder[0]
+	q.childOrder = q.childOrder[1:]
 	next := child.pop()
 	if child.isEmpty() {
 		delete(q.children, child.key)
 	} else {
-		q.turns = append(q.turns, child)
+		q.childOrder = append(q.childOrder, child)
 	}
 	return next
 }

@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"slices"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,13 +11,14 @@ import (
 
 // runQueuedTasks queues one task for each address behind a running one, in order, and returns the addresses in
 // the order in which their tasks ran. Each task takes taskDuration.
-func runQueuedTasks(scheduler *Scheduler, taskDuration time.Duration, addresses ...string) (order []string) {
+func runQueuedTasks(workers *scheduler, taskDuration time.Duration, addresses ...string) (order []string) {
 	for _, address := range append([]string{"running:1"}, addresses...) {
 		go func() {
-			_ = scheduler.Run(address, func() error {
+			owner := party{name: getHost(address).name, isDesignated: address == "watcher:1"}
+			_, _ = runTask(context.Background(), workers, owner, address, func() (any, error) {
 				order = append(order, address)
 				time.Sleep(taskDuration)
-				return nil
+				return nil, nil
 			})
 		}()
 		synctest.Wait()
@@ -29,23 +30,26 @@ func runQueuedTasks(scheduler *Scheduler, taskDuration time.Duration, addresses 
 
 func TestSchedulerAlternatesBetweenHostsAndThenConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		order := runQueuedTasks(NewScheduler(1), time.Millisecond, "a:1", "a:1", "a:1", "a:2", "b:1", "b:1")
+		order := runQueuedTasks(newScheduler(1), time.Millisecond, "a:1", "a:1", "a:1", "a:2", "b:1", "b:1")
 		require.Equal(t, []string{"a:1", "b:1", "a:2", "b:1", "a:1", "a:1"}, order)
 	})
 }
 
-func TestBacklogOfOneConnectionIsNotLate(t *testing.T) {
+func TestDesignatedAccountsGetEveryOtherWorker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		scheduler := NewScheduler(1)
-		runQueuedTasks(scheduler, time.Millisecond, append(slices.Repeat([]string{"a:1"}, 1000), "a:2")...)
-		require.Zero(t, scheduler.GetLastLateTime())
+		order := runQueuedTasks(newScheduler(1), time.Millisecond, "a:1", "b:1", "c:1", "watcher:1", "watcher:1")
+		require.Equal(t, []string{"a:1", "watcher:1", "b:1", "watcher:1", "c:1"}, order)
 	})
 }
 
-func TestDelayedTaskWithinItsFairShareIsLate(t *testing.T) {
+func TestCanceledWaiterTakesNoWorker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		scheduler := NewScheduler(1)
-		runQueuedTasks(scheduler, 2*lateThreshold, "a:1")
-		require.NotZero(t, scheduler.GetLastLateTime())
+		workers := newScheduler(1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.NoError(t, workers.acquireWorker(ctx, party{}, ""))
+		require.Error(t, workers.acquireWorker(ctx, party{}, ""))
+		workers.releaseWorker()
+		require.Equal(t, 1, workers.idleCount)
 	})
 }

@@ -3,9 +3,7 @@ package httpserver
 import (
 	"context"
 	"math"
-	"net/http"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -15,25 +13,22 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
 
-// WithDefaults returns the options of every Connect handler: errors in the form of connecterror.Encode,
-// requests of at most maxRequestBytes, and uncompressed responses, which consist mostly of hashes.
-func WithDefaults(maxRequestBytes int) connect.HandlerOption {
+// WithDefaults returns the options of every Connect handler, which must be served behind an admission.Gate: errors in the
+// form of connecterror.Encode, and no compression. Responses consist mostly of hashes, and a request must not expand after
+// it is charged.
+func WithDefaults(interceptors ...connect.UnaryInterceptorFunc) connect.HandlerOption {
+	chain := []connect.Interceptor{errorInterceptor{}}
+	for _, interceptor := range append(interceptors, admission.InterceptUnary) {
+		chain = append(chain, interceptor)
+	}
 	return connect.WithHandlerOptions(
-		connect.WithInterceptors(errorInterceptor{}),
-		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithInterceptors(chain...),
+		connect.WithReadMaxBytes(admission.MaxRequestBytes),
+		connect.WithCompression("gzip", nil, nil),
 		connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithCodec(strictJSONCodec("json")),
 		connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
 	)
-}
-
-var errorWriter = connect.NewErrorWriter()
-
-// WriteRefusal answers a request that has not reached its Connect handler, in the request's protocol.
-func WriteRefusal(writer http.ResponseWriter, request *http.Request, refusal error) {
-	// On HTTP/1.1, net/http reads a small unread body before it responds, without a timeout.
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(admission.StallTimeout))
-	_ = errorWriter.Write(writer, request, connecterror.Encode(refusal)) // It fails if the client has gone.
 }
 
 // strictJSONCodec refuses unknown fields. Connect's own codec discards them, so a misspelled min_bond would

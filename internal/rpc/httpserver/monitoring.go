@@ -24,9 +24,8 @@ func NewMetrics() *prometheus.Registry {
 // NewMux returns a mux that serves /metrics, /livez and /readyz, and /debug/pprof/ to local tools.
 func NewMux(metrics *prometheus.Registry, checkReady func() error) *http.ServeMux {
 	mux := http.NewServeMux()
-	// The overhead of a scrape is mostly its gzip compressor.
-	scrapes := newBudget(admission.Limits{CapacityBytes: 64 << 20, OverheadBytes: 1 << 20})
-	mux.Handle("GET /metrics", scrapes.Wrap(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})))
+	gate := admission.NewGate(admission.Config{})
+	mux.Handle("GET "+admission.MetricsPath, gate.WrapProcedure(admission.MetricsPath, false, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})))
 	mux.Handle("GET /livez", newProbeHandler(func() error { return nil }))
 	// A watcher's check calls other hosts, so concurrent probes share one.
 	var checks singleflight.Group

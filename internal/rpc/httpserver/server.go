@@ -9,10 +9,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"time"
 
 	"github.com/rs/cors"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
 
 const (
@@ -20,8 +20,6 @@ const (
 	idleTimeout          = 2 * time.Minute
 	drainTimeout         = 3 * time.Second
 	writeByteTimeout     = 10 * time.Second
-	maxConnections       = 16_000
-	fairShareConnections = 64
 	receiveBufferBytes   = 4<<20 - 1
 	maxHeaderBytes       = 32 << 10
 	maxConcurrentStreams = 1000
@@ -51,20 +49,15 @@ func Listen(config Config) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener := newFairListener(socket, connectionLimits{total: maxConnections, fairShare: fairShareConnections})
 	if config.CertificateFile == "" {
-		return listener, nil
+		return admission.NewListener(socket, nil), nil
 	}
 	certificate, err := tls.LoadX509KeyPair(config.CertificateFile, config.KeyFile)
 	if err != nil {
-		listener.Close()
+		socket.Close()
 		return nil, fmt.Errorf("load TLS certificate %s: %w", config.CertificateFile, err)
 	}
-	return tls.NewListener(listener, &tls.Config{
-		Certificates:       []tls.Certificate{certificate},
-		NextProtos:         []string{"h2", "http/1.1"},
-		GetConfigForClient: newHandshakeLimiter(handshakesPerProcessor*runtime.GOMAXPROCS(0), handshakeBurst).admitHandshake,
-	}), nil
+	return admission.NewListener(socket, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}), nil
 }
 
 // allowAllOrigins lets every origin call handler, because no request is authorized by a cookie.
@@ -80,7 +73,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler:   limitStreams(allowAllOrigins(handler), maxConnections, fairShareConnections),
+		Handler:   allowAllOrigins(handler),
 		Protocols: &protocols,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxConcurrentStreams,
@@ -93,6 +86,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
+	admission.ConfigureServer(server)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	select {

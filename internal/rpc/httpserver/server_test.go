@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 )
 
@@ -67,7 +66,7 @@ func TestServeResetsAnHTTP2StreamWhoseBufferedResponseIsNotRead(t *testing.T) {
 	response, err := (&http.Client{Transport: transport}).Get("http://" + listener.Addr().String())
 	require.NoError(t, err)
 	defer response.Body.Close()
-	time.Sleep(admission.StallTimeout + 2*time.Second)
+	time.Sleep(stallTimeout + 2*time.Second)
 	_, err = io.ReadAll(response.Body)
 	require.ErrorContains(t, err, "stream error")
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAcceptedConnectionBoundsItsUnsentBytes(t *testing.T) {
-	listener, err := Listen(Config{Address: "127.0.0.1:0"})
+	listener, err := listenTCP(&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
 	dialed, err := net.Dial("tcp", listener.Addr().String())
@@ -18,7 +18,7 @@ func TestAcceptedConnectionBoundsItsUnsentBytes(t *testing.T) {
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
-	socket, err := accepted.(*countedConnection).File()
+	socket, err := accepted.(*net.TCPConn).File()
 	require.NoError(t, err)
 	defer socket.Close()
 	limit, err := unix.GetsockoptInt(int(socket.Fd()), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)

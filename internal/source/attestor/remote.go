@@ -10,19 +10,19 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/secret"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// maxMessageBytes bounds the requests and responses of AttestorService.
+// maxMessageBytes bounds the responses of AttestorService.
 const maxMessageBytes = 32 << 10
 
 // NewHandler serves signer as AttestorService.
 func NewHandler(signer Signer) (path string, handler http.Handler) {
-	path, handler = bcrv1connect.NewAttestorServiceHandler(service{signer}, httpserver.WithDefaults(maxMessageBytes), httpserver.WithBudget())
-	return path, httpserver.NewSmallBudget().Wrap(handler)
+	return admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewAttestorServiceHandler(service{signer}, httpserver.WithDefaults()))
 }
 
 type service struct{ signer Signer }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -19,11 +20,11 @@ func TestEveryMethodRefusesAnOversizedBodyWithoutReadingIt(t *testing.T) {
 		service := file.Services().Get(0)
 		for i := range service.Methods().Len() {
 			procedure := "/" + string(service.FullName()) + "/" + string(service.Methods().Get(i).Name())
-			body, response := bytes.NewReader(make([]byte, maxRequestBytes+1)), httptest.NewRecorder()
+			body, response := bytes.NewReader(make([]byte, admission.MaxMessageBytes+1)), httptest.NewRecorder()
 			request := httptest.NewRequest(http.MethodPost, procedure, body)
 			request.Header.Set("Content-Type", "application/proto")
 			handler.ServeHTTP(response, request)
-			require.Equal(t, maxRequestBytes+1, body.Len(), procedure)
+			require.Equal(t, admission.MaxMessageBytes+1, body.Len(), procedure)
 			require.Contains(t, response.Body.String(), "REASON_LIMIT_EXCEEDED", procedure)
 		}
 	}

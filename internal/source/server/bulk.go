@@ -19,10 +19,6 @@ import (
 const blocksResponseBytes = 2 << 20
 
 func (s *service) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
-	if err := s.bulkLimit.acquireSlot(); err != nil {
-		return nil, err
-	}
-	defer s.bulkLimit.releaseSlot()
 	// The header log, unlike the checkpoint, does not depend on attestors being reachable after a restart.
 	log := s.source.Headers
 	statement, err := s.parseDraft(request)
@@ -101,12 +97,8 @@ func (s *service) GetBlocks(ctx context.Context, request *bcrv1.GetBlocksRequest
 	})
 }
 
-// runOnWorker admits a bulk request and runs task once a worker is free.
+// runOnWorker runs task once one of the prover's workers is free.
 func (s *service) runOnWorker(ctx context.Context, task func() error) error {
-	if err := s.bulkLimit.acquireSlot(); err != nil {
-		return err
-	}
-	defer s.bulkLimit.releaseSlot()
 	if err := s.prover.Workers.Acquire(ctx, 1); err != nil {
 		return err
 	}

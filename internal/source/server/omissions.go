@@ -31,17 +31,13 @@ type omissionRequest interface {
 }
 
 // proveCoalesced calls prove with the scope of request, unless an identical request is in progress, whose
-// result it then shares without counting toward the limit.
+// result it then shares.
 func (s *service) proveCoalesced(request omissionRequest, prove func(claim.Scope) ([]ledger.EventProof, error)) ([]*bcrv1.EventProof, error) {
 	key, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte(proto.MessageName(request)), request)
 	if err != nil {
 		return nil, err
 	}
 	result, err, _ := s.omissionCalls.Do(string(key), func() (any, error) {
-		if err := s.omissionLimit.acquireSlot(); err != nil {
-			return nil, err
-		}
-		defer s.omissionLimit.releaseSlot()
 		scope, err := claim.ScopeFromProto(request.GetScope())
 		if err != nil {
 			return nil, err

@@ -1,21 +1,24 @@
 package server
 
 import (
-	"context"
-	"sync"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 func (f *fixture) newOmissionsRequest(members []ledger.Position) *bcrv1.FindOmissionsRequest {
@@ -77,26 +80,33 @@ func TestProveEventsRejectsInvalidRequest(t *testing.T) {
 	}
 }
 
+// handlerClient is an HTTP client without a network.
+type handlerClient struct{ http.Handler }
+
+func (c handlerClient) Do(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	c.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
 func TestOmissionIsProvenWhileClaimPreparationIsSaturated(t *testing.T) {
 	fixture := newFixture(t, []ledger.Event{topicMatch})
 	synctest.Test(t, func(t *testing.T) {
-		service := newService(fixture.source, prometheus.NewRegistry())
+		service := newService(fixture.source)
 		service.prover.Workers = semaphore.NewWeighted(0)
-		ctx, cancel := context.WithCancel(t.Context())
-		var queued sync.WaitGroup
+		_, handler := admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewSourceServiceHandler(service, httpserver.WithDefaults()))
+		caller := bcrv1connect.NewSourceServiceClient(handlerClient{handler}, "http://source.invalid", client.WithDefaults())
+		const maxBulkRequests = 128
 		for range maxBulkRequests {
-			queued.Go(func() { _, _ = service.PrepareClaim(ctx, fixture.newPrepareRequest(0)) })
+			go func() { _, _ = caller.PrepareClaim(t.Context(), fixture.newPrepareRequest(0)) }()
 		}
 		synctest.Wait()
 
-		_, err := service.PrepareClaim(ctx, fixture.newPrepareRequest(0))
+		_, err := caller.PrepareClaim(t.Context(), fixture.newPrepareRequest(0))
 		require.Equal(t, apierror.Overloaded, apierror.ReasonOf(err))
-		response, err := service.FindOmissions(ctx, fixture.newOmissionsRequest(nil))
+		response, err := caller.FindOmissions(t.Context(), fixture.newOmissionsRequest(nil))
 		require.NoError(t, err)
 		require.Len(t, response.GetProofs(), 1)
-		cancel()
-		queued.Wait()
-		require.Empty(t, service.bulkLimit.slots)
 	})
 }
 
@@ -116,7 +126,7 @@ func (r *blockingReader) ReadBlock(height uint64, block *ledger.Block) error {
 func TestIdenticalConcurrentRequestsShareOneProof(t *testing.T) {
 	fixture := newFixture(t, []ledger.Event{topicMatch, topicMatch})
 	synctest.Test(t, func(t *testing.T) {
-		service := newService(fixture.source, prometheus.NewRegistry())
+		service := newService(fixture.source)
 		reader := &blockingReader{BlockReader: fixture.chain, released: make(chan struct{})}
 		service.prover.Blocks = reader
 		memberSets := [][]ledger.Position{nil, {{LogIndex: 1}}}

@@ -10,10 +10,12 @@ import (
 	"runtime"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/prover"
@@ -21,18 +23,10 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-const (
-	maxRequestBytes = 1 << 20
-	// maxBulkRequests and maxOmissionRequests bound the responses that are being computed.
-	maxBulkRequests     = 128
-	maxOmissionRequests = 1024
-)
-
 type service struct {
 	source *source.Source
 	prover *prover.Prover
 
-	bulkLimit, omissionLimit requestLimit
 	// omissionCalls coalesces the identical requests that the watchers send for one false claim.
 	omissionCalls singleflight.Group
 }
@@ -41,23 +35,24 @@ type service struct {
 func NewHandler(served *source.Source, metrics *prometheus.Registry) http.Handler {
 	served.RegisterMetrics(metrics)
 	mux := httpserver.NewMux(metrics, served.CheckReady)
-	path, methods := bcrv1connect.NewSourceServiceHandler(newService(served, metrics), httpserver.WithDefaults(maxRequestBytes), httpserver.WithBudget())
-	omissions := httpserver.NewBudget(maxRequestBytes).Wrap(methods)
-	mux.Handle(bcrv1connect.SourceServiceProveEventsProcedure, omissions)
-	mux.Handle(bcrv1connect.SourceServiceFindOmissionsProcedure, omissions)
-	mux.Handle(bcrv1connect.SourceServiceGetSourceProcedure, httpserver.NewSmallBudget().Wrap(methods))
-	mux.Handle(path, httpserver.NewBudget(maxRequestBytes).Wrap(methods))
+	refusals := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "bcr_source_refused_requests_total", Help: "Requests refused at the limit of their class.",
+	}, []string{"class"})
+	refusals.WithLabelValues("bulk")
+	refusals.WithLabelValues("omission")
+	gate := admission.NewGate(admission.Config{
+		Metrics: metrics, CountRefusal: func(className, _ string, _ error) { refusals.WithLabelValues(className).Inc() },
+	})
+	mux.Handle(gate.WrapService(bcrv1connect.NewSourceServiceHandler(newService(served), httpserver.WithDefaults())))
 	mux.Handle(remote.NewHandler(served.Index.Reader))
 	return mux
 }
 
-func newService(served *source.Source, metrics prometheus.Registerer) *service {
+func newService(served *source.Source) *service {
 	workers := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))
 	return &service{
-		source:        served,
-		prover:        &prover.Prover{Blocks: served.Chain, Headers: served.Headers, Index: served.Index, Workers: workers},
-		bulkLimit:     newRequestLimit("bulk", maxBulkRequests, metrics),
-		omissionLimit: newRequestLimit("omission", maxOmissionRequests, metrics),
+		source: served,
+		prover: &prover.Prover{Blocks: served.Chain, Headers: served.Headers, Index: served.Index, Workers: workers},
 	}
 }
 

@@ -1,4 +1,4 @@
-package httpserver
+package admission
 
 import (
 	"crypto/tls"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 const testHandshakeRate = 100
@@ -24,12 +25,12 @@ func (c fakeConnection) RemoteAddr() net.Addr {
 }
 
 // startHandshakeFlood starts ten seconds' worth of handshakes from one host. Its result waits for them.
-func startHandshakeFlood(limiter *handshakeLimiter) (countAdmitted func() int64) {
+func startHandshakeFlood(admitHandshake func(*tls.ClientHelloInfo) (*tls.Config, error)) (countAdmitted func() int64) {
 	var admittedCount atomic.Int64
 	var group sync.WaitGroup
 	for range 10 * testHandshakeRate {
 		group.Go(func() {
-			if _, err := limiter.admitHandshake(&tls.ClientHelloInfo{Conn: fakeConnection{hostNumber: 2}}); err == nil {
+			if _, err := admitHandshake(&tls.ClientHelloInfo{Conn: fakeConnection{hostNumber: 2}}); err == nil {
 				admittedCount.Add(1)
 			}
 		})
@@ -44,17 +45,17 @@ func startHandshakeFlood(limiter *handshakeLimiter) (countAdmitted func() int64)
 func TestHandshakesPastTheRateAreRefusedAfterTheMaximumDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
-		countAdmitted := startHandshakeFlood(newHandshakeLimiter(testHandshakeRate, 1))
-		require.InDelta(t, testHandshakeRate*maxHandshakeDelay.Seconds(), countAdmitted(), 1)
-		require.LessOrEqual(t, time.Since(start), maxHandshakeDelay)
+		countAdmitted := startHandshakeFlood(limitHandshakes(rate.NewLimiter(testHandshakeRate, 1)))
+		require.InDelta(t, testHandshakeRate*queueTimeout.Seconds(), countAdmitted(), 1)
+		require.LessOrEqual(t, time.Since(start), queueTimeout)
 	})
 }
 
 func TestHandshakeOfAnotherHostPassesAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter, start := newHandshakeLimiter(testHandshakeRate, 1), time.Now()
-		defer startHandshakeFlood(limiter)()
-		_, err := limiter.admitHandshake(&tls.ClientHelloInfo{Conn: fakeConnection{hostNumber: 3}})
+		admitHandshake, start := limitHandshakes(rate.NewLimiter(testHandshakeRate, 1)), time.Now()
+		defer startHandshakeFlood(admitHandshake)()
+		_, err := admitHandshake(&tls.ClientHelloInfo{Conn: fakeConnection{hostNumber: 3}})
 		require.NoError(t, err)
 		require.Less(t, time.Since(start), 4*time.Second/testHandshakeRate)
 	})

@@ -1,6 +1,7 @@
-package httpserver
+package admission
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -19,14 +20,19 @@ func (r unreadResponse) Flush() { <-r.isRead }
 
 func TestUnreadStreamsPastTheLimitResetOnlyTheirOwnHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler, isRead := limitStreams(http.NotFoundHandler(), 5, 2), make(chan struct{})
+		handler, isRead := limitStreams(http.NotFoundHandler()), make(chan struct{})
+		connections := newResource(16)
 		openStream := func(address string) {
-			handler.ServeHTTP(unreadResponse{httptest.NewRecorder(), isRead}, &http.Request{ProtoMajor: 2, RemoteAddr: address, Body: http.NoBody})
+			carrier := &connection{connections: connections, slot: connections.openLease(getHost(address))}
+			defer carrier.slot.close()
+			request := newRequest(context.WithValue(t.Context(), connectionKey{}, carrier), address)
+			request.ProtoMajor = 2
+			handler.ServeHTTP(unreadResponse{httptest.NewRecorder(), isRead}, request)
 		}
 		for _, host := range []struct {
 			address      string
 			allowedCount int
-		}{{"first:1", 5}, {"second:1", 2}} {
+		}{{"first:1", 12}, {"second:1", 2}} {
 			for range host.allowedCount {
 				go openStream(host.address)
 			}
@@ -36,6 +42,6 @@ func TestUnreadStreamsPastTheLimitResetOnlyTheirOwnHost(t *testing.T) {
 		close(isRead)
 		synctest.Wait()
 		require.NotPanics(t, func() { openStream("first:1") })
-		require.Empty(t, handler.(*streamLimiter).hostCounts)
+		require.Empty(t, connections.public.holders)
 	})
 }

@@ -15,6 +15,6 @@ func TestHostIsAnIPv4AddressOrAnIPv6Subnet(t *testing.T) {
 		"[2001:db8:0:1::1234]:1": "2001:db8:0:1::/64",
 		"[fe80::1%eth0]:1":       "fe80::/64",
 	} {
-		require.Equal(t, expected, GetHost(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)).String()))
+		require.Equal(t, expected, getHost(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)).String()).name)
 	}
 }

@@ -21,9 +21,13 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-const mebibyte = 1 << 20
+const (
+	mebibyte     = 1 << 20
+	stallTimeout = 5 * time.Second
+)
 
 // stalledClient is a request body and a ResponseWriter that block until their deadline has expired. It receives refusals.
 type stalledClient struct {
@@ -58,11 +62,12 @@ func (c *stalledClient) SetReadDeadline(deadline time.Time) error {
 	return nil
 }
 
-func newBudgetedHandler(buildResponse func(request []byte) []byte) http.Handler {
+func newAdmittedHandler(buildResponse func(request []byte) []byte, options ...connect.HandlerOption) http.Handler {
 	method := func(_ context.Context, request *wrapperspb.BytesValue) (*wrapperspb.BytesValue, error) {
 		return wrapperspb.Bytes(buildResponse(request.GetValue())), nil
 	}
-	return httpserver.NewBudget(mebibyte).Wrap(connect.NewUnaryHandlerSimple("/", method, httpserver.WithDefaults(mebibyte), httpserver.WithBudget()))
+	handler := connect.NewUnaryHandlerSimple("/", method, append(options, httpserver.WithDefaults())...)
+	return admission.NewGate(admission.Config{}).WrapProcedure(bcrv1connect.SourceServiceFindOmissionsProcedure, false, handler)
 }
 
 var connectionCount atomic.Uint32
@@ -95,29 +100,33 @@ func startRequests(serve func()) (activeCount *atomic.Int32) {
 }
 
 func requireEviction(t *testing.T, activeCount *atomic.Int32) {
-	time.Sleep(admission.StallTimeout + time.Second)
+	time.Sleep(stallTimeout + time.Second)
 	require.Zero(t, activeCount.Load())
 }
 
-func TestBudgetBoundsUnreadResponsesAndStillServesSmallOnes(t *testing.T) {
+func TestGateBoundsUnreadResponsesAndStillServesSmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		content := make([]byte, 8*mebibyte)
-		handler := newBudgetedHandler(func(request []byte) []byte { return content[:len(request)*mebibyte] })
+		handler := newAdmittedHandler(func(request []byte) []byte { return content[:len(request)*mebibyte] })
 		activeCount := startRequests(func() { handler.ServeHTTP(newStalledClient(), newRequest(t, 8)) })
-		require.EqualValues(t, 24, activeCount.Load())
-		for responseMebibytes, expected := range map[int]int{0: http.StatusOK, 1: http.StatusTooManyRequests} {
+		require.EqualValues(t, 20, activeCount.Load())
+		newRequestFrom := func(address string, responseMebibytes int) *http.Request {
 			request := newRequest(t, responseMebibytes)
-			request.RemoteAddr = "192.0.2.2:1"
-			require.Equal(t, expected, serveRequest(handler, request).Code)
+			request.RemoteAddr = address
+			return request
 		}
+		secondCount := startRequests(func() { handler.ServeHTTP(newStalledClient(), newRequestFrom("192.0.2.2:1", 8)) })
+		require.LessOrEqual(t, activeCount.Load()+secondCount.Load(), int32(24))
+		require.Equal(t, http.StatusTooManyRequests, serveRequest(handler, newRequest(t, 1)).Code)
+		require.Equal(t, http.StatusOK, serveRequest(handler, newRequestFrom("192.0.2.3:1", 0)).Code)
 		requireEviction(t, activeCount)
 		require.Equal(t, http.StatusOK, serveRequest(handler, newRequest(t, 8)).Code)
 	})
 }
 
-func TestBudgetBoundsIncompleteBodies(t *testing.T) {
+func TestGateBoundsIncompleteBodies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler := newBudgetedHandler(bytes.Clone)
+		handler := newAdmittedHandler(bytes.Clone)
 		activeCount := startRequests(func() {
 			client, request := newStalledClient(), newRequest(t, 0)
 			request.Body, request.ContentLength = io.NopCloser(client), mebibyte
@@ -128,31 +137,37 @@ func TestBudgetBoundsIncompleteBodies(t *testing.T) {
 	})
 }
 
-func TestBudgetQueuesLargeBodiesBeforeDecodingThem(t *testing.T) {
+// slowCodec calls delay while it decodes a message that is not empty.
+type slowCodec struct{ delay func() }
+
+func (slowCodec) Name() string { return "proto" }
+
+func (slowCodec) Marshal(any) ([]byte, error) { return nil, nil }
+
+func (c slowCodec) Unmarshal(content []byte, _ any) error {
+	if len(content) > 0 {
+		c.delay()
+	}
+	return nil
+}
+
+func TestGateQueuesLargeBodiesBeforeDecodingThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var decodedCount atomic.Int32
-		released := make(chan struct{})
-		handler := newBudgetedHandler(func(request []byte) []byte {
-			if len(request) > 0 {
-				decodedCount.Add(1)
-				<-released
-			}
-			return nil
-		})
-		activeCount := startRequests(func() { serveRequest(handler, newRequest(t, mebibyte-16)) })
-		require.EqualValues(t, 2, decodedCount.Load())
+		handler := newAdmittedHandler(bytes.Clone, connect.WithCodec(slowCodec{func() {
+			decodedCount.Add(1)
+			<-t.Context().Done()
+		}}))
+		startRequests(func() { serveRequest(handler, newRequest(t, mebibyte-16)) })
+		require.Contains(t, []int32{1, 2}, decodedCount.Load())
 		require.Equal(t, http.StatusOK, serveRequest(handler, newRequest(t, 0)).Code)
-		time.Sleep(time.Second)
-		synctest.Wait()
-		require.EqualValues(t, 2, activeCount.Load(), "the queued requests are refused")
-		close(released)
 	})
 }
 
-func TestBudgetDecodesBodiesInTurnsBetweenHosts(t *testing.T) {
+func TestGateDecodesBodiesRoundRobinBetweenHosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const handlerDuration = 10 * time.Millisecond
-		handler := newBudgetedHandler(func([]byte) []byte { time.Sleep(handlerDuration); return nil })
+		handler := newAdmittedHandler(bytes.Clone, connect.WithCodec(slowCodec{func() { time.Sleep(handlerDuration) }}))
 		startRequests(func() { serveRequest(handler, newRequest(t, mebibyte-16)) })
 		request, startTime := newRequest(t, mebibyte-16), time.Now()
 		request.RemoteAddr = "192.0.2.2:1"
@@ -162,10 +177,10 @@ func TestBudgetDecodesBodiesInTurnsBetweenHosts(t *testing.T) {
 	})
 }
 
-func TestBudgetRefusesCompressedRequests(t *testing.T) {
+func TestGateRefusesCompressedRequests(t *testing.T) {
 	request := newRequest(t, 0)
 	request.Header.Set("Content-Encoding", "gzip")
-	require.Equal(t, http.StatusNotImplemented, serveRequest(newBudgetedHandler(bytes.Clone), request).Code)
+	require.Equal(t, http.StatusNotImplemented, serveRequest(newAdmittedHandler(bytes.Clone), request).Code)
 }
 
 func TestUnreadScrapesAreBounded(t *testing.T) {

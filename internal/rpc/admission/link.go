@@ -1,0 +1,97 @@
+package admission
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/upload"
+)
+
+const (
+	// largeBytes is the size above which a body or response waits for its party's link.
+	largeBytes = 64 * kib
+	// maxTransitBytes fills a link of 200 MB/s with a round trip of 80 ms.
+	maxTransitBytes = 16 * mib
+	// Up to maxBacklogBytes of uploads that accept heartbeats wait for upload.MaxQueueTime.
+	maxBacklogBytes   = 8 * maxTransitBytes
+	heartbeatInterval = 200 * time.Millisecond
+)
+
+var errLinkBusy = apierror.New(apierror.Overloaded,
+	"up to %d bytes of large messages are already in transit between this host and the server", maxTransitBytes)
+
+// link bounds the large bodies that are in transit for one party. More would not arrive sooner: they would fill its TCP
+// memory and the queue of its network link, until its other requests time out.
+type link struct{ uploads, uploadBacklog, downloads *semaphore.Weighted }
+
+func (l *lease) getLink() *link {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	if l.holder.link == nil {
+		l.holder.link = &link{semaphore.NewWeighted(maxTransitBytes), semaphore.NewWeighted(maxBacklogBytes), semaphore.NewWeighted(maxTransitBytes)}
+	}
+	return l.holder.link
+}
+
+// waitToUpload holds back "100 Continue" until the body fits the party's link. Unless it fails, the caller must call release.
+func (e *exchange) waitToUpload(request *http.Request) (release func(), err error) {
+	// A client that does not wait for "100 Continue" is already sending. On HTTP/2 its unread body would block the
+	// connection's other streams.
+	byteCount := request.ContentLength
+	if byteCount <= largeBytes || request.Header.Get("Expect") == "" {
+		return func() {}, nil
+	}
+	shared, timeout := e.memory.getLink(), queueTimeout
+	// On HTTP/2, a body that is sent too early would stay in uncharged memory during the wait.
+	sendsHeartbeats := request.Proto == "HTTP/1.1" && httpguts.HeaderValuesContainsToken(request.Header["Prefer"], upload.HeartbeatPreference) &&
+		shared.uploadBacklog.TryAcquire(byteCount)
+	if sendsHeartbeats {
+		defer shared.uploadBacklog.Release(byteCount)
+		timeout = upload.MaxQueueTime
+	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	defer time.AfterFunc(timeout, func() { cancel(errLinkBusy) }).Stop()
+	acquired := make(chan error)
+	go func() { acquired <- shared.uploads.Acquire(ctx, byteCount) }()
+	for heartbeats := time.Tick(heartbeatInterval); ; {
+		select {
+		case err := <-acquired:
+			if err != nil {
+				return nil, context.Cause(ctx)
+			}
+			return func() { shared.uploads.Release(byteCount) }, nil
+		case <-heartbeats:
+			if err := e.gate.checkRequest(request); err != nil {
+				cancel(err)
+			} else if sendsHeartbeats { // If the write fails, net/http cancels the request's context.
+				e.memory.setAbort(e.abortWrite, true)
+				e.WriteHeader(http.StatusProcessing)
+				e.memory.setAbort(nil, false)
+			}
+		}
+	}
+}
+
+// waitToDownload waits until a response of byteCount bytes fits the party's link.
+func (e *exchange) waitToDownload(ctx context.Context, byteCount int) error {
+	downloads, weight := e.memory.getLink().downloads, int64(min(byteCount, maxTransitBytes))
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	if downloads.Acquire(ctx, weight) != nil {
+		return errLinkBusy
+	}
+	// A download counts for a limited time, or slow readers behind one proxy would exclude its other clients.
+	expiry := time.AfterFunc(stallTimeout, func() { downloads.Release(weight) })
+	e.releaseDownload = func() {
+		if expiry.Stop() {
+			downloads.Release(weight)
+		}
+	}
+	return nil
+}

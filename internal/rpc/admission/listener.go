@@ -1,0 +1,151 @@
+package admission
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// listener admits connections to a resource. A host at its limit replaces its own oldest connection, because the new one
+// may be a designated account's, which shows only in its first request.
+type listener struct {
+	net.Listener
+	connections resource
+}
+
+// NewListener bounds the connections of socket and, unless config is nil, serves TLS with a bounded rate of handshakes.
+func NewListener(socket net.Listener, config *tls.Config) net.Listener {
+	bounded := &listener{Listener: socket, connections: newResource(maxConnections)}
+	if config == nil {
+		return bounded
+	}
+	config.GetConfigForClient = limitHandshakes(rate.NewLimiter(rate.Limit(handshakesPerProcessor*runtime.GOMAXPROCS(0)), shareCount))
+	return tls.NewListener(bounded, config)
+}
+
+// Accept implements net.Listener.
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		slot := l.connections.openLease(getHost(socket.RemoteAddr().String()))
+		accepted := &connection{Conn: socket, connections: l.connections, slot: slot}
+		if slot.acquire(1) || slot.replaceOldest() {
+			slot.setAbort(accepted.reset, false)
+			return accepted, nil
+		}
+		accepted.reset()
+		slot.close()
+	}
+}
+
+// connection holds a lease until it is closed.
+type connection struct {
+	net.Conn
+	connections resource
+
+	mutex    sync.Mutex
+	slot     *lease
+	isClosed bool
+}
+
+// reset tells a refusal from an orderly close. Its calls fail only if the connection is closed already.
+func (c *connection) reset() {
+	if socket, ok := c.Conn.(*net.TCPConn); ok {
+		_ = socket.SetLinger(0)
+	}
+	_ = c.Conn.Close()
+}
+
+// CloseWrite lets net/http deliver a response before it closes a connection with an unread body.
+func (c *connection) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}
+
+// Close implements net.Conn.
+func (c *connection) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		c.isClosed = true
+		c.slot.close()
+	}
+	return c.Conn.Close()
+}
+
+// assignTo moves an anonymous connection to the reserved capacity of account, if it fits.
+func (c *connection) assignTo(account party) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed || c.slot.holder.isDesignated {
+		return
+	}
+	slot := c.connections.openLease(account)
+	if slot.acquire(1) {
+		slot.setAbort(c.reset, false)
+		c.slot, slot = slot, c.slot
+	}
+	slot.close()
+}
+
+func (c *connection) getParty() party {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.slot.holder.party
+}
+
+type connectionKey struct{}
+
+// ConfigureServer connects the requests of server to its listener, which must come from NewListener.
+func ConfigureServer(server *http.Server) {
+	server.Handler = limitStreams(server.Handler)
+	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
+		if encrypted, ok := socket.(*tls.Conn); ok {
+			socket = encrypted.NetConn()
+		}
+		return context.WithValue(ctx, connectionKey{}, socket)
+	}
+}
+
+// limitStreams counts each HTTP/2 stream as a connection. No class covers a stream whose refusal, or the buffered end of
+// whose response, is blocked by flow control.
+func limitStreams(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor != 2 {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		carrier := request.Context().Value(connectionKey{}).(*connection)
+		slot := carrier.connections.openLease(carrier.getParty())
+		defer slot.close()
+		if !slot.acquire(1) {
+			panic(http.ErrAbortHandler) // Unlike a response, a reset is not subject to flow control.
+		}
+		next.ServeHTTP(writer, request)
+		// These calls fail only if the client has gone or stalled. net/http would buffer an open body during the flush.
+		controller := http.NewResponseController(writer)
+		_ = request.Body.Close()
+		_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout))
+		_ = controller.Flush()
+	})
+}
+
+// limitHandshakes returns a tls.Config.GetConfigForClient, which runs before any cryptography. Without it, clients that
+// reconnect after a failure starve consensus: see journal/connections.md.
+func limitHandshakes(tokens *rate.Limiter) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	queue := newScheduler(1)
+	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), queueTimeout)
+		defer cancel()
+		address := hello.Conn.RemoteAddr().String()
+		return runTask(ctx, queue, getHost(address), address, func() (*tls.Config, error) { return nil, tokens.Wait(ctx) })
+	}
+}

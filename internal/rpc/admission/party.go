@@ -1,0 +1,58 @@
+package admission
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"github.com/wuyan-lending/bcr/internal/base/credential"
+)
+
+// ipv6HostPrefixBits is the length of the subnet that one machine usually controls.
+const ipv6HostPrefixBits = 64
+
+// party is the unit by which clients share every limit.
+type party struct {
+	// name is an IPv4 address, an IPv6 subnet, or the bytes of a designated account's address.
+	name         string
+	isDesignated bool
+}
+
+// getHost returns the party of an anonymous client. address is the text of a net.TCPAddr.
+func getHost(address string) party {
+	if !strings.HasPrefix(address, "[") {
+		return party{name: address[:max(0, strings.LastIndexByte(address, ':'))]}
+	}
+	parsed, _ := netip.ParseAddrPort(address) // Malformed addresses are all one host.
+	return party{name: netip.PrefixFrom(parsed.Addr(), ipv6HostPrefixBits).Masked().String()}
+}
+
+// identifyParty returns the designated account whose current credential request carries, or else its host.
+func (g *Gate) identifyParty(request *http.Request) party {
+	host, token := getHost(request.RemoteAddr), request.Header.Get(credential.Header)
+	if token == "" || g.config.IsDesignated == nil {
+		return host
+	}
+	parsed, isCached := g.credentials.Get(token)
+	if !isCached {
+		ctx, cancel := context.WithTimeout(request.Context(), queueTimeout)
+		defer cancel()
+		var err error
+		parsed, err = runTask(ctx, g.workers[decodeWorkers], host, request.RemoteAddr, func() (credential.Credential, error) {
+			return credential.Parse(token, g.config.RegistryID)
+		})
+		if err != nil {
+			return host
+		}
+		g.credentials.Add(token, parsed)
+	}
+	if !parsed.IsCurrent() || !g.config.IsDesignated(parsed.Account) {
+		return host
+	}
+	account := party{name: string(parsed.Account[:]), isDesignated: true}
+	if carrier, ok := request.Context().Value(connectionKey{}).(*connection); ok {
+		carrier.assignTo(account)
+	}
+	return account
+}

@@ -1,0 +1,252 @@
+package admission
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+const (
+	// Each party is guaranteed 1/shareCount of a pool.
+	shareCount = 256
+	// Designated accounts have a pool of their own, of 1/reservedDivisor of the public capacity.
+	reservedDivisor = 4
+)
+
+// resource is a capacity for hosts, and a further one for designated accounts.
+type resource struct{ public, reserved *pool }
+
+func newResource(capacity int) resource {
+	return resource{public: newPool(capacity), reserved: newPool(capacity / reservedDivisor)}
+}
+
+// openLease returns an empty lease, which the caller must close.
+func (r resource) openLease(owner party) *lease {
+	p := r.public
+	if owner.isDesignated {
+		p = r.reserved
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	holder := p.holders[owner]
+	if holder == nil {
+		holder = &holding{party: owner}
+		p.holders[owner] = holder
+	}
+	holder.leaseCount++
+	return &lease{pool: p, holder: holder}
+}
+
+// pool divides a capacity between parties. Any party is admitted while less than 6/8 of it is used, one that holds less
+// than an equal part of those 6/8 until 7/8, and one within its guaranteed share until the pool is full. The last lease
+// admitted may exceed the limit, so that a large one does not starve.
+//
+// At its limit, a party revokes leases that wait for their client: stalled ones, and those of a party that holds more.
+// Other leases end by themselves, and their party then gets no new one.
+type pool struct {
+	mutex          sync.Mutex
+	capacity, used int
+	holders        map[party]*holding
+	// borrowers are the holders that exceed their guaranteed share, so there are about shareCount at most.
+	borrowers map[*holding]struct{}
+	// lastShedTime is when a party within its guaranteed share was last refused.
+	lastShedTime time.Time
+}
+
+// holding is one party's use of a pool. pool.mutex guards it.
+type holding struct {
+	party
+	used, leaseCount int
+	// revocable holds leases, in the order of their client's last progress.
+	revocable list.List
+	link      *link
+}
+
+// lease is the part of a pool that one request or connection holds. pool.mutex guards it.
+type lease struct {
+	pool      *pool
+	holder    *holding
+	amount    int
+	isRevoked bool
+
+	// These are set while the lease is revocable. waitStart is zero unless it waits for its client.
+	element    *list.Element
+	abort      func()
+	waitStart  time.Time
+	stallTimer *time.Timer
+}
+
+func newPool(capacity int) *pool {
+	return &pool{capacity: capacity, holders: map[party]*holding{}, borrowers: map[*holding]struct{}{}}
+}
+
+func (p *pool) setCapacity(capacity int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.capacity = capacity
+}
+
+func (p *pool) getUsage() (used int, lastShedTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.used, p.lastShedTime
+}
+
+func (p *pool) exceedsShare(amount int) bool { return amount > p.capacity/shareCount }
+
+// acquire adds amount to a new lease, and reports whether the pool admitted it.
+func (l *lease) acquire(amount int) bool {
+	p := l.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isWithinShare, eighths := !p.exceedsShare(l.holder.used), 6
+	if amount > 8*largeBytes { // A party's large requests leave an eighth for its small ones.
+		eighths--
+	}
+	if isWithinShare {
+		eighths += 2
+	} else if l.holder.used*len(p.holders) < p.capacity*eighths/8 {
+		eighths++
+	}
+	isAdmitted := l.addWithinLimit(amount, eighths)
+	if !isAdmitted && isWithinShare {
+		p.lastShedTime = time.Now()
+	}
+	return isAdmitted
+}
+
+// extend is acquire for a lease that was admitted, whose work would be wasted by a refusal.
+func (l *lease) extend(amount int) bool {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	return l.addWithinLimit(amount, 7)
+}
+
+// charge adds an amount that is in use already, or subtracts it if it is negative.
+func (l *lease) charge(amount int) {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	l.addLocked(amount)
+}
+
+// replaceOldest moves the amount of a borrower's oldest revocable lease to l, and reports whether there was one.
+func (l *lease) replaceOldest() bool {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	oldest := l.holder.getOldestRevocable()
+	if oldest == nil || !l.pool.exceedsShare(l.holder.used) {
+		return false
+	}
+	l.addLocked(oldest.amount)
+	oldest.revokeLocked()
+	return true
+}
+
+func (l *lease) addWithinLimit(amount, eighths int) bool {
+	for l.pool.used >= l.pool.capacity*eighths/8 {
+		victim := l.pool.findVictim(l.holder.used + amount)
+		if victim == nil {
+			return false
+		}
+		victim.revokeLocked()
+	}
+	l.addLocked(amount)
+	return !l.isRevoked
+}
+
+// findVictim returns a stalled lease, or else one whose party would keep the most, and at least minRemaining.
+func (p *pool) findVictim(minRemaining int) (victim *lease) {
+	for borrower := range p.borrowers {
+		switch oldest := borrower.getOldestRevocable(); {
+		case oldest == nil:
+		case oldest.hasWaited(contendedStallTimeout):
+			return oldest
+		case borrower.used-oldest.amount >= minRemaining:
+			victim, minRemaining = oldest, borrower.used-oldest.amount
+		}
+	}
+	return victim
+}
+
+func (h *holding) getOldestRevocable() *lease {
+	if h.revocable.Len() == 0 {
+		return nil
+	}
+	return h.revocable.Front().Value.(*lease)
+}
+
+func (l *lease) hasWaited(timeout time.Duration) bool {
+	return !l.waitStart.IsZero() && time.Since(l.waitStart) >= timeout
+}
+
+func (l *lease) addLocked(amount int) {
+	if l.isRevoked {
+		return
+	}
+	l.amount += amount
+	l.holder.used += amount
+	l.pool.used += amount
+	if l.pool.exceedsShare(l.holder.used) {
+		l.pool.borrowers[l.holder] = struct{}{}
+	} else {
+		delete(l.pool.borrowers, l.holder)
+	}
+}
+
+// setAbort makes the lease revocable by a call of abort, or irrevocable if abort is nil. If isWaiting, the lease waits for
+// its client from now on, for at most stallTimeout. It reports whether the lease is still valid.
+func (l *lease) setAbort(abort func(), isWaiting bool) bool {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	l.clearAbort()
+	if abort == nil || l.isRevoked {
+		return !l.isRevoked
+	}
+	l.element, l.abort = l.holder.revocable.PushBack(l), abort
+	if isWaiting {
+		l.waitStart, l.stallTimer = time.Now(), time.AfterFunc(stallTimeout, l.revokeIfStalled)
+	}
+	return true
+}
+
+func (l *lease) clearAbort() {
+	if l.element != nil {
+		l.holder.revocable.Remove(l.element)
+	}
+	if l.stallTimer != nil {
+		l.stallTimer.Stop()
+	}
+	l.element, l.abort, l.waitStart, l.stallTimer = nil, nil, time.Time{}, nil
+}
+
+func (l *lease) revokeIfStalled() {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	if l.hasWaited(stallTimeout) {
+		l.revokeLocked()
+	}
+}
+
+func (l *lease) revokeLocked() {
+	l.abort()
+	l.releaseLocked()
+}
+
+func (l *lease) releaseLocked() {
+	l.clearAbort()
+	l.addLocked(-l.amount)
+	l.isRevoked = true
+}
+
+// close releases the lease, after which abort is not called. Call it once.
+func (l *lease) close() {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	l.releaseLocked()
+	if l.holder.leaseCount--; l.holder.leaseCount == 0 {
+		delete(l.pool.holders, l.holder.party)
+	}
+}
+
+// getCapacityFor returns the capacity of a pool in which one party can hold amount.
+func getCapacityFor(amount int) int { return (amount*8 + 5) / 6 }

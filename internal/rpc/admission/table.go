@@ -1,0 +1,124 @@
+// Package admission bounds the connections, memory and CPU that clients use, on every daemon.
+//
+// A party is a host or an authenticated designated account. Two mechanisms divide everything between parties: a pool
+// refuses what does not fit, and a scheduler queues CPU-bound tasks. A Gate applies both to each class of request in
+// the table below, and a listener to connections. See journal/admission.md.
+package admission
+
+import (
+	"runtime"
+	"time"
+
+	api "github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	kib = 1 << 10
+	mib = 1 << 20
+
+	// MaxRequestBytes fits claim.MaxProvenMembersSize in base64, and the other fields of a claim.
+	MaxRequestBytes = 16*mib - 1
+	// MaxMessageBytes fits a batch of wallets and a filter of claim.MaxTerms clauses, in JSON.
+	MaxMessageBytes = mib
+	// MetricsPath is the procedure of a scrape.
+	MetricsPath = "/metrics"
+
+	// maxConnections counts connections and HTTP/2 streams together.
+	maxConnections = 1 << 14
+	// maxCacheEntries bounds the verified credentials, and the buckets of a Quota. An evicted bucket starts full again.
+	maxCacheEntries = 1 << 14
+	// handshakesPerProcessor each second take about a seventh of it.
+	handshakesPerProcessor = 200
+	// A client must send or receive progressBytes within stallTimeout, or within contendedStallTimeout if another request
+	// needs its capacity. The latter must outlast TCP retransmissions, or a congested link completes no upload.
+	progressBytes, stallTimeout, contendedStallTimeout = 16 * kib, 5 * time.Second, time.Second
+	// queueTimeout is below the 1 s after which common clients send a body without "100 Continue".
+	queueTimeout = 750 * time.Millisecond
+)
+
+// limits is one class of request. Classes share only workers, so none can starve another.
+type limits struct {
+	name string
+	// A request is charged overheadBytes, its body and any large response, against capacityBytes.
+	capacityBytes, overheadBytes, maxRequestBytes int
+	// maxConcurrency, unless 0, bounds a party's requests between their body and their response. RecordLatency lowers it.
+	maxConcurrency int
+	workers        workerGroup
+	// hasLargeResponses makes a unary response over largeBytes take memory and a worker for its encoding. With
+	// queuesDownloads it also waits for its party's link.
+	hasLargeResponses, queuesDownloads bool
+	procedures                         []string
+}
+
+// A procedure that no class lists belongs to one of these.
+var (
+	defaultUnary  = &limits{name: "control", capacityBytes: 32 * mib, overheadBytes: 16 * kib, maxRequestBytes: 64 * kib, workers: controlWorkers}
+	defaultStream = &limits{name: "streams", capacityBytes: 256 * mib, overheadBytes: 128 * kib, maxRequestBytes: kib}
+)
+
+var claims = &limits{
+	name: "claims", capacityBytes: 256 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxRequestBytes, maxConcurrency: maxConcurrency,
+	procedures: []string{api.RegistryServiceSubmitClaimProcedure, api.RegistryServiceSubmitTransferProcedure},
+}
+
+var table = []*limits{claims, {
+	name: "refutations", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: 64 * kib, workers: refutationWorkers,
+	procedures: []string{api.RegistryServiceRefuteProcedure},
+}, {
+	name: "reads", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers,
+	procedures: []string{
+		api.RegistryServiceGetRegistryProcedure, api.RegistryServiceGetCheckpointProcedure, api.RegistryServiceGetBalanceProcedure,
+		api.RegistryServiceGetSupplyProcedure, api.RegistryServiceGetClaimProcedure, api.RegistryServiceGetVerdictProcedure,
+		api.RegistryServiceGetGapsProcedure, api.RegistryServiceListSeriesProcedure,
+	},
+}, {
+	name: "bulk_reads", capacityBytes: 256 * mib, overheadBytes: 2 * mib, maxRequestBytes: MaxMessageBytes, hasLargeResponses: true, queuesDownloads: true,
+	procedures: []string{
+		api.RegistryServiceListClaimsProcedure, api.RegistryServiceListMembersProcedure, api.RegistryServiceGetBodyProcedure,
+		api.RegistryServiceGetAbsenceProofProcedure, api.RegistryServiceBatchGetVerdictsProcedure,
+	},
+}, {
+	name: "bulk", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, maxConcurrency: 128, hasLargeResponses: true,
+	procedures: []string{api.SourceServicePrepareClaimProcedure, api.SourceServiceGetHeadersProcedure, api.SourceServiceGetBlocksProcedure},
+}, {
+	name: "omission", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, workers: refutationWorkers, hasLargeResponses: true,
+	procedures: []string{api.SourceServiceProveEventsProcedure, api.SourceServiceFindOmissionsProcedure},
+}, {
+	name: "counts", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers,
+	procedures: []string{api.IndexServiceCountEventsProcedure},
+}, {
+	name: "listings", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, maxConcurrency: 64, hasLargeResponses: true,
+	procedures: []string{api.IndexServiceListHeightsProcedure},
+}, {
+	name: "downloads", capacityBytes: 128 * mib, overheadBytes: 4 * mib, maxRequestBytes: kib,
+	procedures: []string{api.IndexServiceDownloadSegmentProcedure},
+}, {
+	name: "scrapes", capacityBytes: 50 * mib, overheadBytes: mib, // The overhead is mostly a gzip compressor.
+	procedures: []string{MetricsPath},
+}}
+
+type workerGroup int
+
+const (
+	bulkWorkers workerGroup = iota
+	refutationWorkers
+	readWorkers
+	controlWorkers
+	// A large task needs one of largeTaskWorkers besides a worker of its class, so small tasks never wait behind large ones.
+	largeTaskWorkers
+	// decodeWorkers verify credentials, and decode requests over progressBytes, which can grow 64-fold.
+	decodeWorkers
+	workerGroupCount
+)
+
+func newWorkers() [workerGroupCount]*scheduler {
+	processorCount := runtime.GOMAXPROCS(0)
+	return [...]*scheduler{
+		bulkWorkers:       newScheduler(processorCount - 1), // One processor stays free for refutations and consensus.
+		refutationWorkers: newScheduler(processorCount / 2),
+		readWorkers:       newScheduler(processorCount),
+		controlWorkers:    newScheduler(1),
+		largeTaskWorkers:  newScheduler(processorCount / 2),
+		decodeWorkers:     newScheduler(min(processorCount/2, 2)),
+	}
+}
