@@ -21,7 +21,8 @@ import (
 const requestLifetime = 10 * time.Minute
 
 // Account signs and sends the requests of one key. After an unknown outcome its methods resend the same
-// request until the outcome is known or ctx ends, because a new call would sign a second request.
+// request until the outcome is known or ctx ends, because a new call would sign a second request. They also
+// return OutcomeUnknown if a resend gets FailedPrecondition, as it does from a proxy that refuses it.
 type Account struct {
 	client *Client
 	key    *ecdsa.PrivateKey
@@ -84,8 +85,9 @@ func (a *Account) newAuthorization(ctx context.Context) (claim.Authorization, er
 // sendUntilKnown repeats a write while an earlier attempt may have been applied. Errors start with name.
 func sendUntilKnown[Request, Response any](ctx context.Context, name string, send func(context.Context, *Request) (*Response, error), request *Request) (*Response, error) {
 	response, err := send(ctx, request)
-	for apierror.ReasonOf(err) == apierror.OutcomeUnknown && wait.Sleep(ctx, maxBackoff) == nil {
+	for canLearn := true; canLearn && apierror.ReasonOf(err) == apierror.OutcomeUnknown && wait.Sleep(ctx, maxBackoff) == nil; {
 		if response, err = send(ctx, request); err != nil {
+			canLearn = apierror.ReasonOf(err) != apierror.FailedPrecondition
 			err = getOutcome(apierror.From(err), true)
 		}
 	}

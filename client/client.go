@@ -8,6 +8,7 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"time"
@@ -31,8 +32,10 @@ const (
 
 // Config configures a Client.
 type Config struct {
-	// ReplicaURLs are tried in order. The client stays with a replica until it fails.
+	// ReplicaURLs are tried in order, from a random one. The client stays with a replica until it fails.
 	ReplicaURLs []string
+	// StartsAtFirstReplica starts with ReplicaURLs[0] instead, for a caller that lists its nearest replica first.
+	StartsAtFirstReplica bool
 	// CACertificate is the cluster's CA in PEM form, from genesis. It may be empty.
 	CACertificate string
 	// AttemptTimeout bounds a call's first attempt, once to connect and once to get the answer. It grows by half after
@@ -72,6 +75,9 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	replicas := &replicaSet{httpClient: httpClient}
+	if !config.StartsAtFirstReplica {
+		replicas.currentIndex.Store(rand.Int64N(int64(len(config.ReplicaURLs))))
+	}
 	if config.Key != nil {
 		if config.RegistryID == (common.Hash{}) {
 			return nil, errors.New("Config.Key requires Config.RegistryID")

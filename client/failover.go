@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -23,8 +24,7 @@ import (
 )
 
 const (
-	backoffStep = 20 * time.Millisecond
-	maxBackoff  = 200 * time.Millisecond
+	minBackoff, maxBackoff = 20 * time.Millisecond, 200 * time.Millisecond
 	// A claim backs off longer after OVERLOADED, because each refused attempt takes capacity from a replica.
 	minOverloadBackoff, maxOverloadBackoff = 80 * time.Millisecond, 640 * time.Millisecond
 )
@@ -61,105 +61,121 @@ func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
 		request = upload.AwaitAdmission(request)
 	}
 	response, err := s.httpClient.Do(request)
-	if err == nil {
-		response.Body = upload.WatchResponse(response.Body, func() { upload.ExtendTimeout(request.Context(), 0) })
+	if err != nil {
+		return nil, err
 	}
-	return response, err
+	if isProxyRefusal(response) {
+		response.Body.Close()
+		return nil, proxyRefusal(response.StatusCode)
+	}
+	response.Body = upload.WatchResponse(response.Body, func() { upload.ExtendTimeout(request.Context(), 0) })
+	return response, nil
 }
 
-// rotation is one call's round-robin iteration over the replicas.
-type rotation struct {
+// proxyRefusal is the HTTP status with which something other than a replica's API refused a request.
+type proxyRefusal int
+
+func (r proxyRefusal) Error() string {
+	return fmt.Sprintf("HTTP %d %s", int(r), http.StatusText(int(r)))
+}
+
+// isProxyRefusal lists only statuses that precede forwarding. A replica's own errors are JSON, and never have the status 413.
+func isProxyRefusal(response *http.Response) bool {
+	switch response.StatusCode {
+	case http.StatusRequestEntityTooLarge:
+		return true
+	case http.StatusRequestTimeout:
+		return false
+	default:
+		return response.StatusCode >= http.StatusBadRequest && response.StatusCode <= http.StatusRequestHeaderFieldsTooLarge &&
+			!strings.HasPrefix(response.Header.Get("Content-Type"), "application/json")
+	}
+}
+
+// failover is one call's round-robin iteration over the replicas.
+type failover struct {
 	replicas     *replicaSet
 	index        int64
 	failureCount int
-	// retryDeadline is set for a unary call.
-	retryDeadline time.Time
+	backoff      wait.Backoff
 }
 
-func (s *replicaSet) startRotation(ctx context.Context) rotation {
+func (s *replicaSet) startFailover(ctx context.Context) failover {
+	started := failover{replicas: s, index: s.currentIndex.Load(), backoff: wait.Backoff{Min: minBackoff, Max: maxBackoff}}
 	if index, ok := ctx.Value(firstReplicaKey{}).(int); ok && index >= 0 && index < len(s.urls) {
-		return rotation{replicas: s, index: int64(index)}
+		started.index = int64(index)
 	}
-	return rotation{replicas: s, index: s.currentIndex.Load()}
+	return started
 }
 
-func (r *rotation) getURL() *url.URL { return r.replicas.urls[r.index] }
+func (f *failover) getURL() *url.URL { return f.replicas.urls[f.index] }
 
-func (r *rotation) bindContext(ctx context.Context) context.Context {
-	return context.WithValue(ctx, attemptURLKey{}, r.getURL())
+func (f *failover) bindContext(ctx context.Context) context.Context {
+	return context.WithValue(ctx, attemptURLKey{}, f.getURL())
 }
 
-// failOver moves to the next replica, after a backoff if every replica has failed once more. It returns
+// selectNextReplica moves to the next replica, after a backoff if every replica has failed once more. It returns
 // false if ctx has ended.
-func (r *rotation) failOver(ctx context.Context) bool {
-	replicaCount := len(r.replicas.urls)
-	nextIndex := (r.index + 1) % int64(replicaCount)
+func (f *failover) selectNextReplica(ctx context.Context) bool {
+	replicaCount := len(f.replicas.urls)
+	nextIndex := (f.index + 1) % int64(replicaCount)
 	if !errors.Is(ctx.Err(), context.Canceled) {
-		r.replicas.currentIndex.CompareAndSwap(r.index, nextIndex)
+		f.replicas.currentIndex.CompareAndSwap(f.index, nextIndex)
 	}
-	r.index = nextIndex
-	r.failureCount++
-	if r.failureCount%replicaCount == 0 {
-		backoff := min(backoffStep*time.Duration(r.failureCount/replicaCount), maxBackoff)
-		return wait.SleepWithJitter(ctx, backoff) == nil
+	f.index = nextIndex
+	if f.failureCount++; f.failureCount == 1 {
+		f.backoff.Reset()
+	}
+	if f.failureCount%replicaCount == 0 {
+		return f.backoff.Sleep(ctx) == nil
 	}
 	return ctx.Err() == nil
 }
 
-// retrier repeats a unary call until it succeeds, fails for good, or retryTimeout has passed.
+// retrier repeats a unary call until it succeeds, its error is not retryable, or retryTimeout has passed.
 type retrier struct {
 	replicas       *replicaSet
 	attemptTimeout time.Duration
 	retryTimeout   time.Duration
-	// isClaim selects the longer backoff after OVERLOADED, which a refutation cannot afford.
-	isClaim bool
 }
 
 func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
-		isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
-		call := r
-		call.isClaim = request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
-		err = call.retryCall(ctx, func(target *rotation, timeout time.Duration) (mayBeApplied bool, err error) {
-			var wasSent bool
-			attemptCtx := upload.WithRetryTime(target.bindContext(ctx), time.Until(target.retryDeadline))
-			response, wasSent, err = sendAttempt(attemptCtx, next, request, timeout)
-			return isWrite && wasSent && !isRefusal(err), err
-		})
-		return response, err
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		return r.retryCall(ctx, next, request)
 	}
 }
 
-// attemptFunc makes one attempt of a call on the current replica of target.
-type attemptFunc func(target *rotation, timeout time.Duration) (mayBeApplied bool, err error)
-
-func (r retrier) retryCall(ctx context.Context, attempt attemptFunc) error {
-	attemptTimeout := r.attemptTimeout
-	rotation := r.replicas.startRotation(ctx)
-	rotation.retryDeadline = time.Now().Add(r.retryTimeout)
-	anyMayBeApplied := false
-	isEveryReplicaMisconfigured := true
-	var overloadBackoff time.Duration // The first refusal fails over at once, since another replica may be idle.
+func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest) (connect.AnyResponse, error) {
+	isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
+	isClaim := request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
+	target, attemptTimeout, retryDeadline := r.replicas.startFailover(ctx), r.attemptTimeout, time.Now().Add(r.retryTimeout)
+	overloadBackoff := wait.Backoff{Min: minOverloadBackoff, Max: maxOverloadBackoff}
+	mayBeApplied, wasOverloaded, isEveryURLMisconfigured := false, false, true
 	for {
-		mayBeApplied, err := attempt(&rotation, attemptTimeout)
+		attemptCtx := upload.WithRetryTime(target.bindContext(ctx), time.Until(retryDeadline))
+		response, wasSent, err := sendAttempt(attemptCtx, next, request, attemptTimeout)
 		if err == nil {
-			return nil
+			return response, nil
 		}
-		anyMayBeApplied = anyMayBeApplied || mayBeApplied
+		mayBeApplied = mayBeApplied || (isWrite && wasSent && !isRefusal(err))
 		if connect.CodeOf(err) == connect.CodeDeadlineExceeded || os.IsTimeout(err) {
 			attemptTimeout += attemptTimeout / 2
 		}
-		failure := convertError(err, rotation.getURL().Host)
-		if r.isClaim && failure.Reason == apierror.Overloaded {
-			_ = wait.SleepWithJitter(ctx, overloadBackoff) // failOver checks ctx.
-			overloadBackoff = min(max(2*overloadBackoff, minOverloadBackoff), maxOverloadBackoff)
+		failure := convertError(err, target.getURL().Host)
+		if isClaim && failure.Reason == apierror.Overloaded {
+			if wasOverloaded { // The first refusal fails over at once, since another replica may be idle.
+				_ = overloadBackoff.Sleep(ctx) // selectNextReplica checks ctx.
+			}
+			wasOverloaded = true
 		}
-		isEveryReplicaMisconfigured = isEveryReplicaMisconfigured && isMisconfiguration(err)
-		if isEveryReplicaMisconfigured && rotation.failureCount == len(r.replicas.urls)-1 {
-			return getOutcome(failure, anyMayBeApplied)
+		isRetryable := apierror.IsRetryable(failure)
+		if isMisconfiguration(err) {
+			isRetryable = !isEveryURLMisconfigured || target.failureCount < len(r.replicas.urls)-1
+		} else {
+			isEveryURLMisconfigured = false
 		}
-		if !apierror.IsRetryable(failure) || !rotation.failOver(ctx) || time.Now().After(rotation.retryDeadline) {
-			return getOutcome(failure, anyMayBeApplied)
+		if !isRetryable || !target.selectNextReplica(ctx) || time.Now().After(retryDeadline) {
+			return nil, getOutcome(failure, mayBeApplied)
 		}
 	}
 }
@@ -177,17 +193,23 @@ func sendAttempt(ctx context.Context, next connect.UnaryFunc, request connect.An
 	return response, wasConnected.Load(), err
 }
 
-// isMisconfiguration reports whether err shows a wrong URL or certificate authority, which no retry overcomes.
+// isMisconfiguration reports whether err shows a wrong URL, proxy setting or certificate authority, which no retry overcomes.
 func isMisconfiguration(err error) bool {
+	if refusal, ok := errors.AsType[proxyRefusal](err); ok {
+		return refusal != http.StatusTooManyRequests
+	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch) || errors.As(err, new(tls.RecordHeaderError)) ||
 		connect.CodeOf(err) == connect.CodeUnimplemented
 }
 
-// isRefusal reports whether err is a replica's statement that the attempt never takes effect.
+// isRefusal reports whether err is a replica's or proxy's statement that the attempt never takes effect.
 func isRefusal(err error) bool {
 	answer := connecterror.Decode(err)
-	return answer != nil && answer.Reason != apierror.OutcomeUnknown && answer.Reason != apierror.Internal
+	if answer == nil {
+		return errors.As(err, new(proxyRefusal))
+	}
+	return answer.Reason != apierror.OutcomeUnknown && answer.Reason != apierror.Internal
 }
 
 // getOutcome returns the error of a call whose last attempt ended with failure. A refusal covers only its own

@@ -77,6 +77,7 @@ func startReplica(t *testing.T, replica *fakeReplica) string {
 }
 
 func newClient(t *testing.T, config client.Config) *client.Client {
+	config.StartsAtFirstReplica = true
 	created, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(created.Close)
@@ -244,5 +245,44 @@ func TestDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
 		for _, err := range errs {
 			require.Equal(t, isStalled, err != nil, "error: %v", err)
 		}
+	}
+}
+
+func TestClientsStartAtDifferentReplicas(t *testing.T) {
+	replicas := []*fakeReplica{{script: []error{nil}}, {script: []error{nil}}}
+	config := client.Config{ReplicaURLs: []string{startReplica(t, replicas[0]), startReplica(t, replicas[1])}}
+	for range 64 {
+		registry, err := client.New(config)
+		require.NoError(t, err)
+		_, err = registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+		require.NoError(t, err)
+		registry.Close()
+	}
+	require.NotEmpty(t, replicas[0].signatures)
+	require.NotEmpty(t, replicas[1].signatures)
+}
+
+func TestOutcomeOfAProxyStatus(t *testing.T) {
+	for name, test := range map[string]struct {
+		statuses []int
+		expected apierror.Reason
+	}{
+		"too large":                        {[]int{413, 413}, apierror.FailedPrecondition},
+		"forbidden":                        {[]int{403}, apierror.FailedPrecondition},
+		"no route":                         {[]int{404}, apierror.Unavailable},
+		"rate limit":                       {[]int{429}, apierror.Overloaded},
+		"bad gateway":                      {[]int{502}, apierror.OutcomeUnknown},
+		"refusal does not resolve unknown": {[]int{504, 413}, apierror.OutcomeUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := client.Config{RetryTimeout: 100 * time.Millisecond}
+			for _, status := range test.statuses {
+				refuse := func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, "refused", status) }
+				config.ReplicaURLs = append(config.ReplicaURLs, startServer(t, http.HandlerFunc(refuse)))
+			}
+			_, err := newClient(t, config).SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+			require.Equal(t, test.expected, apierror.ReasonOf(err))
+		})
 	}
 }

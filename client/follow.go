@@ -54,13 +54,13 @@ type openStreamFunc[Request, Response any] func(context.Context, *Request) (*con
 
 // followStream reopens a stream on the next replica after each failure. handle must advance request.
 func followStream[Request, Response any](ctx context.Context, client *Client, open openStreamFunc[Request, Response], request *Request, idleTimeout time.Duration, handle func(*Response) error) error {
-	rotation := client.replicas.startRotation(ctx)
+	target := client.replicas.startFailover(ctx)
 	lastResponseTime := time.Now()
 	for {
 		var handleErr error
-		streamErr := readStream(rotation.bindContext(ctx), open, request, idleTimeout, func(response *Response) bool {
+		streamErr := readStream(target.bindContext(ctx), open, request, idleTimeout, func(response *Response) bool {
 			handleErr = handle(response)
-			lastResponseTime, rotation.failureCount = time.Now(), 0
+			lastResponseTime, target.failureCount = time.Now(), 0
 			return handleErr == nil
 		})
 		if errors.Is(handleErr, errStreamComplete) {
@@ -69,8 +69,8 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 		if handleErr != nil {
 			return handleErr
 		}
-		failure := convertError(streamErr, rotation.getURL().Host)
-		if !rotation.failOver(ctx) {
+		failure := convertError(streamErr, target.getURL().Host)
+		if !target.selectNextReplica(ctx) {
 			return ctx.Err()
 		}
 		if !apierror.IsRetryable(failure) || time.Since(lastResponseTime) > client.config.RetryTimeout {

@@ -128,5 +128,12 @@ func convertError(err error, host string) *apierror.Error {
 	if answer := connecterror.Decode(err); answer != nil {
 		return answer
 	}
-	return apierror.New(apierror.Unavailable, "no answer from %s: %v", host, err)
+	switch refusal, _ := errors.AsType[proxyRefusal](err); refusal {
+	case 0, http.StatusNotFound: // A proxy may lack a route only while its replica restarts.
+		return apierror.New(apierror.Unavailable, "no answer from %s: %v", host, err)
+	case http.StatusTooManyRequests:
+		return apierror.New(apierror.Overloaded, "a proxy at %s refused the request with %v", host, refusal)
+	default: // Unlike LimitExceeded, this reason says nothing about an earlier attempt through another URL.
+		return apierror.New(apierror.FailedPrecondition, "a proxy at %s refused the request with %v", host, refusal)
+	}
 }

@@ -135,7 +135,7 @@ func (c *testCluster) splitRoles() (leader *devnet.Replica, followers []*devnet.
 func (c *testCluster) newClientFrom(index int) *client.Client {
 	urls := c.ListClientURLs()
 	index %= len(urls)
-	rotated, err := client.New(client.Config{ReplicaURLs: append(urls[index:], urls[:index]...), RetryTimeout: waitTimeout})
+	rotated, err := client.New(client.Config{ReplicaURLs: append(urls[index:], urls[:index]...), StartsAtFirstReplica: true, RetryTimeout: waitTimeout})
 	assert.NoError(c.t, err)
 	c.t.Cleanup(rotated.Close)
 	return rotated

@@ -102,7 +102,7 @@ func TestQueuedUploadFailsOverToAnIdleReplica(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	cluster.fillUploadQueue()
-	sender, err := client.New(client.Config{ReplicaURLs: []string{cluster.GetReplica(1).ClientURL, cluster.GetReplica(2).ClientURL}})
+	sender, err := client.New(client.Config{ReplicaURLs: []string{cluster.GetReplica(1).ClientURL, cluster.GetReplica(2).ClientURL}, StartsAtFirstReplica: true})
 	require.NoError(t, err)
 	defer sender.Close()
 	request, _ := cluster.draftClaim(largestHistory).sign()

@@ -17,7 +17,7 @@ const (
 	MaxQueueTime = 30 * time.Second
 	// refusedAttemptDuration covers a refusal by the replica's upload queue and the longest backoff after it.
 	refusedAttemptDuration = 2500 * time.Millisecond
-	// minBytesPerSecond is the slowest transfer that a client waits for.
+	// minBytesPerSecond is the slowest upload that a client waits for.
 	minBytesPerSecond = 128 << 10
 )
 
@@ -57,11 +57,6 @@ func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, c
 // bytes. Call it when the server has admitted the request.
 func ExtendTimeout(ctx context.Context, byteCount int64) {
 	if extend, ok := ctx.Value(extenderKey{}).(func(time.Duration)); ok {
-		extend(GetTransferTime(byteCount))
+		extend(time.Duration(byteCount) * time.Second / minBytesPerSecond)
 	}
-}
-
-// GetTransferTime returns the time that a client allows for sending byteCount bytes.
-func GetTransferTime(byteCount int64) time.Duration {
-	return time.Duration(byteCount) * time.Second / minBytesPerSecond
 }
