@@ -50,7 +50,8 @@ func (s Signature) verifySigner(digest common.Hash, signer common.Address) error
 	}
 	publicKey, err := crypto.Ecrecover(digest[:], s[:])
 	if err != nil || common.BytesToAddress(crypto.Keccak256(publicKey[1:])) != signer {
-		return apierror.New(apierror.InvalidSignature, "signature is not by %s over digest %s", signer, digest)
+		return apierror.New(apierror.InvalidSignature,
+			"signature is not by %s over digest %s (a contract wallet cannot sign, but any other account can bond a claim about it)", signer, digest)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/hex"
+	"regexp"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,6 +13,11 @@ import (
 // MaxProofHashes bounds a list of hashes. The longest list is a consistency proof, at most two per level.
 const MaxProofHashes = 128
 
+const maxQuotedLength = 140
+
+// privateKeyPattern matches a private key, also one that lacks a few digits. An error never quotes it.
+var privateKeyPattern = regexp.MustCompile(`[[:xdigit:]]{48,}`)
+
 // ParseHex decodes text, which must be 0x and exactly len(dst) bytes in hex, into dst. Here and in the other
 // parsers, field names the value in the error.
 func ParseHex(field, text string, dst []byte) error {
@@ -20,7 +26,11 @@ func ParseHex(field, text string, dst []byte) error {
 			return nil
 		}
 	}
-	return apierror.New(apierror.InvalidArgument, "%s: expected 0x and %d hex digits, got %.140q", field, 2*len(dst), text)
+	text = text[:min(len(text), maxQuotedLength)]
+	if digits := privateKeyPattern.FindString(text); digits != "" {
+		return apierror.New(apierror.InvalidArgument, "%s: expected 0x and %d hex digits, got a value with %d (not shown, since it could be a private key)", field, 2*len(dst), len(digits))
+	}
+	return apierror.New(apierror.InvalidArgument, "%s: expected 0x and %d hex digits, got %q", field, 2*len(dst), text)
 }
 
 // ParseAddress decodes an address. One in mixed case must have a valid EIP-55 checksum.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/internal/base/version"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -86,9 +88,14 @@ func addUsageToArgumentErrors(command *cobra.Command) {
 
 // printError writes err to standard error and, under --json, also as an object to standard output.
 func printError(command *cobra.Command, err error) {
-	fmt.Fprintln(os.Stderr, "bcr:", err)
+	message := err.Error()
+	// Any other reason is about a value that was accepted, such as a claim id, which has the form of a private key.
+	if reason := apierror.ReasonOf(err); reason == 0 || reason == apierror.InvalidArgument || reason == apierror.FailedPrecondition {
+		message = secret.Redact(message, slices.Concat(os.Args, os.Environ())...)
+	}
+	fmt.Fprintln(os.Stderr, "bcr:", message)
 	if isJSONRequested(command) {
-		report := &bcrv1.ErrorReport{Error: err.Error(), Detail: apierror.From(err).ToProto()}
+		report := &bcrv1.ErrorReport{Error: message, Detail: apierror.From(err).ToProto()}
 		report.Detail.Reason = apierror.ReasonOf(err)
 		fmt.Println(protojson.MarshalOptions{UseProtoNames: true}.Format(report))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/policy"
 )
 
@@ -18,6 +19,7 @@ import (
 //   - An integer is decimal. pflag alone reads 01000 as octal.
 //   - A duration has the syntax of policy files, which includes days and excludes negative values.
 //   - An empty value or argument is an error, so an unset shell variable never selects a default.
+//   - An address in the form of a private key is an error, so that it is never sent to a server.
 func EnforceSyntax(root *cobra.Command) {
 	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
 		// A shell passes an empty argument to request the completions of a new word.
@@ -31,7 +33,8 @@ func EnforceSyntax(root *cobra.Command) {
 
 func wrapFlags(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
-		flag.Value = strictValue{flag.Value}
+		placeholder, _ := pflag.UnquoteUsage(flag)
+		flag.Value = strictValue{Value: flag.Value, isAddress: strings.HasPrefix(placeholder, "address")}
 		if flag.DefValue == "[]" || flag.DefValue == "0s" {
 			flag.DefValue = "" // --help hides these defaults only for pflag's own types.
 		}
@@ -42,11 +45,17 @@ func wrapFlags(command *cobra.Command) {
 }
 
 // strictValue validates the text of a flag, and passes it on in a form that pflag reads unambiguously.
-type strictValue struct{ pflag.Value }
+type strictValue struct {
+	pflag.Value
+	isAddress bool
+}
 
 func (v strictValue) Set(text string) error {
 	if text == "" {
 		return errors.New("the value is empty")
+	}
+	if v.isAddress && secret.IsPossiblySecret(text) {
+		return errors.New("expected an address of 40 hex digits, but the value looks like a private key or a token")
 	}
 	switch strings.TrimRight(v.Type(), "0123456789") {
 	case "int", "uint":

@@ -5,9 +5,9 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"os"
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/base/secret"
 )
 
 // CreateKey generates a key and stores it at path in PKCS #8 PEM, readable only by its owner. It refuses to
@@ -28,7 +28,7 @@ func CreateKey(path string) (ed25519.PublicKey, error) {
 func LoadKeys(paths ...string) ([]ed25519.PrivateKey, error) {
 	keys := make([]ed25519.PrivateKey, len(paths))
 	for i, path := range paths {
-		text, err := os.ReadFile(path)
+		text, err := secret.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
