@@ -59,6 +59,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A replica will soon lack the disk space to recover from a snapshot.
+      - alert: BcrTLSCertificateExpiring
+        expr: bcr_tls_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A replica's TLS certificate or its authority expires within 30 days.
       - alert: BcrReplicaRefusing
         expr: sum by (job, instance) (rate(bcr_requests_total{result=~"OVERLOADED|STORAGE_FAILURE|INTERNAL"}[5m])) > 0
         for: 10m

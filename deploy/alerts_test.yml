@@ -14,6 +14,7 @@ tests:
       - {series: bcr_raft_leader_id, values: "1x38 0 2"}
       - {series: bcr_bodies_missing, values: "0x38 3 1"}
       - {series: bcr_disk_available_bytes, values: "200000000000x40"}
+      - {series: bcr_tls_expiry_timestamp_seconds, values: "2700000x40"}
       - {series: bcr_snapshot_required_bytes, values: "45000000000x40"}
       - {series: bcr_disk_size_bytes, values: "1000000000000x40"}
       - {series: 'bcr_requests_total{result="INVALID_PROOF"}', values: "0+100x40"}
@@ -36,6 +37,7 @@ tests:
       - {series: bcr_raft_leader_id, values: "0x40"}
       - {series: bcr_bodies_missing, values: "1x40"}
       - {series: bcr_disk_available_bytes, values: "50000000000x40"}
+      - {series: bcr_tls_expiry_timestamp_seconds, values: "2500000x40"}
       - {series: bcr_snapshot_required_bytes, values: "45000000000x40"}
       - {series: bcr_disk_size_bytes, values: "1000000000000x40"}
       - {series: 'bcr_requests_total{result="OVERLOADED"}', values: "0+100x40"}
@@ -45,4 +47,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 14}]
+        exp_samples: [{labels: '{}', value: 15}]

@@ -41,13 +41,13 @@ func newDiskMonitor(fs vfs.FS, directory string, registerer prometheus.Registere
 	return monitor
 }
 
-func (m *diskMonitor) run(ctx context.Context) {
-	for m.poll(); wait.Sleep(ctx, diskPollInterval) == nil; {
-		m.poll()
+func (m *diskMonitor) monitorUsage(ctx context.Context) {
+	for m.pollUsage(); wait.Sleep(ctx, diskPollInterval) == nil; {
+		m.pollUsage()
 	}
 }
 
-func (m *diskMonitor) poll() {
+func (m *diskMonitor) pollUsage() {
 	if usage, err := m.fs.GetDiskUsage(m.directory); err == nil {
 		m.availableBytes.Store(usage.AvailBytes)
 		m.sizeBytes.Set(float64(usage.TotalBytes))

@@ -26,16 +26,16 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	config.Logger = config.Logger.With("replica", identity.ID)
-	parts := &node{config: config, identity: identity}
-	if err = parts.open(ctx); err == nil {
-		err = parts.serve(ctx)
+	process := &node{config: config, identity: identity}
+	if err = process.openComponents(ctx); err == nil {
+		err = process.serveRequests(ctx)
 	}
-	return errors.Join(err, parts.close())
+	return errors.Join(err, process.closeComponents())
 }
 
-// serve runs the open parts until ctx ends or one of them fails. Consensus outlives the client listener, so
+// serveRequests runs the open components until ctx ends or one of them fails. Consensus outlives the client listener, so
 // that every request in progress gets its result.
-func (n *node) serve(ctx context.Context) error {
+func (n *node) serveRequests(ctx context.Context) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	backgroundCtx, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
@@ -47,7 +47,7 @@ func (n *node) serve(ctx context.Context) error {
 	failures := make(chan error, 2)
 	n.transport.Start()
 	background.Go(func() { failures <- n.replica.Run(backgroundCtx) })
-	for _, run := range []func(context.Context){n.bodies.Run, n.headers.Run, n.server.Run, n.disk.run, n.probe.run, n.followCheckpoints} {
+	for _, run := range []func(context.Context){n.bodies.Run, n.headers.Run, n.server.Run, n.disk.monitorUsage, n.probe.run, n.followCheckpoints} {
 		background.Go(func() { run(backgroundCtx) })
 	}
 	var listener sync.WaitGroup

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/wuyan-lending/bcr/internal/base/version"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
 
@@ -18,6 +19,9 @@ import (
 func NewMetrics() *prometheus.Registry {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bcr_build_info", Help: "Always 1, with the release as a label.", ConstLabels: prometheus.Labels{"version": version.Get()},
+	}, func() float64 { return 1 }))
 	return metrics
 }
 

@@ -32,7 +32,7 @@ import (
 
 const openRetryDelay = time.Second
 
-// node holds the parts of one replica.
+// node holds the components of one replica.
 type node struct {
 	config   Config
 	identity *provision.Replica
@@ -51,20 +51,20 @@ type node struct {
 	server    *api.Server
 }
 
-// open creates the parts in dependency order. The caller must call close, also after an error.
-func (n *node) open(ctx context.Context) error {
+// openComponents creates the components in dependency order. The caller must call closeComponents, also after an error.
+func (n *node) openComponents(ctx context.Context) error {
 	if err := n.waitToOpenState(ctx); err != nil {
 		return err
 	}
-	for _, openPart := range []func() error{n.openListener, n.openTransport, n.openBodies, n.openHeaders, n.openServer} {
-		if err := openPart(); err != nil {
+	for _, openComponent := range []func() error{n.openListener, n.openTransport, n.openBodies, n.openHeaders, n.openServer} {
+		if err := openComponent(); err != nil {
 			return err
 		}
 	}
-	return nil
+	return n.exportCertificateExpiry()
 }
 
-func (n *node) close() (err error) {
+func (n *node) closeComponents() (err error) {
 	// The transport goes first, because its handlers use the stores.
 	if n.transport != nil {
 		err = n.transport.Close()
