@@ -102,14 +102,14 @@ func readSubject(event *ledger.Event, slot Slot) *common.Address {
 		return nil
 	}
 	subject := (*common.Address)(word[addressPadding:])
-	if [addressPadding]byte(word) != [addressPadding]byte{} || slot >= Data0 && !isIndexedInData(subject) {
+	if [addressPadding]byte(word) != [addressPadding]byte{} || slot >= Data0 && !IsIndexedInData(subject) {
 		return nil
 	}
 	return subject
 }
 
-// isIndexedInData reports whether subject is at least 2^96. Smaller data words are mostly amounts.
-func isIndexedInData(subject *common.Address) bool {
+// IsIndexedInData reports whether subject is at least 2^96. Smaller data words are mostly amounts.
+func IsIndexedInData(subject *common.Address) bool {
 	return binary.BigEndian.Uint64(subject[:]) != 0
 }
 

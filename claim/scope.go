@@ -32,7 +32,7 @@ func (s *Scope) Validate() error {
 		return apierror.New(apierror.InvalidScope, "scope has no filter")
 	case s.Subject != nil && !s.Filter.HasSlots():
 		return apierror.New(apierror.InvalidScope, "scope has a subject, but no slots in its filter")
-	case s.Subject == nil || isIndexedInData(s.Subject):
+	case s.Subject == nil || IsIndexedInData(s.Subject):
 		return nil
 	}
 	for _, term := range s.Filter.terms {

@@ -42,6 +42,8 @@ type database struct {
 	closed   chan struct{}
 	guard    *failstop.Guard
 
+	spanTracker *spanTracker
+
 	// These belong to the store's writer. The first transaction creates them.
 	writerCache *writerCache
 	writeBuffer *writeBuffer
@@ -54,7 +56,7 @@ type database struct {
 
 // openDatabase opens or creates the database in directory, with one reference.
 func openDatabase(config Config, directory string) (*database, error) {
-	d := &database{directory: directory, logger: config.Logger, closed: make(chan struct{})}
+	d := &database{directory: directory, logger: config.Logger, closed: make(chan struct{}), spanTracker: newSpanTracker()}
 	d.filtersByID, _ = lru.New[uint64, *claim.Filter](lookupCacheSize) // Fails only for a size below 1.
 	d.filterIDsByHash, _ = lru.New[common.Hash, uint64](lookupCacheSize)
 	d.sequencesByID, _ = lru.New[common.Hash, uint64](lookupCacheSize)

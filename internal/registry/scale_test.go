@@ -272,7 +272,7 @@ func (f *fullRegistry) measureVerdict() {
 		response, err := replica.Client.GetVerdict(f.b.Context(), request)
 		latencies = append(latencies, time.Since(start))
 		require.NoError(f.b, err)
-		require.Len(f.b, response.GetVerdict().GetCoverage().GetClaimIds(), renewalCount)
+		require.EqualValues(f.b, renewalCount, response.GetVerdict().GetCoverage().GetClaimCount())
 	}
 	f.reportLatencies("verdict", latencies)
 }

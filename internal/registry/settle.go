@@ -18,13 +18,14 @@ import (
 func (t *transaction) settleClaim(open storedClaim, settlement *registrypb.Settlement) error {
 	settlement.CommitIndex, settlement.ClockMs = t.counters.CommitIndex, t.counters.ClockMs
 	t.putMessage(settlementTable.makeKey(open.sequence), settlement)
-	t.deleteSpan(openSection, open)
 	if t.counters.OpenClaimCount--; t.counters.OpenClaimCount == 0 {
 		t.counters.SettledCount = t.counters.ClaimCount
 	}
 	account, bond := getAccount(open.record), open.record.GetBond()
 	if settlement.GetStatus() == statusFinal {
-		t.putSpan(finalSection, open)
+		t.finalizeSpan(open)
+	} else {
+		t.deleteSpan(openSection, open)
 	}
 	if settlement.GetStatus() != statusRefuted {
 		return t.updateBalance(account, funds{escrowed: bond}, funds{available: bond})

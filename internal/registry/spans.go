@@ -1,6 +1,10 @@
 package registry
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"bytes"
+
+	"github.com/ethereum/go-ethereum/common"
+)
 
 // A span records, under a claim's subject, all that a verdict needs to know about the claim:
 //
@@ -14,13 +18,34 @@ const (
 	spanValueSize = spanIDOffset + common.HashLength
 )
 
+// maxOpenSpanSteps bounds the seeks of ListOpenSpans.
+const maxOpenSpanSteps = 4096
+
 // Span is the range that one claim covers for its subject.
 type Span struct {
 	ClaimID                   common.Hash
-	FilterID                  uint64
+	Sequence, FilterID        uint64
 	FromHeight, ThroughHeight uint64
 	ThroughTimestamp          uint64
 	Bond, WindowMs            uint64
+	// Stage is StageOpen or StageFinal. View.IsSwept tells whether an open claim is swept.
+	Stage Stage
+}
+
+func newSpan(stored storedClaim, stage Stage) Span {
+	record := stored.record
+	return Span{
+		ClaimID: getID(record), Sequence: stored.sequence, FilterID: record.GetFilterId(),
+		FromHeight: record.GetFromHeight(), ThroughHeight: record.GetThroughHeight(), ThroughTimestamp: record.GetThroughTimestamp(),
+		Bond: record.GetBond(), WindowMs: record.GetWindowMs(), Stage: stage,
+	}
+}
+
+func (s walletSection) getStage() Stage {
+	if s == finalSection {
+		return StageFinal
+	}
+	return StageOpen
 }
 
 func makeSpanKey(section walletSection, subject common.Address, stored storedClaim) []byte {
@@ -35,53 +60,107 @@ func (t *transaction) putSpan(section walletSection, stored storedClaim) {
 		t.encodeBuffer = append(appendNumbers(t.encodeBuffer[:0], record.GetBond(), record.GetWindowMs(),
 			record.GetThroughTimestamp(), record.GetAttestorEpoch(), record.GetCheckpointHeight()), record.GetId()...)
 		t.putBytes(makeSpanKey(section, *subject, stored), t.encodeBuffer)
+		t.recordSpanChange(*subject, SpanChange{Span: newSpan(stored, section.getStage())})
 	}
 }
 
+// finalizeSpan moves the span of an open claim to finalSection.
+func (t *transaction) finalizeSpan(open storedClaim) {
+	if subject := getSubject(open.record); subject != nil {
+		t.deleteUniqueKey(makeSpanKey(openSection, *subject, open))
+		t.putSpan(finalSection, open)
+	}
+}
+
+// deleteSpan ends the coverage of a claim.
 func (t *transaction) deleteSpan(section walletSection, stored storedClaim) {
 	if subject := getSubject(stored.record); subject != nil {
 		t.deleteUniqueKey(makeSpanKey(section, *subject, stored))
+		t.recordSpanChange(*subject, SpanChange{Span: newSpan(stored, section.getStage()), IsRemoval: true})
 	}
 }
 
-// SpanVisitor receives spans grouped by filter, and within a filter by descending ThroughHeight, then ascending
-// FromHeight. It returns whether it needs more spans of the same filter. Claims on revoked checkpoints are omitted.
+func (t *transaction) recordSpanChange(subject common.Address, change SpanChange) {
+	if isSimulation := t.writes == nil; !isSimulation {
+		change.commitIndex = t.counters.CommitIndex
+		t.database.spanTracker.recordChange(subject, change)
+	}
+}
+
+// SpanVisitor receives a span, and returns whether it needs the other spans with the same stage and filter.
 type SpanVisitor func(span Span) (needsMore bool, err error)
 
-// ScanFinalSpans visits the wallet's final claims that have no late evidence.
-func (w *WalletReader) ScanFinalSpans(visit SpanVisitor) error {
-	return w.scanSpans(finalSection, visit)
-}
-
-// ScanOpenSpans visits the wallet's open claims.
-func (w *WalletReader) ScanOpenSpans(visit SpanVisitor) error { return w.scanSpans(openSection, visit) }
-
-func (w *WalletReader) scanSpans(section walletSection, visit SpanVisitor) error {
-	w.target = section.appendKey(w.target[:0], w.wallet)
-	for {
-		key, value, err := w.advanceToTarget(section, spanKeySize, spanValueSize)
-		if key == nil {
-			return err
-		}
-		needsMore := true
-		if !w.view.settings.isRevoked(readNumber(value, 3), readNumber(value, 4)) {
-			needsMore, err = visit(Span{
-				ClaimID:          common.Hash(value[spanIDOffset:]),
-				FilterID:         readNumber(key, 0),
-				ThroughHeight:    ^readNumber(key, 1),
-				FromHeight:       readNumber(key, 2),
-				Bond:             readNumber(value, 0),
-				WindowMs:         readNumber(value, 1),
-				ThroughTimestamp: readNumber(value, 2),
-			})
-		}
-		switch {
-		case err != nil:
-			return err
-		case needsMore:
-			w.skipPrefix(len(key))
-		default:
-			w.skipPrefix(numberSize)
+// ScanSpans visits the wallet's final claims without late evidence, and its open claims, unless their checkpoint is
+// revoked. It stops before the end if it would read more than maxKeyCount keys.
+func (w *WalletReader) ScanSpans(maxKeyCount int, visit SpanVisitor) (isComplete bool, _ error) {
+	for _, section := range [...]walletSection{finalSection, openSection} {
+		for w.target = section.appendKey(w.target[:0], w.wallet); ; maxKeyCount-- {
+			key, value, err := w.advanceToTarget(section, spanKeySize, spanValueSize)
+			if key == nil && err == nil {
+				break
+			}
+			if err != nil || maxKeyCount == 0 {
+				return false, err
+			}
+			if err := w.visitSpan(section, key, value, visit); err != nil {
+				return false, err
+			}
 		}
 	}
+	return true, nil
+}
+
+// visitSpan passes the span at the iterator to visit, and sets the target to the next span that visit needs.
+func (w *WalletReader) visitSpan(section walletSection, key, value []byte, visit SpanVisitor) (err error) {
+	needsMore := true
+	if !w.view.settings.isRevoked(readNumber(value, 3), readNumber(value, 4)) {
+		needsMore, err = visit(Span{
+			ClaimID:          common.Hash(value[spanIDOffset:]),
+			FilterID:         readNumber(key, 0),
+			ThroughHeight:    ^readNumber(key, 1),
+			FromHeight:       readNumber(key, 2),
+			Sequence:         readNumber(key, 3),
+			Bond:             readNumber(value, 0),
+			WindowMs:         readNumber(value, 1),
+			ThroughTimestamp: readNumber(value, 2),
+			Stage:            section.getStage(),
+		})
+	}
+	if needsMore {
+		w.skipPrefix(len(key))
+	} else {
+		w.skipPrefix(numberSize)
+	}
+	return err
+}
+
+// ListOpenSpans returns the spans of the open claims that account has bonded on wallet. It intersects the claims of the
+// two addresses by seeking each to the other's next one, and omits what it has not reached after maxOpenSpanSteps.
+func (v *View) ListOpenSpans(wallet, account common.Address) (spans []Span, _ error) {
+	loader, cursor := v.newClaimLoader(), tableCursor{reader: &v.reader, table: walletTable}
+	defer loader.close()
+	defer cursor.close()
+	sequence, matchCount := v.OldestOpenSequence(), 0
+	for step := range maxOpenSpanSteps {
+		target := claimSection.appendKey(nil, [...]common.Address{wallet, account}[step%2], sequence)
+		key, _, err := cursor.seek(target)
+		if err != nil || !bytes.HasPrefix(key, target[:walletHeaderSize]) {
+			return spans, err
+		}
+		if next := readNumber(key[walletHeaderSize:], 0); next != sequence {
+			sequence, matchCount = next, 0
+		}
+		if matchCount++; matchCount < 2 {
+			continue
+		}
+		stored, err := loader.loadClaim(sequence)
+		if err != nil {
+			return nil, err
+		}
+		if (ClaimQuery{Subject: &wallet, Account: &account, Status: statusOpen}).matchesClaim(stored) && !v.settings.hasRevokedCheckpoint(stored.record) {
+			spans = append(spans, newSpan(stored, StageOpen))
+		}
+		sequence, matchCount = sequence+1, 0
+	}
+	return spans, nil
 }

@@ -14,8 +14,8 @@ const maxStepsBeforeSeek = 12
 // maxIdleReaders bounds View.idleReaders.
 const maxIdleReaders = 16
 
-// WalletReader reads what a verdict needs about one wallet after another. For each wallet, call FindEvent,
-// ScanFinalSpans and ScanOpenSpans in this order, each at most once: they share one forward pass over the wallet's
+// WalletReader reads what a verdict needs about one wallet after another. For each wallet, call FindEvent
+// and ScanSpans in this order, each at most once after SelectWallet: they share one forward pass over the wallet's
 // keys. Ascending wallets are fastest. One goroutine owns the reader, and closes it before releasing its View.
 type WalletReader struct {
 	view     *View

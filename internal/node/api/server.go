@@ -73,11 +73,12 @@ func New(config Config) *Server {
 	return server
 }
 
-// Run publishes the sweep feed until ctx ends.
+// Run publishes the sweep feed and confirms the head for verdicts until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { s.feeds.Run(ctx) })
+	group.Go(func() { s.confirmHeads(ctx) })
 }
 
 // Drain refuses new requests and ends the streams. Unary requests in progress continue. Call it once.

@@ -36,13 +36,18 @@ func readConsistent[T any](
 ) (result T, err error) {
 	if level, ok := consistency.GetLevel().(*bcrv1.Consistency_MinCommitIndex); ok {
 		err = s.waitApplied(ctx, level.MinCommitIndex)
-	} else if !consistency.GetStale() {
+	} else if isLinearizable(consistency) {
 		_, err = s.config.Replica.WaitLinearizable(ctx)
 	}
 	if err != nil {
 		return result, err
 	}
 	return readLocal(s, read)
+}
+
+func isLinearizable(consistency *bcrv1.Consistency) bool {
+	_, hasMinCommitIndex := consistency.GetLevel().(*bcrv1.Consistency_MinCommitIndex)
+	return !hasMinCommitIndex && !consistency.GetStale()
 }
 
 func (s *Server) waitApplied(ctx context.Context, commitIndex uint64) error {

@@ -1,14 +1,17 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
@@ -19,19 +22,48 @@ import (
 const (
 	maxBatchWallets = 10_000
 	// walletsPerTask divides a batch, so that other clients get the worker in between.
-	walletsPerTask = 64
+	walletsPerTask     = 64
+	maxClaimIDsPerPage = 10_000
+	// headConfirmationInterval is how much of max_lag a verdict can lose on a replica without other linearizable verdicts.
+	headConfirmationInterval = 250 * time.Millisecond
 )
+
+// readVerdicts is readConsistent for verdicts with a tail. It records the head that a linearizable read sees. getTime
+// returns the time from which the lag of a head is measured. It excludes the wait for the view, so that a linearizable
+// read confirms its own head under any max_lag, but includes all later time, so that a long batch cannot outlast max_lag.
+func readVerdicts[T any](
+	ctx context.Context, s *Server, consistency *bcrv1.Consistency, read func(view *registry.View, getTime func() time.Time) (T, error),
+) (T, error) {
+	beganAt := time.Now()
+	return readConsistent(ctx, s, consistency, func(view *registry.View) (T, error) {
+		if isLinearizable(consistency) {
+			s.verdicts.RecordHead(view, beganAt)
+		}
+		waitTime := time.Since(beganAt)
+		return read(view, func() time.Time { return time.Now().Add(-waitTime) })
+	})
+}
+
+// confirmHeads records the head periodically until ctx ends. Weak reads have no other head, and without an earlier one
+// a linearizable verdict would be pending from each checkpoint until its series claim is swept.
+func (s *Server) confirmHeads(ctx context.Context) {
+	for wait.Sleep(ctx, headConfirmationInterval) == nil {
+		// After a failure the recorded heads expire, and verdicts report that.
+		_, _ = readVerdicts(ctx, s, nil, func(*registry.View, func() time.Time) (struct{}, error) { return struct{}{}, nil })
+	}
+}
 
 // GetVerdict implements RegistryService.
 func (s *Server) GetVerdict(ctx context.Context, request *bcrv1.GetVerdictRequest) (*bcrv1.GetVerdictResponse, error) {
-	wallet, policy, err := parseWalletQuery(request.GetWallet(), request.GetPolicy())
+	wallet, policy, err := s.parseWalletQuery(request.GetWallet(), request.GetPolicy())
 	if err != nil {
 		return nil, err
 	}
 	policy.OmitFullGapTerms = request.GetOmitFullGapTerms()
-	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetVerdictResponse, error) {
+	return readVerdicts(ctx, s, request.GetConsistency(), func(view *registry.View, getTime func() time.Time) (*bcrv1.GetVerdictResponse, error) {
+		now := getTime()
 		verdicts, err := admission.RunOnWorker(ctx, func() ([]*bcrv1.Verdict, error) {
-			return s.verdicts.Evaluate(ctx, view, policy, wallet)
+			return s.verdicts.Evaluate(ctx, view, policy, now, wallet)
 		})
 		if err != nil {
 			return nil, err
@@ -40,26 +72,59 @@ func (s *Server) GetVerdict(ctx context.Context, request *bcrv1.GetVerdictReques
 	})
 }
 
+// ListVerdictClaims implements RegistryService.
+func (s *Server) ListVerdictClaims(ctx context.Context, request *bcrv1.ListVerdictClaimsRequest) (*bcrv1.ListVerdictClaimsResponse, error) {
+	wallet, policy, err := s.parseWalletQuery(request.GetWallet(), request.GetPolicy())
+	if err != nil {
+		return nil, err
+	}
+	page := verdict.Page{Offset: request.GetOffset(), Size: uint64(cmp.Or(request.GetPageSize(), maxClaimIDsPerPage))}
+	if page.Size > maxClaimIDsPerPage {
+		return nil, apierror.New(apierror.LimitExceeded, "page_size %d exceeds the limit of %d", page.Size, maxClaimIDsPerPage)
+	}
+	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.ListVerdictClaimsResponse, error) {
+		coverage, err := admission.RunOnWorker(ctx, func() (*bcrv1.Coverage, error) {
+			return s.verdicts.ListClaims(ctx, view, policy, wallet, page)
+		})
+		if err != nil {
+			return nil, err
+		}
+		response := &bcrv1.ListVerdictClaimsResponse{CommitIndex: view.CommitIndex(), ClaimIds: coverage.GetClaimIds(), ClaimCount: coverage.GetClaimCount()}
+		if nextOffset := page.Offset + uint64(len(coverage.GetClaimIds())); nextOffset < coverage.GetClaimCount() {
+			response.NextOffset = nextOffset
+		}
+		return response, admission.ReserveResponse(ctx, proto.Size(response))
+	})
+}
+
 // GetGaps implements RegistryService.
 func (s *Server) GetGaps(ctx context.Context, request *bcrv1.GetGapsRequest) (*bcrv1.GetGapsResponse, error) {
-	wallet, policy, err := parseWalletQuery(request.GetWallet(), request.GetPolicy())
+	wallet, policy, err := s.parseWalletQuery(request.GetWallet(), request.GetPolicy())
+	if err != nil {
+		return nil, err
+	}
+	account, err := parseOptionalAddress("account", request.GetAccount())
 	if err != nil {
 		return nil, err
 	}
 	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetGapsResponse, error) {
 		ranges, err := admission.RunOnWorker(ctx, func() ([]*bcrv1.HeightRange, error) {
-			return s.verdicts.GetGaps(view, policy, wallet)
+			return s.verdicts.GetGaps(view, policy, wallet, account)
 		})
 		return &bcrv1.GetGapsResponse{CommitIndex: view.CommitIndex(), Ranges: ranges}, err
 	})
 }
 
-func parseWalletQuery(walletText string, policyMessage *bcrv1.Policy) (common.Address, *verdict.Policy, error) {
+func (s *Server) parsePolicy(message *bcrv1.Policy) (*verdict.Policy, error) {
+	return verdict.PolicyFromProto(message, s.config.Genesis.Source, time.Now())
+}
+
+func (s *Server) parseWalletQuery(walletText string, policyMessage *bcrv1.Policy) (common.Address, *verdict.Policy, error) {
 	wallet, err := ledger.ParseAddress("wallet", walletText)
 	if err != nil {
 		return common.Address{}, nil, err
 	}
-	policy, err := verdict.PolicyFromProto(policyMessage)
+	policy, err := s.parsePolicy(policyMessage)
 	return wallet, policy, err
 }
 
@@ -69,17 +134,17 @@ func (s *Server) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVe
 	if err != nil {
 		return nil, err
 	}
-	policy, err := verdict.PolicyFromProto(request.GetPolicy())
+	policy, err := s.parsePolicy(request.GetPolicy())
 	if err != nil {
 		return nil, err
 	}
 	policy.OmitFullGapTerms = true
-	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.BatchGetVerdictsResponse, error) {
+	return readVerdicts(ctx, s, request.GetConsistency(), func(view *registry.View, getTime func() time.Time) (*bcrv1.BatchGetVerdictsResponse, error) {
 		response := &bcrv1.BatchGetVerdictsResponse{CommitIndex: view.CommitIndex(), Verdicts: make([]*bcrv1.Verdict, 0, len(wallets))}
 		responseBytes := 0
 		for chunk := range slices.Chunk(wallets, walletsPerTask) {
 			verdicts, err := admission.RunOnWorker(ctx, func() ([]*bcrv1.Verdict, error) {
-				return s.verdicts.Evaluate(ctx, view, policy, chunk...)
+				return s.verdicts.Evaluate(ctx, view, policy, getTime(), chunk...)
 			})
 			if err != nil {
 				return nil, err

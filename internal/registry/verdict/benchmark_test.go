@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -14,69 +15,72 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
-	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-const headHeight = 9999
-
-// newBenchmarkRegistry returns a registry on disk with claimCount final claims, and the policy of their filter.
-func newBenchmarkRegistry(b *testing.B, claimCount int, edit func(index int, statement *claim.Claim)) (*registrytest.Registry, *verdict.Policy) {
+// newBenchmarkRegistry returns a registry on disk, and a policy that requires all of its blocks.
+func newBenchmarkRegistry(b *testing.B, blockCount int) (*registrytest.Registry, *verdict.Policy) {
 	state := registrytest.New(b, func(config *registry.Config) {
 		config.FS, config.Directory, config.CacheBytes = vfs.Default, b.TempDir(), registry.DefaultCacheBytes
 	})
-	state.AddBlocks(headHeight + 1)
-	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
-	require.NoError(b, err)
-	template := state.NewClaim(0, headHeight)
-	template.Filter = builtin.Filter
-	for index := 0; index < claimCount; {
-		state.Replay(state.BuildSealEntries(template, 500, func(statement *claim.Claim) {
-			edit(index, statement)
-			index++
-		}))
-		state.AdvanceClock(registrytest.WindowMs)
-	}
-	return state, &verdict.Policy{Filter: builtin.Filter, TargetHeight: headHeight}
+	state.AddBlocks(blockCount)
+	return state, &verdict.Policy{Filter: getNeverLiquidated(b), TargetHeight: state.Chain.Head(), MaxLag: maxLag}
 }
 
-func BenchmarkWalletWithTenThousandClaims(b *testing.B) {
-	for name, edit := range map[string]func(int, *claim.Claim){
-		"full histories": func(index int, statement *claim.Claim) { statement.ThroughHeight = uint64(index) },
-		"chain of renewals": func(index int, statement *claim.Claim) {
-			statement.FromHeight, statement.ThroughHeight = uint64(index), uint64(index)
-		},
-		"distinct filters": func(index int, statement *claim.Claim) {
-			var terms []claim.Term
-			for _, termIndex := range rand.New(rand.NewPCG(uint64(index), 0)).Perm(len(statement.Filter.Terms()))[:20] {
-				terms = append(terms, statement.Filter.Terms()[termIndex])
-			}
-			var err error
-			statement.Filter, err = claim.NewFilter(terms)
-			require.NoError(b, err)
-			statement.FromHeight, statement.ThroughHeight = uint64(max(index-100, 0)), uint64(min(index+100, headHeight))
-		},
-	} {
+// measureVerdicts times the verdicts of a new evaluator on the borrower, and reports the first one separately.
+func measureVerdicts(b *testing.B, name string, state *registrytest.Registry, required *verdict.Policy, prepare func()) (last *bcrv1.Verdict) {
+	require.NoError(b, state.Store.Sync())
+	b.Run(name, func(b *testing.B) {
+		evaluator := verdict.NewEvaluator(loadInlineMembers)
+		readLinearizably(b, evaluator, state, required, registrytest.Watcher)
+		var firstTime time.Duration
+		for b.Loop() {
+			prepare()
+			last = readLinearizably(b, evaluator, state, required, registrytest.Borrower)
+			firstTime = cmp.Or(firstTime, b.Elapsed())
+		}
+		b.ReportMetric(float64(firstTime), "ns/first")
+		b.ReportMetric(float64(getJSONSize(b, last)), "JSON-bytes")
+	})
+	return last
+}
+
+func BenchmarkRenewals(b *testing.B) {
+	for _, claimCount := range []int{1, 4, 12, 13, 366, 10_000} {
+		state, required := newBenchmarkRegistry(b, claimCount)
+		sealOneHeightClaims(state, required.Filter, uint64(claimCount), strangerPatterns["adjacent"])
+		state.AdvanceClock(registrytest.WindowMs)
+		if last := measureVerdicts(b, fmt.Sprintf("claims=%d", claimCount), state, required, func() {}); last != nil {
+			requireVerdict(b, clean, noReason, last)
+		}
+	}
+}
+
+func BenchmarkStrangersClaims(b *testing.B) {
+	const claimCount = 250_000
+	for name, edit := range strangerPatterns {
 		b.Run(name, func(b *testing.B) {
-			state, required := newBenchmarkRegistry(b, 10_000, edit)
-			evaluator := verdict.NewEvaluator(loadInlineMembers)
-			var coldTime time.Duration
-			for b.Loop() {
-				verdicts, err := evaluator.Evaluate(b.Context(), state.View(), required, registrytest.Borrower)
-				require.NoError(b, err)
-				require.Equal(b, clean, verdicts[0].GetKind())
-				coldTime = cmp.Or(coldTime, b.Elapsed())
-			}
-			b.ReportMetric(float64(coldTime), "ns/first")
+			state, required := newBenchmarkRegistry(b, 2*claimCount)
+			required.TargetHeight = claimCount - 1
+			sealOneHeightClaims(state, required.Filter, claimCount, edit)
+			require.EqualValues(b, claimCount, state.View().ClaimCount())
+			measureVerdicts(b, "open", state, required, func() {})
+			state.AdvanceClock(1 << 20)
+			measureVerdicts(b, "final", state, required, func() {})
+			measureVerdicts(b, "after each new claim", state, required, func() { sealOneHeightClaims(state, required.Filter, 1, edit) })
 		})
 	}
 }
 
 func BenchmarkTwoMillionWallets(b *testing.B) {
 	const walletCount = 2_000_000
-	state, required := newBenchmarkRegistry(b, walletCount, func(index int, statement *claim.Claim) {
-		statement.Subject = new(registrytest.DeriveWallet(index))
+	state, required := newBenchmarkRegistry(b, 10_000)
+	sealOneHeightClaims(state, required.Filter, walletCount, func(index uint64, statement *claim.Claim) {
+		statement.Subject, statement.FromHeight, statement.ThroughHeight = new(registrytest.DeriveWallet(int(index))), 0, required.TargetHeight
 	})
-	evaluator, random := verdict.NewEvaluator(loadInlineMembers), rand.New(rand.NewPCG(1, 2))
+	state.AdvanceClock(registrytest.WindowMs)
+	evaluator, random, now := verdict.NewEvaluator(loadInlineMembers), rand.New(rand.NewPCG(1, 2)), time.Now()
+	evaluator.RecordHead(state.View(), now)
 	for name, batchSize := range map[string]int{"single": 1, "batch": 10_000} {
 		b.Run(name, func(b *testing.B) {
 			wallets := make([]common.Address, batchSize)
@@ -84,7 +88,7 @@ func BenchmarkTwoMillionWallets(b *testing.B) {
 				for i := range wallets {
 					wallets[i] = registrytest.DeriveWallet(random.IntN(walletCount))
 				}
-				if verdicts, err := evaluator.Evaluate(b.Context(), state.View(), required, wallets...); err != nil || verdicts[0].GetKind() != clean {
+				if verdicts, err := evaluator.Evaluate(b.Context(), state.View(), required, now, wallets...); err != nil || verdicts[0].GetKind() != clean {
 					b.Fatal("verdict is not clean:", err)
 				}
 			}

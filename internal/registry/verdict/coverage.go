@@ -5,129 +5,131 @@ import (
 	"math"
 	"slices"
 
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// span is a claim that meets the policy's bond and window, with the terms of the policy that it covers.
+// span is the range of one claim on a wallet, or of adjacent claims of a series. It is immutable.
 type span struct {
 	registry.Span
-	terms *termSet
-	// isUsed marks the spans that the reported coverage consists of.
-	isUsed bool
+	// partialTerms is the terms of the policy that the span covers, or nil if it covers all.
+	partialTerms *termSet
+	// seriesID is 0 for a claim on the wallet.
+	seriesID uint64
 }
 
-// filterScan is the progress of collectSpans through the spans of one filter, from the highest height down.
-type filterScan struct {
-	filterID uint64
-	terms    *termSet
-	// The spans kept most recently cover [lowest, highest] without a gap.
-	lowest, highest uint64
+// layer selects spans and ranks them.
+type layer uint8
+
+const (
+	// finalLayer has the final spans that meet the policy's window, ranked by bond.
+	finalLayer layer = iota
+	// claimedLayer has the open ones too.
+	claimedLayer
+	// tailLayer has every span. The ranks of open claims on a wallet are their inverted sequences, since the sweep passes
+	// them in seal order. Other spans have sweptRank or unsweptRank.
+	tailLayer
+	layerCount
+)
+
+const (
+	unsweptRank = 0
+	sweptRank   = math.MaxUint64
+)
+
+// rankPredicate accepts every rank from some minimum on.
+type rankPredicate func(rank uint64) bool
+
+func requireRank(minRank uint64) rankPredicate {
+	return func(rank uint64) bool { return rank >= minRank }
 }
 
-// collectSpans adds the spans from scan that cover something new. It leaves a filter as soon as its spans reach
-// down to uncoveredHeight, so one claim over the whole history hides any number of older ones.
-func (e *evaluation) collectSpans(scan func(registry.SpanVisitor) error) error {
-	var current filterScan
-	err := scan(func(next registry.Span) (bool, error) {
-		if next.FilterID != current.filterID {
-			terms, err := e.findOverlap(next.FilterID)
-			if terms == nil {
-				return false, err
-			}
-			current = filterScan{filterID: next.FilterID, terms: terms, lowest: math.MaxUint64}
-		}
-		return e.addSpan(&current, next), nil
-	})
-	slices.SortFunc(e.spans, func(left, right *span) int { return cmp.Compare(left.FromHeight, right.FromHeight) })
-	return err
-}
-
-// addSpan keeps next if it extends current downwards, and reports whether later spans of the filter can matter.
-func (e *evaluation) addSpan(current *filterScan, next registry.Span) bool {
-	if next.ThroughHeight < e.uncoveredHeight {
-		return false
-	}
-	if next.Bond < e.policy.MinBond || next.WindowMs < e.policy.MinWindowMs || next.FromHeight >= current.lowest {
-		return true
-	}
-	e.spans = append(e.spans, &span{Span: next, terms: current.terms})
-	if next.ThroughHeight+1 < current.lowest {
-		current.highest = next.ThroughHeight
-	}
-	if current.lowest = next.FromHeight; current.lowest > e.uncoveredHeight {
-		return true
-	}
-	if *current.terms == e.allTerms {
-		e.uncoveredHeight = current.highest + 1
-	}
-	return false
-}
-
-// chain is a shortest sequence of spans that covers one class of terms without a gap from the policy's first height.
-type chain []*span
-
-// extend returns the chain with next appended, or in place of the last span, if it then reaches higher. Spans
-// must arrive by ascending FromHeight.
-func (c chain) extend(next *span, firstHeight uint64) chain {
-	switch uncoveredHeight := c.getUncoveredHeight(firstHeight); {
-	case next.FromHeight > uncoveredHeight || next.ThroughHeight < uncoveredHeight:
-		return c
-	case len(c) > 0 && next.FromHeight <= c[:len(c)-1].getUncoveredHeight(firstHeight):
-		return append(c[:len(c)-1], next)
+func (s *span) getRank(selected layer) uint64 {
+	switch {
+	case selected != tailLayer:
+		return s.Bond
+	case s.Stage != registry.StageOpen:
+		return sweptRank
+	case s.seriesID != 0:
+		return unsweptRank
 	default:
-		return append(c, next)
+		return ^s.Sequence
 	}
 }
 
-func (c chain) getUncoveredHeight(firstHeight uint64) uint64 {
-	if len(c) == 0 {
-		return firstHeight
+// layerSet is the envelopes of one set of spans. It is immutable.
+type layerSet [layerCount]envelope
+
+var emptyLayerSet = &layerSet{{layer: finalLayer}, {layer: claimedLayer}, {layer: tailLayer}}
+
+// addSpans returns the envelopes of l's spans and added, which it reorders.
+func (l *layerSet) addSpans(added []*span, minWindowMs uint64) *layerSet {
+	if len(added) == 0 {
+		return l
 	}
-	return c[len(c)-1].ThroughHeight + 1
+	slices.SortFunc(added, func(left, right *span) int { return cmp.Compare(left.FromHeight, right.FromHeight) })
+	merged := *l
+	merged[tailLayer] = l[tailLayer].addSpans(added)
+	if added = slices.DeleteFunc(added, func(s *span) bool { return s.WindowMs < minWindowMs }); len(added) > 0 {
+		merged[claimedLayer] = l[claimedLayer].addSpans(added)
+	}
+	final := slices.DeleteFunc(added, func(s *span) bool { return s.Stage != registry.StageFinal })
+	if l == emptyLayerSet && len(final) == len(added) {
+		merged[finalLayer] = merged[claimedLayer]
+	} else if len(final) > 0 {
+		merged[finalLayer] = l[finalLayer].addSpans(final)
+	}
+	return &merged
 }
 
-// findCoverage returns the longest range from the policy's first height that the spans cover for every term. It
-// returns nil if that range misses the policy's target, or if the registry is frozen.
-func (e *evaluation) findCoverage() *bcrv1.Coverage {
-	if len(e.spans) == 0 || e.view.IsFrozen() {
+// coverage is a set of spans, arranged for the filter and window of one policy. It is immutable.
+type coverage struct {
+	// full holds the spans that cover every term.
+	full []*layerSet
+	// classes holds the other spans. It partitions the terms, or is empty if there are no such spans.
+	classes []termClass
+	maxBond uint64
+}
+
+// termClass is a set of terms of which each span covers all or none, with the partial spans that cover it.
+type termClass struct {
+	terms   termSet
+	partial []*layerSet
+}
+
+// buildClasses returns the classes of spans that each cover a part of allTerms.
+func buildClasses(allTerms *termSet, partialSpans []*span, minWindowMs uint64) (classes []termClass) {
+	if len(partialSpans) == 0 {
 		return nil
 	}
-	classes := e.listTermClasses()
-	chains := make([]chain, len(classes))
-	for classIndex, next := range e.joinSpans(classes) {
-		chains[classIndex] = chains[classIndex].extend(next, e.policy.FirstHeight)
-	}
-	var shortest *span
-	for _, spans := range chains {
-		if len(spans) == 0 || !e.policy.isReachedBy(spans[len(spans)-1]) {
-			return nil
+	var covering []*span
+	for _, terms := range partitionTerms(allTerms, partialSpans) {
+		representative := terms.getFirstTerm()
+		covering = covering[:0]
+		for _, next := range partialSpans {
+			if next.partialTerms.hasTerm(representative) {
+				covering = append(covering, next)
+			}
 		}
-		if last := spans[len(spans)-1]; shortest == nil || last.ThroughHeight < shortest.ThroughHeight {
-			shortest = last
-		}
+		classes = append(classes, termClass{terms: terms, partial: []*layerSet{emptyLayerSet.addSpans(covering, minWindowMs)}})
 	}
-	return e.describeCoverage(chains, shortest)
+	return classes
 }
 
-// describeCoverage names the claims of chains up to the end of shortest.
-func (e *evaluation) describeCoverage(chains []chain, shortest *span) *bcrv1.Coverage {
-	coverage := &bcrv1.Coverage{
-		FromHeight:       e.policy.FirstHeight,
-		ThroughHeight:    shortest.ThroughHeight,
-		ThroughTimestamp: shortest.ThroughTimestamp,
-		BurnIfRefuted:    math.MaxUint64,
+// joinCoverage returns the coverage of the spans of both arguments.
+func joinCoverage(left, right *coverage) coverage {
+	joined := coverage{full: slices.Concat(left.full, right.full), maxBond: max(left.maxBond, right.maxBond)}
+	switch {
+	case len(left.classes) == 0:
+		joined.classes = right.classes
+	case len(right.classes) == 0:
+		joined.classes = left.classes
 	}
-	for _, spans := range chains {
-		for i := 0; spans[:i].getUncoveredHeight(e.policy.FirstHeight) <= shortest.ThroughHeight; i++ {
-			if used := spans[i]; !used.isUsed {
-				used.isUsed = true
-				_, burned := claim.SplitBond(used.Bond)
-				coverage.BurnIfRefuted = min(coverage.BurnIfRefuted, burned)
-				coverage.ClaimIds = append(coverage.ClaimIds, used.ClaimID.Hex())
+	for i := range left.classes {
+		for j := range right.classes {
+			if shared, _ := left.classes[i].terms.splitBy(&right.classes[j].terms); !shared.isEmpty() {
+				joined.classes = append(joined.classes, termClass{shared, slices.Concat(left.classes[i].partial, right.classes[j].partial)})
 			}
 		}
 	}
-	return coverage
+	return joined
 }

@@ -5,101 +5,160 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// maxGapRanges bounds the ranges in one verdict. Anyone can fragment a wallet's coverage, and every class of
-// terms can have a range per claim.
-const maxGapRanges = 4096
+const (
+	// maxGapRanges bounds the ranges of one gap, because anyone can fragment a wallet's coverage.
+	maxGapRanges = 16
+	// maxGapBytes leaves room for the other fields of a verdict of 4 KiB.
+	maxGapBytes = 3400
+	// These are upper bounds on sizes in JSON, which is larger than the binary encoding.
+	gapBytes, rangeBytes, clauseBytes     = 48, 72, 48
+	contractBytes, topic0Bytes, slotBytes = 46, 70, 10
+)
 
 // heightRange is an inclusive range of heights.
 type heightRange struct{ from, through uint64 }
 
+// rangeList is up to maxGapRanges ranges, ascending and not adjacent.
+type rangeList struct {
+	ranges []heightRange
+	// isTruncated reports that the last range stands for several, so it includes covered heights.
+	isTruncated bool
+}
+
+// addRange adds a range that starts at or above the start of every earlier one.
+func (l *rangeList) addRange(added heightRange) {
+	last := len(l.ranges) - 1
+	isSeparate := last < 0 || added.from > l.ranges[last].through+1
+	if isSeparate && len(l.ranges) < maxGapRanges {
+		l.ranges = append(l.ranges, added)
+		return
+	}
+	l.ranges[last].through, l.isTruncated = max(l.ranges[last].through, added.through), l.isTruncated || isSeparate
+}
+
+func (l *rangeList) toProto() (described []*bcrv1.HeightRange) {
+	for _, next := range l.ranges {
+		described = append(described, &bcrv1.HeightRange{FromHeight: next.from, ThroughHeight: next.through})
+	}
+	return described
+}
+
 // gap is a set of terms that lack coverage over the same ranges.
 type gap struct {
-	terms  termSet
-	ranges []heightRange
+	terms termSet
+	rangeList
 }
 
-// findGapLimit returns the last height that coverage needs. The state does not map timestamps to heights, so for
-// a timestamp it is the lowest end of a span that reaches it, or else the latest checkpoint. If the spans already
-// end there, the source is behind the target, and the next height is missing.
-func (e *evaluation) findGapLimit() uint64 {
-	limit := max(e.policy.FirstHeight, e.policy.TargetHeight)
-	if e.policy.TargetTimestamp == 0 {
-		return limit
-	}
-	checkpoint, _ := e.view.LatestCheckpoint()
-	reachedHeight, unreachedHeight := uint64(math.MaxUint64), checkpoint.Height
-	for _, next := range e.spans {
-		if e.policy.isReachedBy(next) {
-			reachedHeight = min(reachedHeight, next.ThroughHeight)
-		} else {
-			unreachedHeight = max(unreachedHeight, next.ThroughHeight+1)
-		}
-	}
-	return max(limit, min(reachedHeight, unreachedHeight))
+// gapSearch selects the spans that count as coverage, and the point that they must reach.
+type gapSearch struct {
+	layer       layer
+	minRank     uint64
+	isReachedBy func(frontier) bool
+	// lastHeight is the end of the last gap, unless coverage passes it and still falls short.
+	lastHeight uint64
 }
 
-// listGaps returns what the spans leave uncovered between the policy's first height and its target.
-func (e *evaluation) listGaps() []gap {
-	var gaps []gap
-	classes := e.listTermClasses()
-	for classIndex, ranges := range e.listUncoveredRanges(classes, e.findGapLimit()) {
-		if len(ranges) == 0 {
-			continue
+// addUncoveredRanges adds what sources leave uncovered from start on, and returns where the search ended.
+func (l *rangeList) addUncoveredRanges(sources []*layerSet, start frontier, search gapSearch) frontier {
+	for {
+		if start = new(chain).followStretches(start, sources, search.layer, requireRank(search.minRank)); search.isReachedBy(start) {
+			return start
 		}
-		index := slices.IndexFunc(gaps, func(other gap) bool { return slices.Equal(other.ranges, ranges) })
-		if index < 0 {
-			index, gaps = len(gaps), append(gaps, gap{ranges: ranges})
+		coveredHeight := uint64(math.MaxUint64)
+		for _, source := range sources {
+			coveredHeight = min(coveredHeight, source[search.layer].findCoveredHeight(start.nextHeight, search.minRank))
 		}
-		for word, terms := range classes[classIndex].terms {
-			gaps[index].terms[word] |= terms
+		if coveredHeight > search.lastHeight || l.isTruncated {
+			lastHeight := max(search.lastHeight, start.nextHeight)
+			l.addRange(heightRange{start.nextHeight, lastHeight})
+			return frontier{nextHeight: lastHeight + 1}
+		}
+		l.addRange(heightRange{start.nextHeight, coveredHeight - 1})
+		start = frontier{nextHeight: coveredHeight}
+	}
+}
+
+// listGaps returns what a layer of covered lacks from start to the policy's target, and what no span covers from there
+// to the required head. The state does not map timestamps to heights, so a gap before a timestamp that no span reaches
+// extends to the latest checkpoint. If spans reach that checkpoint, the gap is the next height.
+func (e *evaluation) listGaps(covered *coverage, start frontier, selected layer, head requiredHead) (gaps []gap) {
+	history := gapSearch{layer: selected, minRank: e.policy.MinBond, isReachedBy: e.policy.isReachedBy, lastHeight: e.policy.TargetHeight}
+	if e.policy.TargetTimestamp != 0 {
+		checkpoint, _ := e.view.LatestCheckpoint()
+		history.lastHeight = checkpoint.Height
+	}
+	classes := covered.classes
+	if len(classes) == 0 {
+		classes = []termClass{{terms: e.allTerms}}
+	}
+	for i := range classes {
+		var uncovered rangeList
+		sources := slices.Concat(covered.full, classes[i].partial)
+		if end := uncovered.addUncoveredRanges(sources, start, history); !head.isReachedBy(end) {
+			uncovered.addUncoveredRanges(sources, end, gapSearch{layer: tailLayer, isReachedBy: head.isReachedBy, lastHeight: *head.height})
+		}
+		if index := slices.IndexFunc(gaps, func(other gap) bool { return slices.Equal(other.ranges, uncovered.ranges) }); index >= 0 {
+			gaps[index].terms.addTerms(&classes[i].terms)
+			gaps[index].isTruncated = gaps[index].isTruncated || uncovered.isTruncated
+		} else if len(uncovered.ranges) > 0 {
+			gaps = append(gaps, gap{classes[i].terms, uncovered})
 		}
 	}
 	return gaps
 }
 
-// listUncoveredRanges returns the uncovered ranges of each class, up to limit. If a class has more than its share
-// of maxGapRanges, its last range extends to limit.
-func (e *evaluation) listUncoveredRanges(classes []termClass, limit uint64) [][]heightRange {
-	ranges, maxCount := make([][]heightRange, len(classes)), maxGapRanges/len(classes)
-	heights := slices.Repeat([]uint64{e.policy.FirstHeight}, len(classes))
-	for i, next := range e.joinSpans(classes) {
-		if next.FromHeight <= limit && len(ranges[i]) < maxCount-1 {
-			if next.FromHeight > heights[i] {
-				ranges[i] = append(ranges[i], heightRange{heights[i], next.FromHeight - 1})
-			}
-			heights[i] = max(heights[i], next.ThroughHeight+1)
-		}
+// mergeGaps returns the union of the ranges of gaps.
+func mergeGaps(gaps []gap) (merged rangeList) {
+	var ranges []heightRange
+	for i := range gaps {
+		ranges, merged.isTruncated = append(ranges, gaps[i].ranges...), merged.isTruncated || gaps[i].isTruncated
 	}
-	for i, height := range heights {
-		if height <= limit {
-			ranges[i] = append(ranges[i], heightRange{height, limit})
-		}
+	slices.SortFunc(ranges, func(left, right heightRange) int { return cmp.Compare(left.from, right.from) })
+	for _, next := range ranges {
+		merged.addRange(next)
 	}
-	return ranges
+	return merged
 }
 
-func (e *evaluation) describeGaps(gaps []gap) ([]*bcrv1.Gap, error) {
-	described := make([]*bcrv1.Gap, len(gaps))
+// describeGaps sets the gaps of verdict. If they exceed maxGapBytes, it sets their union as one gap without terms.
+func (e *evaluation) describeGaps(gaps []gap, verdict *bcrv1.Verdict) error {
+	byteCount := 0
 	for i := range gaps {
 		terms, err := e.describeTerms(&gaps[i].terms)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		described[i] = &bcrv1.Gap{Terms: terms, Ranges: mergeGaps(gaps[i : i+1])}
+		byteCount += gapBytes + len(gaps[i].ranges)*rangeBytes
+		for _, clause := range terms.GetClauses() {
+			byteCount += clauseBytes + len(clause.GetContracts())*contractBytes + len(clause.GetTopic0S())*topic0Bytes + len(clause.GetSlots())*slotBytes
+		}
+		if byteCount > maxGapBytes {
+			merged := mergeGaps(gaps)
+			verdict.Gaps, verdict.GapsTruncated = []*bcrv1.Gap{{Ranges: merged.toProto()}}, merged.isTruncated || gaps[0].terms != e.allTerms
+			return nil
+		}
+		verdict.Gaps = append(verdict.Gaps, &bcrv1.Gap{Terms: terms, Ranges: gaps[i].toProto()})
+		verdict.GapsTruncated = verdict.GetGapsTruncated() || gaps[i].isTruncated
 	}
-	return described, nil
+	return nil
 }
 
+// describeTerms returns set as a filter, which consecutive verdicts with the same set share.
 func (e *evaluation) describeTerms(set *termSet) (*bcrv1.Filter, error) {
-	if *set == e.allTerms {
-		if e.policy.OmitFullGapTerms {
-			return nil, nil
-		}
+	switch {
+	case *set == e.allTerms && e.policy.OmitFullGapTerms:
+		return nil, nil
+	case *set == e.allTerms:
 		return e.policy.Filter.ToProto(), nil
+	case *set == e.lastGapTerms:
+		return e.lastGapFilter, nil
 	}
 	var terms []claim.Term
 	for i, term := range e.policy.Filter.Terms() {
@@ -111,23 +170,50 @@ func (e *evaluation) describeTerms(set *termSet) (*bcrv1.Filter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return filter.ToProto(), nil
+	e.lastGapTerms, e.lastGapFilter = *set, filter.ToProto()
+	return e.lastGapFilter, nil
 }
 
-// mergeGaps returns the union of the ranges of gaps, ascending and not adjacent.
-func mergeGaps(gaps []gap) []*bcrv1.HeightRange {
-	var ranges []heightRange
-	for i := range gaps {
-		ranges = append(ranges, gaps[i].ranges...)
+// GetGaps returns the heights up to the target of required at which series and the claims on wallet leave a term
+// uncovered. It ignores proven events and the tail. Unless account is nil, it ignores other accounts' open claims on wallet.
+func (e *Evaluator) GetGaps(view *registry.View, required *Policy, wallet common.Address, account *common.Address) ([]*bcrv1.HeightRange, error) {
+	run, err := e.beginEvaluation(view, required)
+	if err != nil {
+		return nil, err
 	}
-	slices.SortFunc(ranges, func(left, right heightRange) int { return cmp.Compare(left.from, right.from) })
-	var merged []*bcrv1.HeightRange
-	for _, next := range ranges {
-		if last := len(merged) - 1; last >= 0 && next.from <= merged[last].ThroughHeight+1 {
-			merged[last].ThroughHeight = max(merged[last].ThroughHeight, next.through)
-		} else {
-			merged = append(merged, &bcrv1.HeightRange{FromHeight: next.from, ThroughHeight: next.through})
+	defer run.reader.Close()
+	run.reader.SelectWallet(wallet)
+	var covered coverage
+	selected := claimedLayer
+	if account == nil {
+		covered, err = run.loadCoverage(wallet, registry.StageOpen)
+	} else {
+		selected = finalLayer
+		covered, err = run.loadAccountCoverage(wallet, *account)
+	}
+	if err != nil {
+		return nil, err
+	}
+	merged := mergeGaps(run.listGaps(&covered, frontier{nextHeight: required.FirstHeight}, selected, requiredHead{}))
+	return merged.toProto(), nil
+}
+
+// loadAccountCoverage returns the coverage of wallet as if the open claims of series and of account were final.
+func (e *evaluation) loadAccountCoverage(wallet, account common.Address) (coverage, error) {
+	covered, err := e.loadCoverage(wallet, registry.StageFinal)
+	if err != nil {
+		return coverage{}, err
+	}
+	openSpans, err := e.view.ListOpenSpans(wallet, account)
+	if err != nil {
+		return coverage{}, err
+	}
+	builder := summaryBuilder{evaluation: e, base: emptySummary}
+	for _, open := range openSpans {
+		open.Stage = registry.StageFinal
+		if _, err := builder.addSpan(open); err != nil {
+			return coverage{}, err
 		}
 	}
-	return merged
+	return joinCoverage(&covered, &builder.buildSummary().coverage), nil
 }

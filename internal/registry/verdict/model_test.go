@@ -1,8 +1,10 @@
 package verdict_test
 
 import (
+	"flag"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
@@ -23,8 +25,14 @@ var (
 		{Contract: common.Address{1}, Topic0: common.Hash{2}, Slot: claim.Topic2},
 		{Contract: common.Address{2}, Topic0: common.Hash{1}, Slot: claim.Topic1},
 	}
-	modelWallets = []common.Address{{0xaa}, {0xaa, 19: 1}}
+	modelWallets  = []common.Address{{0xaa}, {0xaa, 19: 1}}
+	modelAccounts = []common.Address{registrytest.Borrower, modelWallets[0]}
 )
+
+func TestMain(m *testing.M) {
+	_ = flag.Set("rapid.seed", "1") // A default, which the command line overrides.
+	m.Run()
+}
 
 // model evaluates a policy by testing every term at every height against every claim.
 type model struct {
@@ -35,6 +43,24 @@ type model struct {
 	proofs    []modelProof
 	// validHeights maps a claim to the lowest last good height of the unfreezes after its checkpoint.
 	validHeights map[common.Hash]uint64
+	isSwept      map[common.Hash]bool
+}
+
+func newModel(t *rapid.T) *model {
+	state := registrytest.New(t, designateWatcher, func(config *registry.Config) { config.Genesis.Balances[modelWallets[0]] = registrytest.InitialBalance })
+	m := &model{Registry: state, evaluator: verdict.NewEvaluator(loadInlineMembers), validHeights: map[common.Hash]uint64{}, isSwept: map[common.Hash]bool{}}
+	m.AddBlocks(5)
+	for i, name := range []string{"first", "second"} {
+		m.MustApply(registry.EncodeAddSeries(claim.SeriesDefinition{
+			Name: name, Filter: m.drawFilter(t), Bond: rapid.Uint64Range(2, 9).Draw(t, "bond"), WindowMs: uint64(100 * (i + 1)),
+			FirstHeight: new(rapid.Uint64Range(0, 4).Draw(t, "firstHeight")),
+		}))
+	}
+	return m
+}
+
+func concernsWallet(seal *registry.Seal, wallet common.Address) bool {
+	return seal.Claim.Subject == nil || *seal.Claim.Subject == wallet
 }
 
 // modelProof is an event that was proven through a claim.
@@ -62,21 +88,74 @@ func (m *model) sealClaims(t *rapid.T) {
 		fromHeight := rapid.Uint64Range(0, m.Chain.Head()).Draw(t, "from")
 		statement := m.NewClaim(fromHeight, rapid.Uint64Range(fromHeight, m.Chain.Head()).Draw(t, "through"))
 		statement.Subject, statement.Filter = new(rapid.SampledFrom(modelWallets).Draw(t, "subject")), m.drawFilter(t)
-		statement.Bond, statement.WindowMs = rapid.Uint64Range(2, 5).Draw(t, "bond"), 100*rapid.Uint64Range(1, 2).Draw(t, "window")
-		var members []ledger.Event
-		var omitted []ledger.Position
-		for _, event := range m.events {
-			if statement.Contains(&event) && rapid.Bool().Draw(t, "isMember") {
-				members = append(members, event)
-			} else {
-				omitted = append(omitted, event.Position)
-			}
+		statement.Bond, statement.WindowMs = rapid.Uint64Range(2, 9).Draw(t, "bond"), 100*rapid.Uint64Range(1, 2).Draw(t, "window")
+		statement.Account = rapid.SampledFrom(modelAccounts).Draw(t, "account")
+		m.sealClaim(t, statement)
+	}
+}
+
+// extendSeries claims a gap of a series, or the heights after its tip.
+func (m *model) extendSeries(t *rapid.T) {
+	listed, err := m.View().ListSeries()
+	require.NoError(t, err)
+	series := listed.GetSeries()[rapid.IntRange(0, len(listed.GetSeries())-1).Draw(t, "series")]
+	definition, err := claim.SeriesDefinitionFromProto(series.GetDefinition())
+	require.NoError(t, err)
+	ranges, nextHeight := series.GetGaps(), *definition.FirstHeight
+	if series.TipHeight != nil {
+		nextHeight = series.GetTipHeight() + 1
+	}
+	if nextHeight <= m.Chain.Head() {
+		ranges = append(ranges, &bcrv1.HeightRange{FromHeight: nextHeight, ThroughHeight: m.Chain.Head()})
+	}
+	if len(ranges) == 0 {
+		t.Skip("the series is complete")
+	}
+	heights := ranges[rapid.IntRange(0, len(ranges)-1).Draw(t, "range")]
+	statement := m.NewSeriesClaim(heights.GetFromHeight(), heights.GetThroughHeight())
+	statement.Filter, statement.Bond, statement.WindowMs = definition.Filter, definition.Bond, definition.WindowMs
+	m.sealClaim(t, statement)
+}
+
+// reportSweep applies a watermark of the only designated watcher.
+func (m *model) reportSweep(isSeriesOnly bool) {
+	reportSweep(m.Registry, isSeriesOnly)
+	for _, seal := range m.seals {
+		m.isSwept[seal.ID] = m.isSwept[seal.ID] || !isSeriesOnly || seal.Claim.Subject == nil
+	}
+}
+
+// advanceHead finalizes every claim, among them a recent one on a wallet, and leaves an open claim on a new block.
+// Independent random steps rarely produce a tail.
+func (m *model) advanceHead(t *rapid.T) {
+	wallet, filter := rapid.SampledFrom(modelWallets).Draw(t, "subject"), m.NewFilter(modelTerms[rapid.IntRange(0, 1).Draw(t, "firstTerm"):]...)
+	sealToHead := func(fromHeight uint64) {
+		statement := m.NewClaim(fromHeight, m.Chain.Head())
+		statement.Subject, statement.Filter, statement.Bond, statement.WindowMs = &wallet, filter, rapid.Uint64Range(2, 9).Draw(t, "bond"), 200
+		m.sealClaim(t, statement)
+	}
+	sealToHead(rapid.Uint64Range(0, m.Chain.Head()).Draw(t, "from"))
+	m.reportSweep(false)
+	m.AdvanceClock(200)
+	m.AddBlocks(1)
+	sealToHead(m.Chain.Head())
+}
+
+// sealClaim seals statement with a random subset of its events.
+func (m *model) sealClaim(t *rapid.T, statement *claim.Claim) {
+	var members []ledger.Event
+	var omitted []ledger.Position
+	for _, event := range m.events {
+		if statement.Contains(&event) && rapid.Bool().Draw(t, "isMember") {
+			members = append(members, event)
+		} else {
+			omitted = append(omitted, event.Position)
 		}
-		seal := m.Seal(statement, omitted...)
-		m.seals, m.validHeights[seal.ID] = append(m.seals, seal), ledger.MaxHeight
-		for _, member := range members {
-			m.proofs = append(m.proofs, modelProof{seal, member})
-		}
+	}
+	seal := m.Seal(statement, omitted...)
+	m.seals, m.validHeights[seal.ID] = append(m.seals, seal), ledger.MaxHeight
+	for _, member := range members {
+		m.proofs = append(m.proofs, modelProof{seal, member})
 	}
 }
 
@@ -113,7 +192,7 @@ func (m *model) revokeCheckpoints(t *rapid.T) {
 // listCoverage returns the claims on wallet with one of statuses that meet required.
 func (m *model) listCoverage(wallet common.Address, required *verdict.Policy, statuses ...bcrv1.ClaimStatus) []*registry.Seal {
 	return slices.DeleteFunc(slices.Clone(m.seals), func(seal *registry.Seal) bool {
-		if *seal.Claim.Subject != wallet || seal.Claim.Bond < required.MinBond || seal.Claim.WindowMs < required.MinWindowMs {
+		if !concernsWallet(seal, wallet) || seal.Claim.Bond < required.MinBond || seal.Claim.WindowMs < required.MinWindowMs {
 			return true
 		}
 		sealed := m.GetClaim(seal.ID)
@@ -137,22 +216,42 @@ func findFirstUncoveredHeight(seals []*registry.Seal, required *verdict.Policy) 
 	}
 }
 
+// findBurn returns what a refutation burns of the highest minimum bond with which seals reach the target of required.
+func findBurn(seals []*registry.Seal, required *verdict.Policy) uint64 {
+	for bond := uint64(9); ; bond-- {
+		bonded := slices.DeleteFunc(slices.Clone(seals), func(seal *registry.Seal) bool { return seal.Claim.Bond < bond })
+		if findFirstUncoveredHeight(bonded, required) > required.TargetHeight {
+			return (bond + 1) / 2
+		}
+	}
+}
+
 func (m *model) checkCoverage(t *rapid.T, seals []*registry.Seal, required *verdict.Policy, coverage *bcrv1.Coverage) {
 	throughHeight := findFirstUncoveredHeight(seals, required) - 1
 	require.Equal(t, throughHeight, coverage.GetThroughHeight())
 	require.Equal(t, m.Chain.Header(throughHeight).Timestamp, coverage.GetThroughTimestamp())
-	named := slices.DeleteFunc(seals, func(seal *registry.Seal) bool { return !slices.Contains(coverage.GetClaimIds(), seal.ID.Hex()) })
+	require.Equal(t, findBurn(seals, required), coverage.GetBurnIfRefuted())
+	named := slices.DeleteFunc(slices.Clone(seals), func(seal *registry.Seal) bool { return !slices.Contains(coverage.GetClaimIds(), seal.ID.Hex()) })
 	require.Len(t, named, len(coverage.GetClaimIds()))
+	if coverage.GetIdsTruncated() {
+		return
+	}
+	require.Len(t, named, int(coverage.GetClaimCount()))
+	for _, seal := range seals {
+		if seal.Claim.Subject == nil && slices.Contains(coverage.GetSeriesIds(), m.GetClaim(seal.ID).GetSeriesId()) {
+			named = append(named, seal)
+		}
+	}
 	require.Equal(t, throughHeight+1, findFirstUncoveredHeight(named, required))
-	smallest := slices.MinFunc(named, func(left, right *registry.Seal) int { return int(left.Claim.Bond) - int(right.Claim.Bond) })
-	require.Equal(t, (smallest.Claim.Bond+1)/2, coverage.GetBurnIfRefuted())
+	require.Equal(t, findBurn(named, required), coverage.GetBurnIfRefuted())
 }
 
 func containsHeight(ranges []*bcrv1.HeightRange, height uint64) bool {
 	return slices.ContainsFunc(ranges, func(r *bcrv1.HeightRange) bool { return r.GetFromHeight() <= height && height <= r.GetThroughHeight() })
 }
 
-func (m *model) checkGaps(t *rapid.T, seals []*registry.Seal, required *verdict.Policy, actual *bcrv1.Verdict) {
+// checkGaps compares the gaps of actual up to the target with the heights that seals lack, and later gaps with tailSeals.
+func (m *model) checkGaps(t *rapid.T, seals, tailSeals []*registry.Seal, required *verdict.Policy, actual *bcrv1.Verdict) {
 	rangesByTerm := make(map[claim.Term][]*bcrv1.HeightRange)
 	for _, gap := range actual.GetGaps() {
 		filter, err := claim.FilterFromProto(gap.GetTerms())
@@ -161,23 +260,43 @@ func (m *model) checkGaps(t *rapid.T, seals []*registry.Seal, required *verdict.
 			rangesByTerm[term] = gap.GetRanges()
 		}
 	}
-	merged, err := m.evaluator.GetGaps(m.View(), required, common.HexToAddress(actual.GetWallet()))
+	for height := range m.Chain.Head() + 2 {
+		for _, term := range required.Filter.Terms() {
+			isMissing := required.FirstHeight <= height && !isCovered(seals, term, height)
+			if height > required.TargetHeight {
+				isMissing = required.MaxLag != 0 && height <= m.Chain.Head() && !isCovered(tailSeals, term, height)
+			}
+			require.Equal(t, isMissing, containsHeight(rangesByTerm[term], height))
+		}
+	}
+}
+
+// checkGetGaps checks the ranges of GetGaps, for a random account or none.
+func (m *model) checkGetGaps(t *rapid.T, wallet common.Address, required *verdict.Policy, final, counted []*registry.Seal) {
+	account := rapid.Ptr(rapid.SampledFrom(modelAccounts), true).Draw(t, "account")
+	counted = slices.DeleteFunc(slices.Clone(counted), func(seal *registry.Seal) bool {
+		return account != nil && seal.Claim.Subject != nil && seal.Claim.Account != *account && !slices.Contains(final, seal)
+	})
+	ranges, err := m.evaluator.GetGaps(m.View(), required, wallet, account)
 	require.NoError(t, err)
 	for height := range m.Chain.Head() + 2 {
-		isRequired, isAnyMissing := required.FirstHeight <= height && height <= required.TargetHeight, false
-		for _, term := range required.Filter.Terms() {
-			isMissing := isRequired && !isCovered(seals, term, height)
-			require.Equal(t, isMissing, containsHeight(rangesByTerm[term], height))
-			isAnyMissing = isAnyMissing || isMissing
-		}
-		require.Equal(t, isAnyMissing, containsHeight(merged, height))
+		isMissing := slices.ContainsFunc(required.Filter.Terms(), func(term claim.Term) bool { return !isCovered(counted, term, height) })
+		require.Equal(t, isMissing && required.FirstHeight <= height && height <= required.TargetHeight, containsHeight(ranges, height))
+	}
+}
+
+func checkLastHeight(t *rapid.T, seals []*registry.Seal, required *verdict.Policy, actual *uint64) {
+	if uncoveredHeight := findFirstUncoveredHeight(seals, required); uncoveredHeight == required.FirstHeight {
+		require.Nil(t, actual)
+	} else {
+		require.Equal(t, new(uncoveredHeight-1), actual)
 	}
 }
 
 // listMatches returns the valid proofs of events of wallet that required matches.
 func (m *model) listMatches(wallet common.Address, required *verdict.Policy) []modelProof {
 	return slices.DeleteFunc(slices.Clone(m.proofs), func(proof modelProof) bool {
-		return *proof.seal.Claim.Subject != wallet || !required.Filter.Matches(&proof.event, &wallet) ||
+		return !concernsWallet(proof.seal, wallet) || !proof.seal.Claim.Filter.Matches(&proof.event, &wallet) || !required.Filter.Matches(&proof.event, &wallet) ||
 			proof.event.Height < required.FirstHeight || proof.event.Height > m.validHeights[proof.seal.ID]
 	})
 }
@@ -193,27 +312,43 @@ func (m *model) checkVerdict(t *rapid.T, wallet common.Address, required *verdic
 	require.Empty(t, matches)
 	final := m.listCoverage(wallet, required, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
 	finalOrOpen := m.listCoverage(wallet, required, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL, bcrv1.ClaimStatus_CLAIM_STATUS_OPEN)
+	tail := m.listCoverage(wallet, &verdict.Policy{}, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL, bcrv1.ClaimStatus_CLAIM_STATUS_OPEN)
+	swept := slices.DeleteFunc(slices.Clone(tail), func(seal *registry.Seal) bool { return !m.isSwept[seal.ID] })
+	checkLastHeight(t, final, required, actual.FinalHeight)
+	checkLastHeight(t, swept, required, actual.SweptHeight)
+	m.checkGetGaps(t, wallet, required, final, finalOrOpen)
+	missesHead := func(seals []*registry.Seal) bool {
+		return required.MaxLag != 0 && findFirstUncoveredHeight(seals, required) <= m.Chain.Head()
+	}
+	expectedKind, expectedReason, counted := clean, noReason, final
 	switch {
-	case findFirstUncoveredHeight(final, required) > required.TargetHeight:
-		require.Equal(t, clean, actual.GetKind())
-		m.checkCoverage(t, final, required, actual.GetCoverage())
-	case findFirstUncoveredHeight(finalOrOpen, required) > required.TargetHeight:
-		require.Equal(t, pending, actual.GetKind())
-		m.checkCoverage(t, finalOrOpen, required, actual.GetCoverage())
-	default:
-		require.Equal(t, unknown, actual.GetKind())
-		m.checkGaps(t, finalOrOpen, required, actual)
+	case findFirstUncoveredHeight(finalOrOpen, required) <= required.TargetHeight:
+		expectedKind, expectedReason = unknown, historyUnclaimed
+	case missesHead(tail):
+		expectedKind, expectedReason = unknown, tailUnclaimed
+	case findFirstUncoveredHeight(final, required) <= required.TargetHeight:
+		expectedKind, expectedReason, counted = pending, historyOpen, finalOrOpen
+	case missesHead(swept):
+		expectedKind, expectedReason = pending, tailUnswept
+	}
+	requireVerdict(t, expectedKind, expectedReason, actual)
+	if expectedKind == unknown {
+		m.checkGaps(t, finalOrOpen, tail, required, actual)
+	} else {
+		m.checkCoverage(t, counted, required, actual.GetCoverage())
 	}
 }
 
 func TestVerdictsMatchANaiveModel(t *testing.T) {
-	kindCounts := make(map[bcrv1.VerdictKind]int)
+	reasonCounts := make(map[bcrv1.VerdictReason]int)
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{Registry: registrytest.New(t), evaluator: verdict.NewEvaluator(loadInlineMembers), validHeights: make(map[common.Hash]uint64)}
-		m.AddBlocks(5)
+		m := newModel(t)
 		t.Repeat(map[string]func(*rapid.T){
 			"event":    m.addEvent,
 			"seal":     m.sealClaims,
+			"series":   m.extendSeries,
+			"advance":  m.advanceHead,
+			"sweep":    func(t *rapid.T) { m.reportSweep(rapid.Bool().Draw(t, "isSeriesOnly")) },
 			"omission": m.proveOmission,
 			"revoke":   m.revokeCheckpoints,
 			"tick":     func(*rapid.T) { m.AdvanceClock(100) },
@@ -222,19 +357,21 @@ func TestVerdictsMatchANaiveModel(t *testing.T) {
 				required := &verdict.Policy{
 					Filter:      m.drawFilter(t),
 					FirstHeight: rapid.Uint64Range(0, m.Chain.Head()).Draw(t, "firstHeight"),
-					MinBond:     rapid.Uint64Range(0, 4).Draw(t, "minBond"),
+					MinBond:     rapid.Uint64Range(0, 6).Draw(t, "minBond"),
 					MinWindowMs: 100 * rapid.Uint64Range(0, 2).Draw(t, "minWindow"),
+					MaxLag:      rapid.SampledFrom([]time.Duration{time.Nanosecond, 0}).Draw(t, "maxLag"),
 				}
 				required.TargetHeight = rapid.Uint64Range(required.FirstHeight, m.Chain.Head()).Draw(t, "targetHeight")
-				verdicts, err := m.evaluator.Evaluate(t.Context(), m.View(), required, modelWallets...)
-				require.NoError(t, err)
-				for i, actual := range verdicts {
-					m.checkVerdict(t, modelWallets[i], required, actual)
-					kindCounts[actual.GetKind()]++
+				uncached := verdict.NewEvaluator(loadInlineMembers)
+				for _, wallet := range modelWallets {
+					actual := readLinearizably(t, m.evaluator, m.Registry, required, wallet)
+					m.checkVerdict(t, wallet, required, actual)
+					require.True(t, proto.Equal(readLinearizably(t, uncached, m.Registry, required, wallet), actual), "the cache changed the verdict")
+					reasonCounts[actual.GetReason()]++
 				}
 			},
 		})
 	})
-	t.Log("verdicts checked:", kindCounts)
-	require.Len(t, kindCounts, 4)
+	t.Log("verdicts checked:", reasonCounts)
+	require.Len(t, reasonCounts, 6)
 }

@@ -1,8 +1,8 @@
 package verdict
 
 import (
-	"iter"
 	"math/bits"
+	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
 )
@@ -20,78 +20,44 @@ func newFullTermSet(termCount int) termSet {
 
 func (s *termSet) addTerm(index int) { s[index/64] |= 1 << (index % 64) }
 
+func (s *termSet) addTerms(other *termSet) {
+	for word := range s {
+		s[word] |= other[word]
+	}
+}
+
 func (s *termSet) hasTerm(index int) bool { return s[index/64]&(1<<(index%64)) != 0 }
 
-// termClass is a set of terms of which each span covers all or none, so that one of them stands for the rest.
-type termClass struct {
-	terms          termSet
-	representative int
+func (s *termSet) isEmpty() bool { return *s == termSet{} }
+
+// getFirstTerm returns the lowest index in s, which must not be empty.
+func (s *termSet) getFirstTerm() int {
+	word := slices.IndexFunc(s[:], func(terms uint64) bool { return terms != 0 })
+	return word*64 + bits.TrailingZeros64(s[word])
 }
 
-func newTermClass(terms termSet) termClass {
-	class := termClass{terms: terms}
-	for !terms.hasTerm(class.representative) {
-		class.representative++
+// splitBy returns the terms of s that are in other, and those that are not.
+func (s *termSet) splitBy(other *termSet) (inside, outside termSet) {
+	for word, terms := range s {
+		inside[word], outside[word] = terms&other[word], terms&^other[word]
 	}
-	return class
+	return inside, outside
 }
 
-// listTermClasses partitions the terms of the policy by the spans that cover them. Usually there is one class.
-func (e *evaluation) listTermClasses() []termClass {
-	classes := []termClass{{terms: e.allTerms}}
-	var seen map[termSet]bool
-	for i := range e.spans {
-		covered := e.spans[i].terms
-		if *covered == e.allTerms || seen[*covered] {
+// partitionTerms divides allTerms into the fewest sets of which each of partialSpans covers all or none.
+func partitionTerms(allTerms *termSet, partialSpans []*span) []termSet {
+	sets, seen := []termSet{*allTerms}, make(map[termSet]bool)
+	for _, next := range partialSpans {
+		if seen[*next.partialTerms] {
 			continue
 		}
-		if len(classes) == len(e.policy.Filter.Terms()) {
-			break
-		}
-		if seen == nil {
-			seen = make(map[termSet]bool)
-		}
-		seen[*covered] = true
-		classes = splitClasses(classes, covered)
-	}
-	return classes
-}
-
-// joinSpans iterates over the spans in order, each once for every class that it covers, with the class's index.
-// One pass thus serves all classes, and a span costs nothing for the classes that it lacks.
-func (e *evaluation) joinSpans(classes []termClass) iter.Seq2[int, *span] {
-	return func(yield func(int, *span) bool) {
-		var representatives termSet
-		var classIndexes [claim.MaxTerms]uint16
-		wordCount := 0
-		for i := range classes {
-			term := classes[i].representative
-			representatives.addTerm(term)
-			classIndexes[term], wordCount = uint16(i), max(wordCount, term/64+1)
-		}
-		for _, next := range e.spans {
-			for word, terms := range next.terms[:wordCount] {
-				for rest := terms & representatives[word]; rest != 0; rest &= rest - 1 {
-					if !yield(int(classIndexes[word*64+bits.TrailingZeros64(rest)]), next) {
-						return
-					}
-				}
+		seen[*next.partialTerms] = true
+		for i := range sets {
+			if inside, outside := sets[i].splitBy(next.partialTerms); !inside.isEmpty() && !outside.isEmpty() {
+				sets[i] = inside
+				sets = append(sets, outside)
 			}
 		}
 	}
-}
-
-// splitClasses divides each class into its terms inside and outside covered.
-func splitClasses(classes []termClass, covered *termSet) []termClass {
-	for i := range classes {
-		var inside, outside termSet
-		for word, terms := range &classes[i].terms {
-			inside[word], outside[word] = terms&covered[word], terms&^covered[word]
-		}
-		if inside != (termSet{}) && outside != (termSet{}) {
-			classes[i] = newTermClass(inside)
-			classes = append(classes, newTermClass(outside))
-		}
-	}
-	return classes
+	return sets
 }

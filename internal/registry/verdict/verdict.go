@@ -1,69 +1,25 @@
-// Package verdict answers a lender: it evaluates a policy against the claims and proven events of a wallet.
+// Package verdict answers a lender: it evaluates a policy against the series, and the claims and proven events of a wallet.
+//
+// The ranges of the claims form envelopes, in which a chain of claims is found in time logarithmic in their number.
+// A wallet with many claims keeps its envelopes in a cache that follows the state.
 package verdict
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
-	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 const queryCacheSize = 256
-
-// Policy is what a lender requires of a wallet's claims.
-type Policy struct {
-	Filter                            *claim.Filter
-	FirstHeight, MinBond, MinWindowMs uint64
-	// Coverage must reach both targets. A request sets one of them, and the other is 0.
-	TargetHeight, TargetTimestamp uint64
-	// OmitFullGapTerms leaves out the terms of a gap if they are all the terms of Filter.
-	OmitFullGapTerms bool
-}
-
-// PolicyFromProto validates message and resolves its filter.
-func PolicyFromProto(message *bcrv1.Policy) (*Policy, error) {
-	filter, err := policy.ResolveFilter(message.GetBuiltin(), message.GetFilter())
-	if err != nil {
-		return nil, err
-	}
-	switch {
-	case !filter.HasSlots():
-		return nil, apierror.New(apierror.InvalidArgument, "policy.filter has no slots, so it cannot select the events of a wallet")
-	case max(message.GetFirstHeight(), message.GetThroughHeight()) > ledger.MaxHeight:
-		return nil, apierror.New(apierror.InvalidArgument, "policy.first_height %d or policy.through_height %d exceeds the largest height %d",
-			message.GetFirstHeight(), message.GetThroughHeight(), uint64(ledger.MaxHeight))
-	}
-	required := &Policy{Filter: filter, FirstHeight: message.GetFirstHeight(), MinBond: message.GetMinBond(), MinWindowMs: message.GetMinWindowMs()}
-	switch target := message.GetTarget().(type) {
-	case *bcrv1.Policy_ThroughHeight:
-		if target.ThroughHeight < required.FirstHeight {
-			return nil, apierror.New(apierror.InvalidArgument, "policy.through_height %d is below policy.first_height %d",
-				target.ThroughHeight, required.FirstHeight)
-		}
-		required.TargetHeight = target.ThroughHeight
-	case *bcrv1.Policy_ThroughTimestamp:
-		required.TargetTimestamp = max(target.ThroughTimestamp, 1) // 0 would leave no target to bound the gaps.
-	default:
-		now := cmp.Or(message.GetNowTimestamp(), uint64(time.Now().Unix()))
-		required.TargetTimestamp = now - min(cmp.Or(message.GetMaxAgeMs(), uint64(policy.DefaultMaxAge.Milliseconds()))/1000, now-1)
-	}
-	return required, nil
-}
-
-// isReachedBy reports whether coverage that ends with last meets the targets.
-func (p *Policy) isReachedBy(last *span) bool {
-	return last.ThroughHeight >= p.TargetHeight && last.ThroughTimestamp >= p.TargetTimestamp
-}
 
 // MemberLoader returns the members of a sealed claim. A verdict needs them only if an unfreeze has revoked one of
 // the wallet's matching events.
@@ -74,22 +30,44 @@ type Evaluator struct {
 	// queries is keyed by the hash of a policy's filter.
 	queries     *lru.Cache[common.Hash, registry.EventQuery]
 	overlaps    overlapCache
+	summaries   *summaryCache
+	lastSeries  atomic.Pointer[seriesCoverage]
+	heads       headTracker
 	loadMembers MemberLoader
 }
 
-// NewEvaluator returns an Evaluator with empty caches.
+// NewEvaluator returns an Evaluator with empty caches. No verdict with a tail is clean before a call of RecordHead.
 func NewEvaluator(loadMembers MemberLoader) *Evaluator {
 	queries, _ := lru.New[common.Hash, registry.EventQuery](queryCacheSize) // Fails only for a size below 1.
-	return &Evaluator{queries: queries, loadMembers: loadMembers}
+	return &Evaluator{queries: queries, summaries: newSummaryCache(), loadMembers: loadMembers}
 }
 
-// Evaluate returns the verdicts on wallets, in the same order.
-func (e *Evaluator) Evaluate(ctx context.Context, view *registry.View, required *Policy, wallets ...common.Address) ([]*bcrv1.Verdict, error) {
+// Evaluate returns the verdicts on wallets, in the same order. The lag of the head is measured back from now.
+func (e *Evaluator) Evaluate(ctx context.Context, view *registry.View, required *Policy, now time.Time, wallets ...common.Address) ([]*bcrv1.Verdict, error) {
+	return e.evaluatePage(ctx, view, required, now, Page{Size: maxNamedIDs}, wallets)
+}
+
+// ListClaims returns the coverage of the verdict on wallet with one page of its claims, whatever the tail. It returns
+// nil if there is no coverage.
+func (e *Evaluator) ListClaims(ctx context.Context, view *registry.View, required *Policy, wallet common.Address, page Page) (*bcrv1.Coverage, error) {
+	withoutTail := *required
+	withoutTail.MaxLag = 0
+	verdicts, err := e.evaluatePage(ctx, view, &withoutTail, time.Time{}, page, []common.Address{wallet})
+	if err != nil {
+		return nil, err
+	}
+	return verdicts[0].GetCoverage(), nil
+}
+
+func (e *Evaluator) evaluatePage(
+	ctx context.Context, view *registry.View, required *Policy, now time.Time, page Page, wallets []common.Address,
+) ([]*bcrv1.Verdict, error) {
 	run, err := e.beginEvaluation(view, required)
 	if err != nil {
 		return nil, err
 	}
 	defer run.reader.Close()
+	run.page, run.head = page, e.heads.findRequiredHead(view, required, now)
 	query, isCached := e.queries.Get(required.Filter.Hash())
 	if !isCached {
 		query = registry.NewEventQuery(required.Filter)
@@ -102,31 +80,13 @@ func (e *Evaluator) Evaluate(ctx context.Context, view *registry.View, required 
 	slices.SortFunc(order, func(i, j int) int { return wallets[i].Cmp(wallets[j]) })
 	verdicts := make([]*bcrv1.Verdict, len(wallets))
 	for _, i := range order {
-		verdicts[i] = &bcrv1.Verdict{Wallet: ledger.FormatAddress(wallets[i]), Frozen: view.IsFrozen()}
-		run.selectWallet(wallets[i])
-		if err := run.evaluateWallet(ctx, query, verdicts[i]); err != nil {
+		verdicts[i] = &bcrv1.Verdict{Wallet: ledger.FormatAddress(wallets[i]), Frozen: view.IsFrozen(), ChainId: view.Source().ChainID}
+		if err := run.evaluateWallet(ctx, query, wallets[i], verdicts[i]); err != nil {
 			return nil, err
 		}
+		explainReason(verdicts[i])
 	}
 	return verdicts, nil
-}
-
-// GetGaps returns the heights at which the final and open claims on wallet leave at least one term uncovered.
-// It ignores proven events.
-func (e *Evaluator) GetGaps(view *registry.View, required *Policy, wallet common.Address) ([]*bcrv1.HeightRange, error) {
-	run, err := e.beginEvaluation(view, required)
-	if err != nil {
-		return nil, err
-	}
-	defer run.reader.Close()
-	run.selectWallet(wallet)
-	if err := run.collectSpans(run.reader.ScanFinalSpans); err != nil {
-		return nil, err
-	}
-	if err := run.collectSpans(run.reader.ScanOpenSpans); err != nil {
-		return nil, err
-	}
-	return mergeGaps(run.listGaps()), nil
 }
 
 // evaluation applies one policy to one wallet after another.
@@ -136,12 +96,13 @@ type evaluation struct {
 	policy   *Policy
 	reader   *registry.WalletReader
 	allTerms termSet
+	head     requiredHead
+	page     Page
 
-	wallet common.Address
-	// spans holds the claims on the current wallet that can contribute to its coverage, by ascending FromHeight.
-	spans []*span
-	// uncoveredHeight is a height such that spans cover every term from the policy's first height up to it.
-	uncoveredHeight uint64
+	// These are the results of the latest loadSeriesCoverage and describeTerms.
+	series        *seriesCoverage
+	lastGapTerms  termSet
+	lastGapFilter *bcrv1.Filter
 }
 
 func (e *Evaluator) beginEvaluation(view *registry.View, required *Policy) (*evaluation, error) {
@@ -149,52 +110,92 @@ func (e *Evaluator) beginEvaluation(view *registry.View, required *Policy) (*eva
 	if err != nil {
 		return nil, err
 	}
-	return &evaluation{Evaluator: e, view: view, policy: required, reader: reader, allTerms: newFullTermSet(len(required.Filter.Terms()))}, nil
+	allTerms := newFullTermSet(len(required.Filter.Terms()))
+	return &evaluation{Evaluator: e, view: view, policy: required, reader: reader, allTerms: allTerms, series: e.lastSeries.Load()}, nil
 }
 
-func (e *evaluation) selectWallet(wallet common.Address) {
-	e.reader.SelectWallet(wallet)
-	e.wallet, e.spans, e.uncoveredHeight = wallet, e.spans[:0], e.policy.FirstHeight
-}
-
-// findEvent returns a proven event of the current wallet that the policy matches, or nil.
-func (e *evaluation) findEvent(ctx context.Context, query registry.EventQuery) (*registry.ProvenEvent, error) {
+// findEvent returns a proven event of wallet that the policy matches, or nil.
+func (e *evaluation) findEvent(ctx context.Context, query registry.EventQuery, wallet common.Address) (*registry.ProvenEvent, error) {
 	proven, hasRevokedMatch, err := e.reader.FindEvent(query, e.policy.FirstHeight)
 	if proven != nil || err != nil || !hasRevokedMatch {
 		return proven, err
 	}
-	return e.view.FindUnrevokedMember(e.wallet, e.policy.Filter, e.policy.FirstHeight, func(body registry.Body) (claim.Members, error) {
+	return e.view.FindUnrevokedMember(wallet, e.policy.Filter, e.policy.FirstHeight, func(body registry.Body) (claim.Members, error) {
 		return e.loadMembers(ctx, body)
 	})
 }
 
-// evaluateWallet fills in verdict for the current wallet. A claim that holds a match has recorded it as a proven
-// event, so once no event is found, any claim that meets the policy is free of matches.
-func (e *evaluation) evaluateWallet(ctx context.Context, query registry.EventQuery, verdict *bcrv1.Verdict) error {
-	proven, err := e.findEvent(ctx, query)
+// loadCoverage returns the coverage of wallet by the series, at no less than minSeriesStage, and by the claims on it.
+func (e *evaluation) loadCoverage(wallet common.Address, minSeriesStage registry.Stage) (coverage, error) {
+	series, err := e.loadSeriesCoverage(wallet, minSeriesStage)
+	if err != nil {
+		return coverage{}, err
+	}
+	claims, err := e.loadSummary(wallet)
+	if err != nil {
+		return coverage{}, err
+	}
+	return joinCoverage(series, &claims.coverage), nil
+}
+
+// evaluateWallet sets the reason of verdict, and its event or else its heights and its coverage or gaps. A claim that
+// holds a match has recorded it as a proven event, so once no event is found, every claim is free of matches.
+func (e *evaluation) evaluateWallet(ctx context.Context, query registry.EventQuery, wallet common.Address, verdict *bcrv1.Verdict) error {
+	e.reader.SelectWallet(wallet)
+	proven, err := e.findEvent(ctx, query, wallet)
 	if err != nil {
 		return err
 	}
 	if proven != nil {
-		verdict.Kind = bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
+		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN
 		verdict.Event, verdict.EventClaimId = proven.Event.ToProto(), proven.ClaimID.Hex()
 		return nil
 	}
-	if err := e.collectSpans(e.reader.ScanFinalSpans); err != nil {
+	covered, err := e.loadCoverage(wallet, registry.StageOpen)
+	if err != nil {
 		return err
 	}
-	if verdict.Coverage = e.findCoverage(); verdict.Coverage != nil {
-		verdict.Kind = bcrv1.VerdictKind_VERDICT_KIND_CLEAN
-		return nil
-	}
-	if err := e.collectSpans(e.reader.ScanOpenSpans); err != nil {
+	return e.evaluateCoverage(&covered, verdict)
+}
+
+func (e *evaluation) evaluateCoverage(covered *coverage, verdict *bcrv1.Verdict) error {
+	selected, history := finalLayer, covered.buildChain(e.policy, finalLayer, e.policy.MinBond)
+	swept, err := e.findSweptFrontier(covered, history.frontier)
+	if err != nil {
 		return err
 	}
-	if verdict.Coverage = e.findCoverage(); verdict.Coverage != nil {
-		verdict.Kind = bcrv1.VerdictKind_VERDICT_KIND_PENDING
-		return nil
+	head := e.applyHeadAge(covered, swept)
+	verdict.FinalHeight, verdict.SweptHeight, verdict.RequiredHeight = history.getLastHeight(), swept.getLastHeight(), head.height
+	if !e.policy.isReachedBy(history.frontier) {
+		selected, history = claimedLayer, covered.buildChain(e.policy, claimedLayer, e.policy.MinBond)
 	}
-	verdict.Kind = bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
-	verdict.Gaps, err = e.describeGaps(e.listGaps())
-	return err
+	switch {
+	case head.refusal != bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED:
+		verdict.Reason = head.refusal
+	case !e.policy.isReachedBy(history.frontier):
+		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED
+	case !head.isReachedBy(swept) && !head.isReachedBy(covered.extendChain(chain{frontier: swept}, tailLayer, requireRank(unsweptRank)).frontier):
+		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED
+	case selected == claimedLayer:
+		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_OPEN
+	case !head.isReachedBy(swept):
+		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNSWEPT
+	}
+	if explanations[verdict.GetReason()].kind == bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN {
+		return e.describeGaps(e.listGaps(covered, history.frontier, claimedLayer, head), verdict)
+	}
+	verdict.Coverage = covered.describeCoverage(e.policy, selected, history, e.page)
+	return nil
+}
+
+// findSweptFrontier returns how far swept claims continue from start.
+func (e *evaluation) findSweptFrontier(covered *coverage, start frontier) (_ frontier, err error) {
+	swept := covered.extendChain(chain{frontier: start}, tailLayer, func(rank uint64) (isSwept bool) {
+		if rank == sweptRank || rank == unsweptRank || err != nil {
+			return rank == sweptRank
+		}
+		isSwept, err = e.view.IsSwept(^rank)
+		return isSwept
+	})
+	return swept.frontier, err
 }

@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
@@ -37,7 +38,14 @@ func getVerdict(t *testing.T, state *registrytest.Registry, required verdict.Pol
 	if required.Filter == nil {
 		required.Filter = state.NewFilter(registrytest.Liquidation)
 	}
-	verdicts, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(t.Context(), state.View(), &required, registrytest.Borrower)
+	return readLinearizably(t, verdict.NewEvaluator(loadInlineMembers), state, &required, registrytest.Borrower)
+}
+
+// readLinearizably records the head of state and evaluates required for wallet.
+func readLinearizably(t require.TestingT, evaluator *verdict.Evaluator, state *registrytest.Registry, required *verdict.Policy, wallet common.Address) *bcrv1.Verdict {
+	view, now := state.View(), time.Now()
+	evaluator.RecordHead(view, now)
+	verdicts, err := evaluator.Evaluate(context.Background(), view, required, now, wallet)
 	require.NoError(t, err)
 	return verdicts[0]
 }
@@ -74,22 +82,9 @@ func TestGapOfATimestampTargetEndsAtTheCheckpoint(t *testing.T) {
 func TestGapOfTimestampZeroEndsAtTheCheckpoint(t *testing.T) {
 	state := registrytest.New(t)
 	state.AddBlocks(10)
-	required, err := verdict.PolicyFromProto(&bcrv1.Policy{Builtin: policy.NeverLiquidated, Target: &bcrv1.Policy_ThroughTimestamp{}})
+	required, err := verdict.PolicyFromProto(&bcrv1.Policy{Builtin: policy.NeverLiquidated, Target: &bcrv1.Policy_ThroughTimestamp{}}, mainnet, time.Now())
 	require.NoError(t, err)
 	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 0, ThroughHeight: 9}}, getVerdict(t, state, *required).GetGaps()[0].GetRanges())
-}
-
-func TestRangesOfAFragmentedWalletAreBounded(t *testing.T) {
-	state := registrytest.New(t)
-	state.AddBlocks(8400)
-	height := uint64(1)
-	state.Replay(state.BuildSealEntries(state.NewClaim(0, 0), 4200, func(statement *claim.Claim) {
-		statement.FromHeight, statement.ThroughHeight = height, height
-		height += 2
-	}))
-	ranges := getVerdict(t, state, verdict.Policy{TargetHeight: 8399}).GetGaps()[0].GetRanges()
-	require.Len(t, ranges, 4096)
-	require.Equal(t, &bcrv1.HeightRange{FromHeight: 8190, ThroughHeight: 8399}, ranges[4095])
 }
 
 func TestNothingIsCleanWhileFrozen(t *testing.T) {
@@ -151,7 +146,7 @@ func TestUnavailableBodyOfAPartlyRevokedClaimFailsTheVerdict(t *testing.T) {
 	evaluator := verdict.NewEvaluator(func(context.Context, registry.Body) (claim.Members, error) {
 		return nil, apierror.New(apierror.Unavailable, "no reachable replica has the body")
 	})
-	_, err := evaluator.Evaluate(t.Context(), state.View(), &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}, registrytest.Borrower)
+	_, err := evaluator.Evaluate(t.Context(), state.View(), &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}, time.Now(), registrytest.Borrower)
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
 }
 
@@ -173,25 +168,10 @@ func TestSelfRefutationDoesNotHideALiquidation(t *testing.T) {
 func TestBatchKeepsTheOrderOfWalletsAndOmitsFullGapTerms(t *testing.T) {
 	state := newCleanRegistry(t)
 	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), OmitFullGapTerms: true}
-	verdicts, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(t.Context(), state.View(), required, common.MaxAddress, registrytest.Borrower, common.Address{}, registrytest.Borrower)
+	verdicts, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(t.Context(), state.View(), required, time.Now(), common.MaxAddress, registrytest.Borrower, common.Address{}, registrytest.Borrower)
 	require.NoError(t, err)
 	for i, expected := range []bcrv1.VerdictKind{unknown, clean, unknown, clean} {
 		require.Equal(t, expected, verdicts[i].GetKind())
 	}
 	require.Nil(t, verdicts[0].GetGaps()[0].GetTerms())
-}
-
-func TestInvalidPolicyIsRefused(t *testing.T) {
-	withoutSlots, err := claim.NewFilter([]claim.Term{{Contract: common.Address{1}}})
-	require.NoError(t, err)
-	target := &bcrv1.Policy_ThroughHeight{}
-	for name, message := range map[string]*bcrv1.Policy{
-		"absent":       nil,
-		"no slots":     {Filter: withoutSlots.ToProto(), Target: target},
-		"empty range":  {Builtin: policy.NeverLiquidated, FirstHeight: 1, Target: target},
-		"large height": {Builtin: policy.NeverLiquidated, FirstHeight: 1 << 63, Target: target},
-	} {
-		_, err := verdict.PolicyFromProto(message)
-		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err), name)
-	}
 }

@@ -2747,6 +2747,154 @@ func (x *BatchGetVerdictsResponse) GetVerdicts() []*Verdict {
 	return nil
 }
 
+type ListVerdictClaimsRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	Wallet      string                 `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Policy      *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	// The number of claims to skip. Another claim on the wallet can shift the later pages.
+	Offset uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Default and maximum 10,000.
+	PageSize      uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVerdictClaimsRequest) Reset() {
+	*x = ListVerdictClaimsRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVerdictClaimsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVerdictClaimsRequest) ProtoMessage() {}
+
+func (x *ListVerdictClaimsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVerdictClaimsRequest.ProtoReflect.Descriptor instead.
+func (*ListVerdictClaimsRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ListVerdictClaimsRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *ListVerdictClaimsRequest) GetWallet() string {
+	if x != nil {
+		return x.Wallet
+	}
+	return ""
+}
+
+func (x *ListVerdictClaimsRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *ListVerdictClaimsRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ListVerdictClaimsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type ListVerdictClaimsResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	ClaimIds    []string               `protobuf:"bytes,2,rep,name=claim_ids,json=claimIds,proto3" json:"claim_ids,omitempty"`
+	// Of all pages. 0 if events were found, or if claims do not reach the policy's target.
+	ClaimCount uint64 `protobuf:"varint,3,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	// 0 on the last page.
+	NextOffset    uint64 `protobuf:"varint,4,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVerdictClaimsResponse) Reset() {
+	*x = ListVerdictClaimsResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVerdictClaimsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVerdictClaimsResponse) ProtoMessage() {}
+
+func (x *ListVerdictClaimsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVerdictClaimsResponse.ProtoReflect.Descriptor instead.
+func (*ListVerdictClaimsResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ListVerdictClaimsResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ListVerdictClaimsResponse) GetClaimIds() []string {
+	if x != nil {
+		return x.ClaimIds
+	}
+	return nil
+}
+
+func (x *ListVerdictClaimsResponse) GetClaimCount() uint64 {
+	if x != nil {
+		return x.ClaimCount
+	}
+	return 0
+}
+
+func (x *ListVerdictClaimsResponse) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
 type GetGapsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
@@ -2760,7 +2908,7 @@ type GetGapsRequest struct {
 
 func (x *GetGapsRequest) Reset() {
 	*x = GetGapsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2920,7 @@ func (x *GetGapsRequest) String() string {
 func (*GetGapsRequest) ProtoMessage() {}
 
 func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2933,7 @@ func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsRequest.ProtoReflect.Descriptor instead.
 func (*GetGapsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetGapsRequest) GetConsistency() *Consistency {
@@ -2819,7 +2967,8 @@ func (x *GetGapsRequest) GetAccount() string {
 type GetGapsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	// The heights at which at least one term lacks coverage, ascending and not adjacent.
+	// The heights at which at least one term lacks coverage, ascending and not adjacent. If there are over 16 ranges, the
+	// 16th spans the rest.
 	Ranges        []*HeightRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2827,7 +2976,7 @@ type GetGapsResponse struct {
 
 func (x *GetGapsResponse) Reset() {
 	*x = GetGapsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2988,7 @@ func (x *GetGapsResponse) String() string {
 func (*GetGapsResponse) ProtoMessage() {}
 
 func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3001,7 @@ func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsResponse.ProtoReflect.Descriptor instead.
 func (*GetGapsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetGapsResponse) GetCommitIndex() uint64 {
@@ -2877,7 +3026,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3038,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3051,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 type GetReplicaStatusResponse struct {
@@ -2932,7 +3081,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3093,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3106,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -3067,7 +3216,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3228,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3241,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReplicaReport) GetClientUrl() string {
@@ -3142,7 +3291,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3303,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3316,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
@@ -3196,7 +3345,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3357,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3370,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -3250,7 +3399,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3411,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3424,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -3308,7 +3457,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3469,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3482,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -3375,7 +3524,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3536,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3549,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -3447,7 +3596,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3608,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3621,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -3736,7 +3885,20 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"j\n" +
 	"\x18BatchGetVerdictsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
-	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\"\xa1\x01\n" +
+	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\"\xc6\x01\n" +
+	"\x18ListVerdictClaimsRequest\x125\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
+	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
+	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x1b\n" +
+	"\tpage_size\x18\x05 \x01(\rR\bpageSize\"\x9d\x01\n" +
+	"\x19ListVerdictClaimsResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1b\n" +
+	"\tclaim_ids\x18\x02 \x03(\tR\bclaimIds\x12\x1f\n" +
+	"\vclaim_count\x18\x03 \x01(\x04R\n" +
+	"claimCount\x12\x1f\n" +
+	"\vnext_offset\x18\x04 \x01(\x04R\n" +
+	"nextOffset\"\xa1\x01\n" +
 	"\x0eGetGapsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
@@ -3806,7 +3968,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xc8\x0e\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xa7\x0f\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -3831,7 +3993,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\tGetSupply\x12\x18.bcr.v1.GetSupplyRequest\x1a\x19.bcr.v1.GetSupplyResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"GetVerdict\x12\x19.bcr.v1.GetVerdictRequest\x1a\x1a.bcr.v1.GetVerdictResponse\"\x03\x90\x02\x01\x12Z\n" +
-	"\x10BatchGetVerdicts\x12\x1f.bcr.v1.BatchGetVerdictsRequest\x1a .bcr.v1.BatchGetVerdictsResponse\"\x03\x90\x02\x01\x12?\n" +
+	"\x10BatchGetVerdicts\x12\x1f.bcr.v1.BatchGetVerdictsRequest\x1a .bcr.v1.BatchGetVerdictsResponse\"\x03\x90\x02\x01\x12]\n" +
+	"\x11ListVerdictClaims\x12 .bcr.v1.ListVerdictClaimsRequest\x1a!.bcr.v1.ListVerdictClaimsResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\aGetGaps\x12\x16.bcr.v1.GetGapsRequest\x1a\x17.bcr.v1.GetGapsResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x10GetReplicaStatus\x12\x1f.bcr.v1.GetReplicaStatusRequest\x1a .bcr.v1.GetReplicaStatusResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\x0fStreamDecisions\x12\x1e.bcr.v1.StreamDecisionsRequest\x1a\x1f.bcr.v1.StreamDecisionsResponse0\x01\x12H\n" +
@@ -3850,197 +4013,203 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_bcr_v1_registry_proto_goTypes = []any{
-	(ReplicaRole)(0),                 // 0: bcr.v1.ReplicaRole
-	(*Consistency)(nil),              // 1: bcr.v1.Consistency
-	(*SubmitClaimRequest)(nil),       // 2: bcr.v1.SubmitClaimRequest
-	(*SubmitClaimResponse)(nil),      // 3: bcr.v1.SubmitClaimResponse
-	(*RefuteRequest)(nil),            // 4: bcr.v1.RefuteRequest
-	(*RefuteResponse)(nil),           // 5: bcr.v1.RefuteResponse
-	(*SubmitEvidenceRequest)(nil),    // 6: bcr.v1.SubmitEvidenceRequest
-	(*SubmitEvidenceResponse)(nil),   // 7: bcr.v1.SubmitEvidenceResponse
-	(*SubmitTransferRequest)(nil),    // 8: bcr.v1.SubmitTransferRequest
-	(*SubmitTransferResponse)(nil),   // 9: bcr.v1.SubmitTransferResponse
-	(*ReportSweepRequest)(nil),       // 10: bcr.v1.ReportSweepRequest
-	(*ReportSweepResponse)(nil),      // 11: bcr.v1.ReportSweepResponse
-	(*SubmitCheckpointRequest)(nil),  // 12: bcr.v1.SubmitCheckpointRequest
-	(*SubmitCheckpointResponse)(nil), // 13: bcr.v1.SubmitCheckpointResponse
-	(*SubmitConflictRequest)(nil),    // 14: bcr.v1.SubmitConflictRequest
-	(*SubmitConflictResponse)(nil),   // 15: bcr.v1.SubmitConflictResponse
-	(*SubmitRotationRequest)(nil),    // 16: bcr.v1.SubmitRotationRequest
-	(*SubmitRotationResponse)(nil),   // 17: bcr.v1.SubmitRotationResponse
-	(*GetRegistryRequest)(nil),       // 18: bcr.v1.GetRegistryRequest
-	(*WatcherProgress)(nil),          // 19: bcr.v1.WatcherProgress
-	(*GetRegistryResponse)(nil),      // 20: bcr.v1.GetRegistryResponse
-	(*ListSeriesRequest)(nil),        // 21: bcr.v1.ListSeriesRequest
-	(*ListSeriesResponse)(nil),       // 22: bcr.v1.ListSeriesResponse
-	(*GetCheckpointRequest)(nil),     // 23: bcr.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),    // 24: bcr.v1.GetCheckpointResponse
-	(*GetClaimRequest)(nil),          // 25: bcr.v1.GetClaimRequest
-	(*GetClaimResponse)(nil),         // 26: bcr.v1.GetClaimResponse
-	(*ListClaimsRequest)(nil),        // 27: bcr.v1.ListClaimsRequest
-	(*ListClaimsResponse)(nil),       // 28: bcr.v1.ListClaimsResponse
-	(*ListMembersRequest)(nil),       // 29: bcr.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),      // 30: bcr.v1.ListMembersResponse
-	(*GetBodyRequest)(nil),           // 31: bcr.v1.GetBodyRequest
-	(*GetBodyResponse)(nil),          // 32: bcr.v1.GetBodyResponse
-	(*GetAbsenceProofRequest)(nil),   // 33: bcr.v1.GetAbsenceProofRequest
-	(*MemberProof)(nil),              // 34: bcr.v1.MemberProof
-	(*AbsenceProof)(nil),             // 35: bcr.v1.AbsenceProof
-	(*GetAbsenceProofResponse)(nil),  // 36: bcr.v1.GetAbsenceProofResponse
-	(*GetBalanceRequest)(nil),        // 37: bcr.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),       // 38: bcr.v1.GetBalanceResponse
-	(*GetSupplyRequest)(nil),         // 39: bcr.v1.GetSupplyRequest
-	(*GetSupplyResponse)(nil),        // 40: bcr.v1.GetSupplyResponse
-	(*GetVerdictRequest)(nil),        // 41: bcr.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),       // 42: bcr.v1.GetVerdictResponse
-	(*BatchGetVerdictsRequest)(nil),  // 43: bcr.v1.BatchGetVerdictsRequest
-	(*BatchGetVerdictsResponse)(nil), // 44: bcr.v1.BatchGetVerdictsResponse
-	(*GetGapsRequest)(nil),           // 45: bcr.v1.GetGapsRequest
-	(*GetGapsResponse)(nil),          // 46: bcr.v1.GetGapsResponse
-	(*GetReplicaStatusRequest)(nil),  // 47: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil), // 48: bcr.v1.GetReplicaStatusResponse
-	(*ReplicaReport)(nil),            // 49: bcr.v1.ReplicaReport
-	(*ClusterStatus)(nil),            // 50: bcr.v1.ClusterStatus
-	(*StreamDecisionsRequest)(nil),   // 51: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),  // 52: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),       // 53: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),              // 54: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),      // 55: bcr.v1.StreamSweepResponse
-	(*Claim)(nil),                    // 56: bcr.v1.Claim
-	(*EventProof)(nil),               // 57: bcr.v1.EventProof
-	(*Settlement)(nil),               // 58: bcr.v1.Settlement
-	(*Transfer)(nil),                 // 59: bcr.v1.Transfer
-	(*Watermark)(nil),                // 60: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),         // 61: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                 // 62: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),         // 63: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),               // 64: bcr.v1.Checkpoint
-	(*Limits)(nil),                   // 65: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),       // 66: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                   // 67: bcr.v1.Series
-	(*SealedClaim)(nil),              // 68: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                 // 69: bcr.v1.ClaimStatus
-	(*Event)(nil),                    // 70: bcr.v1.Event
-	(*Position)(nil),                 // 71: bcr.v1.Position
-	(*Policy)(nil),                   // 72: bcr.v1.Policy
-	(*Verdict)(nil),                  // 73: bcr.v1.Verdict
-	(*HeightRange)(nil),              // 74: bcr.v1.HeightRange
-	(*Replica)(nil),                  // 75: bcr.v1.Replica
-	(*Cursor)(nil),                   // 76: bcr.v1.Cursor
-	(*Decision)(nil),                 // 77: bcr.v1.Decision
+	(ReplicaRole)(0),                  // 0: bcr.v1.ReplicaRole
+	(*Consistency)(nil),               // 1: bcr.v1.Consistency
+	(*SubmitClaimRequest)(nil),        // 2: bcr.v1.SubmitClaimRequest
+	(*SubmitClaimResponse)(nil),       // 3: bcr.v1.SubmitClaimResponse
+	(*RefuteRequest)(nil),             // 4: bcr.v1.RefuteRequest
+	(*RefuteResponse)(nil),            // 5: bcr.v1.RefuteResponse
+	(*SubmitEvidenceRequest)(nil),     // 6: bcr.v1.SubmitEvidenceRequest
+	(*SubmitEvidenceResponse)(nil),    // 7: bcr.v1.SubmitEvidenceResponse
+	(*SubmitTransferRequest)(nil),     // 8: bcr.v1.SubmitTransferRequest
+	(*SubmitTransferResponse)(nil),    // 9: bcr.v1.SubmitTransferResponse
+	(*ReportSweepRequest)(nil),        // 10: bcr.v1.ReportSweepRequest
+	(*ReportSweepResponse)(nil),       // 11: bcr.v1.ReportSweepResponse
+	(*SubmitCheckpointRequest)(nil),   // 12: bcr.v1.SubmitCheckpointRequest
+	(*SubmitCheckpointResponse)(nil),  // 13: bcr.v1.SubmitCheckpointResponse
+	(*SubmitConflictRequest)(nil),     // 14: bcr.v1.SubmitConflictRequest
+	(*SubmitConflictResponse)(nil),    // 15: bcr.v1.SubmitConflictResponse
+	(*SubmitRotationRequest)(nil),     // 16: bcr.v1.SubmitRotationRequest
+	(*SubmitRotationResponse)(nil),    // 17: bcr.v1.SubmitRotationResponse
+	(*GetRegistryRequest)(nil),        // 18: bcr.v1.GetRegistryRequest
+	(*WatcherProgress)(nil),           // 19: bcr.v1.WatcherProgress
+	(*GetRegistryResponse)(nil),       // 20: bcr.v1.GetRegistryResponse
+	(*ListSeriesRequest)(nil),         // 21: bcr.v1.ListSeriesRequest
+	(*ListSeriesResponse)(nil),        // 22: bcr.v1.ListSeriesResponse
+	(*GetCheckpointRequest)(nil),      // 23: bcr.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),     // 24: bcr.v1.GetCheckpointResponse
+	(*GetClaimRequest)(nil),           // 25: bcr.v1.GetClaimRequest
+	(*GetClaimResponse)(nil),          // 26: bcr.v1.GetClaimResponse
+	(*ListClaimsRequest)(nil),         // 27: bcr.v1.ListClaimsRequest
+	(*ListClaimsResponse)(nil),        // 28: bcr.v1.ListClaimsResponse
+	(*ListMembersRequest)(nil),        // 29: bcr.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),       // 30: bcr.v1.ListMembersResponse
+	(*GetBodyRequest)(nil),            // 31: bcr.v1.GetBodyRequest
+	(*GetBodyResponse)(nil),           // 32: bcr.v1.GetBodyResponse
+	(*GetAbsenceProofRequest)(nil),    // 33: bcr.v1.GetAbsenceProofRequest
+	(*MemberProof)(nil),               // 34: bcr.v1.MemberProof
+	(*AbsenceProof)(nil),              // 35: bcr.v1.AbsenceProof
+	(*GetAbsenceProofResponse)(nil),   // 36: bcr.v1.GetAbsenceProofResponse
+	(*GetBalanceRequest)(nil),         // 37: bcr.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),        // 38: bcr.v1.GetBalanceResponse
+	(*GetSupplyRequest)(nil),          // 39: bcr.v1.GetSupplyRequest
+	(*GetSupplyResponse)(nil),         // 40: bcr.v1.GetSupplyResponse
+	(*GetVerdictRequest)(nil),         // 41: bcr.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),        // 42: bcr.v1.GetVerdictResponse
+	(*BatchGetVerdictsRequest)(nil),   // 43: bcr.v1.BatchGetVerdictsRequest
+	(*BatchGetVerdictsResponse)(nil),  // 44: bcr.v1.BatchGetVerdictsResponse
+	(*ListVerdictClaimsRequest)(nil),  // 45: bcr.v1.ListVerdictClaimsRequest
+	(*ListVerdictClaimsResponse)(nil), // 46: bcr.v1.ListVerdictClaimsResponse
+	(*GetGapsRequest)(nil),            // 47: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),           // 48: bcr.v1.GetGapsResponse
+	(*GetReplicaStatusRequest)(nil),   // 49: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),  // 50: bcr.v1.GetReplicaStatusResponse
+	(*ReplicaReport)(nil),             // 51: bcr.v1.ReplicaReport
+	(*ClusterStatus)(nil),             // 52: bcr.v1.ClusterStatus
+	(*StreamDecisionsRequest)(nil),    // 53: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),   // 54: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),        // 55: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),               // 56: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),       // 57: bcr.v1.StreamSweepResponse
+	(*Claim)(nil),                     // 58: bcr.v1.Claim
+	(*EventProof)(nil),                // 59: bcr.v1.EventProof
+	(*Settlement)(nil),                // 60: bcr.v1.Settlement
+	(*Transfer)(nil),                  // 61: bcr.v1.Transfer
+	(*Watermark)(nil),                 // 62: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),          // 63: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                  // 64: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),          // 65: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                // 66: bcr.v1.Checkpoint
+	(*Limits)(nil),                    // 67: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),        // 68: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                    // 69: bcr.v1.Series
+	(*SealedClaim)(nil),               // 70: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                  // 71: bcr.v1.ClaimStatus
+	(*Event)(nil),                     // 72: bcr.v1.Event
+	(*Position)(nil),                  // 73: bcr.v1.Position
+	(*Policy)(nil),                    // 74: bcr.v1.Policy
+	(*Verdict)(nil),                   // 75: bcr.v1.Verdict
+	(*HeightRange)(nil),               // 76: bcr.v1.HeightRange
+	(*Replica)(nil),                   // 77: bcr.v1.Replica
+	(*Cursor)(nil),                    // 78: bcr.v1.Cursor
+	(*Decision)(nil),                  // 79: bcr.v1.Decision
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
-	56, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	57, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	58, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	57, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	59, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	60, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	61, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	61, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	61, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	62, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	58, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	59, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	60, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	59, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	61, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	62, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	63, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	63, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	63, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	64, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	1,  // 10: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	63, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	64, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	65, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	65, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	66, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	67, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	19, // 14: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	66, // 15: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	68, // 15: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	1,  // 16: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	67, // 17: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	64, // 18: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	69, // 17: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	66, // 18: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
 	1,  // 19: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	61, // 20: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	62, // 21: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	63, // 20: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	64, // 21: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
 	1,  // 22: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	68, // 23: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	70, // 23: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
 	1,  // 24: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	69, // 25: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	68, // 26: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	71, // 25: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	70, // 26: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
 	1,  // 27: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	70, // 28: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	72, // 28: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
 	1,  // 29: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
 	1,  // 30: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	71, // 31: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	70, // 32: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	73, // 31: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	72, // 32: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
 	34, // 33: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
 	34, // 34: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
 	35, // 35: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
 	1,  // 36: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
 	1,  // 37: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
 	1,  // 38: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	72, // 39: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	73, // 40: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	74, // 39: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	75, // 40: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
 	1,  // 41: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	72, // 42: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	73, // 43: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	1,  // 44: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	72, // 45: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	74, // 46: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	0,  // 47: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	75, // 48: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	75, // 49: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	48, // 50: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	49, // 51: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
-	20, // 52: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	76, // 53: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	77, // 54: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	54, // 55: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	2,  // 56: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	4,  // 57: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	6,  // 58: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	8,  // 59: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	10, // 60: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	12, // 61: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	14, // 62: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	16, // 63: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	18, // 64: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	21, // 65: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	23, // 66: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	25, // 67: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	27, // 68: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	29, // 69: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	31, // 70: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	33, // 71: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	37, // 72: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	39, // 73: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	41, // 74: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	43, // 75: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	45, // 76: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	47, // 77: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	51, // 78: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	53, // 79: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	3,  // 80: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	5,  // 81: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	7,  // 82: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	9,  // 83: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	11, // 84: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	13, // 85: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	15, // 86: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	17, // 87: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	20, // 88: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	22, // 89: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	24, // 90: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	26, // 91: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	28, // 92: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	30, // 93: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	32, // 94: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	36, // 95: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	38, // 96: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	40, // 97: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	42, // 98: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	44, // 99: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	46, // 100: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	48, // 101: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	52, // 102: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	55, // 103: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	80, // [80:104] is the sub-list for method output_type
-	56, // [56:80] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	74, // 42: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	75, // 43: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	1,  // 44: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	74, // 45: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	1,  // 46: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	74, // 47: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	76, // 48: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	0,  // 49: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	77, // 50: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	77, // 51: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	50, // 52: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	51, // 53: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
+	20, // 54: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
+	78, // 55: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	79, // 56: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	56, // 57: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	2,  // 58: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	4,  // 59: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	6,  // 60: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	8,  // 61: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	10, // 62: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	12, // 63: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	14, // 64: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	16, // 65: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	18, // 66: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	21, // 67: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	23, // 68: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	25, // 69: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	27, // 70: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	29, // 71: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	31, // 72: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	33, // 73: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	37, // 74: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	39, // 75: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	41, // 76: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	43, // 77: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	45, // 78: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	47, // 79: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	49, // 80: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	53, // 81: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	55, // 82: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	3,  // 83: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	5,  // 84: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	7,  // 85: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	9,  // 86: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	11, // 87: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	13, // 88: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	15, // 89: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	17, // 90: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	20, // 91: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	22, // 92: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	24, // 93: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	26, // 94: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	28, // 95: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	30, // 96: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	32, // 97: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	36, // 98: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	38, // 99: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	40, // 100: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	42, // 101: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	44, // 102: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	46, // 103: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	48, // 104: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	50, // 105: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	54, // 106: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	57, // 107: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	83, // [83:108] is the sub-list for method output_type
+	58, // [58:83] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -4063,7 +4232,7 @@ func file_bcr_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

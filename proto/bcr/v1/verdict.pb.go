@@ -26,11 +26,11 @@ type VerdictKind int32
 
 const (
 	VerdictKind_VERDICT_KIND_UNSPECIFIED VerdictKind = 0
-	// Final claims that meet the policy cover every term without a gap, and hold no match.
+	// Final claims that meet the policy cover every term without a gap, swept claims continue to the head, and none holds a match.
 	VerdictKind_VERDICT_KIND_CLEAN VerdictKind = 1
 	// A matching event is proven. Outranks the other kinds.
 	VerdictKind_VERDICT_KIND_EVENTS_FOUND VerdictKind = 2
-	// It would be clean if open claims became final.
+	// It would be clean if open claims became final, or in the tail swept.
 	VerdictKind_VERDICT_KIND_PENDING VerdictKind = 3
 	VerdictKind_VERDICT_KIND_UNKNOWN VerdictKind = 4
 )
@@ -89,10 +89,10 @@ const (
 	VerdictReason_VERDICT_REASON_EVENT_PROVEN VerdictReason = 1
 	// Unknown: conflicting checkpoints have frozen the registry.
 	VerdictReason_VERDICT_REASON_FROZEN VerdictReason = 2
-	// Unknown: the replica completed no linearizable read that began within max_lag_ms.
-	VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED VerdictReason = 3
 	// Unknown: no checkpoint was committed since genesis, the last restore or the last unfreeze.
-	VerdictReason_VERDICT_REASON_AWAITING_CHECKPOINT VerdictReason = 4
+	VerdictReason_VERDICT_REASON_AWAITING_CHECKPOINT VerdictReason = 3
+	// Unknown: the replica completed no linearizable read that began within max_lag_ms.
+	VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED VerdictReason = 4
 	// Unknown: the head is older than max_head_age_ms.
 	VerdictReason_VERDICT_REASON_HEAD_TOO_OLD VerdictReason = 5
 	// Unknown: no claim that meets the policy covers the gaps, which precede the target.
@@ -111,8 +111,8 @@ var (
 		0: "VERDICT_REASON_UNSPECIFIED",
 		1: "VERDICT_REASON_EVENT_PROVEN",
 		2: "VERDICT_REASON_FROZEN",
-		3: "VERDICT_REASON_HEAD_UNCONFIRMED",
-		4: "VERDICT_REASON_AWAITING_CHECKPOINT",
+		3: "VERDICT_REASON_AWAITING_CHECKPOINT",
+		4: "VERDICT_REASON_HEAD_UNCONFIRMED",
 		5: "VERDICT_REASON_HEAD_TOO_OLD",
 		6: "VERDICT_REASON_HISTORY_UNCLAIMED",
 		7: "VERDICT_REASON_TAIL_UNCLAIMED",
@@ -123,8 +123,8 @@ var (
 		"VERDICT_REASON_UNSPECIFIED":         0,
 		"VERDICT_REASON_EVENT_PROVEN":        1,
 		"VERDICT_REASON_FROZEN":              2,
-		"VERDICT_REASON_HEAD_UNCONFIRMED":    3,
-		"VERDICT_REASON_AWAITING_CHECKPOINT": 4,
+		"VERDICT_REASON_AWAITING_CHECKPOINT": 3,
+		"VERDICT_REASON_HEAD_UNCONFIRMED":    4,
 		"VERDICT_REASON_HEAD_TOO_OLD":        5,
 		"VERDICT_REASON_HISTORY_UNCLAIMED":   6,
 		"VERDICT_REASON_TAIL_UNCLAIMED":      7,
@@ -394,15 +394,25 @@ func (*Policy_ThroughHeight) isPolicy_Target() {}
 
 func (*Policy_ThroughTimestamp) isPolicy_Target() {}
 
-// Coverage is a range that claims cover for every term of a policy.
+// Coverage is a range that claims cover for every term of a policy, with its bond and window. It excludes the tail.
 type Coverage struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	FromHeight       uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	ThroughHeight    uint64                 `protobuf:"varint,2,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"`
 	ThroughTimestamp uint64                 `protobuf:"varint,3,opt,name=through_timestamp,json=throughTimestamp,proto3" json:"through_timestamp,omitempty"`
-	ClaimIds         []string               `protobuf:"bytes,4,rep,name=claim_ids,json=claimIds,proto3" json:"claim_ids,omitempty"`
-	// The smallest value among those claims.
+	// Up to 16 of the claims on the wallet that the range consists of. ListVerdictClaims returns them all.
+	ClaimIds []string `protobuf:"bytes,4,rep,name=claim_ids,json=claimIds,proto3" json:"claim_ids,omitempty"`
+	// At each height and term up to the policy's target, a refutation within the window burned, or would have burned, at
+	// least this amount. Another claim never lowers it.
 	BurnIfRefuted uint64 `protobuf:"varint,5,opt,name=burn_if_refuted,json=burnIfRefuted,proto3" json:"burn_if_refuted,omitempty"`
+	// The number of the claims of which claim_ids has the first.
+	ClaimCount uint64 `protobuf:"varint,6,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	// Up to 16 series whose claims complete the range. ListClaims returns those claims.
+	SeriesIds []uint64 `protobuf:"varint,7,rep,packed,name=series_ids,json=seriesIds,proto3" json:"series_ids,omitempty"`
+	// claim_ids or series_ids is incomplete.
+	IdsTruncated bool `protobuf:"varint,8,opt,name=ids_truncated,json=idsTruncated,proto3" json:"ids_truncated,omitempty"`
+	// Every claim of the range is final, so no bond is at stake any more.
+	BondsReturned bool `protobuf:"varint,9,opt,name=bonds_returned,json=bondsReturned,proto3" json:"bonds_returned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,11 +482,40 @@ func (x *Coverage) GetBurnIfRefuted() uint64 {
 	return 0
 }
 
+func (x *Coverage) GetClaimCount() uint64 {
+	if x != nil {
+		return x.ClaimCount
+	}
+	return 0
+}
+
+func (x *Coverage) GetSeriesIds() []uint64 {
+	if x != nil {
+		return x.SeriesIds
+	}
+	return nil
+}
+
+func (x *Coverage) GetIdsTruncated() bool {
+	if x != nil {
+		return x.IdsTruncated
+	}
+	return false
+}
+
+func (x *Coverage) GetBondsReturned() bool {
+	if x != nil {
+		return x.BondsReturned
+	}
+	return false
+}
+
 // Gap is a set of terms that lack coverage, final or open, over the same ranges.
 type Gap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Terms *Filter                `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	// A verdict has at most 4,096 ranges. If a gap has more than its share, its last range spans the rest.
+	// Absent: all the terms of the policy.
+	Terms *Filter `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	// At most 16.
 	Ranges        []*HeightRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -544,14 +583,16 @@ type Verdict struct {
 	// through swept_height. Each is absent if there is no such coverage, or if events were found.
 	FinalHeight *uint64 `protobuf:"varint,8,opt,name=final_height,json=finalHeight,proto3,oneof" json:"final_height,omitempty"`
 	SweptHeight *uint64 `protobuf:"varint,9,opt,name=swept_height,json=sweptHeight,proto3,oneof" json:"swept_height,omitempty"`
-	// The height that swept_height must reach for a clean verdict. Absent if the replica knows no recent head.
+	// The height that swept_height must reach for a clean verdict. Absent without a tail, or without a usable head.
 	RequiredHeight *uint64 `protobuf:"varint,10,opt,name=required_height,json=requiredHeight,proto3,oneof" json:"required_height,omitempty"`
 	// The registry's chain.
 	ChainId uint64 `protobuf:"varint,11,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	// Set unless clean.
 	Reason VerdictReason `protobuf:"varint,12,opt,name=reason,proto3,enum=bcr.v1.VerdictReason" json:"reason,omitempty"`
 	// Set if pending or unknown: a sentence that says who can supply what is missing.
-	Remedy        string `protobuf:"bytes,13,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	Remedy string `protobuf:"bytes,13,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// The exact gaps would exceed 4 KiB, so gaps also includes heights or terms that are covered.
+	GapsTruncated bool `protobuf:"varint,14,opt,name=gaps_truncated,json=gapsTruncated,proto3" json:"gaps_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +718,13 @@ func (x *Verdict) GetRemedy() string {
 	return ""
 }
 
+func (x *Verdict) GetGapsTruncated() bool {
+	if x != nil {
+		return x.GapsTruncated
+	}
+	return false
+}
+
 var File_bcr_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_verdict_proto_rawDesc = "" +
@@ -709,17 +757,23 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\n" +
 	"exclusions\x18\x13 \x03(\tR\n" +
 	"exclusionsB\b\n" +
-	"\x06target\"\xc4\x01\n" +
+	"\x06target\"\xd0\x02\n" +
 	"\bCoverage\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12%\n" +
 	"\x0ethrough_height\x18\x02 \x01(\x04R\rthroughHeight\x12+\n" +
 	"\x11through_timestamp\x18\x03 \x01(\x04R\x10throughTimestamp\x12\x1b\n" +
 	"\tclaim_ids\x18\x04 \x03(\tR\bclaimIds\x12&\n" +
-	"\x0fburn_if_refuted\x18\x05 \x01(\x04R\rburnIfRefuted\"X\n" +
+	"\x0fburn_if_refuted\x18\x05 \x01(\x04R\rburnIfRefuted\x12\x1f\n" +
+	"\vclaim_count\x18\x06 \x01(\x04R\n" +
+	"claimCount\x12\x1d\n" +
+	"\n" +
+	"series_ids\x18\a \x03(\x04R\tseriesIds\x12#\n" +
+	"\rids_truncated\x18\b \x01(\bR\fidsTruncated\x12%\n" +
+	"\x0ebonds_returned\x18\t \x01(\bR\rbondsReturned\"X\n" +
 	"\x03Gap\x12$\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0e.bcr.v1.FilterR\x05terms\x12+\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\x92\x04\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\xb9\x04\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.bcr.v1.VerdictKindR\x04kind\x12,\n" +
@@ -734,7 +788,8 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	" \x01(\x04H\x02R\x0erequiredHeight\x88\x01\x01\x12\x19\n" +
 	"\bchain_id\x18\v \x01(\x04R\achainId\x12-\n" +
 	"\x06reason\x18\f \x01(\x0e2\x15.bcr.v1.VerdictReasonR\x06reason\x12\x16\n" +
-	"\x06remedy\x18\r \x01(\tR\x06remedyB\x0f\n" +
+	"\x06remedy\x18\r \x01(\tR\x06remedy\x12%\n" +
+	"\x0egaps_truncated\x18\x0e \x01(\bR\rgapsTruncatedB\x0f\n" +
 	"\r_final_heightB\x0f\n" +
 	"\r_swept_heightB\x12\n" +
 	"\x10_required_height*\x96\x01\n" +
@@ -747,9 +802,9 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\rVerdictReason\x12\x1e\n" +
 	"\x1aVERDICT_REASON_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bVERDICT_REASON_EVENT_PROVEN\x10\x01\x12\x19\n" +
-	"\x15VERDICT_REASON_FROZEN\x10\x02\x12#\n" +
-	"\x1fVERDICT_REASON_HEAD_UNCONFIRMED\x10\x03\x12&\n" +
-	"\"VERDICT_REASON_AWAITING_CHECKPOINT\x10\x04\x12\x1f\n" +
+	"\x15VERDICT_REASON_FROZEN\x10\x02\x12&\n" +
+	"\"VERDICT_REASON_AWAITING_CHECKPOINT\x10\x03\x12#\n" +
+	"\x1fVERDICT_REASON_HEAD_UNCONFIRMED\x10\x04\x12\x1f\n" +
 	"\x1bVERDICT_REASON_HEAD_TOO_OLD\x10\x05\x12$\n" +
 	" VERDICT_REASON_HISTORY_UNCLAIMED\x10\x06\x12!\n" +
 	"\x1dVERDICT_REASON_TAIL_UNCLAIMED\x10\a\x12\x1f\n" +

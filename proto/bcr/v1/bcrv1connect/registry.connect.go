@@ -91,6 +91,9 @@ const (
 	// RegistryServiceBatchGetVerdictsProcedure is the fully-qualified name of the RegistryService's
 	// BatchGetVerdicts RPC.
 	RegistryServiceBatchGetVerdictsProcedure = "/bcr.v1.RegistryService/BatchGetVerdicts"
+	// RegistryServiceListVerdictClaimsProcedure is the fully-qualified name of the RegistryService's
+	// ListVerdictClaims RPC.
+	RegistryServiceListVerdictClaimsProcedure = "/bcr.v1.RegistryService/ListVerdictClaims"
 	// RegistryServiceGetGapsProcedure is the fully-qualified name of the RegistryService's GetGaps RPC.
 	RegistryServiceGetGapsProcedure = "/bcr.v1.RegistryService/GetGaps"
 	// RegistryServiceGetReplicaStatusProcedure is the fully-qualified name of the RegistryService's
@@ -133,7 +136,10 @@ type RegistryServiceClient interface {
 	GetSupply(context.Context, *v1.GetSupplyRequest) (*v1.GetSupplyResponse, error)
 	GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error)
 	BatchGetVerdicts(context.Context, *v1.BatchGetVerdictsRequest) (*v1.BatchGetVerdictsResponse, error)
-	// Returns what a wallet's final and open claims leave uncovered, whatever events they hold.
+	// Returns one page of all the claims that the coverage of a verdict counts.
+	ListVerdictClaims(context.Context, *v1.ListVerdictClaimsRequest) (*v1.ListVerdictClaimsResponse, error)
+	// Returns what series and a wallet's final and open claims leave uncovered up to the policy's target, whatever events
+	// they hold.
 	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
@@ -286,6 +292,13 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listVerdictClaims: connect.NewClient[v1.ListVerdictClaimsRequest, v1.ListVerdictClaimsResponse](
+			httpClient,
+			baseURL+RegistryServiceListVerdictClaimsProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("ListVerdictClaims")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getGaps: connect.NewClient[v1.GetGapsRequest, v1.GetGapsResponse](
 			httpClient,
 			baseURL+RegistryServiceGetGapsProcedure,
@@ -317,30 +330,31 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // registryServiceClient implements RegistryServiceClient.
 type registryServiceClient struct {
-	submitClaim      *connect.Client[v1.SubmitClaimRequest, v1.SubmitClaimResponse]
-	refute           *connect.Client[v1.RefuteRequest, v1.RefuteResponse]
-	submitEvidence   *connect.Client[v1.SubmitEvidenceRequest, v1.SubmitEvidenceResponse]
-	submitTransfer   *connect.Client[v1.SubmitTransferRequest, v1.SubmitTransferResponse]
-	reportSweep      *connect.Client[v1.ReportSweepRequest, v1.ReportSweepResponse]
-	submitCheckpoint *connect.Client[v1.SubmitCheckpointRequest, v1.SubmitCheckpointResponse]
-	submitConflict   *connect.Client[v1.SubmitConflictRequest, v1.SubmitConflictResponse]
-	submitRotation   *connect.Client[v1.SubmitRotationRequest, v1.SubmitRotationResponse]
-	getRegistry      *connect.Client[v1.GetRegistryRequest, v1.GetRegistryResponse]
-	listSeries       *connect.Client[v1.ListSeriesRequest, v1.ListSeriesResponse]
-	getCheckpoint    *connect.Client[v1.GetCheckpointRequest, v1.GetCheckpointResponse]
-	getClaim         *connect.Client[v1.GetClaimRequest, v1.GetClaimResponse]
-	listClaims       *connect.Client[v1.ListClaimsRequest, v1.ListClaimsResponse]
-	listMembers      *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
-	getBody          *connect.Client[v1.GetBodyRequest, v1.GetBodyResponse]
-	getAbsenceProof  *connect.Client[v1.GetAbsenceProofRequest, v1.GetAbsenceProofResponse]
-	getBalance       *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
-	getSupply        *connect.Client[v1.GetSupplyRequest, v1.GetSupplyResponse]
-	getVerdict       *connect.Client[v1.GetVerdictRequest, v1.GetVerdictResponse]
-	batchGetVerdicts *connect.Client[v1.BatchGetVerdictsRequest, v1.BatchGetVerdictsResponse]
-	getGaps          *connect.Client[v1.GetGapsRequest, v1.GetGapsResponse]
-	getReplicaStatus *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
-	streamDecisions  *connect.Client[v1.StreamDecisionsRequest, v1.StreamDecisionsResponse]
-	streamSweep      *connect.Client[v1.StreamSweepRequest, v1.StreamSweepResponse]
+	submitClaim       *connect.Client[v1.SubmitClaimRequest, v1.SubmitClaimResponse]
+	refute            *connect.Client[v1.RefuteRequest, v1.RefuteResponse]
+	submitEvidence    *connect.Client[v1.SubmitEvidenceRequest, v1.SubmitEvidenceResponse]
+	submitTransfer    *connect.Client[v1.SubmitTransferRequest, v1.SubmitTransferResponse]
+	reportSweep       *connect.Client[v1.ReportSweepRequest, v1.ReportSweepResponse]
+	submitCheckpoint  *connect.Client[v1.SubmitCheckpointRequest, v1.SubmitCheckpointResponse]
+	submitConflict    *connect.Client[v1.SubmitConflictRequest, v1.SubmitConflictResponse]
+	submitRotation    *connect.Client[v1.SubmitRotationRequest, v1.SubmitRotationResponse]
+	getRegistry       *connect.Client[v1.GetRegistryRequest, v1.GetRegistryResponse]
+	listSeries        *connect.Client[v1.ListSeriesRequest, v1.ListSeriesResponse]
+	getCheckpoint     *connect.Client[v1.GetCheckpointRequest, v1.GetCheckpointResponse]
+	getClaim          *connect.Client[v1.GetClaimRequest, v1.GetClaimResponse]
+	listClaims        *connect.Client[v1.ListClaimsRequest, v1.ListClaimsResponse]
+	listMembers       *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
+	getBody           *connect.Client[v1.GetBodyRequest, v1.GetBodyResponse]
+	getAbsenceProof   *connect.Client[v1.GetAbsenceProofRequest, v1.GetAbsenceProofResponse]
+	getBalance        *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
+	getSupply         *connect.Client[v1.GetSupplyRequest, v1.GetSupplyResponse]
+	getVerdict        *connect.Client[v1.GetVerdictRequest, v1.GetVerdictResponse]
+	batchGetVerdicts  *connect.Client[v1.BatchGetVerdictsRequest, v1.BatchGetVerdictsResponse]
+	listVerdictClaims *connect.Client[v1.ListVerdictClaimsRequest, v1.ListVerdictClaimsResponse]
+	getGaps           *connect.Client[v1.GetGapsRequest, v1.GetGapsResponse]
+	getReplicaStatus  *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
+	streamDecisions   *connect.Client[v1.StreamDecisionsRequest, v1.StreamDecisionsResponse]
+	streamSweep       *connect.Client[v1.StreamSweepRequest, v1.StreamSweepResponse]
 }
 
 // SubmitClaim calls bcr.v1.RegistryService.SubmitClaim.
@@ -523,6 +537,15 @@ func (c *registryServiceClient) BatchGetVerdicts(ctx context.Context, req *v1.Ba
 	return nil, err
 }
 
+// ListVerdictClaims calls bcr.v1.RegistryService.ListVerdictClaims.
+func (c *registryServiceClient) ListVerdictClaims(ctx context.Context, req *v1.ListVerdictClaimsRequest) (*v1.ListVerdictClaimsResponse, error) {
+	response, err := c.listVerdictClaims.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetGaps calls bcr.v1.RegistryService.GetGaps.
 func (c *registryServiceClient) GetGaps(ctx context.Context, req *v1.GetGapsRequest) (*v1.GetGapsResponse, error) {
 	response, err := c.getGaps.CallUnary(ctx, connect.NewRequest(req))
@@ -580,7 +603,10 @@ type RegistryServiceHandler interface {
 	GetSupply(context.Context, *v1.GetSupplyRequest) (*v1.GetSupplyResponse, error)
 	GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error)
 	BatchGetVerdicts(context.Context, *v1.BatchGetVerdictsRequest) (*v1.BatchGetVerdictsResponse, error)
-	// Returns what a wallet's final and open claims leave uncovered, whatever events they hold.
+	// Returns one page of all the claims that the coverage of a verdict counts.
+	ListVerdictClaims(context.Context, *v1.ListVerdictClaimsRequest) (*v1.ListVerdictClaimsResponse, error)
+	// Returns what series and a wallet's final and open claims leave uncovered up to the policy's target, whatever events
+	// they hold.
 	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
@@ -729,6 +755,13 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	registryServiceListVerdictClaimsHandler := connect.NewUnaryHandlerSimple(
+		RegistryServiceListVerdictClaimsProcedure,
+		svc.ListVerdictClaims,
+		connect.WithSchema(registryServiceMethods.ByName("ListVerdictClaims")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	registryServiceGetGapsHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetGapsProcedure,
 		svc.GetGaps,
@@ -797,6 +830,8 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceGetVerdictHandler.ServeHTTP(w, r)
 		case RegistryServiceBatchGetVerdictsProcedure:
 			registryServiceBatchGetVerdictsHandler.ServeHTTP(w, r)
+		case RegistryServiceListVerdictClaimsProcedure:
+			registryServiceListVerdictClaimsHandler.ServeHTTP(w, r)
 		case RegistryServiceGetGapsProcedure:
 			registryServiceGetGapsHandler.ServeHTTP(w, r)
 		case RegistryServiceGetReplicaStatusProcedure:
@@ -892,6 +927,10 @@ func (UnimplementedRegistryServiceHandler) GetVerdict(context.Context, *v1.GetVe
 
 func (UnimplementedRegistryServiceHandler) BatchGetVerdicts(context.Context, *v1.BatchGetVerdictsRequest) (*v1.BatchGetVerdictsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.BatchGetVerdicts is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) ListVerdictClaims(context.Context, *v1.ListVerdictClaimsRequest) (*v1.ListVerdictClaimsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.ListVerdictClaims is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error) {

@@ -1,0 +1,215 @@
+package verdict_test
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+type claimEditor func(index uint64, statement *claim.Claim)
+
+// strangerPatterns edit the claim with index, which has bond 2 and covers the one height index.
+var strangerPatterns = map[string]claimEditor{
+	"adjacent": func(uint64, *claim.Claim) {},
+	"scattered": func(index uint64, statement *claim.Claim) {
+		statement.FromHeight, statement.ThroughHeight = 2*index, 2*index
+	},
+	"nested":            func(_ uint64, statement *claim.Claim) { statement.FromHeight = 0 },
+	"ascending bonds":   func(index uint64, statement *claim.Claim) { statement.Bond += index },
+	"descending bonds":  func(index uint64, statement *claim.Claim) { statement.Bond = 2_000_000 - index },
+	"different windows": func(index uint64, statement *claim.Claim) { statement.WindowMs += index },
+	"different filters": func(index uint64, statement *claim.Claim) {
+		var terms []claim.Term
+		for _, termIndex := range rand.New(rand.NewPCG(index, 0)).Perm(len(statement.Filter.Terms()))[:20] {
+			terms = append(terms, statement.Filter.Terms()[termIndex])
+		}
+		statement.Filter, _ = claim.NewFilter(terms) // The terms of a filter are valid.
+	},
+}
+
+func getNeverLiquidated(t testing.TB) *claim.Filter {
+	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
+	require.NoError(t, err)
+	return builtin.Filter
+}
+
+// sealOneHeightClaims seals claimCount claims of filter, each of which edit has changed.
+func sealOneHeightClaims(state *registrytest.Registry, filter *claim.Filter, claimCount uint64, edit claimEditor) {
+	template := state.NewClaim(0, 0)
+	template.Filter, template.Bond = filter, 2
+	for index := uint64(0); index < claimCount; {
+		state.Replay(state.BuildSealEntries(template, int(min(500, claimCount-index)), func(statement *claim.Claim) {
+			statement.FromHeight, statement.ThroughHeight = index, index
+			edit(index, statement)
+			index++
+		}))
+	}
+}
+
+func getJSONSize(t testing.TB, actual *bcrv1.Verdict) int {
+	encoded, err := protojson.Marshal(&bcrv1.GetVerdictResponse{CommitIndex: 1 << 40, Verdict: actual})
+	require.NoError(t, err)
+	return len(encoded)
+}
+
+func TestStrangersNeitherEnlargeNorWeakenAVerdict(t *testing.T) {
+	const claimCount = 6000 // More than the partial claims that count.
+	for name, edit := range strangerPatterns {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
+			required := &verdict.Policy{Filter: getNeverLiquidated(t), TargetHeight: 99}
+			state.AddBlocks(2 * claimCount)
+			for _, terms := range [][]claim.Term{required.Filter.Terms()[:5], required.Filter.Terms()[5:]} {
+				own := state.NewClaim(0, 99)
+				own.Filter, own.Bond = state.NewFilter(terms...), 1_000_000
+				state.Seal(own)
+			}
+			state.AdvanceClock(registrytest.WindowMs)
+			sealOneHeightClaims(state, required.Filter, claimCount, edit)
+			require.EqualValues(t, 2+claimCount, state.View().ClaimCount())
+			for _, creditMs := range []uint64{0, 1 << 20} {
+				state.AdvanceClock(creditMs)
+				actual := readLinearizably(t, evaluator, state, required, registrytest.Borrower)
+				requireVerdict(t, clean, noReason, actual)
+				require.GreaterOrEqual(t, actual.GetCoverage().GetBurnIfRefuted(), uint64(500_000))
+				require.Less(t, getJSONSize(t, actual), 4096)
+
+				actual = readLinearizably(t, evaluator, state, &verdict.Policy{Filter: required.Filter, TargetHeight: state.Chain.Head()}, registrytest.Borrower)
+				requireVerdict(t, unknown, historyUnclaimed, actual)
+				require.Less(t, getJSONSize(t, actual), 4096)
+			}
+		})
+	}
+}
+
+func TestLastRangeOfAFragmentedWalletSpansTheRest(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(200)
+	sealOneHeightClaims(state, state.NewFilter(registrytest.Liquidation), 100, strangerPatterns["scattered"])
+	actual := getVerdict(t, state, verdict.Policy{TargetHeight: 199})
+	require.True(t, actual.GetGapsTruncated())
+	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 29, ThroughHeight: 29}, {FromHeight: 31, ThroughHeight: 199}}, actual.GetGaps()[0].GetRanges()[14:])
+	require.False(t, getVerdict(t, state, verdict.Policy{TargetHeight: 32}).GetGapsTruncated())
+}
+
+func TestGapEndsAtTheOnlyClaimThatMeetsTheBond(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(1000)
+	sealOneHeightClaims(state, state.NewFilter(registrytest.Liquidation), 1000, strangerPatterns["adjacent"])
+	state.Seal(state.NewClaim(700, 999))
+	actual := getVerdict(t, state, verdict.Policy{TargetHeight: 999, MinBond: 3})
+	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 0, ThroughHeight: 699}}, actual.GetGaps()[0].GetRanges())
+}
+
+func TestRenewalsAreCountedAndPaged(t *testing.T) {
+	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
+	state.AddBlocks(365)
+	var expectedIDs, listedIDs []string
+	for height := range uint64(365) {
+		expectedIDs = append(expectedIDs, state.Seal(state.NewClaim(height, height)).ID.Hex())
+	}
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 364}
+	require.False(t, readLinearizably(t, evaluator, state, required, registrytest.Borrower).GetCoverage().GetBondsReturned())
+	state.AdvanceClock(registrytest.WindowMs)
+	coverage := readLinearizably(t, evaluator, state, required, registrytest.Borrower).GetCoverage()
+	require.Equal(t, expectedIDs[:16], coverage.GetClaimIds())
+	require.EqualValues(t, 365, coverage.GetClaimCount())
+	require.True(t, coverage.GetIdsTruncated() && coverage.GetBondsReturned())
+	for offset := uint64(0); offset < 500; offset += 100 {
+		page, err := evaluator.ListClaims(t.Context(), state.View(), required, registrytest.Borrower, verdict.Page{Offset: offset, Size: 100})
+		require.NoError(t, err)
+		listedIDs = append(listedIDs, page.GetClaimIds()...)
+	}
+	require.Equal(t, expectedIDs, listedIDs)
+}
+
+func TestEachMinimumBondEndsALongChainAtItsOwnHeight(t *testing.T) {
+	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
+	state.AddBlocks(300)
+	filter := state.NewFilter(registrytest.Liquidation)
+	sealOneHeightClaims(state, filter, 300, strangerPatterns["descending bonds"])
+	for height := range uint64(300) {
+		required := &verdict.Policy{Filter: filter, FirstHeight: height / 3, TargetHeight: height / 2, MinBond: 2_000_000 - height}
+		coverage := readLinearizably(t, evaluator, state, required, registrytest.Borrower).GetCoverage()
+		require.Equal(t, []uint64{height, height - height/3 + 1, (2_000_001 - height/2) / 2},
+			[]uint64{coverage.GetThroughHeight(), coverage.GetClaimCount(), coverage.GetBurnIfRefuted()})
+	}
+}
+
+func TestLateEvidenceAndUnfreezeSplitCachedRenewals(t *testing.T) {
+	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
+	harmless := registrytest.Liquidation
+	harmless.Contract[0]++
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 49}
+	var submitEvidence func()
+	for height := range uint64(50) {
+		state.AddBlocks(1, ledgertest.NewEvent(harmless, registrytest.Borrower))
+		statement, omitted := state.NewClaim(height, height), ledger.Position{Height: height}
+		statement.Filter = state.NewFilter(harmless, registrytest.Liquidation)
+		if seal := state.Seal(statement, omitted); height == 20 {
+			submitEvidence = func() { require.Nil(t, state.SubmitEvidence(seal, omitted).Err) }
+		}
+	}
+	state.AdvanceClock(registrytest.WindowMs)
+	requireGaps := func(expected ...*bcrv1.HeightRange) {
+		actual, err := evaluator.GetGaps(state.View(), required, registrytest.Borrower, nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	requireGaps()
+	submitEvidence()
+	requireGaps(&bcrv1.HeightRange{FromHeight: 20, ThroughHeight: 20})
+	state.Freeze()
+	state.Unfreeze(39)
+	requireGaps(&bcrv1.HeightRange{FromHeight: 20, ThroughHeight: 20}, &bcrv1.HeightRange{FromHeight: 40, ThroughHeight: 49})
+}
+
+func TestConcurrentReadersSeeTheClaimsOfTheirOwnView(t *testing.T) {
+	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
+	state.AddBlocks(300)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for height := range uint64(300) {
+		state.Seal(state.NewClaim(height, height))
+		view, err := state.Store.View()
+		require.NoError(t, err)
+		readers.Go(func() {
+			defer view.Release()
+			for range 30 {
+				if verdicts, err := evaluator.Evaluate(t.Context(), view, required, time.Now(), registrytest.Borrower); assert.NoError(t, err) {
+					assert.Equal(t, height+1, verdicts[0].GetCoverage().GetClaimCount())
+				}
+			}
+		})
+	}
+}
+
+func TestSummaryIsScannedAgainAfterItsChangesAreDropped(t *testing.T) {
+	const claimCount = 66_000 // Their seals and finalizations exceed the retained changes.
+	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
+	state.AddBlocks(30)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 29}
+	sealOneHeightClaims(state, required.Filter, 20, strangerPatterns["adjacent"])
+	requireVerdict(t, unknown, historyUnclaimed, readLinearizably(t, evaluator, state, required, registrytest.Borrower))
+	dropped := state.NewClaim(20, 29)
+	dropped.WindowMs = 1 << 20
+	state.Seal(dropped)
+	sealOneHeightClaims(state, required.Filter, claimCount, func(_ uint64, statement *claim.Claim) { statement.FromHeight, statement.ThroughHeight = 0, 0 })
+	state.AdvanceClock(registrytest.WindowMs)
+	requireVerdict(t, pending, historyOpen, readLinearizably(t, evaluator, state, required, registrytest.Borrower))
+}

@@ -1,0 +1,94 @@
+package verdict
+
+import (
+	"cmp"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// Policy is what a lender requires of a wallet's claims.
+type Policy struct {
+	Filter                            *claim.Filter
+	FirstHeight, MinBond, MinWindowMs uint64
+	// Final coverage must reach both targets. A request sets one of them, and the other is 0.
+	TargetHeight, TargetTimestamp uint64
+	// MaxLag is 0 for a verdict without a tail. Otherwise swept coverage must continue to a head that was the latest at
+	// most MaxLag ago, and whose timestamp is at least MinHeadTimestamp.
+	MaxLag           time.Duration
+	MinHeadTimestamp uint64
+	// OmitFullGapTerms leaves out the terms of a gap if they are all the terms of Filter.
+	OmitFullGapTerms bool
+}
+
+// PolicyFromProto validates message for a registry of source, and applies its defaults. now stands in for an absent
+// clock of the lender.
+func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time) (*Policy, error) {
+	filter, err := policy.ResolveChainFilter(source.ChainID, message.GetChainId(), message.GetBuiltin(), message.GetFilter())
+	if err == nil {
+		err = checkPolicy(message, filter)
+	}
+	if err != nil {
+		return nil, err
+	}
+	required := &Policy{
+		Filter:      filter,
+		FirstHeight: policy.ResolveFirstHeight(source, filter, message.GetFirstHeight()),
+		MinBond:     message.GetMinBond(),
+		MinWindowMs: message.GetMinWindowMs(),
+	}
+	nowTimestamp := cmp.Or(message.GetNowTimestamp(), uint64(now.Unix()))
+	subtractAge := func(ageMs uint64, defaultAge time.Duration) uint64 {
+		return nowTimestamp - min(uint64(convertDuration(ageMs, defaultAge)/time.Second), nowTimestamp)
+	}
+	switch target := message.GetTarget().(type) {
+	case *bcrv1.Policy_ThroughHeight:
+		required.TargetHeight = target.ThroughHeight
+		return required, nil
+	case *bcrv1.Policy_ThroughTimestamp:
+		required.TargetTimestamp = target.ThroughTimestamp
+	default:
+		required.TargetTimestamp = subtractAge(message.GetMaxAgeMs(), policy.DefaultMaxAge)
+	}
+	required.TargetTimestamp = max(required.TargetTimestamp, 1) // 0 would select TargetHeight as the end of the gaps.
+	if !message.GetMaxLagOff() {
+		required.MaxLag = convertDuration(message.GetMaxLagMs(), policy.DefaultMaxLag)
+		required.MinHeadTimestamp = subtractAge(message.GetMaxHeadAgeMs(), policy.DefaultMaxHeadAge)
+	}
+	return required, nil
+}
+
+func checkPolicy(message *bcrv1.Policy, filter *claim.Filter) error {
+	_, hasThroughHeight := message.GetTarget().(*bcrv1.Policy_ThroughHeight)
+	switch {
+	case !filter.HasSlots():
+		return apierror.New(apierror.InvalidArgument, "policy.filter has no slots, so it cannot select the events of a wallet")
+	case message.GetFilterHash() != "" && !strings.EqualFold(message.GetFilterHash(), filter.Hash().Hex()):
+		return apierror.New(apierror.InvalidArgument, "policy.filter_hash %.80q is not the filter's hash %s", message.GetFilterHash(), filter.Hash())
+	case max(message.GetFirstHeight(), message.GetThroughHeight()) > ledger.MaxHeight:
+		return apierror.New(apierror.InvalidArgument, "policy.first_height %d or policy.through_height %d exceeds the largest height %d",
+			message.GetFirstHeight(), message.GetThroughHeight(), uint64(ledger.MaxHeight))
+	case hasThroughHeight && message.GetThroughHeight() < message.GetFirstHeight():
+		return apierror.New(apierror.InvalidArgument, "policy.through_height %d is below policy.first_height %d",
+			message.GetThroughHeight(), message.GetFirstHeight())
+	case message.GetMaxLagOff() && message.GetMaxLagMs() != 0:
+		return apierror.New(apierror.InvalidArgument, "policy sets both max_lag_off and max_lag_ms %d", message.GetMaxLagMs())
+	}
+	return policy.CheckWindow(message)
+}
+
+// convertDuration returns milliseconds as a duration, saturated, or defaultDuration for 0.
+func convertDuration(milliseconds uint64, defaultDuration time.Duration) time.Duration {
+	return cmp.Or(time.Duration(min(milliseconds, uint64(math.MaxInt64/time.Millisecond)))*time.Millisecond, defaultDuration)
+}
+
+// isReachedBy reports whether coverage that extends to end meets the targets.
+func (p *Policy) isReachedBy(end frontier) bool {
+	return end.last != nil && end.last.ThroughHeight >= p.TargetHeight && end.last.ThroughTimestamp >= p.TargetTimestamp
+}

@@ -1,0 +1,70 @@
+package verdict_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+var mainnet = ledger.Source{ChainID: ledger.MainnetChainID}
+
+func TestEveryFormOfAPolicyHasTheSameDefaults(t *testing.T) {
+	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
+	require.NoError(t, err)
+	printed, now := new(bcrv1.Policy), time.Unix(100_000, 0)
+	require.NoError(t, protojson.Unmarshal([]byte(protojson.Format(builtin.ToReport())), printed))
+	for name, message := range map[string]*bcrv1.Policy{"named": {Builtin: policy.NeverLiquidated}, "printed": printed, "sent": builtin.ToProtoAtTime(now)} {
+		actual, err := verdict.PolicyFromProto(message, mainnet, now)
+		require.NoError(t, err, name)
+		require.Equal(t, builtin.Filter.Hash(), actual.Filter.Hash(), name)
+		require.Equal(t, &verdict.Policy{Filter: actual.Filter, TargetTimestamp: 13_600, MaxLag: 10 * time.Second, MinHeadTimestamp: 96_400}, actual, name)
+	}
+}
+
+func TestLendersClockOverridesTheReplicas(t *testing.T) {
+	message := &bcrv1.Policy{Builtin: policy.NeverLiquidated, NowTimestamp: 5000, MaxAgeMs: 1<<64 - 1, MaxLagMs: 1<<64 - 1}
+	actual, err := verdict.PolicyFromProto(message, mainnet, time.Now())
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1, 1400}, []uint64{actual.TargetTimestamp, actual.MinHeadTimestamp})
+	require.Positive(t, actual.MaxLag)
+}
+
+func TestThroughHeightAndMaxLagOffHaveNoTail(t *testing.T) {
+	for _, message := range []*bcrv1.Policy{{Builtin: "spark", MaxLagOff: true}, {Builtin: "spark", MaxLagMs: 5, Target: &bcrv1.Policy_ThroughHeight{}}} {
+		actual, err := verdict.PolicyFromProto(message, mainnet, time.Now())
+		require.NoError(t, err)
+		require.Zero(t, actual.MaxLag)
+	}
+}
+
+func TestPolicyOfAnotherChainIsRefused(t *testing.T) {
+	_, err := verdict.PolicyFromProto(&bcrv1.Policy{Builtin: policy.NeverLiquidated}, ledger.Source{ChainID: 1337}, time.Now())
+	require.Equal(t, apierror.FailedPrecondition, apierror.ReasonOf(err))
+}
+
+func TestInvalidPolicyIsRefused(t *testing.T) {
+	withoutSlots, err := claim.NewFilter([]claim.Term{{Contract: common.Address{1}}})
+	require.NoError(t, err)
+	for name, message := range map[string]*bcrv1.Policy{
+		"absent":                 nil,
+		"no slots":               {Filter: withoutSlots.ToProto()},
+		"empty range":            {Builtin: "spark", FirstHeight: 1, Target: &bcrv1.Policy_ThroughHeight{}},
+		"large height":           {Builtin: "spark", FirstHeight: 1 << 63},
+		"hash of another filter": {Builtin: "spark", FilterHash: withoutSlots.Hash().Hex()},
+		"lag both set and off":   {Builtin: "spark", MaxLagMs: 1, MaxLagOff: true},
+		"window above the age":   {Builtin: "spark", MinWindowMs: 48 * 3_600_000},
+	} {
+		_, err := verdict.PolicyFromProto(message, mainnet, time.Now())
+		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err), name)
+	}
+}

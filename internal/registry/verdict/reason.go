@@ -1,0 +1,43 @@
+package verdict
+
+import bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+
+// explanations is indexed by bcrv1.VerdictReason.
+var explanations = [...]struct {
+	kind   bcrv1.VerdictKind
+	remedy string
+}{
+	bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED:  {kind: bcrv1.VerdictKind_VERDICT_KIND_CLEAN},
+	bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN: {kind: bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND},
+	bcrv1.VerdictReason_VERDICT_REASON_FROZEN: {
+		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "the registry is frozen until its operator replaces the attestors, so no coverage counts",
+	},
+	bcrv1.VerdictReason_VERDICT_REASON_AWAITING_CHECKPOINT: {
+		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "the relay must commit a new checkpoint, the first since genesis, a restore or an unfreeze",
+	},
+	bcrv1.VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED: {
+		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "no quorum confirmed this replica's head within max_lag: repeat the read as a linearizable one",
+	},
+	bcrv1.VerdictReason_VERDICT_REASON_HEAD_TOO_OLD: {
+		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "the attested head is older than max_head_age: the source, attestors and relay must commit a newer checkpoint",
+	},
+	bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED: {
+		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "claim the gaps under this policy, with its bond and window (bcr claim submit)",
+	},
+	bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED: {
+		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN,
+		"the latest blocks need a series with the policy's terms (bcr series add) and a running keeper (bcr keeper), or a new claim on the wallet",
+	},
+	bcrv1.VerdictReason_VERDICT_REASON_HISTORY_OPEN: {
+		bcrv1.VerdictKind_VERDICT_KIND_PENDING, "wait until the open claims are final",
+	},
+	bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNSWEPT: {
+		bcrv1.VerdictKind_VERDICT_KIND_PENDING, "wait until watchers have swept the claims on the latest blocks",
+	},
+}
+
+// explainReason sets the kind and the remedy that follow from the reason of verdict.
+func explainReason(verdict *bcrv1.Verdict) {
+	explanation := explanations[verdict.GetReason()]
+	verdict.Kind, verdict.Remedy = explanation.kind, explanation.remedy
+}
