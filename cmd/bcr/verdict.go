@@ -15,6 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -29,6 +30,8 @@ type verdictFlags struct {
 	minBond       uint64
 	minWindow     time.Duration
 	maxAge        time.Duration
+	maxLag        string
+	maxHeadAge    time.Duration
 	throughHeight uint64
 }
 
@@ -54,15 +57,36 @@ A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is C
 	command.Flags().StringVarP(&flags.outputPath, "output", "o", "", "`file` for a book's verdicts; JSON Lines if it ends in .jsonl (default: standard output)")
 	command.Flags().Uint64Var(&flags.minBond, "min-bond", 0, "ignore claims with a bond below this `amount` (default: the policy's)")
 	command.Flags().DurationVar(&flags.minWindow, "min-window", 0, "ignore claims with a window below this `duration` (default: the policy's)")
-	command.Flags().DurationVar(&flags.maxAge, "max-age", 0, "coverage must reach a block at most this `duration` old (default: the policy's, or 24h)")
-	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "coverage must reach this `height`, whatever its age")
+	command.Flags().DurationVar(&flags.maxAge, "max-age", 0, "final claims must reach a block at most this `duration` old (default: the policy's, or 24h)")
+	command.Flags().StringVar(&flags.maxLag, "max-lag", "",
+		"swept claims must reach the head that was attested this `duration` ago; off ignores the latest blocks (default: the policy's, or 10s)")
+	command.Flags().DurationVar(&flags.maxHeadAge, "max-head-age", 0, "the attested head must be at most this `duration` old (default: the policy's, or 1h)")
+	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "ask about the past: final claims must reach this `height`, and need go no further")
 	cliflag.BindForce(command)
 	command.MarkFlagsOneRequired("wallet", "wallets")
 	for _, name := range []string{"wallets", "column", "keep-columns", "output"} {
 		command.MarkFlagsMutuallyExclusive("wallet", name)
 	}
-	command.MarkFlagsMutuallyExclusive("max-age", "through-height")
+	for _, name := range []string{"max-age", "max-lag", "max-head-age"} {
+		command.MarkFlagsMutuallyExclusive(name, "through-height")
+	}
 	return command
+}
+
+// overrideTail applies --max-lag and --max-head-age to lenderPolicy.
+func (f *verdictFlags) overrideTail(command *cobra.Command, lenderPolicy *policy.Policy) error {
+	maxLag, err := time.ParseDuration(f.maxLag)
+	switch {
+	case f.maxLag == "off":
+		maxLag = policy.MaxLagOff
+	case command.Flags().Changed("max-lag") && (err != nil || maxLag <= 0):
+		return fmt.Errorf("--max-lag must be a positive duration or off, got %q", f.maxLag)
+	case command.Flags().Changed("max-head-age") && f.maxHeadAge <= 0:
+		return fmt.Errorf("--max-head-age must be a positive duration, got %s", f.maxHeadAge)
+	}
+	overrideIfSet(command, "max-lag", &lenderPolicy.MaxLag, maxLag)
+	overrideIfSet(command, "max-head-age", &lenderPolicy.MaxHeadAge, f.maxHeadAge)
+	return nil
 }
 
 func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Client, _ []string) error {
@@ -73,6 +97,9 @@ func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Cl
 	overrideIfSet(command, "min-bond", &lenderPolicy.MinBond, f.minBond)
 	overrideIfSet(command, "min-window", &lenderPolicy.MinWindow, f.minWindow)
 	overrideIfSet(command, "max-age", &lenderPolicy.MaxAge, f.maxAge)
+	if err := f.overrideTail(command, &lenderPolicy); err != nil {
+		return err
+	}
 	requirement := lenderPolicy.ToProtoAtTime(time.Now())
 	overrideIfSet(command, "through-height", &requirement, lenderPolicy.ToProtoAtHeight(f.throughHeight))
 	if f.walletsPath != "" {

@@ -168,18 +168,26 @@ func (c *checker) checkVerdict(op *operation, wallet string, policy *bcrv1.Polic
 // checkCoverage checks that coverage spans the policy's heights, and that it names eligible claims that cover it.
 func (c *checker) checkCoverage(op *operation, e evaluation, eligible []*claimState, coverage *bcrv1.Coverage) {
 	var named []*claimState
-	minBurn := uint64(math.MaxUint64)
+	// The burn is that of the highest minimum bond with which the eligible claims cover the policy's heights.
+	expectedBurn, minNamedBurn := uint64(0), uint64(math.MaxUint64)
 	for _, claim := range eligible {
+		bond := claim.seal.GetClaim().GetBond()
 		if slices.Contains(coverage.GetClaimIds(), claim.seal.GetClaimId()) {
-			bond := claim.seal.GetClaim().GetBond()
-			named, minBurn = append(named, claim), min(minBurn, bond-bond/2)
+			named, minNamedBurn = append(named, claim), min(minNamedBurn, bond-bond/2)
 		}
+		bonded := slices.DeleteFunc(slices.Clone(eligible), func(other *claimState) bool { return other.seal.GetClaim().GetBond() < bond })
+		if len(findGaps(bonded, e.heights, e.terms...)) == 0 {
+			expectedBurn = max(expectedBurn, bond-bond/2)
+		}
+	}
+	if coverage.GetClaimCount() < uint64(len(named)) { // v0.2.0 has no claim count, and reports the lowest burn of the named claims.
+		expectedBurn = minNamedBurn
 	}
 	heights := heightRange{coverage.GetFromHeight(), coverage.GetThroughHeight()}
 	c.expect(ruleVerdictCoverage, op,
 		heights.from <= e.heights.from && heights.through >= e.heights.through &&
 			len(named) == len(coverage.GetClaimIds()) && len(findGaps(named, heights, e.terms...)) == 0 &&
-			coverage.GetBurnIfRefuted() == minBurn && coverage.GetThroughTimestamp() == c.chain.timestamps[heights.through],
+			coverage.GetBurnIfRefuted() == expectedBurn && coverage.GetThroughTimestamp() == c.chain.timestamps[heights.through],
 		"got %v for heights %v; %d of its claims are eligible", coverage, e.heights, len(named))
 }
 

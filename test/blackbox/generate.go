@@ -129,6 +129,7 @@ func (s *scenario) pickPolicy(claim *bcrv1.Claim, scope *bcrv1.Scope) *bcrv1.Pol
 	}
 	if s.random.IntN(3) == 0 {
 		policy.Target = &bcrv1.Policy_ThroughTimestamp{ThroughTimestamp: s.chain.timestamps[scope.GetThroughHeight()]}
+		policy.MaxLagOff = true // The target is in the past.
 	}
 	if slices.Equal(listTerms(scope.GetFilter()), s.chain.builtinTerms) {
 		policy.Builtin, policy.Filter = builtinName, nil

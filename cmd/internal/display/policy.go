@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -16,6 +17,9 @@ import (
 func formatFilter(message *bcrv1.Filter) string {
 	if message == nil {
 		return ""
+	}
+	if filter, err := claim.DecodeFilter(message.GetEncoded()); err == nil {
+		message = filter.ToProto()
 	}
 	for _, chain := range []policy.Chain{policy.Mainnet, policy.OPMainnet, policy.Base, policy.Arbitrum} {
 		for _, builtin := range chain.ListBuiltins() {

@@ -3,16 +3,30 @@ package display
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// maxListedItems bounds the claims and ranges in a verdict's text. Its JSON has them all.
+// maxListedItems bounds the claims and ranges in a verdict's text.
 const maxListedItems = 5
 
-// FrozenNotice explains a verdict from a frozen registry.
-const FrozenNotice = "the registry is frozen until it has new attestors, so no coverage counts"
+// FormatVerdictReason returns a reason's name, such as TAIL_UNSWEPT, or "" for a clean verdict.
+func FormatVerdictReason(reason bcrv1.VerdictReason) string {
+	if reason == bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED {
+		return ""
+	}
+	return strings.TrimPrefix(bcrv1.VerdictReason_name[int32(reason)], "VERDICT_REASON_")
+}
+
+// FormatOptionalHeight returns height in decimal, or "" for nil.
+func FormatOptionalHeight(height *uint64) string {
+	if height == nil {
+		return ""
+	}
+	return strconv.FormatUint(*height, 10)
+}
 
 // FormatVerdictKind returns a verdict's name, such as CLEAN.
 func FormatVerdictKind(kind bcrv1.VerdictKind) string {
@@ -26,25 +40,48 @@ func FormatVerdict(response *bcrv1.GetVerdictResponse, policyName string) string
 	rows.addRow("Verdict\t%s", FormatVerdictKind(verdict.GetKind()))
 	rows.addRow("Wallet\t%s", verdict.GetWallet())
 	rows.addRow("Policy\t%s", policyName)
+	if verdict.GetChainId() != 0 {
+		rows.addRow("Chain\t%d", verdict.GetChainId())
+	}
+	if verdict.GetRemedy() != "" {
+		rows.addRow("Reason\t%s: %s", FormatVerdictReason(verdict.GetReason()), verdict.GetRemedy())
+	}
 	if coverage := verdict.GetCoverage(); coverage != nil {
-		rows.addRow("Heights\t%s", formatHeights(coverage))
-		rows.addRow("Last block\t%s", formatTimestamp(coverage.GetThroughTimestamp()))
-		rows.addRow("Burn if refuted\t%d", coverage.GetBurnIfRefuted())
-		rows.addRow("Claims\t%s", joinItems(coverage.GetClaimIds(), "\n\t"))
+		rows.addCoverage(coverage)
 	}
 	if event := verdict.GetEvent(); event != nil {
 		rows.addRow("Event\t%s", FormatEvent(event))
 		rows.addRow("Contract\t%s", event.GetContract())
 		rows.addRow("Claim\t%s", verdict.GetEventClaimId())
-	}
-	if verdict.GetFrozen() {
-		rows.addRow("Note\t%s", FrozenNotice)
+	} else {
+		rows.addRow("Final height\t%s", cmp.Or(FormatOptionalHeight(verdict.FinalHeight), "none"))
+		rows.addRow("Swept height\t%s", cmp.Or(FormatOptionalHeight(verdict.SweptHeight), "none"))
+		rows.addRow("Required height\t%s", cmp.Or(FormatOptionalHeight(verdict.RequiredHeight), "none: this verdict says nothing about the latest blocks"))
 	}
 	for _, gap := range verdict.GetGaps() {
 		rows.addRow("Not covered\t%s", FormatGap(gap))
 	}
+	if verdict.GetGapsTruncated() {
+		rows.addRow("Note\tthe coverage is fragmented, so these gaps include covered heights or terms")
+	}
 	rows.addRow("Commit index\t%d", response.GetCommitIndex())
 	return rows.String()
+}
+
+func (t *table) addCoverage(coverage *bcrv1.Coverage) {
+	t.addRow("Heights\t%s", formatHeights(coverage))
+	t.addRow("Last block\t%s", formatTimestamp(coverage.GetThroughTimestamp()))
+	if coverage.GetBondsReturned() {
+		t.addRow("Bonds\treturned; a refutation within the window would have burned at least %d", coverage.GetBurnIfRefuted())
+	} else {
+		t.addRow("Bonds\tat stake only for the open claims; a refutation burns at least %d", coverage.GetBurnIfRefuted())
+	}
+	if coverage.GetClaimCount() > 0 {
+		t.addRow("Claims\t%s", joinItems(coverage.GetClaimIds(), int(coverage.GetClaimCount()), "\n\t"))
+	}
+	for _, seriesID := range coverage.GetSeriesIds() {
+		t.addRow("Series\t%d", seriesID)
+	}
 }
 
 // FormatGap describes a gap's ranges and terms in one line.
@@ -53,12 +90,13 @@ func FormatGap(gap *bcrv1.Gap) string {
 	for i, heights := range gap.GetRanges() {
 		ranges[i] = formatHeights(heights)
 	}
-	return fmt.Sprintf("heights %s for %s", joinItems(ranges, ", "), cmp.Or(formatFilter(gap.GetTerms()), "all terms"))
+	return fmt.Sprintf("heights %s for %s", joinItems(ranges, len(ranges), ", "), cmp.Or(formatFilter(gap.GetTerms()), "all terms"))
 }
 
-func joinItems(items []string, separator string) string {
-	if len(items) <= maxListedItems {
+// joinItems lists the first few of items, which are the first of totalCount.
+func joinItems(items []string, totalCount int, separator string) string {
+	if items = items[:min(len(items), maxListedItems)]; len(items) == totalCount {
 		return strings.Join(items, separator)
 	}
-	return fmt.Sprintf("%s%sand %d more", strings.Join(items[:maxListedItems], separator), separator, len(items)-maxListedItems)
+	return fmt.Sprintf("%s%sand %d more", strings.Join(items, separator), separator, totalCount-len(items))
 }

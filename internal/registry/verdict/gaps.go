@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"encoding/base64"
 	"math"
 	"slices"
 
@@ -131,15 +132,13 @@ func mergeGaps(gaps []gap) (merged rangeList) {
 func (e *evaluation) describeGaps(gaps []gap, verdict *bcrv1.Verdict) error {
 	byteCount := 0
 	for i := range gaps {
-		terms, err := e.describeTerms(&gaps[i].terms)
+		filter, err := e.buildGapFilter(&gaps[i].terms)
 		if err != nil {
 			return err
 		}
 		byteCount += gapBytes + len(gaps[i].ranges)*rangeBytes
-		for _, clause := range terms.GetClauses() {
-			byteCount += clauseBytes + len(clause.GetContracts())*contractBytes + len(clause.GetTopic0S())*topic0Bytes + len(clause.GetSlots())*slotBytes
-		}
-		if byteCount > maxGapBytes {
+		terms, termBytes := describeFilter(filter, (maxGapBytes-byteCount)/(len(gaps)-i))
+		if byteCount += termBytes; byteCount > maxGapBytes {
 			merged := mergeGaps(gaps)
 			verdict.Gaps, verdict.GapsTruncated = []*bcrv1.Gap{{Ranges: merged.toProto()}}, merged.isTruncated || gaps[0].terms != e.allTerms
 			return nil
@@ -150,13 +149,28 @@ func (e *evaluation) describeGaps(gaps []gap, verdict *bcrv1.Verdict) error {
 	return nil
 }
 
-// describeTerms returns set as a filter, which consecutive verdicts with the same set share.
-func (e *evaluation) describeTerms(set *termSet) (*bcrv1.Filter, error) {
+// describeFilter returns filter, which may be nil, and its size. It is encoded if its clauses exceed maxBytes.
+func describeFilter(filter *claim.Filter, maxBytes int) (described *bcrv1.Filter, byteCount int) {
+	if filter == nil {
+		return nil, 0
+	}
+	described = filter.ToProto()
+	for _, clause := range described.GetClauses() {
+		byteCount += clauseBytes + len(clause.GetContracts())*contractBytes + len(clause.GetTopic0S())*topic0Bytes + len(clause.GetSlots())*slotBytes
+	}
+	if byteCount > maxBytes {
+		return filter.ToEncodedProto(), base64.StdEncoding.EncodedLen(len(filter.Encode()))
+	}
+	return described, byteCount
+}
+
+// buildGapFilter returns set as a filter, which consecutive verdicts with the same set share.
+func (e *evaluation) buildGapFilter(set *termSet) (*claim.Filter, error) {
 	switch {
 	case *set == e.allTerms && e.policy.OmitFullGapTerms:
 		return nil, nil
 	case *set == e.allTerms:
-		return e.policy.Filter.ToProto(), nil
+		return e.policy.Filter, nil
 	case *set == e.lastGapTerms:
 		return e.lastGapFilter, nil
 	}
@@ -170,8 +184,8 @@ func (e *evaluation) describeTerms(set *termSet) (*bcrv1.Filter, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.lastGapTerms, e.lastGapFilter = *set, filter.ToProto()
-	return e.lastGapFilter, nil
+	e.lastGapTerms, e.lastGapFilter = *set, filter
+	return filter, nil
 }
 
 // GetGaps returns the heights up to the target of required at which series and the claims on wallet leave a term

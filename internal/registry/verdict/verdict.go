@@ -99,10 +99,10 @@ type evaluation struct {
 	head     requiredHead
 	page     Page
 
-	// These are the results of the latest loadSeriesCoverage and describeTerms.
+	// These are the results of the latest loadSeriesCoverage and buildGapFilter.
 	series        *seriesCoverage
 	lastGapTerms  termSet
-	lastGapFilter *bcrv1.Filter
+	lastGapFilter *claim.Filter
 }
 
 func (e *Evaluator) beginEvaluation(view *registry.View, required *Policy) (*evaluation, error) {

@@ -74,6 +74,7 @@ var table = []*limits{claims, {
 }, {
 	name: "bulk_reads", capacityBytes: 256 * mib, overheadBytes: 2 * mib, maxRequestBytes: MaxMessageBytes, hasLargeResponses: true, queuesDownloads: true,
 	procedures: []string{
+		api.RegistryServiceListVerdictClaimsProcedure,
 		api.RegistryServiceListClaimsProcedure, api.RegistryServiceListMembersProcedure, api.RegistryServiceGetBodyProcedure,
 		api.RegistryServiceGetAbsenceProofProcedure, api.RegistryServiceBatchGetVerdictsProcedure,
 	},

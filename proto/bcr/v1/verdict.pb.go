@@ -513,7 +513,7 @@ func (x *Coverage) GetBondsReturned() bool {
 // Gap is a set of terms that lack coverage, final or open, over the same ranges.
 type Gap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent: all the terms of the policy.
+	// Absent: all the terms of the policy. It has the encoded form if its clauses are too large.
 	Terms *Filter `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
 	// At most 16.
 	Ranges        []*HeightRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`

@@ -28,7 +28,7 @@ export async function renderClaim(key, parameters) {
     Wallet: createWalletLink(scope),
     Filter: nameFilter(scope.filter),
     Heights: `${formatHeights(scope)} (${formatTimestamp(sealed.throughTimestamp)})`,
-    Bond: `${formatInteger(bond)}, of which a refutation burns ${formatInteger(sealed.burnIfRefuted)}`,
+    Bond: formatInteger(bond) + (sealed.settlement ? "" : `, of which a refutation burns ${formatInteger(sealed.burnIfRefuted)}`),
     "Bonded by": createCode(authorization.account),
     Window: formatDuration(windowMs),
     Sealed: `at commit index ${formatInteger(sealed.sealIndex)}`,

@@ -19,8 +19,8 @@ import {
 
 /** @type {Record<string, string>} */
 const explanations = {
-  VERDICT_KIND_CLEAN: "Final claims cover these heights for every term of the policy, and hold no matching event.",
-  VERDICT_KIND_PENDING: "The wallet is clean if its open claims become final.",
+  VERDICT_KIND_CLEAN: "Final claims cover these heights, swept claims continue to the head, and none holds a matching event.",
+  VERDICT_KIND_PENDING: "The wallet is clean once the open claims are swept or final.",
   VERDICT_KIND_EVENTS_FOUND: "A matching event is proven.",
   VERDICT_KIND_UNKNOWN: "Claims do not cover all of the required heights.",
 };
@@ -40,9 +40,10 @@ export async function renderWallet(wallet, parameters) {
   const settings = { ...defaultSettings, ...Object.fromEntries(parameters) };
   const { policy: builtin, firstHeight, minBond, fromSequence } = settings;
   const policy = { builtin, firstHeight, minBond, minWindowMs: Number(settings.minWindowHours) * 3_600_000 };
-  const throughTimestamp = Math.max(0, Math.floor(Date.now() / 1000) - Number(settings.maxAgeHours) * 3600);
+  const nowTimestamp = Math.floor(Date.now() / 1000);
+  const throughTimestamp = Math.max(0, nowTimestamp - Number(settings.maxAgeHours) * 3600);
   const [{ verdict }, page, registry] = await Promise.all([
-    callRegistry("GetVerdict", { wallet, policy: { ...policy, throughTimestamp } }),
+    callRegistry("GetVerdict", { wallet, policy: { ...policy, throughTimestamp, nowTimestamp }, omitFullGapTerms: true }),
     callRegistry("ListClaims", { subject: wallet, fromSequence }),
     callRegistry("GetRegistry", {}),
   ]);
@@ -82,26 +83,33 @@ function createPolicyForm(settings) {
   return createElement("form", { class: "policy" }, select, ...inputs, createElement("button", { type: "submit" }, "Apply"));
 }
 
+/** @param {Message} gap */
+function nameGapTerms({ terms }) {
+  if (!terms) return "All terms";
+  return terms.clauses?.length ? nameFilter(terms) : "Some terms";
+}
+
 /** @param {Message} verdict */
-function renderVerdict({ kind, coverage, event, eventClaimId, gaps, frozen }) {
+function renderVerdict({ kind, coverage, event, eventClaimId, gaps, remedy }) {
   const section = createSection(
     "Verdict",
     createElement("p", { class: "verdict" }, createBadge(kind)),
     createNote(explanations[kind]),
   );
-  if (frozen) section.append(createNote("The registry is frozen until it has new attestors, so no coverage counts."));
+  if (remedy) section.append(createNote(`Next step: ${remedy}.`));
   if (coverage) {
     section.append(
       createFields({
         Heights: `${formatHeights(coverage)} (${formatTimestamp(coverage.throughTimestamp)})`,
-        "Burn if refuted": formatInteger(coverage.burnIfRefuted),
+        Bonds: coverage.bondsReturned ? "Returned" : "At stake only for the open claims",
+        "Burn if refuted within the window": formatInteger(coverage.burnIfRefuted),
       }),
     );
   }
   if (event)
     section.append(createEventFields(event), createPager({ "Claim through which it was proven": `/claim/${eventClaimId}` }));
   if (gaps?.length) {
-    const rows = listEntries(gaps).map((gap) => [gap.ranges.map(formatHeights).join("; "), nameFilter(gap.terms)]);
+    const rows = listEntries(gaps).map((gap) => [gap.ranges.map(formatHeights).join("; "), nameGapTerms(gap)]);
     section.append(createTable(["Missing heights", "Terms"], rows));
   }
   return section;
