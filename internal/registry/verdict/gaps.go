@@ -94,6 +94,12 @@ func (e *evaluation) listGaps(covered *coverage, start frontier, selected layer,
 	if e.policy.TargetTimestamp != 0 {
 		checkpoint, _ := e.view.LatestCheckpoint()
 		history.lastHeight = checkpoint.Height
+		for i := range covered.classes {
+			// A span that reaches the timestamp for some terms shows how far the others must go.
+			if end := new(rangeList).addUncoveredRanges(slices.Concat(covered.full, covered.classes[i].partial), start, history); end.last != nil {
+				history.lastHeight = min(history.lastHeight, end.last.ThroughHeight)
+			}
+		}
 	}
 	classes := covered.classes
 	if len(classes) == 0 {

@@ -79,6 +79,15 @@ func TestGapOfATimestampTargetEndsAtTheCheckpoint(t *testing.T) {
 	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 10, ThroughHeight: 11}}, getVerdict(t, state, required).GetGaps()[0].GetRanges())
 }
 
+func TestGapOfATimestampTargetEndsWhereOtherTermsReachIt(t *testing.T) {
+	state := newCleanRegistry(t)
+	state.AddBlocks(10)
+	other := registrytest.Liquidation
+	other.Contract[0]++
+	required := verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation, other), TargetTimestamp: state.Chain.Header(5).Timestamp}
+	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 0, ThroughHeight: 9}}, getVerdict(t, state, required).GetGaps()[0].GetRanges())
+}
+
 func TestGapOfTimestampZeroEndsAtTheCheckpoint(t *testing.T) {
 	state := registrytest.New(t)
 	state.AddBlocks(10)
