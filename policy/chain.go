@@ -43,9 +43,11 @@ func ResolveChainFilter(sourceChainID, policyChainID uint64, builtin string, mes
 
 // CheckChain returns a FailedPrecondition error unless a registry of the chain sourceChainID can answer for filter,
 // which is about the chain policyChainID. If that is 0, a filter with a contract that is listed for Ethereum mainnet
-// is about mainnet, and any other filter is about any chain.
+// and not for the registry's chain is about mainnet, and any other filter is about any chain.
 func CheckChain(sourceChainID, policyChainID uint64, filter *claim.Filter) error {
-	isMainnetTerm := func(term claim.Term) bool { return Mainnet.FindProtocol(term.Contract) != nil }
+	isMainnetTerm := func(term claim.Term) bool {
+		return Mainnet.FindProtocol(term.Contract) != nil && (sourceChainID == 0 || Chain(sourceChainID).FindProtocol(term.Contract) == nil)
+	}
 	if policyChainID == 0 && sourceChainID != ledger.MainnetChainID && slices.ContainsFunc(filter.Terms(), isMainnetTerm) {
 		policyChainID = ledger.MainnetChainID
 	}

@@ -41,6 +41,7 @@ func TestBuiltinFollowsTheSourceChain(t *testing.T) {
 	} {
 		filter, err := policy.ResolveChainFilter(chainID, 0, policy.NeverLiquidated, nil)
 		require.NoError(t, err)
+		require.NoError(t, policy.CheckChain(chainID, 0, filter), "Morpho Blue has one address on Base and mainnet")
 		wallet := common.Address{7}
 		event := ledger.Event{Contract: common.HexToAddress(pool), Topics: []common.Hash{common.HexToHash(aaveLiquidationHash), {}, {}, common.BytesToHash(wallet[:])}}
 		require.True(t, filter.Matches(&event, &wallet), chainID)

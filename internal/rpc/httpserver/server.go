@@ -9,9 +9,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/rs/cors"
+	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
 
@@ -52,7 +54,7 @@ func Listen(config Config) (net.Listener, error) {
 	if config.CertificateFile == "" {
 		return admission.NewListener(socket, nil), nil
 	}
-	certificate, err := tls.LoadX509KeyPair(config.CertificateFile, config.KeyFile)
+	certificate, err := loadKeyPair(config.CertificateFile, config.KeyFile)
 	if err != nil {
 		socket.Close()
 		return nil, fmt.Errorf("load TLS certificate %s: %w", config.CertificateFile, err)
@@ -100,4 +102,13 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 		return server.Close()
 	}
 	return nil
+}
+
+func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, certificateErr := os.ReadFile(certificatePath)
+	key, keyErr := secret.ReadFile(keyPath)
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }

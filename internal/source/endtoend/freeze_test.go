@@ -39,7 +39,7 @@ func startForkedCluster(t *testing.T) *forkedCluster {
 	identities, attestorFlag := forked.createAttestors(2)
 	forked.compromised, forked.replacement = identities[0], identities[1]
 	forked.sourceDirectory = forked.initializeSource(1, forked.compromised)
-	require.NoError(t, os.CopyFS(forked.secondSourceDirectory, os.DirFS(forked.sourceDirectory)))
+	sourcetest.CopyDirectory(t, forked.secondSourceDirectory, forked.sourceDirectory)
 	forked.startAttestor(forked.compromised, t.TempDir(), forked.sourceDirectory, forked.sourceEndpoint)
 	forked.startProcesses(forked.sourceDirectory, attestorFlag, "--rpc-url", forked.sourceEndpoint.URL)
 	forked.sourceEndpoint.SetBlocks(blocks[:2])

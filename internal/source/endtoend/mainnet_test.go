@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,7 @@ func TestEveryRunOfRealBlocksImports(t *testing.T) {
 	} {
 		report := (&cluster{t: t}).importBlocks(t.TempDir(), pattern)
 		require.Equal(t, pattern == "polygon-10000000", report.GetExcludedLogCount() > 0)
+		require.Equal(t, strings.HasPrefix(pattern, "mainnet"), report.GetSource().GetChainId() == ledger.MainnetChainID, pattern)
 		blockCount += report.GetBlockCount()
 	}
 	require.EqualValues(t, 32, blockCount)

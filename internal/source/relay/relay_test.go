@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,7 +88,7 @@ func TestForkIsSubmittedAtCommittedHeight(t *testing.T) {
 	directory, copiedDirectory := t.TempDir(), t.TempDir()
 	_, err := source.Init(directory, source.InitOptions{})
 	require.NoError(t, err)
-	require.NoError(t, os.CopyFS(copiedDirectory, os.DirFS(directory)))
+	sourcetest.CopyDirectory(t, copiedDirectory, directory)
 	registry := newRegistry(sourcetest.Build(t, directory, sourcetest.NewChain(3)))
 
 	fork := sourcetest.NewChain(2)

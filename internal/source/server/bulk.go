@@ -46,7 +46,9 @@ func (s *service) parseDraft(request *bcrv1.PrepareClaimRequest) (claim.Claim, e
 	if draft.GetScope() == nil || draft.GetAuthorization() == nil {
 		return claim.Claim{}, apierror.New(apierror.InvalidArgument, "claim.scope and claim.authorization are required")
 	}
-	filter, err := policy.ResolveFilter(request.GetBuiltin(), draft.Scope.GetFilter())
+	// A claim is about the source's chain, whatever contracts its filter names.
+	chainID := s.source.GetIdentity().ChainID
+	filter, err := policy.ResolveChainFilter(chainID, chainID, request.GetBuiltin(), draft.Scope.GetFilter())
 	if err != nil {
 		return claim.Claim{}, err
 	}

@@ -58,7 +58,7 @@ func newService(served *source.Source) *service {
 
 func (s *service) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
 	response := &bcrv1.GetSourceResponse{
-		Source:      s.source.Headers.Source().ToProto(s.source.GetAttestors()),
+		Source:      s.source.GetIdentity().ToProto(s.source.GetAttestors()),
 		StallReason: s.source.GetStallReason(),
 	}
 	if checkpoint := s.source.GetCheckpoint(); checkpoint != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,4 +70,11 @@ func BuildLog(t testing.TB, chain Chain, nextHeight uint64) *headerlog.Log {
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	require.NoError(t, log.Extend(t.Context(), chain, nextHeight, func() {}))
 	return log
+}
+
+// CopyDirectory copies a source's data directory with the modes of its key files.
+func CopyDirectory(t testing.TB, destination, origin string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), "cp", "-a", origin+"/.", destination).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
