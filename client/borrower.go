@@ -50,6 +50,7 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 		Wallet:  ledger.FormatAddress(history.Wallet),
 		Account: ledger.FormatAddress(a.Address()),
 		Policy: &bcrv1.Policy{
+			ChainId:     registry.GetSource().GetChainId(),
 			Filter:      scope.Filter.ToEncodedProto(),
 			FirstHeight: scope.FromHeight,
 			MinBond:     cmp.Or(history.Bond, history.MinBond),

@@ -96,3 +96,10 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A watcher's index gave a wrong count.
+  - name: bcr-source
+    rules:
+      - alert: BcrUnlistedEmitter
+        expr: time() - max by (contract) (bcr_source_unlisted_event_timestamp_seconds) < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.contract }} is not in never-liquidated, but emitted one of its events this week."

@@ -44,7 +44,8 @@ tests:
       - {series: bcr_watcher_oldest_unswept_remaining_seconds, values: "3600-60x40"}
       - {series: bcr_watcher_feed_timestamp_seconds, values: "60x40"}
       - {series: bcr_watcher_index_faults_total, values: "0+1x40"}
+      - {series: 'bcr_source_unlisted_event_timestamp_seconds{contract="0xaa"}', values: "60x40"}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 15}]
+        exp_samples: [{labels: '{}', value: 16}]

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -55,8 +56,12 @@ func TestReplicaWithoutAQuorumIsLiveButNotReady(t *testing.T) {
 func TestAlertsAndDocumentationNameRealMetrics(t *testing.T) {
 	t.Parallel()
 	watcherAddress := devnettest.FindFreeAddress(t)
+	const unlistedLiquidation = `{"height": 5, "contract": "0x00000000000000000000000000000000000000aa", "data": "0x",` +
+		` "topics": ["0xe413a321e8681d831f4dbccbca790d2952b56f977908e45be37335533e005286"]}`
+	eventsPath := filepath.Join(t.TempDir(), "events.jsonl")
+	require.NoError(t, os.WriteFile(eventsPath, []byte(unlistedLiquidation), 0o600))
 	cluster := devnettest.Start(t, devnet.Config{
-		WatcherCount: 1, WatcherArgs: []string{"--listen", watcherAddress}, SourceArgs: []string{"--blocks", "100"},
+		WatcherCount: 1, WatcherArgs: []string{"--listen", watcherAddress}, SourceArgs: []string{"--blocks", "100", "--extra-events", eventsPath},
 	})
 	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md", "../../docs/watcher.md"} {
 		content, err := os.ReadFile(path)
@@ -64,8 +69,9 @@ func TestAlertsAndDocumentationNameRealMetrics(t *testing.T) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			_, replicaPage := getPage(t, cluster.GetReplica(1).ClientURL+"/metrics")
 			_, watcherPage := getPage(t, "http://"+watcherAddress+"/metrics")
+			_, sourcePage := getPage(t, cluster.SourceURL+"/metrics")
 			for _, name := range regexp.MustCompile(`bcr_\w+`).FindAllString(string(content), -1) {
-				assert.True(t, strings.Contains(replicaPage+watcherPage, "# TYPE "+name+" "), "%s names %s", path, name)
+				assert.True(t, strings.Contains(replicaPage+watcherPage+sourcePage, "# TYPE "+name+" "), "%s names %s", path, name)
 			}
 		}, waitTimeout, pollInterval)
 	}

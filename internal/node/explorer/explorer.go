@@ -19,7 +19,7 @@ const contentSecurityPolicy = "default-src 'self'; connect-src *; img-src data:;
 var assets embed.FS
 
 // Register serves the explorer at / and its files under /explorer/.
-func Register(mux *http.ServeMux) {
+func Register(mux *http.ServeMux, chainID uint64) {
 	mux.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 		http.ServeFileFS(response, request, assets, "assets/index.html")
@@ -29,7 +29,7 @@ func Register(mux *http.ServeMux) {
 	})
 	mux.HandleFunc("GET /explorer/catalog.json", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(response).Encode(buildCatalog()) // A write fails only if the client is gone.
+		_ = json.NewEncoder(response).Encode(buildCatalog(policy.Chain(chainID))) // A write fails only if the client is gone.
 	})
 }
 
@@ -40,12 +40,12 @@ type catalog struct {
 	EventNames map[string]string `json:"eventNames"`
 }
 
-func buildCatalog() catalog {
+func buildCatalog(chain policy.Chain) catalog {
 	result := catalog{Filters: make(map[string]*bcrv1.Filter), EventNames: make(map[string]string)}
-	for _, builtin := range policy.ListBuiltins() {
+	for _, builtin := range chain.ListBuiltins() {
 		result.Filters[builtin.Name] = builtin.Filter.ToProto()
 	}
-	for _, protocol := range policy.ListProtocols() {
+	for _, protocol := range chain.ListProtocols() {
 		for _, contract := range protocol.Contracts {
 			for _, event := range protocol.Events {
 				result.EventNames[ledger.FormatAddress(contract)+" "+event.Topic0.Hex()] = policy.NameEvent(contract, event.Topic0)

@@ -12,7 +12,7 @@ import (
 
 func sendRequest(method, path string) *httptest.ResponseRecorder {
 	mux, response := http.NewServeMux(), httptest.NewRecorder()
-	explorer.Register(mux)
+	explorer.Register(mux, 1)
 	mux.ServeHTTP(response, httptest.NewRequest(method, path, nil))
 	return response
 }
