@@ -52,7 +52,7 @@ func newClusterCommand() *cobra.Command {
 	flags.bind(command)
 	command.AddCommand(newClusterStatusCommand(flags), newAddReplicaCommand(flags), newRemoveReplicaCommand(flags),
 		newTransferLeaderCommand(flags), newVouchCommand(flags), newSetWatchersCommand(flags), newSetLimitsCommand(flags),
-		newUnfreezeCommand(flags))
+		newSetAccountsCommand(flags), newUnfreezeCommand(flags))
 	return command
 }
 

@@ -1,19 +1,27 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 func init() { register(newDevCommand) }
+
+const devSeriesTimeout = 20 * time.Second
 
 const devInstructions = `
 source:     %[1]s
@@ -27,6 +35,7 @@ In another terminal:
   export BCR_SOURCE=%[1]s
   export BCR_KEY=%[4]q
   bcr cluster status
+  bcr series list
   bcr claim submit --wallet %[5]s --policy never-liquidated --wait
   bcr verdict --wallet %[5]s --policy never-liquidated
   bcr account balance %[5]s
@@ -39,8 +48,8 @@ func newDevCommand() *cobra.Command {
 	var extraEventsPath string
 	command := &cobra.Command{
 		Use:   "dev",
-		Short: "Run a source, replicas and watchers as separate processes on loopback",
-		Long: `Run a source, replicas and watchers as separate processes on loopback.
+		Short: "Run a source, replicas, watchers and keepers as separate processes on loopback",
+		Long: `Run a source, replicas, watchers and keepers as separate processes on loopback.
 
 The data is kept across restarts. The replica count, ports and sweep threshold are fixed by the first run.`,
 		Args: cobra.NoArgs,
@@ -59,6 +68,7 @@ The data is kept across restarts. The replica count, ports and sweep threshold a
 	flags.StringVar(&config.Directory, "data-dir", ".bcr", "`directory` for keys, data and logs")
 	flags.IntVar(&config.ReplicaCount, "replicas", 0, "number of replicas (default 5)")
 	flags.IntVar(&config.WatcherCount, "watchers", provision.DefaultWatcherCount, "number of watcher processes")
+	flags.IntVar(&config.KeeperCount, "keepers", provision.DefaultKeeperCount, "number of keeper processes")
 	flags.IntVar(&config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final")
 	flags.IntVar(&config.PreferredBasePort, "base-port", 7400, "first of 200 consecutive `port`s; another range is used if one is taken")
 	flags.StringVar(&config.Preset, "preset", "", "simulated chain: small (default), medium or full")
@@ -75,17 +85,39 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
 		return err
 	}
+	if err := addMissingChainID(provision.Layout(config.Directory)); err != nil {
+		return err
+	}
 	fmt.Fprintln(command.OutOrStdout(), "Starting a cluster in", config.Directory)
 	cluster, err := devnet.Start(command.Context(), config)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
+	seriesCtx, cancel := context.WithTimeout(command.Context(), devSeriesTimeout)
+	defer cancel()
+	if err := cluster.WaitForSeries(seriesCtx); err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "Verdicts are not current yet:", err)
+	}
 	if err := printDevInstructions(command.OutOrStdout(), cluster); err != nil {
 		return err
 	}
 	<-command.Context().Done()
 	return nil
+}
+
+// addMissingChainID gives a genesis without a chain id that of mainnet, as bcr init does. A source of another chain
+// refuses to relay checkpoints to it.
+func addMissingChainID(layout provision.Layout) error {
+	document, err := genesis.Load(layout.GenesisPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil || document.Source.ChainID != 0 {
+		return err
+	}
+	document.Source.ChainID = ledger.MainnetChainID
+	return provision.ReplaceGenesis(layout, document)
 }
 
 func printDevInstructions(output io.Writer, cluster *devnet.Cluster) error {

@@ -74,7 +74,7 @@ func TestKilledDevLeavesNoProcess(t *testing.T) {
 	}
 	directory := t.TempDir()
 	dev, _ := startDev(t, directory)
-	require.Equal(t, 6, countProcesses(directory))
+	require.Equal(t, 8, countProcesses(directory))
 	require.NoError(t, dev.Process.Kill())
 	require.Error(t, dev.Wait())
 	require.Eventually(t, func() bool { return countProcesses(directory) == 0 }, 20*time.Second, 50*time.Millisecond)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/source"
@@ -20,14 +21,17 @@ import (
 func init() { register(newInitCommand) }
 
 type initFlags struct {
-	config               provision.Config
-	descriptorPath       string
-	hosts                []string
-	replicaCount         int
-	clientPort, peerPort uint16
-	minWindow, maxWindow time.Duration
-	balances             map[string]string
-	watcherAddresses     []string
+	config                        provision.Config
+	descriptorPath                string
+	hosts                         []string
+	replicaCount                  int
+	clientPort, peerPort          uint16
+	minWindow, maxWindow          time.Duration
+	balances                      map[string]string
+	watcherAddresses              []string
+	keeperCount                   int
+	seriesBond, seriesFirstHeight uint64
+	seriesWindow                  time.Duration
 }
 
 func newInitCommand() *cobra.Command {
@@ -44,12 +48,20 @@ func newInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			config.Series = options.listSeries(command, config)
+			if config.Designated, err = provision.EnsureDesignatedKeys(layout, options.keeperCount); err != nil {
+				return err
+			}
 			document, err := provision.Initialize(layout, config)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "registry id:    %s\ngenesis:        %s\noperator token: %s\nfunded key:     %s\n",
 				document.RegistryID, layout.GenesisPath(), layout.OperatorTokenPath(), layout.FundedKeyPath())
+			printInitialSeries(command, document.Series)
+			for i, keeper := range config.Designated.Keepers {
+				fmt.Fprintf(command.OutOrStdout(), "keeper %d:       %s (%s)\n", i+1, layout.KeeperKeyPath(i+1), keeper)
+			}
 			for _, replica := range document.Replicas {
 				printReplicaDirectory(command, layout, replica)
 			}
@@ -78,6 +90,11 @@ func (f *initFlags) bind(command *cobra.Command) {
 	flags.IntVar(&f.config.WatcherCount, "watchers", provision.DefaultWatcherCount, "number of designated watchers whose keys are generated")
 	flags.StringSliceVar(&f.watcherAddresses, "watcher-address", nil, "`addresses` of designated watchers that have their own keys")
 	flags.IntVar(&f.config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final")
+	flags.IntVar(&f.keeperCount, "keepers", provision.DefaultKeeperCount, "number of designated keepers whose keys are generated")
+	flags.Uint64Var(&f.config.KeeperBalance, "keeper-balance", 0, "`amount` for each keeper (default: a million bonds of the series)")
+	flags.Uint64Var(&f.seriesBond, "series-bond", provision.DefaultSeriesBond, "bond `amount` of each claim of the never-liquidated series")
+	flags.DurationVar(&f.seriesWindow, "series-window", 0, "challenge window of each claim of the series (default: --min-window)")
+	flags.Uint64Var(&f.seriesFirstHeight, "series-first-height", 0, "`height` at which the series starts (default: the first checkpoint's)")
 	requireFlags(command, "source")
 	command.MarkFlagsMutuallyExclusive("replicas", "hosts")
 	command.MarkFlagsMutuallyExclusive("watchers", "watcher-address")
@@ -106,6 +123,25 @@ func (f *initFlags) buildConfig() (provision.Config, error) {
 	}
 	config.Balances, err = parseBalances(f.balances)
 	return config, err
+}
+
+func (f *initFlags) listSeries(command *cobra.Command, config provision.Config) []claim.SeriesDefinition {
+	series := provision.ListDefaultSeries(config.Source, config.Limits)
+	for i := range series {
+		overrideIfSet(command, "series-bond", &series[i].Bond, f.seriesBond)
+		overrideIfSet(command, "series-window", &series[i].WindowMs, uint64(f.seriesWindow.Milliseconds()))
+		overrideIfSet(command, "series-first-height", &series[i].FirstHeight, &f.seriesFirstHeight)
+	}
+	return series
+}
+
+func printInitialSeries(command *cobra.Command, series []claim.SeriesDefinition) {
+	if len(series) == 0 {
+		fmt.Fprintln(command.OutOrStdout(), "series:         none, because the chain has no built-in policy; CLEAN needs one from bcr series add")
+	}
+	for _, definition := range series {
+		fmt.Fprintln(command.OutOrStdout(), "series:        ", display.FormatSeriesDefinition(definition.ToProto()))
+	}
 }
 
 func checkHosts(hosts []string) error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
 )
 
 const liquidationHeight = 12_345
@@ -20,6 +21,8 @@ var (
 	cleanWallet      = common.HexToAddress("0x1111111111111111111111111111111111111111")
 	liquidatedWallet = common.HexToAddress("0x2222222222222222222222222222222222222222")
 	busyWallet       = common.HexToAddress("0x3333333333333333333333333333333333333333")
+	// truncatedWallet has a liquidation at liquidationHeight, and a claim that ends below it.
+	truncatedWallet = common.HexToAddress("0x4444444444444444444444444444444444444444")
 
 	aaveV3Pool      = common.HexToAddress("0x87870Bca3F3fD6335C3F4ce8392D69350B4fA4E2")
 	liquidationTerm = newAaveTerm("LiquidationCall(address,address,address,uint256,uint256,address,bool)", claim.Topic3)
@@ -30,11 +33,14 @@ func newAaveTerm(signature string, slot claim.Slot) claim.Term {
 	return claim.Term{Contract: aaveV3Pool, Topic0: crypto.Keccak256Hash([]byte(signature)), Slot: slot}
 }
 
-// startCluster starts a cluster over the small simulated chain, to which it adds one liquidation of
-// liquidatedWallet and claim.MaxMembers repayments of busyWallet.
+// startCluster starts a cluster over the small simulated chain, to which it adds one liquidation each of
+// liquidatedWallet and truncatedWallet, and claim.MaxMembers repayments of busyWallet.
 func startCluster(ctx context.Context, binary, directory string) (*devnet.Cluster, error) {
-	events := []map[string]any{newExtraEvent(liquidationHeight, liquidationTerm, liquidatedWallet)}
-	for height := range claim.MaxMembers {
+	events := []simulated.ExtraEvent{
+		newExtraEvent(liquidationHeight, liquidationTerm, liquidatedWallet),
+		newExtraEvent(liquidationHeight, liquidationTerm, truncatedWallet),
+	}
+	for height := range uint64(claim.MaxMembers) {
 		events = append(events, newExtraEvent(height, repaymentTerm, busyWallet))
 	}
 	var lines bytes.Buffer
@@ -51,6 +57,7 @@ func startCluster(ctx context.Context, binary, directory string) (*devnet.Cluste
 		Binary:          binary,
 		Directory:       filepath.Join(directory, "cluster"),
 		WatcherCount:    3,
+		KeeperCount:     2,
 		DesignatedCount: 3,
 		SweepThreshold:  2,
 		SourceArgs:      []string{"--extra-events", eventsPath},
@@ -58,8 +65,8 @@ func startCluster(ctx context.Context, binary, directory string) (*devnet.Cluste
 }
 
 // newExtraEvent returns a line of --extra-events. The term's slot must be a topic.
-func newExtraEvent(height int, term claim.Term, wallet common.Address) map[string]any {
+func newExtraEvent(height uint64, term claim.Term, wallet common.Address) simulated.ExtraEvent {
 	topics := [4]common.Hash{term.Topic0}
 	topics[term.Slot] = common.BytesToHash(wallet.Bytes())
-	return map[string]any{"height": height, "contract": term.Contract, "topics": topics, "data": "0x"}
+	return simulated.ExtraEvent{Height: height, Contract: term.Contract, Topics: topics[:]}
 }

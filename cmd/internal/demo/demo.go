@@ -14,6 +14,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
@@ -22,9 +23,10 @@ import (
 )
 
 const (
-	bond     = 1000
-	windowMs = 2000
-	timeout  = 3 * time.Minute
+	bond         = 1000
+	windowMs     = 2000
+	timeout      = 3 * time.Minute
+	pollInterval = 10 * time.Millisecond
 )
 
 type demo struct {
@@ -51,13 +53,14 @@ func Run(ctx context.Context, binary string, output io.Writer) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 
 	d := &demo{output: output, startTime: time.Now(), claimIDs: map[common.Address]string{}}
-	d.printf("Starting a source, 5 replicas and 3 watchers as separate processes.")
+	d.printf("Starting a source, 5 replicas, 3 watchers and 2 keepers as separate processes.")
 	if d.cluster, err = startCluster(ctx, binary, directory); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.cluster.Close()) }()
 	for _, step := range []func(context.Context) error{
-		d.connect, d.sealClaims, d.killLeader, d.checkFalseClaim, d.checkCompleteClaim, d.checkLargeClaim, d.checkSupply,
+		d.connect, d.sealClaims, d.killLeader, d.checkFalseClaim, d.checkTruncatedClaim, d.checkCompleteClaim,
+		d.checkLaterLiquidation, d.checkLargeClaim, d.checkSupply,
 	} {
 		if err := step(ctx); err != nil {
 			return err
@@ -105,6 +108,7 @@ func (d *demo) sealClaims(ctx context.Context) error {
 		{cleanWallet, d.policy.Filter, `An honest borrower claims "never liquidated"`},
 		{busyWallet, repayments, "A borrower claims a history of 10,000 repayments"},
 		{liquidatedWallet, d.policy.Filter, `A borrower hides a liquidation and claims "never liquidated"`},
+		{truncatedWallet, d.policy.Filter, "A borrower ends a claim one block before a liquidation"},
 	} {
 		seal, err := d.sealClaim(ctx, borrower.wallet, borrower.filter)
 		if err != nil {
@@ -116,13 +120,17 @@ func (d *demo) sealClaims(ctx context.Context) error {
 	return nil
 }
 
-// sealClaim claims the wallet's whole history. For liquidatedWallet it leaves out the members.
+// sealClaim claims the wallet's whole history. For liquidatedWallet it omits the members, and for truncatedWallet
+// the heights from liquidationHeight.
 func (d *demo) sealClaim(ctx context.Context, wallet common.Address, filter *claim.Filter) (*bcrv1.SubmitClaimResponse, error) {
 	registry, err := d.registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
 	if err != nil {
 		return nil, err
 	}
 	scope := claim.Scope{SourceID: d.cluster.Genesis.Source.ID, ThroughHeight: registry.GetCheckpoint().GetHeight(), Subject: &wallet, Filter: filter}
+	if wallet == truncatedWallet {
+		scope.ThroughHeight = liquidationHeight - 1
+	}
 	if wallet == liquidatedWallet {
 		return d.account.SubmitClaim(ctx, claim.Claim{Scope: scope, Bond: bond, WindowMs: windowMs, MembersRoot: claim.EmptyMembersRoot}, nil)
 	}
@@ -161,17 +169,44 @@ func (d *demo) checkFalseClaim(ctx context.Context) error {
 	return nil
 }
 
+func (d *demo) checkTruncatedClaim(ctx context.Context) error {
+	if _, err := d.waitForStatus(ctx, truncatedWallet, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL); err != nil {
+		return err
+	}
+	verdict, err := d.readVerdict(ctx, truncatedWallet, bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN)
+	for _, gap := range verdict.GetGaps() {
+		d.printf("The short claim is true and FINAL, but the verdict for %s is UNKNOWN: heights %d to %d are unclaimed.",
+			truncatedWallet, gap.GetRanges()[0].GetFromHeight(), gap.GetRanges()[0].GetThroughHeight())
+	}
+	return err
+}
+
 func (d *demo) checkCompleteClaim(ctx context.Context) error {
 	settlement, err := d.waitForStatus(ctx, cleanWallet, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
 	if err != nil {
 		return err
 	}
 	d.printf("The honest claim is FINAL. Its bond of %d is returned.", settlement.GetReturnedAmount())
-	verdict, err := d.readVerdict(ctx, cleanWallet, bcrv1.VerdictKind_VERDICT_KIND_CLEAN)
+	verdict, err := d.waitForVerdict(ctx, cleanWallet, bcrv1.VerdictKind_VERDICT_KIND_CLEAN)
 	if err != nil {
 		return err
 	}
-	d.printf("Verdict for %s: CLEAN from height %d through %d.", cleanWallet, verdict.GetCoverage().GetFromHeight(), verdict.GetCoverage().GetThroughHeight())
+	d.printf("Verdict for %s: CLEAN from height %d through %d. Keepers extend that after each checkpoint.",
+		cleanWallet, verdict.GetCoverage().GetFromHeight(), verdict.GetSweptHeight())
+	return nil
+}
+
+func (d *demo) checkLaterLiquidation(ctx context.Context) error {
+	height, err := d.cluster.AddEvents(ctx, newExtraEvent(0, liquidationTerm, cleanWallet))
+	if err != nil {
+		return err
+	}
+	d.printf("That wallet is liquidated in the next block, at height %d. Its borrower does nothing.", height)
+	verdict, err := d.waitForVerdict(ctx, cleanWallet, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND)
+	if err != nil {
+		return err
+	}
+	d.printf("Verdict for %s: now EVENTS_FOUND. A keeper proved the liquidation at %s.", cleanWallet, ledger.PositionFromProto(verdict.GetEvent().GetPosition()))
 	return nil
 }
 
@@ -210,6 +245,14 @@ func (d *demo) waitForStatus(ctx context.Context, wallet common.Address, expecte
 		err = fmt.Errorf("the claim about %s is %s, expected %s", wallet, settled.GetStatus(), expected)
 	}
 	return settled.GetSettlement(), err
+}
+
+func (d *demo) waitForVerdict(ctx context.Context, wallet common.Address, expected bcrv1.VerdictKind) (*bcrv1.Verdict, error) {
+	for {
+		if verdict, err := d.readVerdict(ctx, wallet, expected); err == nil || wait.Sleep(ctx, pollInterval) != nil {
+			return verdict, err
+		}
+	}
 }
 
 func (d *demo) readVerdict(ctx context.Context, wallet common.Address, expected bcrv1.VerdictKind) (*bcrv1.Verdict, error) {

@@ -35,6 +35,14 @@ type Upstream struct {
 type AttestedBlocks struct {
 	upstream   *Upstream
 	Checkpoint ledger.Checkpoint
+	// maxRetryDelay is 0 if a failed call is not retried.
+	maxRetryDelay time.Duration
+}
+
+// NewAttestedBlocks returns the blocks of service under a checkpoint that the caller trusts. Their calls are not
+// retried, so that the caller can fail over.
+func NewAttestedBlocks(service bcrv1connect.SourceServiceClient, source ledger.Source, checkpoint ledger.Checkpoint) *AttestedBlocks {
+	return &AttestedBlocks{upstream: &Upstream{Service: service, Source: source}, Checkpoint: checkpoint}
 }
 
 // FetchCheckpoint returns the blocks under the node's latest checkpoint, once the threshold has attested it.
@@ -65,7 +73,7 @@ func (u *Upstream) verifyCheckpoint(ctx context.Context, signed ledger.SignedChe
 	if err != nil {
 		return nil, fmt.Errorf("verify the source's checkpoint: %w", err)
 	}
-	return &AttestedBlocks{upstream: u, Checkpoint: signed.Checkpoint}, nil
+	return &AttestedBlocks{upstream: u, Checkpoint: signed.Checkpoint, maxRetryDelay: lastRetryDelay}, nil
 }
 
 // ScanBlocks is an index.ScanFunc. It fails at the first block that differs from its attested header.
@@ -77,7 +85,7 @@ func (b *AttestedBlocks) ScanBlocks(ctx context.Context, from, through uint64, v
 	var block ledger.Block
 	for len(headers) > 0 {
 		request := &bcrv1.GetBlocksRequest{FromHeight: headers[0].Height, ThroughHeight: through}
-		response, err := callWithRetries(ctx, b.upstream.Service.GetBlocks, request)
+		response, err := callWithRetries(ctx, b.maxRetryDelay, b.upstream.Service.GetBlocks, request)
 		if err != nil {
 			return fmt.Errorf("fetch block %d: %w", headers[0].Height, err)
 		}
@@ -99,7 +107,7 @@ func (b *AttestedBlocks) ScanBlocks(ctx context.Context, from, through uint64, v
 
 func (b *AttestedBlocks) fetchHeaders(ctx context.Context, from, through uint64) ([]ledger.Header, error) {
 	request := &bcrv1.GetHeadersRequest{FromHeight: from, ThroughHeight: through, CheckpointHeight: b.Checkpoint.Height}
-	response, err := callWithRetries(ctx, b.upstream.Service.GetHeaders, request)
+	response, err := callWithRetries(ctx, b.maxRetryDelay, b.upstream.Service.GetHeaders, request)
 	if err != nil {
 		return nil, err
 	}
@@ -162,11 +170,11 @@ func callOnce[Request, Response any](
 
 // callWithRetries lets a long build outlast an overloaded or restarting source.
 func callWithRetries[Request, Response any](
-	ctx context.Context, method func(context.Context, *Request) (*Response, error), request *Request,
+	ctx context.Context, maxDelay time.Duration, method func(context.Context, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
 	for delay := firstRetryDelay; ; delay *= 2 {
 		response, err := callOnce(ctx, method, request)
-		if !apierror.IsRetryable(err) || delay > lastRetryDelay || wait.Sleep(ctx, delay) != nil {
+		if !apierror.IsRetryable(err) || delay > maxDelay || wait.Sleep(ctx, delay) != nil {
 			return response, err
 		}
 	}

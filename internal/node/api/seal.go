@@ -35,7 +35,7 @@ func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 	var result registry.Result
 	if stored != nil {
 		result, err = s.answerResend(ctx, seal, getProvenMembers(ctx, request), *stored)
-	} else if result, err = s.sealClaim(ctx, seal, getProvenMembers(ctx, request)); err == nil {
+	} else if result, err = s.sealClaim(ctx, seal, getProvenMembers(ctx, request), request.GetAttestorEpoch()); err == nil {
 		admission.RecordLatency(ctx, time.Since(startTime))
 	}
 	if err != nil {
@@ -79,10 +79,13 @@ func (s *Server) answerResend(ctx context.Context, seal *registry.Seal, proven c
 }
 
 // sealClaim verifies the members of seal, stores its body and commits it.
-func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven claim.ProvenMembers) (registry.Result, error) {
+func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven claim.ProvenMembers, attestorEpoch uint64) (registry.Result, error) {
 	body, err := s.verifyMembers(ctx, seal, proven)
 	if err != nil {
 		return registry.Result{}, err
+	}
+	if actual := seal.Checkpoint.AttestorEpoch; attestorEpoch != 0 && attestorEpoch != actual {
+		return registry.Result{}, apierror.New(apierror.FailedPrecondition, "attestor_epoch is %d, but the latest checkpoint is of epoch %d", attestorEpoch, actual)
 	}
 	if seal.Claim.IsAllWallet() {
 		err = s.checkSeriesMembers(ctx, seal)

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -50,33 +50,12 @@ func (v *View) fetchEntries(ctx context.Context, heights heightRange) ([]byte, e
 
 // fetchFromAny returns the first result. It starts each provider when the previous one has failed or is slow.
 func fetchFromAny(ctx context.Context, providers []provider) ([]byte, error) {
+	if len(providers) == 0 {
+		return nil, errors.New("there is no source or peer to supply the headers")
+	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	results := make(chan []byte, len(providers))
-	failures := make([]error, len(providers))
-	var attempts sync.WaitGroup
-	for i := 0; i < len(providers) && ctx.Err() == nil; i++ {
-		failed := make(chan struct{})
-		attempts.Go(func() {
-			var entries []byte
-			if entries, failures[i] = providers[i](ctx); failures[i] != nil {
-				close(failed)
-				return
-			}
-			results <- entries
-			cancel()
-		})
-		select {
-		case <-failed:
-		case <-time.After(hedgeDelay):
-		case <-ctx.Done():
-		}
-	}
-	attempts.Wait()
-	if len(results) == 0 {
-		return nil, errors.Join(append(failures, errors.New("no source or peer supplied the headers"))...)
-	}
-	return <-results, nil
+	return parallel.CallHedged(ctx, len(providers), hedgeDelay, func(ctx context.Context, i int) ([]byte, error) { return providers[i](ctx) })
 }
 
 // fetchFromSource verifies the headers against the checkpoint, because a source is untrusted.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -44,6 +45,11 @@ type Config struct {
 	// ExternalWatchers are designated watchers that hold their own keys.
 	ExternalWatchers []common.Address
 	SweepThreshold   int
+	// Designated names the keepers and relays. Each keeper gets KeeperBalance, unless Balances names it.
+	Designated claim.DesignatedAccounts
+	// KeeperBalance defaults to a million bonds of the series.
+	KeeperBalance uint64
+	Series        []claim.SeriesDefinition
 }
 
 // Initialize writes a new cluster directory, and fails if it already has a genesis file. It uses the account
@@ -63,12 +69,14 @@ func Initialize(layout Layout, config Config) (*genesis.Genesis, error) {
 	}
 	token := rand.Text()
 	document := &genesis.Genesis{
-		Source:            config.Source,
-		Attestors:         config.Attestors,
-		Replicas:          config.Replicas,
-		CACertificate:     string(authority.KeyPair().CertificatePEM),
-		OperatorTokenHash: sha256.Sum256([]byte(token)),
-		Limits:            config.Limits,
+		Source:             config.Source,
+		Attestors:          config.Attestors,
+		Replicas:           config.Replicas,
+		CACertificate:      string(authority.KeyPair().CertificatePEM),
+		OperatorTokenHash:  sha256.Sum256([]byte(token)),
+		Limits:             config.Limits,
+		Series:             config.Series,
+		DesignatedAccounts: config.Designated,
 	}
 	rand.Read(document.RegistryID[:])
 	if err := addAccounts(layout, config, document); err != nil {
@@ -98,17 +106,27 @@ func addAccounts(layout Layout, config Config, document *genesis.Genesis) error 
 		return err
 	}
 	document.Balances = map[common.Address]uint64{funded: config.FundedBalance}
-	maps.Copy(document.Balances, config.Balances)
-	document.Sweep.Threshold = config.SweepThreshold
-	for i := range config.WatcherCount {
-		watcher, err := EnsureAccountKey(layout.WatcherKeyPath(i + 1))
-		if err != nil {
+	for _, keeper := range config.Designated.Keepers {
+		if document.Balances[keeper], err = config.getKeeperBalance(); err != nil {
 			return err
 		}
-		document.Sweep.Watchers = append(document.Sweep.Watchers, watcher)
 	}
-	document.Sweep.Watchers = append(document.Sweep.Watchers, config.ExternalWatchers...)
-	return nil
+	maps.Copy(document.Balances, config.Balances)
+	document.Sweep.Threshold = config.SweepThreshold
+	watchers, err := ensureNumberedKeys(layout.WatcherKeyPath, config.WatcherCount)
+	document.Sweep.Watchers = slices.Concat(watchers, config.ExternalWatchers)
+	return err
+}
+
+func ensureNumberedKeys(getPath func(number int) string, count int) (addresses []common.Address, err error) {
+	for i := range count {
+		address, err := EnsureAccountKey(getPath(i + 1))
+		if err != nil {
+			return nil, err
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
 }
 
 // EnsureAccountKey returns the address of the key at path, which it generates if the file does not exist.

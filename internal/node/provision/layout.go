@@ -52,6 +52,14 @@ func (l Layout) WatcherKeyPath(number int) string {
 	return l.join(fmt.Sprintf("watcher-%d%s", number, keyExtension))
 }
 
+// KeeperKeyPath returns the path of a keeper's key. Keepers are numbered from 1.
+func (l Layout) KeeperKeyPath(number int) string {
+	return l.join(fmt.Sprintf("keeper-%d%s", number, keyExtension))
+}
+
+// RelayKeyPath returns the path of the key with which a source relays checkpoints.
+func (l Layout) RelayKeyPath() string { return l.join("relay" + keyExtension) }
+
 // ReplicaDirectory returns the directory that holds everything one replica needs.
 func (l Layout) ReplicaDirectory(id uint64) string { return l.join(fmt.Sprintf("replica-%d", id)) }
 

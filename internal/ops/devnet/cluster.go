@@ -1,4 +1,4 @@
-// Package devnet runs a source, replicas and watchers as separate processes on loopback.
+// Package devnet runs a source, replicas, watchers and keepers as separate processes on loopback.
 package devnet
 
 import (
@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -44,11 +43,17 @@ type Config struct {
 	Balances map[common.Address]uint64
 	// Limits defaults to claim.DefaultLimits with a minimum window of 1 s.
 	Limits *claim.Limits
+	// Series defaults, if KeeperCount is positive, to the never-liquidated series from the first checkpoint.
+	Series []claim.SeriesDefinition
+	// KeeperBalance defaults to a million bonds for each keeper.
+	KeeperBalance uint64
 	// PreferredBasePort, if set and free, is the first of the cluster's 200 ports.
 	PreferredBasePort int
 
 	// WatcherCount is the number of watcher processes.
 	WatcherCount int
+	// KeeperCount is the number of keeper processes. Their accounts are designated and funded.
+	KeeperCount int
 	// Preset names the simulated chain of a new source directory.
 	Preset string
 	// SourceDirectory defaults to a subdirectory of Directory. Consecutive clusters may share one.
@@ -57,8 +62,8 @@ type Config struct {
 	// must relay its checkpoints.
 	SourceURL string
 
-	// SourceArgs, NodeArgs and WatcherArgs are appended to the command lines.
-	SourceArgs, NodeArgs, WatcherArgs []string
+	// SourceArgs, NodeArgs, WatcherArgs and KeeperArgs are appended to the command lines.
+	SourceArgs, NodeArgs, WatcherArgs, KeeperArgs []string
 	// EditCommand, if set, can change the command of the process with that name before each start.
 	EditCommand func(name string, command *exec.Cmd)
 }
@@ -71,6 +76,7 @@ type Cluster struct {
 	// Source is nil if Config.SourceURL was set.
 	Source   *Process
 	Watchers []*Process
+	Keepers  []*Process
 
 	config     Config
 	ports      *portBlock
@@ -130,7 +136,10 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	return c.startWatchers()
+	if err := c.startWatchers(); err != nil {
+		return err
+	}
+	return c.startKeepers(ctx)
 }
 
 func (c *Cluster) createGenesis() error {
@@ -154,15 +163,26 @@ func (c *Cluster) createGenesis() error {
 	}
 	defaultLimits := claim.DefaultLimits()
 	defaultLimits.MinWindowMs = defaultMinWindowMs
+	limits, series := *cmp.Or(c.config.Limits, &defaultLimits), c.config.Series
+	if series == nil && c.config.KeeperCount > 0 {
+		series = provision.ListDefaultSeries(descriptor.Source, limits)
+	}
+	designated, err := provision.EnsureDesignatedKeys(c.Layout, c.config.KeeperCount)
+	if err != nil {
+		return err
+	}
 	c.Genesis, err = provision.Initialize(c.Layout, provision.Config{
 		Source:         descriptor.Source,
 		Attestors:      descriptor.Attestors,
 		Replicas:       members,
 		FundedBalance:  provision.DefaultFundedBalance,
 		Balances:       c.config.Balances,
-		Limits:         *cmp.Or(c.config.Limits, &defaultLimits),
+		Limits:         limits,
 		WatcherCount:   c.config.DesignatedCount,
 		SweepThreshold: c.config.SweepThreshold,
+		Designated:     designated,
+		KeeperBalance:  c.config.KeeperBalance,
+		Series:         series,
 	})
 	return err
 }
@@ -171,9 +191,12 @@ func (c *Cluster) startSource() error {
 	if c.config.SourceURL != "" {
 		return nil
 	}
+	if _, err := provision.EnsureAccountKey(c.Layout.RelayKeyPath()); err != nil {
+		return err
+	}
 	args := []string{
 		"source", "serve", "--data-dir", c.config.SourceDirectory, "--listen", formatAddress(c.ports.basePort),
-		"--registry", strings.Join(c.ListClientURLs(), ","),
+		"--genesis", c.Layout.GenesisPath(), "--relay-key", c.Layout.RelayKeyPath(),
 	}
 	if c.config.Preset != "" {
 		args = append(args, "--preset", c.config.Preset)
@@ -285,8 +308,8 @@ func (c *Cluster) RemoveReplica(id uint64) {
 // Close stops every process and releases the ports. It deletes no files.
 func (c *Cluster) Close() error {
 	var stopped sync.WaitGroup
-	for _, watcher := range c.Watchers {
-		stopped.Go(watcher.Stop)
+	for _, process := range slices.Concat(c.Watchers, c.Keepers) {
+		stopped.Go(process.Stop)
 	}
 	if c.Source != nil {
 		stopped.Go(c.Source.Stop)

@@ -20,7 +20,7 @@ const (
 
 // Process is a child process that can be stopped and started again. It is safe for concurrent use.
 type Process struct {
-	// Name is "source", "replica-N" or "watcher-N".
+	// Name is "source", "replica-N", "watcher-N" or "keeper-N".
 	Name string
 	// LogPath is the file that receives the output of every run.
 	LogPath    string

@@ -98,7 +98,7 @@ func FindFreeAddress(t testing.TB) string {
 }
 
 func logOutput(t testing.TB, cluster *devnet.Cluster) {
-	processes := append(slices.Clone(cluster.Watchers), cluster.Source)
+	processes := append(slices.Concat(cluster.Watchers, cluster.Keepers), cluster.Source)
 	for _, replica := range cluster.ListReplicas() {
 		processes = append(processes, replica.Process)
 	}

@@ -172,6 +172,9 @@ type SubmitClaimRequest struct {
 	Signature string `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The members with one multiproof per block, as SourceService.PrepareClaim returns them.
 	ProvenMembers []byte `protobuf:"bytes,3,opt,name=proven_members,json=provenMembers,proto3" json:"proven_members,omitempty"`
+	// If set, the claim is sealed only under a checkpoint of this attestor epoch. An unfreeze starts a new one, and may
+	// replace the blocks in which the claimant counted the events.
+	AttestorEpoch uint64 `protobuf:"varint,4,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +228,13 @@ func (x *SubmitClaimRequest) GetProvenMembers() []byte {
 		return x.ProvenMembers
 	}
 	return nil
+}
+
+func (x *SubmitClaimRequest) GetAttestorEpoch() uint64 {
+	if x != nil {
+		return x.AttestorEpoch
+	}
+	return 0
 }
 
 type SubmitClaimResponse struct {
@@ -3702,11 +3712,12 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\vConsistency\x12*\n" +
 	"\x10min_commit_index\x18\x01 \x01(\x04H\x00R\x0eminCommitIndex\x12\x16\n" +
 	"\x05stale\x18\x02 \x01(\bH\x00R\x05staleB\a\n" +
-	"\x05level\"~\n" +
+	"\x05level\"\xa5\x01\n" +
 	"\x12SubmitClaimRequest\x12#\n" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\tR\tsignature\x12%\n" +
-	"\x0eproven_members\x18\x03 \x01(\fR\rprovenMembers\"\x97\x01\n" +
+	"\x0eproven_members\x18\x03 \x01(\fR\rprovenMembers\x12%\n" +
+	"\x0eattestor_epoch\x18\x04 \x01(\x04R\rattestorEpoch\"\x97\x01\n" +
 	"\x13SubmitClaimResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12\x1a\n" +

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+func init() { register(newSeriesCommand) }
+
+func newSeriesCommand() *cobra.Command {
+	flags := &clusterFlags{}
+	command := &cobra.Command{Use: "series", Short: "List, add and retire the series that keep every wallet's verdict current"}
+	flags.bind(command)
+	command.AddCommand(newListSeriesCommand(flags), newAddSeriesCommand(flags), newRetireSeriesCommand(flags))
+	return command
+}
+
+func newListSeriesCommand(flags *clusterFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "Show each series with its final, swept and claimed heights and its gaps",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			registry, err := flags.newClient()
+			if err != nil {
+				return err
+			}
+			defer registry.Close()
+			response, err := registry.ListSeries(command.Context(), &bcrv1.ListSeriesRequest{})
+			if err != nil {
+				return err
+			}
+			return printResult(command, response, display.FormatSeriesList(response))
+		},
+	}
+}
+
+func newAddSeriesCommand(flags *clusterFlags) *cobra.Command {
+	var (
+		policyName, name  string
+		bond, firstHeight uint64
+		window            time.Duration
+	)
+	command := &cobra.Command{
+		Use:   "add",
+		Short: "Register a series for a policy's filter, or lower the first height of that series",
+		Example: `  bcr series add --policy never-liquidated
+  bcr series add --policy lender.yaml --name book --first-height 0`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			loaded, err := policy.Load(policyName)
+			if err != nil {
+				return err
+			}
+			state, err := flags.fetchRegistry(command.Context())
+			if err != nil {
+				return err
+			}
+			limits, err := claim.LimitsFromProto(state.GetLimits())
+			if err != nil {
+				return err
+			}
+			definition := provision.DefineSeries(loaded, limits)
+			definition.Name = cmp.Or(name, definition.Name)
+			overrideIfSet(command, "bond", &definition.Bond, bond)
+			overrideIfSet(command, "window", &definition.WindowMs, uint64(window.Milliseconds()))
+			overrideIfSet(command, "first-height", &definition.FirstHeight, &firstHeight)
+			request := &bcrv1.AddSeriesRequest{Definition: definition.ToProto()}
+			summary := "Active series: " + display.FormatSeriesDefinition(request.GetDefinition())
+			return callAdmin(command, flags, summary, bcrv1connect.AdminServiceClient.AddSeries, request)
+		},
+	}
+	command.Flags().StringVar(&policyName, "policy", policy.NeverLiquidated, "a built-in policy's name, or a policy `file`")
+	command.Flags().StringVar(&name, "name", "", "`name` of the series (default: the policy's)")
+	command.Flags().Uint64Var(&bond, "bond", 0,
+		fmt.Sprintf("bond `amount` of each claim (default %d, or a higher minimum of the policy or registry)", provision.DefaultSeriesBond))
+	command.Flags().DurationVar(&window, "window", 0, "challenge window of each claim (default: the shortest that the policy and registry accept)")
+	command.Flags().Uint64Var(&firstHeight, "first-height", 0, "`height` at which coverage starts (default: the latest checkpoint's)")
+	return command
+}
+
+func newRetireSeriesCommand(flags *clusterFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "retire NAME",
+		Short: "Stop a series from accepting claims",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return callAdmin(command, flags, fmt.Sprintf("Series %s is retired", arguments[0]),
+				bcrv1connect.AdminServiceClient.RetireSeries, &bcrv1.RetireSeriesRequest{Name: arguments[0]})
+		},
+	}
+}
+
+func newSetAccountsCommand(flags *clusterFlags) *cobra.Command {
+	var keepers, relays []string
+	command := &cobra.Command{
+		Use:   "set-accounts [--keepers ADDRESS,...] [--relays ADDRESS,...]",
+		Short: "Replace the designated keepers or relays, which have reserved capacity; a list that is not named stays",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			state, err := flags.fetchRegistry(command.Context())
+			if err != nil {
+				return err
+			}
+			accounts := cmp.Or(state.GetDesignatedAccounts(), &bcrv1.DesignatedAccounts{})
+			overrideIfSet(command, "keepers", &accounts.Keepers, keepers)
+			overrideIfSet(command, "relays", &accounts.Relays, relays)
+			summary := fmt.Sprintf("Designated keepers: %d; designated relays: %d", len(accounts.GetKeepers()), len(accounts.GetRelays()))
+			return callAdmin(command, flags, summary, bcrv1connect.AdminServiceClient.SetDesignatedAccounts, &bcrv1.SetDesignatedAccountsRequest{Accounts: accounts})
+		},
+	}
+	command.Flags().StringSliceVar(&keepers, "keepers", nil, "`addresses` of the designated keepers")
+	command.Flags().StringSliceVar(&relays, "relays", nil, "`addresses` of the designated checkpoint relays")
+	command.MarkFlagsOneRequired("keepers", "relays")
+	return command
+}

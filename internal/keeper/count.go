@@ -1,0 +1,138 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	// recentBlockCount is the number of blocks below the checkpoint that are never counted in the index, so that no claim
+	// waits for the index to follow the chain.
+	recentBlockCount = 64
+	blocksPerScan    = 256
+	concurrentScans  = 16
+	indexTimeout     = 5 * time.Second
+)
+
+// blockCount is the verified count of a block that has events of a scope.
+type blockCount struct {
+	height                 uint64
+	eventCount, matchCount int
+}
+
+// countPrefix counts a prefix of scope, which ends at throughHeight. No result rests on the word of a source.
+func (k *keeper) countPrefix(ctx context.Context, state *snapshot, scope claim.Scope) (counts []blockCount, throughHeight uint64, err error) {
+	if k.Index != nil && scope.FromHeight+recentBlockCount <= state.checkpoint.Height {
+		indexed := scope
+		indexed.ThroughHeight = min(scope.ThroughHeight, state.checkpoint.Height-recentBlockCount)
+		counts, throughHeight, err := k.countInIndex(ctx, state, indexed)
+		if err == nil {
+			counts, err = k.countMatches(ctx, state, scope, counts)
+			return counts, throughHeight, err
+		}
+		if ctx.Err() == nil {
+			k.metrics.indexFailures.Inc()
+			k.indexWarnings.Do(func() { k.Logger.Warn("the index is unusable, so the keeper reads every block", "error", err) })
+		}
+	}
+	var scans []claim.Scope
+	for from := scope.FromHeight; from <= scope.ThroughHeight && len(scans) < concurrentScans; from += blocksPerScan {
+		throughHeight = min(from+blocksPerScan-1, scope.ThroughHeight)
+		scans = append(scans, withHeights(scope, from, throughHeight))
+	}
+	counts, err = k.scanBlocks(ctx, state, scans)
+	return counts, throughHeight, err
+}
+
+func withHeights(scope claim.Scope, fromHeight, throughHeight uint64) claim.Scope {
+	scope.FromHeight, scope.ThroughHeight = fromHeight, throughHeight
+	return scope
+}
+
+// countInIndex counts a prefix of scope, with one match for each event.
+func (k *keeper) countInIndex(ctx context.Context, state *snapshot, scope claim.Scope) (counts []blockCount, throughHeight uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, indexTimeout)
+	defer cancel()
+	total := make([]index.CountResult, 1)
+	k.Index.CountEvents(ctx, []claim.Scope{scope}, total)
+	heights, err := k.Index.ListHeights(ctx, scope, index.Limit{EventCount: claim.MaxSeriesMatches})
+	if err := cmp.Or(total[0].Err, err); err != nil {
+		return nil, 0, err
+	}
+	if total[0].AttestorEpoch < state.GetUnfreezeEpoch() {
+		return nil, 0, fmt.Errorf("the index is of attestor epoch %d, before the unfreeze to epoch %d; rebuild it", total[0].AttestorEpoch, state.GetUnfreezeEpoch())
+	}
+	eventCount := 0
+	for _, entry := range heights {
+		counts = append(counts, blockCount{height: entry.Height, eventCount: int(entry.Count), matchCount: int(entry.Count)})
+		if eventCount += int(entry.Count); eventCount >= claim.MaxSeriesMatches {
+			return counts, entry.Height, nil
+		}
+	}
+	return counts, scope.ThroughHeight, nil
+}
+
+// countMatches reads the blocks of counts if an event of scope can match several wallets, which an index does not count.
+func (k *keeper) countMatches(ctx context.Context, state *snapshot, scope claim.Scope, counts []blockCount) ([]blockCount, error) {
+	if len(scope.Filter.Terms()) == len(scope.Filter.Groups()) {
+		return counts, nil
+	}
+	scans := make([]claim.Scope, len(counts))
+	for i, count := range counts {
+		scans[i] = withHeights(scope, count.height, count.height)
+	}
+	return k.scanBlocks(ctx, state, scans)
+}
+
+// scanBlocks counts ascending scopes in blocks that it verifies against the registry's checkpoint.
+func (k *keeper) scanBlocks(ctx context.Context, state *snapshot, scopes []claim.Scope) ([]blockCount, error) {
+	counts := make([][]blockCount, len(scopes))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentScans)
+	for i, scope := range scopes {
+		scan := func(ctx context.Context, source bcrv1connect.SourceServiceClient) ([]blockCount, error) {
+			return countInBlocks(ctx, remote.NewAttestedBlocks(source, k.Genesis.Source, state.checkpoint), scope)
+		}
+		group.Go(func() (err error) {
+			counts[i], _, err = callSources(ctx, &k.sources, int(scope.ThroughHeight-scope.FromHeight+1), scan)
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(counts...), err
+}
+
+func countInBlocks(ctx context.Context, blocks *remote.AttestedBlocks, scope claim.Scope) (counts []blockCount, err error) {
+	err = blocks.ScanBlocks(ctx, scope.FromHeight, scope.ThroughHeight, func(block *ledger.Block) error {
+		count := blockCount{height: block.Height}
+		for _, logIndex := range listLogIndexes(scope, block) {
+			count.eventCount++
+			count.matchCount += scope.Filter.CountMatches(block.Events[logIndex : logIndex+1])
+		}
+		if count.eventCount > 0 {
+			counts = append(counts, count)
+		}
+		return nil
+	})
+	return counts, err
+}
+
+func listLogIndexes(scope claim.Scope, block *ledger.Block) (logIndexes []uint32) {
+	for i := range block.Events {
+		if scope.Contains(&block.Events[i]) {
+			logIndexes = append(logIndexes, uint32(i))
+		}
+	}
+	return logIndexes
+}

@@ -1,0 +1,168 @@
+// Package keeper extends and repairs the series of a registry with all-wallet claims.
+//
+// A keeper stores nothing and does not coordinate with other keepers: each one attempts every unclaimed range, and the
+// registry seals the first claim. A claim is complete if it has as many members as its scope has events, and the
+// registry verifies the members. So the keeper verifies only the count, and an untrusted source supplies the proofs.
+package keeper
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// AttemptTimeout is the client.Config.AttemptTimeout of a keeper. It exceeds the long poll of ListSeries.
+const AttemptTimeout = 1500 * time.Millisecond
+
+// Config configures a keeper.
+type Config struct {
+	Genesis  *genesis.Genesis
+	Key      *ecdsa.PrivateKey
+	Registry bcrv1connect.RegistryServiceClient
+	Sources  []bcrv1connect.SourceServiceClient
+	// Index is trusted, so the keeper's operator must have built or verified it. If it is nil, the keeper reads every
+	// block that it claims.
+	Index index.Index
+	// Monitoring serves metrics and probes, unless its address is empty.
+	Monitoring httpserver.Config
+	Logger     *slog.Logger
+}
+
+type keeper struct {
+	Config
+	account       common.Address
+	sources       sourceSet
+	metrics       *metrics
+	health        health
+	indexWarnings rate.Sometimes
+	// availableBalance is the latest balance read, or nil before the first.
+	availableBalance atomic.Pointer[uint64]
+}
+
+func newKeeper(config Config, registerer prometheus.Registerer) *keeper {
+	metrics := newMetrics(registerer)
+	return &keeper{
+		Config:        config,
+		account:       crypto.PubkeyToAddress(config.Key.PublicKey),
+		sources:       sourceSet{clients: config.Sources, metrics: metrics},
+		metrics:       metrics,
+		health:        health{logger: config.Logger, ready: metrics.ready, failures: map[string]error{registryComponent: errNotConnected}},
+		indexWarnings: rate.Sometimes{Interval: warningInterval},
+	}
+}
+
+// Run keeps the registry's series current until ctx ends or the monitoring listener fails.
+func Run(ctx context.Context, config Config) error {
+	registerer := httpserver.NewMetrics()
+	k := newKeeper(config, registerer)
+	group, ctx := errgroup.WithContext(ctx)
+	if config.Monitoring.Address != "" {
+		listener, err := httpserver.Listen(config.Monitoring)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error {
+			return httpserver.Serve(ctx, listener, httpserver.NewMux(registerer, k.health.checkReady))
+		})
+	}
+	config.Logger.Info("started", "registry_id", config.Genesis.RegistryID, "account", k.account)
+	k.followSeries(ctx)
+	return group.Wait()
+}
+
+// snapshot is the registry's series at one commit index. It is immutable.
+type snapshot struct {
+	*bcrv1.ListSeriesResponse
+	checkpoint ledger.Checkpoint
+}
+
+// fetchSnapshot fails unless the registry accepts claims. If afterHeight is set, it waits for a checkpoint above it.
+func (k *keeper) fetchSnapshot(ctx context.Context, afterHeight *uint64) (state *snapshot, err error) {
+	state = new(snapshot)
+	state.ListSeriesResponse, err = k.Registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{AfterCheckpointHeight: afterHeight})
+	switch {
+	case err != nil:
+		return nil, err
+	case state.GetFrozen():
+		return nil, apierror.New(apierror.Frozen, "the registry is frozen")
+	case state.GetCheckpoint() == nil:
+		return nil, apierror.New(apierror.RangeNotAttested, "the registry has no checkpoint yet")
+	}
+	state.checkpoint, err = ledger.CheckpointFromProto(state.GetCheckpoint())
+	return state, err
+}
+
+func newBackoff() wait.Backoff {
+	return wait.Backoff{Min: 10 * time.Millisecond, Max: 500 * time.Millisecond}
+}
+
+// followSeries passes a snapshot to the workers after each checkpoint, and at least once a second. It owns the map of
+// workers.
+func (k *keeper) followSeries(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	workers := map[uint64][]*worker{}
+	var afterHeight *uint64
+	for backoff := newBackoff(); ctx.Err() == nil; {
+		state, err := k.fetchSnapshot(ctx, afterHeight)
+		if k.health.recordResult(ctx, registryComponent, err); err != nil {
+			_ = backoff.Sleep(ctx) // The loop condition checks ctx.
+			continue
+		}
+		backoff.Reset()
+		afterHeight = &state.checkpoint.Height
+		for _, series := range state.GetSeries() {
+			if id := series.GetSeriesId(); workers[id] == nil && !series.GetRetired() {
+				workers[id] = k.newWorkers(series)
+				for _, started := range workers[id] {
+					running.Go(func() { started.run(ctx) })
+				}
+			}
+			for _, notified := range workers[series.GetSeriesId()] {
+				notified.offerSnapshot(state)
+			}
+		}
+		k.metrics.recordSeries(state)
+		k.health.recordResult(ctx, fundsComponent, k.checkFunds(ctx, state))
+	}
+}
+
+// checkFunds returns an error unless the account can bond a claim of each active series.
+func (k *keeper) checkFunds(ctx context.Context, state *snapshot) error {
+	balance, err := k.Registry.GetBalance(ctx, &bcrv1.GetBalanceRequest{
+		Account:     ledger.FormatAddress(k.account),
+		Consistency: &bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}},
+	})
+	if err != nil {
+		return err
+	}
+	k.availableBalance.Store(new(balance.GetAvailable()))
+	k.metrics.availableBalance.Set(float64(balance.GetAvailable()))
+	k.metrics.escrowedBalance.Set(float64(balance.GetEscrowed()))
+	for _, series := range state.GetSeries() {
+		if definition := series.GetDefinition(); !series.GetRetired() && definition.GetBond() > balance.GetAvailable() {
+			return fmt.Errorf("account %s has %d available, but series %s needs a bond of %d",
+				k.account, balance.GetAvailable(), definition.GetName(), definition.GetBond())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package keeper
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/wuyan-lending/bcr/internal/index"
+)
+
+type metrics struct {
+	sealedClaims, lostRaces, sourceFailures, indexFailures prometheus.Counter
+	ready, availableBalance, escrowedBalance               prometheus.Gauge
+	tipLag, sweepLag, gapBlocks, skippedBlocks             *prometheus.GaugeVec
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	newSeriesGauge := func(name, help string) *prometheus.GaugeVec {
+		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"series"})
+	}
+	return &metrics{
+		sealedClaims:     newCounter("bcr_keeper_sealed_claims_total", "Claims that this keeper bonded."),
+		lostRaces:        newCounter("bcr_keeper_lost_races_total", "Claims whose range another keeper had claimed first."),
+		sourceFailures:   newCounter("bcr_keeper_source_failures_total", "Calls to a source that failed or returned wrong data."),
+		indexFailures:    newCounter("bcr_keeper_index_failures_total", "Counts for which the index was unusable."),
+		ready:            newGauge("bcr_keeper_ready", "1 if /readyz answers 200."),
+		availableBalance: newGauge("bcr_keeper_available_balance", "Funds that the keeper can bond."),
+		escrowedBalance:  newGauge("bcr_keeper_escrowed_balance", "Bonds of the keeper's open claims."),
+		tipLag:           newSeriesGauge("bcr_keeper_unclaimed_blocks", "Attested blocks above the tip of the series."),
+		sweepLag:         newSeriesGauge("bcr_keeper_unswept_blocks", "Claimed blocks above the swept height of the series."),
+		gapBlocks:        newSeriesGauge("bcr_keeper_gap_blocks", "Blocks in the gaps of the series."),
+		skippedBlocks:    newSeriesGauge("bcr_keeper_skipped_blocks", "Blocks with too many matches for a claim of the series."),
+	}
+}
+
+// recordSeries relies on the order of the series: a retired one precedes an active one of the same name.
+func (m *metrics) recordSeries(state *snapshot) {
+	for _, series := range state.GetSeries() {
+		name := series.GetDefinition().GetName()
+		for gauge, value := range map[*prometheus.GaugeVec]uint64{
+			m.tipLag:        countBlocks(listUnclaimedTail(state, series)),
+			m.sweepLag:      getNextHeight(series, series.TipHeight) - getNextHeight(series, series.SweptHeight),
+			m.gapBlocks:     countBlocks(listGaps(state, series)),
+			m.skippedBlocks: uint64(len(series.GetSkippedHeights())),
+		} {
+			if series.GetRetired() {
+				gauge.DeleteLabelValues(name)
+			} else {
+				gauge.WithLabelValues(name).Set(float64(value))
+			}
+		}
+	}
+}
+
+func countBlocks(ranges []index.HeightRange) (blockCount uint64) {
+	for _, heights := range ranges {
+		blockCount += heights.Through - heights.From + 1
+	}
+	return blockCount
+}

@@ -1,0 +1,211 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	// pipelineDepth is the number of claims of one worker that are being proved or sealed.
+	pipelineDepth = 3
+	// requestLifetime is how long after its snapshot, on the challenge clock, a claim can be sealed.
+	requestLifetime = 10 * time.Minute
+	// saltBytes is the random part of a salt. The registry stores every claim, and compresses the zero bytes.
+	saltBytes = 8
+)
+
+// draft is a claim whose MemberCount the keeper has verified, without its members and authorization.
+type draft struct {
+	claim.Claim
+	// hasSuccessor reports that the claim ends before its range does.
+	hasSuccessor bool
+	// isOversized reports that the last block exceeds claim.MaxBlockMatches. The claim only proves that: the registry
+	// refuses it and skips the block.
+	isOversized bool
+}
+
+// errBlockSkipped ends a task whose ranges have changed because the registry skipped an oversized block.
+var errBlockSkipped = errors.New("the series skipped a block")
+
+// lostRaceError is the registry's refusal of a claim whose range the series does not need.
+type lostRaceError struct {
+	error
+	draft draft
+}
+
+// claimRanges counts, proves and seals the claims of a task in a pipeline. The seals are in order.
+func (w *worker) claimRanges(ctx context.Context, current task) error {
+	if balance := w.availableBalance.Load(); balance != nil && *balance < current.definition.Bond {
+		return apierror.New(apierror.InsufficientFunds, "the bond of %d exceeds the available balance of %d", current.definition.Bond, *balance)
+	}
+	startTime := time.Now()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(pipelineDepth)
+	lastSealed := make(chan struct{})
+	close(lastSealed)
+	startClaim := func(next draft) {
+		previousSealed, sealed := lastSealed, make(chan struct{})
+		lastSealed = sealed
+		next.Authorization = w.newAuthorization(current.state, time.Since(startTime))
+		group.Go(func() error {
+			proven, err := w.proveMembers(ctx, current.state, next)
+			if err != nil {
+				return fmt.Errorf("prove heights %d to %d: %w", next.FromHeight, next.ThroughHeight, err)
+			}
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-previousSealed:
+			}
+			if err = w.sealClaim(ctx, current.state, proven); err == nil {
+				close(sealed)
+			}
+			return err
+		})
+	}
+	var countErr error
+	for i := 0; i < len(current.ranges) && countErr == nil; i++ {
+		countErr = w.splitRange(ctx, current, current.ranges[i], startClaim)
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return countErr
+}
+
+// splitRange calls emit with the fewest claims that cover heights, up to its first oversized block.
+func (w *worker) splitRange(ctx context.Context, current task, heights index.HeightRange, emit func(draft)) error {
+	scope := claim.Scope{SourceID: w.Genesis.Source.ID, FromHeight: heights.From, ThroughHeight: heights.Through, Filter: current.definition.Filter}
+	next := claim.Claim{Scope: scope, Bond: current.definition.Bond, WindowMs: current.definition.WindowMs}
+	matchCount := 0
+	emitBelow := func(height uint64) {
+		next.ThroughHeight = height - 1
+		emit(draft{Claim: next, hasSuccessor: height <= heights.Through})
+		next.FromHeight, next.MemberCount, matchCount = height, 0, 0
+	}
+	for scope.FromHeight <= scope.ThroughHeight {
+		counts, throughHeight, err := w.countPrefix(ctx, current.state, scope)
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return fmt.Errorf("count the events from height %d: %w", scope.FromHeight, err)
+		}
+		for _, count := range counts {
+			if count.matchCount > claim.MaxBlockMatches {
+				next.ThroughHeight = count.height
+				emit(draft{Claim: next, isOversized: true})
+				return nil
+			}
+			if matchCount+count.matchCount > claim.MaxSeriesMatches {
+				emitBelow(count.height)
+			}
+			next.MemberCount += uint32(count.eventCount)
+			matchCount += count.matchCount
+		}
+		scope.FromHeight = throughHeight + 1
+	}
+	emitBelow(heights.Through + 1)
+	return nil
+}
+
+// newAuthorization returns the authorization of a claim that was counted snapshotAge after state was read.
+func (k *keeper) newAuthorization(state *snapshot, snapshotAge time.Duration) claim.Authorization {
+	authorization := claim.Authorization{
+		Account:       k.account,
+		RegistryID:    k.Genesis.RegistryID,
+		RegistryEpoch: state.GetRegistryEpoch(),
+		ExpiryClockMs: state.GetClockMs() + uint64((snapshotAge + requestLifetime).Milliseconds()),
+	}
+	rand.Read(authorization.Salt[len(authorization.Salt)-saltBytes:])
+	return authorization
+}
+
+// provenClaim is a draft with the members that a source supplied.
+type provenClaim struct {
+	draft
+	members     claim.ProvenMembers
+	sourceIndex int64
+}
+
+func (k *keeper) proveMembers(ctx context.Context, state *snapshot, next draft) (provenClaim, error) {
+	if next.isOversized {
+		return k.proveOversizedBlock(ctx, state, next)
+	}
+	if next.MembersRoot = claim.EmptyMembersRoot; next.MemberCount == 0 {
+		return provenClaim{draft: next}, nil
+	}
+	request := &bcrv1.PrepareClaimRequest{Claim: next.ToEncodedProto()}
+	prepareClaim := func(ctx context.Context, source bcrv1connect.SourceServiceClient) (provenClaim, error) {
+		response, err := source.PrepareClaim(ctx, request)
+		if err != nil {
+			return provenClaim{}, err
+		}
+		if memberCount := response.GetClaim().GetMemberCount(); memberCount != next.MemberCount {
+			return provenClaim{}, fmt.Errorf("the source proved %d events, but the keeper counts %d", memberCount, next.MemberCount)
+		}
+		proven := provenClaim{draft: next, members: response.GetProvenMembers()}
+		proven.MembersRoot, err = ledger.ParseHash("members_root", response.GetClaim().GetMembersRoot())
+		return proven, err
+	}
+	proven, sourceIndex, err := callSources(ctx, &k.sources, int(next.MemberCount), prepareClaim)
+	proven.sourceIndex = sourceIndex
+	return proven, err
+}
+
+// proveOversizedBlock builds the proof itself, because a source proves either all the events of a block or none.
+func (k *keeper) proveOversizedBlock(ctx context.Context, state *snapshot, next draft) (provenClaim, error) {
+	members, sourceIndex, err := callSources(ctx, &k.sources, blocksPerScan, func(ctx context.Context, source bcrv1connect.SourceServiceClient) (*claim.Builder, error) {
+		members, blocks := new(claim.Builder), remote.NewAttestedBlocks(source, k.Genesis.Source, state.checkpoint)
+		return members, blocks.ScanBlocks(ctx, next.ThroughHeight, next.ThroughHeight, func(block *ledger.Block) error {
+			logIndexes := listLogIndexes(next.Scope, block)
+			members.AddBlock(block, logIndexes[:min(len(logIndexes), claim.MaxBlockMatches+1)])
+			return nil
+		})
+	})
+	if err != nil {
+		return provenClaim{}, err
+	}
+	next.MemberCount, next.MembersRoot = uint32(members.MemberCount()), members.MembersRoot()
+	return provenClaim{next, members.ProvenMembers(), sourceIndex}, nil
+}
+
+// sealClaim does not resolve an unknown outcome, because the registry seals only one claim for a range.
+func (w *worker) sealClaim(ctx context.Context, state *snapshot, proven provenClaim) error {
+	signature, err := proven.Sign(w.Key)
+	if err != nil {
+		return err
+	}
+	response, err := w.Registry.SubmitClaim(ctx, &bcrv1.SubmitClaimRequest{
+		Claim: proven.ToEncodedProto(), Signature: signature.Hex(), ProvenMembers: proven.members, AttestorEpoch: state.checkpoint.AttestorEpoch,
+	})
+	if err == nil {
+		w.minCommitIndex = response.GetCommitIndex()
+		w.metrics.sealedClaims.Inc()
+		return nil
+	}
+	if proven.isOversized && apierror.ReasonOf(err) == apierror.TooManyMembers {
+		w.Logger.Warn("a block exceeds the match limit, so each wallet needs its own claim for it", "series_id", w.seriesID, "height", proven.ThroughHeight)
+		return errBlockSkipped
+	}
+	err = fmt.Errorf("seal heights %d to %d: %w", proven.FromHeight, proven.ThroughHeight, err)
+	switch apierror.ReasonOf(err) {
+	case apierror.FailedPrecondition:
+		return lostRaceError{err, proven.draft}
+	case apierror.InvalidProof, apierror.MembersMismatch, apierror.MemberUnordered, apierror.MemberDuplicate, apierror.OutOfScope,
+		apierror.TooManyMembers, apierror.LimitExceeded:
+		w.sources.reportFailure(proven.sourceIndex)
+	}
+	return err
+}

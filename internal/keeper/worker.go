@@ -1,0 +1,149 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/index"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// standbyInterval is how long a backlog may make no progress before a keeper that lost a race for it attempts it again.
+const standbyInterval = time.Second
+
+// worker claims either the tail or the gaps of one series, so that a long repair does not delay the tail. One goroutine
+// owns it, except for snapshots.
+type worker struct {
+	*keeper
+	seriesID   uint64
+	component  string
+	listRanges func(*snapshot, *bcrv1.Series) []index.HeightRange
+	// snapshots holds the latest snapshot that the worker has not taken.
+	snapshots chan *snapshot
+
+	// minCommitIndex is that of the worker's latest seal or read. An older snapshot may list a claimed range.
+	minCommitIndex uint64
+}
+
+func (k *keeper) newWorkers(series *bcrv1.Series) []*worker {
+	newWorker := func(name string, listRanges func(*snapshot, *bcrv1.Series) []index.HeightRange) *worker {
+		return &worker{
+			keeper:     k,
+			seriesID:   series.GetSeriesId(),
+			component:  fmt.Sprintf("%s of series %d (%s)", name, series.GetSeriesId(), series.GetDefinition().GetName()),
+			listRanges: listRanges,
+			snapshots:  make(chan *snapshot, 1),
+		}
+	}
+	return []*worker{newWorker("tail", listUnclaimedTail), newWorker("gaps", listGaps)}
+}
+
+// getNextHeight returns the height after height, or the first height of series if height is nil.
+func getNextHeight(series *bcrv1.Series, height *uint64) uint64 {
+	if height == nil {
+		return series.GetDefinition().GetFirstHeight()
+	}
+	return *height + 1
+}
+
+func listUnclaimedTail(state *snapshot, series *bcrv1.Series) []index.HeightRange {
+	if from := getNextHeight(series, series.TipHeight); from <= state.checkpoint.Height {
+		return []index.HeightRange{{From: from, Through: state.checkpoint.Height}}
+	}
+	return nil
+}
+
+// listGaps returns the latest gap first, because it is the likeliest to lie in the tail of a verdict.
+func listGaps(_ *snapshot, series *bcrv1.Series) (gaps []index.HeightRange) {
+	for _, gap := range slices.Backward(series.GetGaps()) {
+		gaps = append(gaps, index.HeightRange{From: gap.GetFromHeight(), Through: gap.GetThroughHeight()})
+	}
+	return gaps
+}
+
+// offerSnapshot never blocks, provided that only one goroutine calls it.
+func (w *worker) offerSnapshot(state *snapshot) {
+	select {
+	case <-w.snapshots:
+	default:
+	}
+	w.snapshots <- state
+}
+
+func (w *worker) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case state := <-w.snapshots:
+			for backoff := newBackoff(); !w.attemptRanges(ctx, state) && backoff.Sleep(ctx) == nil; {
+				state = nil
+			}
+		}
+	}
+}
+
+// attemptRanges claims the worker's ranges in state, or in a new snapshot if state is nil or stale. It reports whether
+// all of them are claimed.
+func (w *worker) attemptRanges(ctx context.Context, state *snapshot) (isDone bool) {
+	next, err := w.findTask(ctx, state)
+	if err == nil && len(next.ranges) > 0 {
+		err = w.claimRanges(ctx, next)
+	}
+	isDone = err == nil
+	if lost, isLost := errors.AsType[lostRaceError](err); isLost {
+		err = w.confirmLostRace(ctx, lost)
+	} else if errors.Is(err, errBlockSkipped) {
+		err = nil
+	}
+	w.health.recordResult(ctx, w.component, err)
+	return isDone
+}
+
+// task is the ranges of one series that a worker has to claim.
+type task struct {
+	state      *snapshot
+	definition claim.SeriesDefinition
+	ranges     []index.HeightRange
+}
+
+func (w *worker) findTask(ctx context.Context, state *snapshot) (found task, err error) {
+	if state == nil || state.GetCommitIndex() < w.minCommitIndex {
+		if state, err = w.fetchSnapshot(ctx, nil); err != nil {
+			return task{}, err
+		}
+	}
+	w.minCommitIndex, found.state = state.GetCommitIndex(), state
+	for _, series := range state.GetSeries() {
+		if series.GetSeriesId() == w.seriesID && !series.GetRetired() {
+			found.ranges = w.listRanges(state, series)
+			found.definition, err = claim.SeriesDefinitionFromProto(series.GetDefinition())
+		}
+	}
+	return found, err
+}
+
+// confirmLostRace returns lost if the refused range is still unclaimed. In a backlog it then waits while the winner
+// makes progress, so that the source proves the backlog only once.
+func (w *worker) confirmLostRace(ctx context.Context, lost lostRaceError) error {
+	current, err := w.findTask(ctx, nil)
+	if err != nil || slices.ContainsFunc(current.ranges, func(heights index.HeightRange) bool {
+		return heights.From <= lost.draft.FromHeight && lost.draft.ThroughHeight <= heights.Through
+	}) {
+		return cmp.Or(err, lost.error)
+	}
+	w.metrics.lostRaces.Inc()
+	for lost.draft.hasSuccessor && countBlocks(current.ranges) > recentBlockCount && wait.Sleep(ctx, standbyInterval) == nil {
+		previous := current
+		if current, err = w.findTask(ctx, nil); len(current.ranges) == 0 || current.ranges[0].From == previous.ranges[0].From {
+			break
+		}
+	}
+	return err
+}
