@@ -124,11 +124,15 @@ func (f *Filter) Matches(event *ledger.Event, subject *common.Address) bool {
 	return matches
 }
 
-// AppendMatchingTerms appends the index in Terms of each term that event matches.
+// AppendMatchingTerms appends the index in Terms of each term that event matches. Without a subject, those are all the
+// terms of the event's contract and topic 0.
 func (f *Filter) AppendMatchingTerms(dst []int, event *ledger.Event, subject *common.Address) []int {
 	groupIndex, slots, matches := f.matchEvent(event, subject)
 	if !matches {
 		return dst
+	}
+	if subject == nil {
+		slots = f.groups[groupIndex].Slots
 	}
 	for slot := range (slots & f.groups[groupIndex].Slots).All() {
 		dst = append(dst, f.getTermIndex(groupIndex, slot))

@@ -14,14 +14,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 )
 
 // startDev runs bcr dev until it is ready, and returns the shell commands that it suggests.
-func startDev(t *testing.T, directory string) (dev *exec.Cmd, suggestions []string) {
+func startDev(t *testing.T, directory string, arguments ...string) (dev *exec.Cmd, suggestions []string) {
 	dev = exec.CommandContext(t.Context(), devnettest.BuildBinary(t), "dev", "--data-dir", directory, "--base-port=0",
 		"--replicas=3", "--watchers=1", "--source-arg=--blocks=100")
-	dev.Stderr = os.Stderr
+	dev.Args, dev.Stderr = append(dev.Args, arguments...), os.Stderr
 	output, err := dev.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, dev.Start())
@@ -64,6 +66,37 @@ func TestDevSuggestsWorkingCommandsAndKeepsItsData(t *testing.T) {
 	dev, suggestions = startDev(t, directory)
 	readCommands := slices.DeleteFunc(suggestions, func(command string) bool { return strings.Contains(command, "claim submit") })
 	require.Contains(t, runShell(t, readCommands), "CLEAN")
+	require.NoError(t, dev.Process.Signal(os.Interrupt))
+	require.NoError(t, dev.Wait())
+}
+
+func TestClaimThatEndsBeforeALiquidationIsNotClean(t *testing.T) {
+	t.Parallel()
+	const liquidatedWallet = "0x5eeb8dcdb81d6e40fce82bceb8b16ab6f44075ec"
+	dev, suggestions := startDev(t, t.TempDir(), "--source-arg=--blocks=3000")
+	output := runShell(t, append(suggestions,
+		"bcr claim submit --through-height 0 --wait --wallet "+liquidatedWallet,
+		"! bcr verdict --wallet "+liquidatedWallet+" || exit",
+		"bcr claim submit --wallet "+liquidatedWallet,
+		"! bcr verdict --wallet "+liquidatedWallet))
+	require.Regexp(t, `(?s)Verdict +CLEAN.*Status +FINAL.*Verdict +UNKNOWN.*Verdict +EVENTS_FOUND`, output)
+	require.NoError(t, dev.Process.Signal(os.Interrupt))
+	require.NoError(t, dev.Wait())
+}
+
+func TestDevAddsKeepersAndAChainIDToAnOlderDirectory(t *testing.T) {
+	t.Parallel()
+	layout := provision.Layout(t.TempDir())
+	dev, _ := startDev(t, string(layout), "--keepers=0")
+	require.NoError(t, dev.Process.Signal(os.Interrupt))
+	require.NoError(t, dev.Wait())
+	document, err := genesis.Load(layout.GenesisPath())
+	require.NoError(t, err)
+	document.Source.ChainID = 0
+	require.NoError(t, provision.ReplaceGenesis(layout, document))
+
+	dev, suggestions := startDev(t, string(layout))
+	require.Regexp(t, `(?s)never-liquidated +active.*Verdict +CLEAN`, runShell(t, suggestions))
 	require.NoError(t, dev.Process.Signal(os.Interrupt))
 	require.NoError(t, dev.Wait())
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -103,6 +104,7 @@ func newRetireSeriesCommand(flags *clusterFlags) *cobra.Command {
 
 func newSetAccountsCommand(flags *clusterFlags) *cobra.Command {
 	var keepers, relays []string
+	isNone := func(text string) bool { return text == "none" }
 	command := &cobra.Command{
 		Use:   "set-accounts [--keepers ADDRESS,...] [--relays ADDRESS,...]",
 		Short: "Replace the designated keepers or relays, which have reserved capacity; a list that is not named stays",
@@ -113,14 +115,14 @@ func newSetAccountsCommand(flags *clusterFlags) *cobra.Command {
 				return err
 			}
 			accounts := cmp.Or(state.GetDesignatedAccounts(), &bcrv1.DesignatedAccounts{})
-			overrideIfSet(command, "keepers", &accounts.Keepers, keepers)
-			overrideIfSet(command, "relays", &accounts.Relays, relays)
+			overrideIfSet(command, "keepers", &accounts.Keepers, slices.DeleteFunc(keepers, isNone))
+			overrideIfSet(command, "relays", &accounts.Relays, slices.DeleteFunc(relays, isNone))
 			summary := fmt.Sprintf("Designated keepers: %d; designated relays: %d", len(accounts.GetKeepers()), len(accounts.GetRelays()))
 			return callAdmin(command, flags, summary, bcrv1connect.AdminServiceClient.SetDesignatedAccounts, &bcrv1.SetDesignatedAccountsRequest{Accounts: accounts})
 		},
 	}
-	command.Flags().StringSliceVar(&keepers, "keepers", nil, "`addresses` of the designated keepers")
-	command.Flags().StringSliceVar(&relays, "relays", nil, "`addresses` of the designated checkpoint relays")
+	command.Flags().StringSliceVar(&keepers, "keepers", nil, "`addresses` of the designated keepers, or none")
+	command.Flags().StringSliceVar(&relays, "relays", nil, "`addresses` of the designated checkpoint relays, or none")
 	command.MarkFlagsOneRequired("keepers", "relays")
 	return command
 }

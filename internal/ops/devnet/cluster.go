@@ -20,7 +20,6 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
-	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -113,7 +112,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	if c.Genesis, err = genesis.Load(c.Layout.GenesisPath()); err == nil {
 		c.ports, err = reserveGenesisPorts(c.Genesis)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		err = c.createGenesis()
+		err = c.createGenesis(ctx)
 	}
 	if err != nil {
 		return err
@@ -142,15 +141,12 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	return c.startKeepers(ctx)
 }
 
-func (c *Cluster) createGenesis() error {
-	descriptor, err := source.LoadDescriptor(filepath.Join(c.config.SourceDirectory, source.DescriptorFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		descriptor, err = source.Init(c.config.SourceDirectory, source.InitOptions{})
-	}
-	if err != nil {
+func (c *Cluster) createGenesis(ctx context.Context) (err error) {
+	if c.ports, err = reserveFreePorts(c.config.PreferredBasePort); err != nil {
 		return err
 	}
-	if c.ports, err = reserveFreePorts(c.config.PreferredBasePort); err != nil {
+	descriptor, err := c.describeSource(ctx)
+	if err != nil {
 		return err
 	}
 	var members []genesis.Replica
@@ -185,24 +181,6 @@ func (c *Cluster) createGenesis() error {
 		Series:         series,
 	})
 	return err
-}
-
-func (c *Cluster) startSource() error {
-	if c.config.SourceURL != "" {
-		return nil
-	}
-	if _, err := provision.EnsureAccountKey(c.Layout.RelayKeyPath()); err != nil {
-		return err
-	}
-	args := []string{
-		"source", "serve", "--data-dir", c.config.SourceDirectory, "--listen", formatAddress(c.ports.basePort),
-		"--genesis", c.Layout.GenesisPath(), "--relay-key", c.Layout.RelayKeyPath(),
-	}
-	if c.config.Preset != "" {
-		args = append(args, "--preset", c.config.Preset)
-	}
-	c.Source = c.newProcess("source", append(args, c.config.SourceArgs...))
-	return c.Source.Start()
 }
 
 // startReplica requires c.mutex once Start has returned.

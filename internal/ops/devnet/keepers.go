@@ -86,16 +86,18 @@ func (c *Cluster) fundAccounts(ctx context.Context, registry *client.Client, rec
 	return nil
 }
 
-// WaitForSeries waits until every active series is swept, without a gap, through the checkpoint that is now the latest.
+// WaitForSeries waits until every active series is swept, without a gap, through the source's current checkpoint.
 // It reads the first replica, and returns at once if the cluster has no keeper.
 func (c *Cluster) WaitForSeries(ctx context.Context) error {
 	if len(c.Keepers) == 0 {
 		return nil
 	}
-	var checkpoint *bcrv1.Checkpoint
+	checkpoint, err := waitForSourceCheckpoint(ctx, c.SourceURL, ctx.Err)
+	if err != nil {
+		return err
+	}
 	return pollUntilSuccess(ctx, ctx.Err, func(ctx context.Context) error {
 		listed, err := c.ListReplicas()[0].Client.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
-		checkpoint = cmp.Or(checkpoint, listed.GetCheckpoint())
 		for _, series := range listed.GetSeries() {
 			isSwept := series.SweptHeight != nil && series.GetSweptHeight() >= checkpoint.GetHeight() && len(series.GetGaps()) == 0
 			if !isSwept && !series.GetRetired() {
