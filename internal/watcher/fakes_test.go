@@ -87,7 +87,10 @@ func (f *fakeSource) ProveEvents(_ context.Context, request *bcrv1.ProveEventsRe
 	return response, nil
 }
 
-const feedInterval = 10 * time.Millisecond
+const (
+	feedInterval       = 10 * time.Millisecond
+	maxResponseRecords = 2048
+)
 
 type fakeClaim struct {
 	record    claim.SweepRecord
@@ -97,18 +100,21 @@ type fakeClaim struct {
 
 // fakeRegistry seals the claim with sequence n at commit index n.
 type fakeRegistry struct {
-	checkpoint    ledger.Checkpoint
-	filter        *claim.Filter
-	designated    string
-	commitLatency time.Duration
+	checkpoint                     ledger.Checkpoint
+	filter                         *claim.Filter
+	designated                     string
+	commitLatency, evidenceLatency time.Duration
+	lacksQuorum                    atomic.Bool
+	refutationCount                atomic.Int64
 
-	mutex           sync.Mutex
-	epoch           uint64
-	claims          []fakeClaim
-	refuted         []uint64
-	evidenceHeights []uint64
-	watermark       uint64
-	startSequence   uint64
+	mutex                             sync.Mutex
+	epoch                             uint64
+	claims                            []fakeClaim
+	refuted                           []uint64
+	evidenceHeights                   []uint64
+	watermark                         uint64
+	seriesWatermark                   uint64
+	startSequence, oldestOpenSequence uint64
 	// assignedCount is the number of claims that were sent to a subscriber.
 	assignedCount  int
 	claimReadCount int
@@ -125,22 +131,19 @@ func (f *fakeRegistry) FollowSweep(ctx context.Context, request *bcrv1.StreamSwe
 	if cmp.Or(request.GetRegistryEpoch(), f.epoch) != f.epoch {
 		return apierror.New(apierror.WrongEpoch, "wrong epoch")
 	}
+	f.mutex.Lock()
 	next, refutedCount := max(request.GetFromSequence(), 1), 0
+	if request.GetSkipSettled() && !request.GetSeriesOnly() {
+		f.startSequence, next = request.GetFromSequence(), max(next, f.oldestOpenSequence)
+	}
+	f.mutex.Unlock()
 	for {
+		if f.lacksQuorum.Load() {
+			return apierror.New(apierror.NoQuorum, "no quorum")
+		}
 		f.mutex.Lock()
-		f.startSequence = request.GetFromSequence()
-		response := &bcrv1.StreamSweepResponse{
-			CommitIndex:      uint64(len(f.claims)),
-			RegistryEpoch:    f.epoch,
-			Filters:          []*bcrv1.SweepFilter{{FilterId: 1, Encoded: f.filter.Encode()}},
-			NextSequence:     uint64(len(f.claims)) + 1,
-			RefutedSequences: f.refuted[refutedCount:],
-		}
-		for _, sealed := range f.claims[next-1:] {
-			response.Records = claim.AppendSweepRecords(response.Records, []claim.SweepRecord{sealed.record})
-		}
-		response.AssignedCount = uint32(max(0, len(f.claims)-f.assignedCount))
-		f.assignedCount += int(response.GetAssignedCount())
+		response := f.readResponse(next, request.GetSeriesOnly())
+		response.RefutedSequences = f.refuted[refutedCount:]
 		next, refutedCount = response.GetNextSequence(), len(f.refuted)
 		f.mutex.Unlock()
 		if err := cmp.Or(handle(response), wait.Sleep(ctx, feedInterval)); err != nil {
@@ -149,8 +152,30 @@ func (f *fakeRegistry) FollowSweep(ctx context.Context, request *bcrv1.StreamSwe
 	}
 }
 
+// readResponse returns a page of claims from firstSequence. A claim without a subject is a series claim.
+func (f *fakeRegistry) readResponse(firstSequence uint64, isSeriesOnly bool) *bcrv1.StreamSweepResponse {
+	lastSequence := uint64(len(f.claims))
+	if !isSeriesOnly {
+		lastSequence = min(lastSequence, firstSequence+maxResponseRecords-1)
+	}
+	response := &bcrv1.StreamSweepResponse{
+		CommitIndex: lastSequence, RegistryEpoch: f.epoch, NextSequence: lastSequence + 1,
+		Filters: []*bcrv1.SweepFilter{{FilterId: 1, Encoded: f.filter.Encode()}},
+	}
+	for _, sealed := range f.claims[firstSequence-1 : lastSequence] {
+		if !isSeriesOnly || !sealed.record.HasSubject && sealed.status == statusOpen {
+			response.Records = claim.AppendSweepRecords(response.Records, []claim.SweepRecord{sealed.record})
+		}
+	}
+	if !isSeriesOnly {
+		response.AssignedCount = uint32(max(0, int(lastSequence)-max(f.assignedCount, int(firstSequence)-1)))
+		f.assignedCount = max(f.assignedCount, int(lastSequence))
+	}
+	return response
+}
+
 func (f *fakeRegistry) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
-	progress := &bcrv1.WatcherProgress{Watcher: f.designated, CommitIndex: readLocked(f, &f.watermark)}
+	progress := &bcrv1.WatcherProgress{Watcher: f.designated, CommitIndex: readLocked(f, &f.watermark), SeriesCommitIndex: readLocked(f, &f.seriesWatermark)}
 	return &bcrv1.GetRegistryResponse{RegistryId: registryID.Hex(), DesignatedWatchers: []*bcrv1.WatcherProgress{progress}}, nil
 }
 
@@ -170,6 +195,9 @@ func (f *fakeRegistry) Refute(_ context.Context, request *bcrv1.RefuteRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if f.refutationCount.Add(1); f.lacksQuorum.Load() {
+		return nil, apierror.New(apierror.NoQuorum, "no quorum")
+	}
 	time.Sleep(f.commitLatency)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -182,6 +210,7 @@ func (f *fakeRegistry) Refute(_ context.Context, request *bcrv1.RefuteRequest) (
 }
 
 func (f *fakeRegistry) SubmitEvidence(_ context.Context, request *bcrv1.SubmitEvidenceRequest) (*bcrv1.SubmitEvidenceResponse, error) {
+	time.Sleep(f.evidenceLatency)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.evidenceHeights = append(f.evidenceHeights, request.GetProof().GetEvent().GetPosition().GetHeight())
@@ -191,6 +220,9 @@ func (f *fakeRegistry) SubmitEvidence(_ context.Context, request *bcrv1.SubmitEv
 func (f *fakeRegistry) ReportSweep(_ context.Context, request *bcrv1.ReportSweepRequest) (*bcrv1.ReportSweepResponse, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.watermark = max(f.watermark, request.GetWatermark().GetCommitIndex())
+	f.seriesWatermark = max(f.seriesWatermark, request.GetWatermark().GetCommitIndex())
+	if !request.GetWatermark().GetSeriesOnly() {
+		f.watermark = max(f.watermark, request.GetWatermark().GetCommitIndex())
+	}
 	return &bcrv1.ReportSweepResponse{}, nil
 }

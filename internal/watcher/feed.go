@@ -2,10 +2,11 @@ package watcher
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -16,137 +17,177 @@ import (
 )
 
 const (
-	// deadlineSpreadMs is how far rendezvous hashing may reorder the deadlines of a backlog.
-	deadlineSpreadMs   = 1000
-	typicalRecordBytes = 30
+	// statusUnknown is that of a claim that does not hold the watermark, and whose settlement the watcher has not read.
+	statusUnknown = bcrv1.ClaimStatus_CLAIM_STATUS_UNSPECIFIED
+	statusOpen    = bcrv1.ClaimStatus_CLAIM_STATUS_OPEN
+	statusRefuted = bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
+	statusVoid    = bcrv1.ClaimStatus_CLAIM_STATUS_VOID
 )
 
-// sealedClaim is a sweep record with its filter.
+var errPageComplete = errors.New("the page is complete")
+
+// sealedClaim is a sweep record with what the watcher knows about its claim.
 type sealedClaim struct {
-	*claim.SweepRecord
-	filter *claim.Filter
+	claim.SweepRecord
+	// encodedFilter is decoded only for a count or a proof, because a decoded filter can be 400 times as large.
+	encodedFilter []byte
 	// unfreezeEpoch is the lowest attestor epoch of an index that can show the claim complete.
 	unfreezeEpoch uint64
+	// surplus is the excess of an index's count over the member count.
+	surplus uint64
+	status  bcrv1.ClaimStatus
+	// isAssigned reports that the replica sent the claim to this watcher first.
+	isAssigned bool
 }
 
-func (c sealedClaim) getScope(sourceID common.Hash) claim.Scope {
-	scope := claim.Scope{SourceID: sourceID, FromHeight: c.FromHeight, ThroughHeight: c.ThroughHeight, Filter: c.filter}
+func (c *sealedClaim) isSettled() bool { return c.status != statusOpen && c.status != statusUnknown }
+
+// getScope returns a scope that points into c.
+func (c *sealedClaim) getScope(sourceID common.Hash, filter *claim.Filter) claim.Scope {
+	scope := claim.Scope{SourceID: sourceID, FromHeight: c.FromHeight, ThroughHeight: c.ThroughHeight, Filter: filter}
 	if c.HasSubject {
 		scope.Subject = &c.Subject
 	}
 	return scope
 }
 
-// clone returns a copy that does not point into a claimBuffer.
-func (c sealedClaim) clone() sealedClaim {
-	c.SweepRecord = new(*c.SweepRecord)
-	return c
+// claimBufferPool has the slices of counted claims, which would be most of a watcher's allocations.
+var claimBufferPool = sync.Pool{New: func() any { return new([]sealedClaim) }}
+
+func takeClaimBuffer() []sealedClaim { return (*claimBufferPool.Get().(*[]sealedClaim))[:0] }
+
+func releaseClaimBuffer(claims []sealedClaim) { claimBufferPool.Put(&claims) }
+
+// feedMessage is a response of the sweep feed, with its decoded records.
+type feedMessage struct {
+	*bcrv1.StreamSweepResponse
+	claims []sealedClaim
 }
 
-// claimBuffer holds the claims of one response until they are counted. A claim that is needed for longer must be
-// cloned.
-type claimBuffer struct {
-	records []claim.SweepRecord
-	claims  []sealedClaim
+// feedDecoder decodes the responses of one subscription.
+type feedDecoder struct {
+	encodedFilters map[uint64][]byte
+	records        []claim.SweepRecord
 }
 
-var claimBufferPool = sync.Pool{New: func() any { return new(claimBuffer) }}
+func (d *feedDecoder) decodeClaims(response *bcrv1.StreamSweepResponse) (claims []sealedClaim, err error) {
+	if d.encodedFilters == nil {
+		d.encodedFilters = map[uint64][]byte{}
+	} else if response.GetResetsFilters() {
+		clear(d.encodedFilters)
+	}
+	for _, definition := range response.GetFilters() {
+		d.encodedFilters[definition.GetFilterId()] = definition.GetEncoded()
+	}
+	if d.records, err = claim.DecodeSweepRecords(d.records[:0], response.GetRecords()); err != nil {
+		return nil, err
+	}
+	assignedIndex := len(d.records) - int(response.GetAssignedCount())
+	if assignedIndex < 0 {
+		return nil, fmt.Errorf("assigned_count %d exceeds the record count %d", response.GetAssignedCount(), len(d.records))
+	}
+	claims = resizeBuffer(takeClaimBuffer(), len(d.records))
+	for i, record := range d.records {
+		claims[i] = sealedClaim{
+			SweepRecord: record, encodedFilter: d.encodedFilters[record.FilterID], unfreezeEpoch: response.GetUnfreezeEpoch(),
+			status: statusOpen, isAssigned: i >= assignedIndex,
+		}
+		if claims[i].encodedFilter == nil {
+			return nil, fmt.Errorf("claim %d has the undefined filter_id %d", record.Sequence, record.FilterID)
+		}
+	}
+	return claims, nil
+}
 
 // resizeBuffer returns length elements with unspecified values, in the memory of buffer if they fit.
 func resizeBuffer[Element any](buffer []Element, length int) []Element {
 	return slices.Grow(buffer[:0], length)[:length]
 }
 
-// decodeClaims adds the response's filters to filters, and replaces the buffer's claims with those of response.
-func (b *claimBuffer) decodeClaims(response *bcrv1.StreamSweepResponse, filters map[uint64]*claim.Filter) (err error) {
-	for _, definition := range response.GetFilters() {
-		if filters[definition.GetFilterId()], err = claim.DecodeFilter(definition.GetEncoded()); err != nil {
-			return err
-		}
-	}
-	packed := response.GetRecords()
-	if b.records, err = claim.DecodeSweepRecords(slices.Grow(b.records[:0], len(packed)/typicalRecordBytes), packed); err != nil {
-		return err
-	}
-	if int(response.GetAssignedCount()) > len(b.records) {
-		return fmt.Errorf("assigned_count %d exceeds the record count %d", response.GetAssignedCount(), len(b.records))
-	}
-	b.claims = resizeBuffer(b.claims, len(b.records))
-	for i := range b.records {
-		record := &b.records[i]
-		filter := filters[record.FilterID]
-		if filter == nil {
-			return fmt.Errorf("claim %d has the undefined filter_id %d", record.Sequence, record.FilterID)
-		}
-		b.claims[i] = sealedClaim{record, filter, response.GetUnfreezeEpoch()}
-	}
-	return nil
-}
-
-// followFeed adds every sealed claim to the backlog.
-func (w *watcher) followFeed(ctx context.Context) error {
-	filters := map[uint64]*claim.Filter{}
+// followFeed sends the sweeper's claims from start to messages. It skips settled claims that precede every open one.
+func (s *sweeper) followFeed(ctx context.Context, start cursor, messages chan<- feedMessage) error {
+	var decoder feedDecoder
 	for {
-		err := w.checkRegistryID(ctx)
+		err := s.checkRegistryID(ctx)
 		if err == nil {
-			next := w.backlog.getProgress().received
-			request := &bcrv1.StreamSweepRequest{RegistryEpoch: next.RegistryEpoch, FromSequence: next.Sequence}
-			err = w.Registry.FollowSweep(ctx, request, func(response *bcrv1.StreamSweepResponse) error {
-				w.metrics.feedTime.SetToCurrentTime()
-				buffer := claimBufferPool.Get().(*claimBuffer)
-				if err := buffer.decodeClaims(response, filters); err != nil {
+			request := &bcrv1.StreamSweepRequest{
+				RegistryEpoch: start.RegistryEpoch, FromSequence: start.OpenSequence, SeriesOnly: s.isSeries, SkipSettled: true,
+			}
+			err = s.Registry.FollowSweep(ctx, request, func(response *bcrv1.StreamSweepResponse) error {
+				s.recordResponse()
+				claims, err := decoder.decodeClaims(response)
+				if err != nil {
 					return fmt.Errorf("decode the sweep feed: %w", err)
 				}
-				return w.backlog.receive(ctx, response, w.createBatches(buffer, int(response.GetAssignedCount())))
+				start.RegistryEpoch, start.OpenSequence = response.GetRegistryEpoch(), response.GetNextSequence()
+				select {
+				case messages <- feedMessage{response, claims}:
+				case <-ctx.Done():
+				}
+				return ctx.Err()
 			})
 		}
+		// The client has already backed off between its attempts.
 		if !apierror.IsRetryable(err) || wait.Sleep(ctx, minRetryDelay) != nil {
 			return err
 		}
-		w.warn("the registry is unavailable", err)
+		s.feedStatus.failure.Store(&err)
+		s.warn("the registry is unavailable", err)
 	}
 }
 
-func (c Config) checkRegistryID(ctx context.Context) error {
-	registry, err := c.readRegistry(ctx)
-	if expected := c.Genesis.RegistryID.Hex(); err == nil && registry.GetRegistryId() != expected {
+func (s *sweeper) recordResponse() {
+	s.feedStatus.responseTime.Store(new(time.Now()))
+	s.feedStatus.failure.Store(nil)
+	if !s.isSeries {
+		s.metrics.feedTime.SetToCurrentTime()
+	}
+}
+
+func (w *Watcher) checkRegistryID(ctx context.Context) error {
+	registry, err := w.readRegistry(ctx)
+	if expected := w.Genesis.RegistryID.Hex(); err == nil && registry.GetRegistryId() != expected {
 		return apierror.New(apierror.WrongRegistry, "the replica serves registry %s, but genesis names %s", registry.GetRegistryId(), expected)
 	}
 	return err
 }
 
-// createBatches takes ownership of buffer. It returns a task for its last assignedCount claims and one for the
-// others, unless they would be empty.
-func (w *watcher) createBatches(buffer *claimBuffer, assignedCount int) (batches []*task) {
-	unassignedCount := len(buffer.claims) - assignedCount
-	if assignedCount > 0 {
-		assigned := &task{claims: make([]sealedClaim, assignedCount), isAssigned: true}
-		for i, sealed := range buffer.claims[unassignedCount:] {
-			assigned.claims[i] = sealed.clone()
+// newDeferredReadTask returns a task that reads the first claims of sequences from the feed, to have them counted.
+func (s *sweeper) newDeferredReadTask(registryEpoch uint64, sequences sequenceRange) *task {
+	read := s.newTask(settledWork, func(_ *sweeper, ctx context.Context, _ *task) outcome {
+		claims, err := s.readSettledPage(ctx, registryEpoch, sequences)
+		if err != nil {
+			return outcome{err: err}
 		}
-		batches = append(batches, assigned)
-	}
-	if unassignedCount > 0 {
-		batches = append(batches, &task{claims: buffer.claims[:unassignedCount], buffer: buffer})
-	} else {
-		claimBufferPool.Put(buffer)
-	}
-	for _, batch := range batches {
-		batch.priority = w.getPriority(batch)
-	}
-	return batches
+		return outcome{successor: s.newCountTask(settledWork, claims), unread: sequenceRange{sequences.first + uint64(len(claims)), sequences.end}}
+	}, nil)
+	read.firstSequence = sequences.first
+	return read
 }
 
-// getPriority orders a queue of the backlog, lowest first. A watcher that can sign works in seal order, so that its
-// watermark advances. The others take the earliest deadline first, offset by their rendezvous rank, so that
-// they cover different claims first.
-func (w *watcher) getPriority(batch *task) uint64 {
-	if w.Key != nil {
-		return batch.claims[0].Sequence
+// readSettledPage returns as many of the first claims of sequences as one response holds.
+func (w *Watcher) readSettledPage(ctx context.Context, registryEpoch uint64, sequences sequenceRange) (claims []sealedClaim, err error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var decoder feedDecoder
+	request := &bcrv1.StreamSweepRequest{RegistryEpoch: registryEpoch, FromSequence: sequences.first}
+	err = w.Registry.FollowSweep(ctx, request, func(response *bcrv1.StreamSweepResponse) (err error) {
+		if claims, err = decoder.decodeClaims(response); len(claims) == 0 {
+			return err
+		}
+		claims = claims[:min(uint64(len(claims)), sequences.end-sequences.first)]
+		for i := range claims {
+			claims[i].status, claims[i].isAssigned = statusUnknown, false
+		}
+		for _, sequence := range response.GetRefutedSequences() {
+			if offset := sequence - sequences.first; offset < uint64(len(claims)) {
+				claims[offset].status = statusRefuted
+			}
+		}
+		return errPageComplete
+	})
+	if !errors.Is(err, errPageComplete) {
+		return nil, err
 	}
-	deadline := uint64(math.MaxUint64)
-	for _, sealed := range batch.claims {
-		deadline = min(deadline, sealed.DeadlineClockMs)
-	}
-	return deadline + uint64(w.stagger.getRank(batch.claims[0].Sequence)*deadlineSpreadMs)
+	return claims, nil
 }

@@ -22,8 +22,12 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// attemptTimeout is short so that a silent replica costs a refutation little of its window.
-const attemptTimeout = 750 * time.Millisecond
+const (
+	// attemptTimeout is short so that a silent replica costs a refutation little of its window.
+	attemptTimeout = 750 * time.Millisecond
+	// retryTimeout outlasts an election. In a longer outage, the coordinator paces the refutations.
+	retryTimeout = 2 * time.Second
+)
 
 // Identity is one watcher's account. Key is nil for a watcher that only refutes.
 type Identity struct {
@@ -48,7 +52,7 @@ type HostConfig struct {
 
 // RunHost runs the watchers until ctx ends or one of them fails. It may lower GOMAXPROCS.
 func RunHost(ctx context.Context, host HostConfig) error {
-	limitProcessors(len(host.Identities))
+	limitProcessors(host.Identities)
 	httpClient, err := client.NewHTTPClient(host.Client.CACertificate)
 	if err != nil {
 		return err
@@ -68,59 +72,63 @@ func RunHost(ctx context.Context, host HostConfig) error {
 		}
 	}
 	metrics := httpserver.NewMetrics()
-	probeClient, err := host.newProbeClient()
-	if err != nil {
-		return err
+	shared := Config{Genesis: host.Genesis, Sources: host.Sources, Indexes: indexes, Metrics: NewMetrics(metrics)}
+	watchers := make([]*Watcher, len(host.Identities))
+	for i, identity := range host.Identities {
+		registry, err := host.newClient(identity)
+		if err != nil {
+			return err
+		}
+		defer registry.Close()
+		watchers[i] = host.newWatcher(shared, identity, registry)
 	}
-	defer probeClient.Close()
-	shared := Config{Genesis: host.Genesis, Registry: probeClient, Sources: host.Sources, Indexes: indexes, Metrics: NewMetrics(metrics), Logger: host.Logger}
 	group, ctx := errgroup.WithContext(ctx)
 	if host.Monitoring.Address != "" {
 		listener, err := httpserver.Listen(host.Monitoring)
 		if err != nil {
 			return err
 		}
-		mux := httpserver.NewMux(metrics, func() error { return shared.CheckReady(ctx) })
+		mux := httpserver.NewMux(metrics, func() error { return CheckReady(ctx, watchers...) })
 		group.Go(func() error { return httpserver.Serve(ctx, listener, mux) })
 	}
-	group.Go(func() error { shared.warnUntilReady(ctx); return nil })
+	group.Go(func() error { warnUntilReady(ctx, watchers, host.Logger); return nil })
 	host.Logger.Info("watching", "registry_id", host.Genesis.RegistryID, "watcher_count", len(host.Identities))
-	for _, identity := range host.Identities {
-		group.Go(func() error { return host.runWatcher(ctx, shared, identity) })
+	for _, hosted := range watchers {
+		group.Go(func() error { return hosted.Run(ctx) })
 	}
 	return group.Wait()
 }
 
-// newProbeClient returns a client whose retries end soon enough for a readiness probe.
-func (h HostConfig) newProbeClient() (*client.Client, error) {
-	h.Client.AttemptTimeout, h.Client.RetryTimeout = attemptTimeout, 2*attemptTimeout
-	return client.New(h.Client)
-}
-
-// limitProcessors lowers GOMAXPROCS to watcherCount, unless the environment sets it. A watcher counts on one
-// goroutine, and each idle processor adds thread wakeups to every message of the feed.
-func limitProcessors(watcherCount int) {
-	if os.Getenv("GOMAXPROCS") == "" && watcherCount < runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(watcherCount)
+// limitProcessors lowers GOMAXPROCS to one for each watcher and one for each series watermark, unless the environment
+// sets it. Each idle processor adds thread wakeups to every message of the feed.
+func limitProcessors(identities []Identity) {
+	processorCount := len(identities)
+	for _, identity := range identities {
+		if identity.Key != nil {
+			processorCount++
+		}
+	}
+	if os.Getenv("GOMAXPROCS") == "" && processorCount < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(processorCount)
 	}
 }
 
-func (h HostConfig) runWatcher(ctx context.Context, config Config, identity Identity) error {
+func (h HostConfig) newClient(identity Identity) (*client.Client, error) {
 	// The payee picks the first replica, which spreads the watchers evenly.
 	urls := h.Client.ReplicaURLs
 	firstIndex := int(identity.Payee[common.AddressLength-1]) % len(urls)
 	h.Client.ReplicaURLs = slices.Concat(urls[firstIndex:], urls[:firstIndex])
-	h.Client.AttemptTimeout = attemptTimeout
-	registry, err := client.New(h.Client)
-	if err != nil {
-		return err
-	}
-	defer registry.Close()
+	h.Client.AttemptTimeout, h.Client.RetryTimeout = attemptTimeout, retryTimeout
+	h.Client.Key, h.Client.RegistryID = identity.Key, h.Genesis.RegistryID
+	return client.New(h.Client)
+}
+
+func (h HostConfig) newWatcher(config Config, identity Identity, registry Registry) *Watcher {
 	name := ledger.FormatAddress(identity.Payee)
 	config.Registry, config.Payee, config.Key = registry, identity.Payee, identity.Key
 	config.Logger = h.Logger.With("watcher", name)
 	if h.DataDirectory != "" {
 		config.CursorPath = filepath.Join(h.DataDirectory, name+".cursor")
 	}
-	return Run(ctx, config)
+	return New(config)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
@@ -20,7 +21,8 @@ const (
 	// queryTimeout bounds one call to an index or a source.
 	queryTimeout = 5 * time.Second
 	// timedOutIndexPause is how long an index that timed out is skipped, if there is another one.
-	timedOutIndexPause = 30 * time.Second
+	timedOutIndexPause  = 30 * time.Second
+	maxEvidenceSearches = 2
 )
 
 // IndexSet is the indexes in which every claim is counted. Add them all before the first watcher starts.
@@ -30,6 +32,8 @@ type IndexSet struct {
 	// processors, each step of a dispute would wait in the run queue behind every watcher's batch. It is nil unless
 	// every index is one local directory, since a remote count does not occupy a processor.
 	backgroundSlots chan struct{}
+	// evidenceSlots bounds the searches for late evidence, which share the indexes and sources with refutations.
+	evidenceSlots *semaphore.Weighted
 }
 
 type namedIndex struct {
@@ -44,6 +48,7 @@ type namedIndex struct {
 // Add adds an index. name identifies it in errors.
 func (s *IndexSet) Add(name string, added index.Index) {
 	s.indexes = append(s.indexes, &namedIndex{Index: added, name: name})
+	s.evidenceSlots = semaphore.NewWeighted(maxEvidenceSearches)
 	if _, isLocal := added.(*index.Reader); !isLocal {
 		s.backgroundSlots = nil
 	} else if len(s.indexes) == 1 {
@@ -80,7 +85,7 @@ func (r checkResult) isOutage() bool {
 
 var errFaultyIndex = errors.New("the index is faulty")
 
-func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed sealedClaim, canPass bool) {
+func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed *sealedClaim, canPass bool) {
 	memberCount := uint64(sealed.MemberCount)
 	switch {
 	case count.Err != nil:
@@ -120,13 +125,30 @@ func (s *IndexSet) takeChecker(sourceID common.Hash, isSigning bool) *checker {
 	return taken
 }
 
+// release returns c to checkerPool, without its references to filters and claims.
+func (c *checker) release() {
+	clear(c.scopes)
+	checkerPool.Put(c)
+}
+
 // checkClaims returns one result per claim, valid until the next call.
 func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []checkResult {
 	c.scopes, c.counts = resizeBuffer(c.scopes, len(claims)), resizeBuffer(c.counts, len(claims))
 	c.results = resizeBuffer(c.results, len(claims))
 	clear(c.results)
-	for i, sealed := range claims {
-		c.scopes[i] = sealed.getScope(c.sourceID)
+	// Most claims share a few filters, so a direct-mapped table spares most lookups in the cache of claim.DecodeFilter.
+	var recent [64]struct {
+		filterID uint64
+		filter   *claim.Filter
+	}
+	for i := range claims {
+		sealed := &claims[i]
+		entry := &recent[sealed.FilterID%uint64(len(recent))]
+		if entry.filterID != sealed.FilterID {
+			entry.filterID = sealed.FilterID
+			entry.filter, _ = claim.DecodeFilter(sealed.encodedFilter) // Every index refuses a scope without a filter.
+		}
+		c.scopes[i] = sealed.getScope(c.sourceID, entry.filter)
 	}
 	for position, source := range c.indexes {
 		if source.isPaused.Load() {
@@ -134,7 +156,7 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []check
 		}
 		c.countEvents(ctx, source)
 		for i, count := range c.counts {
-			c.results[i].addCount(source, count, claims[i], position == 0 || !c.isSigning)
+			c.results[i].addCount(source, count, &claims[i], position == 0 || !c.isSigning)
 		}
 	}
 	return c.results

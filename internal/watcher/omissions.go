@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index"
@@ -16,17 +17,18 @@ var errUnprovenSurplus = errors.New("no source proves an event that the index co
 
 // omissionFinder locates one claim's omissions in the watcher's indexes, and has the sources prove them.
 type omissionFinder struct {
-	*watcher
+	*Watcher
 	claimID    string
 	status     bcrv1.ClaimStatus
 	scope      claim.Scope
 	checkpoint ledger.Checkpoint
 	positions  claim.Positions
-	members    []ledger.Position
+	// excluded has the positions of the members and of the omissions that are stored, in ascending order.
+	excluded []ledger.Position
 }
 
 // readClaim reads a claim from any replica that has applied its seal. A status of open may be stale.
-func (w *watcher) readClaim(ctx context.Context, sealed sealedClaim) (*bcrv1.GetClaimResponse, error) {
+func (w *Watcher) readClaim(ctx context.Context, sealed sealedClaim) (*bcrv1.GetClaimResponse, error) {
 	return w.Registry.GetClaim(ctx, &bcrv1.GetClaimRequest{
 		Consistency:      &bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: sealed.CommitIndex}},
 		Sequence:         sealed.Sequence,
@@ -34,23 +36,37 @@ func (w *watcher) readClaim(ctx context.Context, sealed sealedClaim) (*bcrv1.Get
 	})
 }
 
-func (w *watcher) newOmissionFinder(ctx context.Context, sealed sealedClaim) (*omissionFinder, error) {
+func (w *Watcher) newOmissionFinder(ctx context.Context, sealed sealedClaim) (*omissionFinder, error) {
 	response, err := w.readClaim(ctx, sealed)
+	if err != nil {
+		return nil, markOutage(err)
+	}
+	filter, err := claim.DecodeFilter(sealed.encodedFilter)
 	if err != nil {
 		return nil, err
 	}
 	finder := &omissionFinder{
-		watcher:   w,
+		Watcher:   w,
 		claimID:   response.GetClaim().GetClaimId(),
 		status:    response.GetClaim().GetStatus(),
-		scope:     sealed.getScope(w.Genesis.Source.ID),
+		scope:     sealed.getScope(w.Genesis.Source.ID, filter),
 		positions: response.GetPositions(),
 	}
 	if finder.checkpoint, err = ledger.CheckpointFromProto(response.GetClaim().GetCheckpoint()); err != nil {
 		return nil, err
 	}
-	finder.members, err = finder.positions.Decode()
+	finder.excluded, err = finder.positions.Decode()
 	return finder, err
+}
+
+func getPosition(proof *bcrv1.EventProof) ledger.Position {
+	return ledger.PositionFromProto(proof.GetEvent().GetPosition())
+}
+
+func (f *omissionFinder) excludePosition(position ledger.Position) {
+	if index, isPresent := slices.BinarySearchFunc(f.excluded, position, ledger.Position.Compare); !isPresent {
+		f.excluded = slices.Insert(f.excluded, index, position)
+	}
 }
 
 // proveLatestOmissions returns at least one proof, from the latest block in which an index has a surplus.
@@ -61,7 +77,7 @@ func (f *omissionFinder) proveLatestOmissions(ctx context.Context) ([]*bcrv1.Eve
 			continue
 		}
 		queryCtx, cancel := context.WithTimeout(ctx, queryTimeout)
-		height, found, err := index.FindLatestSurplus(queryCtx, candidate, f.scope, f.members)
+		height, found, err := index.FindLatestSurplus(queryCtx, candidate, f.scope, f.excluded)
 		cancel()
 		var proofs []*bcrv1.EventProof
 		if found {
@@ -74,12 +90,14 @@ func (f *omissionFinder) proveLatestOmissions(ctx context.Context) ([]*bcrv1.Eve
 			failure = err
 		}
 	}
+	if errors.Is(failure, errUnprovenSurplus) {
+		f.metrics.indexFaults.Inc()
+	}
 	return nil, failure
 }
 
-// proveLatestOfEachTerm proves the latest event of each term, unless it is a member. It fails if no index
-// answers.
-func (f *omissionFinder) proveLatestOfEachTerm(ctx context.Context) ([]*bcrv1.EventProof, error) {
+// findLatestHeightOfEachTerm returns the set of the heights of each term's latest event. It fails if no index answers.
+func (f *omissionFinder) findLatestHeightOfEachTerm(ctx context.Context) (map[uint64]bool, error) {
 	heights := map[uint64]bool{}
 	var errs []error
 	for _, candidate := range f.Indexes.indexes {
@@ -90,15 +108,7 @@ func (f *omissionFinder) proveLatestOfEachTerm(ctx context.Context) ([]*bcrv1.Ev
 	if len(errs) == len(f.Indexes.indexes) {
 		return nil, errors.Join(errs...)
 	}
-	var proofs []*bcrv1.EventProof
-	for height := range heights {
-		blockProofs, err := f.proveBlock(ctx, height)
-		if err != nil {
-			return nil, err
-		}
-		proofs = append(proofs, blockProofs...)
-	}
-	return proofs, nil
+	return heights, nil
 }
 
 func (f *omissionFinder) addLatestHeights(ctx context.Context, source index.Index, heights map[uint64]bool) error {
@@ -139,7 +149,7 @@ func (f *omissionFinder) proveBlock(ctx context.Context, height uint64) ([]*bcrv
 	request := &bcrv1.ProveEventsRequest{
 		Scope:              scope.ToEncodedProto(),
 		CheckpointHeight:   f.checkpoint.Height,
-		ExcludedLogIndexes: index.ListLogIndexes(f.members, height),
+		ExcludedLogIndexes: index.ListLogIndexes(f.excluded, height),
 	}
 	var errs []error
 	firstIndex := int(f.preferredSourceIndex.Load())

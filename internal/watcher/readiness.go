@@ -1,9 +1,13 @@
 package watcher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
@@ -11,19 +15,46 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// CheckReady returns an error unless a replica, a source and every index answer, and no index has proven faulty.
-func (c Config) CheckReady(ctx context.Context) error {
-	return errors.Join(c.checkRegistryID(ctx), c.probeSources(ctx), c.probeIndexes(ctx), c.Indexes.CheckTrusted())
+// maxFeedSilence is several heartbeats of the sweep feed, and the time of a failover.
+const maxFeedSilence = 3 * time.Second
+
+// feedStatus is what readiness needs to know about one subscription.
+type feedStatus struct {
+	responseTime atomic.Pointer[time.Time]
+	// failure is the error of the latest attempt since responseTime.
+	failure atomic.Pointer[error]
+}
+
+func (s *feedStatus) checkFlowing() error {
+	if responseTime := s.responseTime.Load(); responseTime != nil && time.Since(*responseTime) <= maxFeedSilence {
+		return nil
+	}
+	silence := fmt.Errorf("the watcher has read no response of the sweep feed in the last %v", maxFeedSilence)
+	if failure := s.failure.Load(); failure != nil {
+		return fmt.Errorf("%w: %w", silence, *failure)
+	}
+	return silence
+}
+
+// CheckReady returns an error unless the feeds of all watchers flow, a source and every index answer, and no index
+// has proven faulty. The watchers share their sources and indexes.
+func CheckReady(ctx context.Context, watchers ...*Watcher) error {
+	var feedErr error
+	for _, checked := range watchers {
+		feedErr = cmp.Or(feedErr, checked.fullFeed.checkFlowing(), checked.seriesFeed.checkFlowing())
+	}
+	shared := watchers[0].Config
+	return errors.Join(feedErr, shared.probeSources(ctx), shared.probeIndexes(ctx), shared.Indexes.CheckTrusted())
 }
 
 // warnUntilReady reveals a wrong URL or directory before a false claim depends on it.
-func (c Config) warnUntilReady(ctx context.Context) {
+func warnUntilReady(ctx context.Context, watchers []*Watcher, logger *slog.Logger) {
 	for wait.Sleep(ctx, warningInterval) == nil {
-		err := c.CheckReady(ctx)
+		err := CheckReady(ctx, watchers...)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
-		c.Logger.Warn("the watcher is not ready", "error", err)
+		logger.Warn("the watcher is not ready", "error", err)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/watcher"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -18,35 +19,50 @@ func (f *fakeSource) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1
 	return &bcrv1.GetSourceResponse{Source: f.chain.Source.ToProto(f.chain.Attestors)}, nil
 }
 
+// checkReady returns the readiness of a watcher that has run for a second.
+func (f *fixture) checkReady() error {
+	defer f.startWatcher()()
+	time.Sleep(time.Second)
+	return watcher.CheckReady(f.Context(), f.started)
+}
+
 func TestReadinessNeedsOneSourceOfTheChain(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		otherChain := ledgertest.NewChain(1)
 		otherChain.Source.ID[0]++
 		f.config.Sources[0] = &fakeSource{chain: otherChain}
-		require.ErrorContains(f, f.config.CheckReady(f.Context()), "source_id is")
+		require.ErrorContains(f, f.checkReady(), "source_id is")
 		f.config.Sources = append(f.config.Sources, f.source)
-		require.NoError(f, f.config.CheckReady(f.Context()))
+		require.NoError(f, f.checkReady())
 	})
 }
 
 func TestReadinessNeedsEveryIndex(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.addIndex().headHeight.Store(0)
-		require.ErrorContains(f, f.config.CheckReady(f.Context()), "index fake")
+		require.ErrorContains(f, f.checkReady(), "index fake")
 	})
 }
 
 func TestReadinessNeedsEveryShard(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.config.Indexes.Add("sharded", index.NewShardSet([]index.Index{f.addIndex(), &fakeIndex{chain: f.chain}}))
-		require.ErrorContains(f, f.config.CheckReady(f.Context()), "index sharded, shard 1")
+		require.ErrorContains(f, f.checkReady(), "index sharded, shard 1")
 	})
 }
 
-func TestReadinessNeedsTheRegistry(t *testing.T) {
+func TestReadinessNeedsAFlowingFeed(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		f.config.Genesis.RegistryID[0]++
-		require.ErrorContains(f, f.config.CheckReady(f.Context()), "serves registry")
+		f.registry.lacksQuorum.Store(true) // The replica still answers GetRegistry.
+		f.startWatcher()
+		for range 2 {
+			time.Sleep(4 * time.Second)
+			require.ErrorContains(f, watcher.CheckReady(f.Context(), f.started), "no quorum")
+			f.registry.lacksQuorum.Store(false)
+			time.Sleep(time.Second)
+			require.NoError(f, watcher.CheckReady(f.Context(), f.started))
+			f.registry.lacksQuorum.Store(true)
+		}
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,14 +16,15 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/statefile"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
-	minRetryDelay   = 25 * time.Millisecond
-	maxRetryDelay   = time.Second
 	warningInterval = 10 * time.Second
+	cursorInterval  = 10 * time.Second
 )
 
 // Registry is the part of *client.Client that a watcher uses.
@@ -52,75 +54,75 @@ type Config struct {
 	Logger     *slog.Logger
 }
 
-// watcher is the state of one watcher within one registry epoch. Four kinds of goroutines share it through
-// backlog: followFeed adds tasks, sweepBacklog counts them, one dispute per false claim refutes it, and
-// the progress loops publish how far the others are.
-type watcher struct {
+// Watcher is one account's sweep of a registry.
+type Watcher struct {
 	Config
-	backlog       *backlog
-	stagger       *stagger
-	metrics       watcherMetrics
-	group         *errgroup.Group
-	assignedSlots slotPool
-	retrySlots    slotPool
-	evidenceSlot  slotPool
-	warnings      rate.Sometimes
+	metrics             watcherMetrics
+	warnings            rate.Sometimes
+	undesignatedWarning sync.Once
 	// preferredSourceIndex is the source that gave the latest proof.
 	preferredSourceIndex atomic.Int64
+	fullFeed, seriesFeed feedStatus
+}
+
+// New returns a watcher. Call Run once.
+func New(config Config) *Watcher {
+	return &Watcher{Config: config, metrics: config.Metrics.bindWatcher(config.Payee), warnings: rate.Sometimes{Interval: warningInterval}}
 }
 
 // Run watches the registry until ctx ends, and then returns nil. It waits through every outage.
-func Run(ctx context.Context, config Config) error {
-	start, err := loadCursor(config.CursorPath, config.Genesis.RegistryID)
+func (w *Watcher) Run(ctx context.Context) error {
+	start, err := loadCursor(w.CursorPath, w.Genesis.RegistryID)
 	if err != nil {
-		config.Logger.Warn("cursor file is unusable; starting at the oldest open claim", "error", err)
+		w.Logger.Warn("cursor file is unusable; starting at the oldest open claim", "error", err)
 	}
 	for {
-		err := runEpoch(ctx, config, start)
+		err := w.runEpoch(ctx, start)
 		if ctx.Err() != nil {
 			return nil
 		}
 		if apierror.ReasonOf(err) != apierror.WrongEpoch {
 			return err
 		}
-		config.Logger.Info("registry epoch changed; starting at the oldest open claim")
+		w.Logger.Info("registry epoch changed; starting at the oldest open claim")
 		start = cursor{}
 	}
 }
 
-func runEpoch(ctx context.Context, config Config, start cursor) error {
+// runEpoch runs the sweepers until one fails, and keeps the gauges and the cursor file current. The series sweeper
+// needs no cursor: open series claims are few, and the full sweeper reads the settled ones.
+func (w *Watcher) runEpoch(ctx context.Context, saved cursor) error {
 	group, ctx := errgroup.WithContext(ctx)
-	w := &watcher{
-		Config:        config,
-		backlog:       newBacklog(start),
-		stagger:       newStagger(config.Payee),
-		metrics:       config.Metrics.bindWatcher(config.Payee),
-		group:         group,
-		assignedSlots: newFixedSlotPool(maxAssignedRefutations),
-		retrySlots:    newFixedSlotPool(maxConcurrentRetries),
-		evidenceSlot:  newFixedSlotPool(1),
-		warnings:      rate.Sometimes{Interval: warningInterval},
+	full, series := &sweeper{Watcher: w, feedStatus: &w.fullFeed}, &sweeper{Watcher: w, feedStatus: &w.seriesFeed, isSeries: true}
+	full.startGoroutines(ctx, group, saved)
+	series.startGoroutines(ctx, group, cursor{})
+	saveCursor := func() {
+		if current := full.summary.Load().cursor; w.CursorPath != "" && current != saved {
+			if err := statefile.Save(w.CursorPath, cursorFile{w.Genesis.RegistryID, current}); err != nil {
+				w.warn("the cursor could not be saved", err)
+			}
+			saved = current
+		}
 	}
-	group.Go(func() error { return w.followFeed(ctx) })
-	group.Go(func() error { return w.sweepBacklog(ctx, w.backlog.assigned) })
-	group.Go(func() error { return w.sweepBacklog(ctx, w.backlog.unassigned) })
-	group.Go(func() error { return w.publishProgress(ctx, start) })
-	if config.Key != nil {
-		group.Go(func() error { return w.reportWatermarks(ctx) })
+	defer saveCursor()
+	for saveTime := time.Now(); wait.Sleep(ctx, summaryInterval) == nil; {
+		summary := full.summary.Load()
+		w.metrics.lag.Set(float64(summary.unresolvedCount))
+		w.metrics.remainingWindow.Set(min(summary.remainingMs, series.summary.Load().remainingMs) / 1000)
+		if time.Since(saveTime) >= cursorInterval {
+			saveCursor()
+			saveTime = time.Now()
+		}
 	}
 	return group.Wait()
 }
 
-func (c Config) readRegistry(ctx context.Context) (*bcrv1.GetRegistryResponse, error) {
+func (w *Watcher) readRegistry(ctx context.Context) (*bcrv1.GetRegistryResponse, error) {
 	stale := &bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}}
-	return c.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{Consistency: stale})
+	return w.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{Consistency: stale})
 }
 
 // warn logs at most one failure per warningInterval, since an outage fails every claim alike.
-func (w *watcher) warn(message string, err error) {
+func (w *Watcher) warn(message string, err error) {
 	w.warnings.Do(func() { w.Logger.Warn(message, "error", err) })
-}
-
-func getRetryDelay(failureCount int) time.Duration {
-	return min(minRetryDelay*time.Duration(failureCount), maxRetryDelay)
 }

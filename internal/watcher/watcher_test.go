@@ -2,6 +2,8 @@ package watcher_test
 
 import (
 	"context"
+	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -25,8 +27,9 @@ import (
 )
 
 const (
-	statusOpen = bcrv1.ClaimStatus_CLAIM_STATUS_OPEN
-	headHeight = 4
+	statusOpen  = bcrv1.ClaimStatus_CLAIM_STATUS_OPEN
+	statusFinal = bcrv1.ClaimStatus_CLAIM_STATUS_FINAL
+	headHeight  = 4
 )
 
 var (
@@ -42,6 +45,8 @@ type fixture struct {
 	source   *fakeSource
 	index    *fakeIndex
 	config   watcher.Config
+	// started is the latest watcher.
+	started *watcher.Watcher
 }
 
 // runWithFixture runs test on a simulated clock.
@@ -84,6 +89,14 @@ func (f *fixture) addIndex() *fakeIndex {
 }
 
 func (f *fixture) sealClaim(status bcrv1.ClaimStatus, throughHeight uint64, memberHeights ...uint64) {
+	f.sealRecord(status, true, throughHeight, memberHeights)
+}
+
+func (f *fixture) sealSeriesClaim(status bcrv1.ClaimStatus, throughHeight uint64, memberHeights ...uint64) {
+	f.sealRecord(status, false, throughHeight, memberHeights)
+}
+
+func (f *fixture) sealRecord(status bcrv1.ClaimStatus, hasSubject bool, throughHeight uint64, memberHeights []uint64) {
 	var members []ledger.Position
 	for _, height := range memberHeights {
 		members = append(members, ledger.Position{Height: height})
@@ -93,7 +106,7 @@ func (f *fixture) sealClaim(status bcrv1.ClaimStatus, throughHeight uint64, memb
 	sequence := uint64(len(f.registry.claims)) + 1
 	record := claim.SweepRecord{
 		Sequence: sequence, CommitIndex: sequence, FilterID: 1, FromHeight: 1, ThroughHeight: throughHeight,
-		MemberCount: uint32(len(members)), HasSubject: true, Subject: wallet,
+		MemberCount: uint32(len(members)), HasSubject: hasSubject, Subject: wallet,
 	}
 	f.registry.claims = append(f.registry.claims, fakeClaim{record, claim.EncodePositions(members), status})
 }
@@ -101,7 +114,8 @@ func (f *fixture) sealClaim(status bcrv1.ClaimStatus, throughHeight uint64, memb
 func (f *fixture) startWatcher() (stop func()) {
 	ctx, cancel := context.WithCancel(f.Context())
 	result := make(chan error)
-	go func(config watcher.Config) { result <- watcher.Run(ctx, config) }(f.config)
+	f.started = watcher.New(f.config)
+	go func(started *watcher.Watcher) { result <- started.Run(ctx) }(f.started)
 	stop = sync.OnceFunc(func() {
 		cancel()
 		require.NoError(f, <-result)
@@ -229,7 +243,12 @@ func TestRestartResumesAtTheOldestUnresolvedClaim(t *testing.T) {
 	}{
 		"intact cursor":  {func(*fixture) {}, 2},
 		"corrupt cursor": {func(f *fixture) { require.NoError(f, os.Truncate(f.config.CursorPath, 9)) }, 0},
-		"new epoch":      {func(f *fixture) { f.registry.epoch++ }, 0},
+		"cursor of v0.2.0": {func(f *fixture) {
+			content := fmt.Sprintf(`{"format_version":1,"registry_id":%q,"registry_epoch":1,"sequence":1,"checksum":%d}`,
+				registryID.Hex(), crc32.ChecksumIEEE([]byte("1 1")))
+			require.NoError(f, os.WriteFile(f.config.CursorPath, []byte(content), 0o600))
+		}, 1},
+		"new epoch": {func(f *fixture) { f.registry.epoch++ }, 0},
 	} {
 		runWithFixture(t, func(f *fixture) {
 			f.config.CursorPath = filepath.Join(f.TempDir(), "cursor")
@@ -253,6 +272,6 @@ func TestRestartResumesAtTheOldestUnresolvedClaim(t *testing.T) {
 func TestAnotherRegistryIsAnError(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.config.Genesis.RegistryID = common.Hash{1}
-		require.Equal(f, apierror.WrongRegistry, apierror.ReasonOf(watcher.Run(f.Context(), f.config)))
+		require.Equal(f, apierror.WrongRegistry, apierror.ReasonOf(watcher.New(f.config).Run(f.Context())))
 	})
 }

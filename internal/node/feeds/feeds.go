@@ -3,6 +3,7 @@ package feeds
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -20,18 +21,22 @@ type Config struct {
 
 // Feeds is safe for concurrent use.
 type Feeds struct {
-	config    Config
-	sweepFeed *sweepFeed
+	config Config
+	// fullFeed has every seal, and seriesFeed those of series claims.
+	fullFeed, seriesFeed *sweepFeed
 }
 
 // New returns the feeds of a replica. Call Run.
 func New(config Config) *Feeds {
-	return &Feeds{config: config, sweepFeed: newSweepFeed(config.State)}
+	return &Feeds{config: config, fullFeed: newSweepFeed(config.State, false), seriesFeed: newSweepFeed(config.State, true)}
 }
 
 // Run publishes new seals to the subscribers of the sweep feed until ctx ends.
 func (f *Feeds) Run(ctx context.Context) {
-	f.sweepFeed.run(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { f.seriesFeed.publishBatches(ctx) })
+	f.fullFeed.publishBatches(ctx)
 }
 
 // checkStream returns the error that ends a stream. A replica without a quorum ends its streams, so that

@@ -3,6 +3,7 @@ package feeds
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 
 // A batch ends at the record that reaches either limit, and a message at the batch that does.
 const (
-	maxSweepRecords     = 2048
-	maxSweepFilterBytes = 128 << 10
+	maxSweepRecords        = 2048
+	maxMessageFilterWeight = 256 << 10
 )
 
 // maxLiveBacklog is the most seals that the feed publishes at once. More appear when a snapshot is installed.
@@ -33,6 +34,18 @@ const (
 	maxSendInterval           = 100 * time.Millisecond
 )
 
+// filterDefinition is a filter with its weight: about the bytes that it takes in a message and in a subscriber's table.
+// The weight also bounds the terms, which a short encoding can expand to.
+type filterDefinition struct {
+	*bcrv1.SweepFilter
+	weight int
+}
+
+func getFilterWeight(filter *claim.Filter) int {
+	const entryWeight, termWeight = 128, 16
+	return entryWeight + max(len(filter.Encode()), termWeight*len(filter.Terms()))
+}
+
 // sweepBatch is the seals with sequences from firstSequence to nextSequence-1, and the state that they were
 // read in. It is immutable once published, except for its link to the next batch.
 type sweepBatch struct {
@@ -42,7 +55,8 @@ type sweepBatch struct {
 	// firstCommitIndex is that of the first seal, or 0.
 	firstCommitIndex uint64
 	records          []byte
-	filters          []*bcrv1.SweepFilter
+	recordCount      int
+	filters          []filterDefinition
 	refutedSequences []uint64
 	// isPartial reports that the state had later seals.
 	isPartial bool
@@ -60,7 +74,9 @@ type sweepBatch struct {
 // waits for a subscriber.
 type sweepFeed struct {
 	state *registry.Store
-	// The goroutine in run is the only writer of latest, and owns announcedIndex: the commit index through
+	// isSeries restricts the feed to series claims. They are few, so it neither paces its messages nor lists refutations.
+	isSeries bool
+	// The goroutine in publishBatches is the only writer of latest, and owns announcedIndex: the commit index through
 	// which refutations have been published.
 	latest         atomic.Pointer[sweepBatch]
 	announcedIndex uint64
@@ -70,8 +86,8 @@ type sweepFeed struct {
 	unassignedSequence atomic.Uint64
 }
 
-func newSweepFeed(state *registry.Store) *sweepFeed {
-	feed := &sweepFeed{state: state}
+func newSweepFeed(state *registry.Store, isSeries bool) *sweepFeed {
+	feed := &sweepFeed{state: state, isSeries: isSeries}
 	feed.latest.Store(&sweepBatch{err: apierror.New(apierror.Recovering, "the replica is starting"), superseded: make(chan struct{})})
 	return feed
 }
@@ -79,6 +95,9 @@ func newSweepFeed(state *registry.Store) *sweepFeed {
 // drawSendInterval returns the time until a subscriber's next message. The jitter spreads the subscribers
 // evenly, so that one of them is due soon after every batch, and each is assigned an equal share.
 func (f *sweepFeed) drawSendInterval() time.Duration {
+	if f.isSeries {
+		return 0
+	}
 	mean := min(time.Duration(f.subscriberCount.Load())*sendIntervalPerSubscriber, maxSendInterval)
 	return mean*3/4 + rand.N(mean/2)
 }
@@ -97,14 +116,14 @@ func (f *sweepFeed) assignClaims(firstSequence, nextSequence uint64) uint32 {
 	}
 }
 
-func (f *sweepFeed) run(ctx context.Context) {
+func (f *sweepFeed) publishBatches(ctx context.Context) {
 	for ctx.Err() == nil {
 		previous := f.latest.Load()
 		batch, stateSuperseded, err := f.readNextBatch(previous)
 		if err != nil {
 			batch = &sweepBatch{err: err}
 		}
-		hasChanges := batch.nextSequence != previous.nextSequence || len(batch.refutedSequences) > 0
+		hasChanges := batch.recordCount > 0 || batch.firstSequence != previous.nextSequence || len(batch.refutedSequences) > 0
 		if hasChanges || time.Since(previous.publishTime) >= sweepIdleInterval {
 			batch.publishTime, batch.superseded = time.Now(), make(chan struct{})
 			previous.next = batch
@@ -129,26 +148,31 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 	if previous.err != nil || firstSequence > endSequence || endSequence-firstSequence > maxLiveBacklog {
 		firstSequence, f.announcedIndex = endSequence, view.CommitIndex()
 	}
-	if batch, err = readSweepBatch(view, firstSequence, endSequence); err != nil {
-		return nil, nil, err
+	if batch, err = f.readBatch(view, firstSequence, endSequence); err != nil || f.isSeries {
+		return batch, view.Superseded(), err
 	}
 	batch.refutedSequences, err = view.ListRefutedSequences(f.announcedIndex, view.CommitIndex())
 	f.announcedIndex = view.CommitIndex()
 	return batch, view.Superseded(), err
 }
 
-// readSweepBatch reads as many of the seals from firstSequence to endSequence-1 as one message holds. view must
+// readBatch reads as many of the seals from firstSequence to endSequence-1 as one message holds. view must
 // contain all of them.
-func readSweepBatch(view *registry.View, firstSequence, endSequence uint64) (*sweepBatch, error) {
-	records, err := view.AppendSweepRecords(nil, firstSequence, int(min(endSequence-firstSequence, maxSweepRecords)))
+func (f *sweepFeed) readBatch(view *registry.View, firstSequence, endSequence uint64) (*sweepBatch, error) {
+	appendRecords := view.AppendSweepRecords
+	if f.isSeries {
+		appendRecords = view.AppendSeriesSweepRecords
+	}
+	records, err := appendRecords(nil, firstSequence, int(min(endSequence-firstSequence, maxSweepRecords)))
 	if err != nil {
 		return nil, err
 	}
+	records = slices.DeleteFunc(records, func(record claim.SweepRecord) bool { return record.Sequence >= endSequence })
 	batch := &sweepBatch{
 		commitIndex: view.CommitIndex(), registryEpoch: view.Epoch(), clockMs: view.ClockMs(),
 		unfreezeEpoch: view.UnfreezeEpoch(), firstSequence: firstSequence,
 	}
-	filterBytes, hasFilter := 0, map[uint64]bool{}
+	isFull, filterWeight, hasFilter := len(records) == maxSweepRecords, 0, map[uint64]bool{}
 	for i, record := range records {
 		if hasFilter[record.FilterID] {
 			continue
@@ -158,20 +182,24 @@ func readSweepBatch(view *registry.View, firstSequence, endSequence uint64) (*sw
 			return nil, err
 		}
 		hasFilter[record.FilterID] = true
-		batch.filters = append(batch.filters, &bcrv1.SweepFilter{FilterId: record.FilterID, Encoded: filter.Encode()})
-		if filterBytes += len(filter.Encode()); filterBytes >= maxSweepFilterBytes {
-			records = records[:i+1]
+		definition := filterDefinition{&bcrv1.SweepFilter{FilterId: record.FilterID, Encoded: filter.Encode()}, getFilterWeight(filter)}
+		batch.filters = append(batch.filters, definition)
+		if filterWeight += definition.weight; filterWeight >= maxMessageFilterWeight {
+			records, isFull = records[:i+1], true
 			break
 		}
 	}
+	batch.records, batch.recordCount, batch.nextSequence = claim.AppendSweepRecords(nil, records), len(records), endSequence
+	var last claim.SweepRecord
 	if len(records) > 0 {
-		batch.firstCommitIndex = records[0].CommitIndex
+		batch.firstCommitIndex, last = records[0].CommitIndex, records[len(records)-1]
 	}
-	batch.records = claim.AppendSweepRecords(nil, records)
-	batch.nextSequence = firstSequence + uint64(len(records))
+	if isFull {
+		batch.nextSequence = last.Sequence + 1
+	}
 	if batch.isPartial = batch.nextSequence <= view.ClaimCount(); batch.isPartial {
 		// Each log entry seals at most one claim, so the claims left out have higher commit indexes.
-		batch.commitIndex = records[len(records)-1].CommitIndex
+		batch.commitIndex = last.CommitIndex
 	}
 	return batch, nil
 }

@@ -2,7 +2,6 @@ package feeds
 
 import (
 	"context"
-	"math/big"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -18,6 +17,9 @@ const refutationLookahead = 2 * maxSweepRecords
 // maxSubscriberLag bounds the age, and thus the memory, of the batches that a slow subscriber retains.
 const maxSubscriberLag = 5 * time.Second
 
+// maxStreamFilterWeight bounds the filter definitions that a stream and its subscriber remember.
+const maxStreamFilterWeight = 1 << 20
+
 // sweepSubscriber is the state of one StreamSweep call.
 type sweepSubscriber struct {
 	send         func(*bcrv1.StreamSweepResponse) error
@@ -25,10 +27,15 @@ type sweepSubscriber struct {
 	nextSequence uint64
 	// announcedIndex is the commit index through which messages read from the state have listed refutations.
 	announcedIndex uint64
-	// sentFilters has one bit for each filter id, which are dense.
-	sentFilters big.Int
+	// sentFilters has the ids of the filters that the subscriber must remember, and sentWeight their weight.
+	sentFilters map[uint64]bool
+	sentWeight  int
 	// records is the buffer of a message's records.
 	records []byte
+}
+
+func newSweepSubscriber(feed *sweepFeed, firstSequence uint64, send func(*bcrv1.StreamSweepResponse) error) *sweepSubscriber {
+	return &sweepSubscriber{send: send, feed: feed, nextSequence: firstSequence, sentFilters: map[uint64]bool{}}
 }
 
 // StreamSweep serves one subscription.
@@ -42,10 +49,14 @@ func (f *Feeds) StreamSweep(
 	if err != nil {
 		return err
 	}
-	subscriber := &sweepSubscriber{send: send, feed: f.sweepFeed, nextSequence: firstSequence}
-	f.sweepFeed.subscriberCount.Add(1)
-	defer f.sweepFeed.subscriberCount.Add(-1)
-	for batch := f.sweepFeed.latest.Load(); ; {
+	feed := f.fullFeed
+	if request.GetSeriesOnly() {
+		feed = f.seriesFeed
+	}
+	subscriber := newSweepSubscriber(feed, firstSequence, send)
+	feed.subscriberCount.Add(1)
+	defer feed.subscriberCount.Add(-1)
+	for batch := feed.latest.Load(); ; {
 		if err := f.checkStream(ctx); err != nil {
 			return err
 		}
@@ -54,7 +65,7 @@ func (f *Feeds) StreamSweep(
 				return err
 			}
 			if subscriber.nextSequence < batch.nextSequence {
-				batch = f.sweepFeed.latest.Load()
+				batch = feed.latest.Load()
 			}
 			continue
 		}
@@ -71,8 +82,8 @@ func getFirstSequence(view *registry.View, request *bcrv1.StreamSweepRequest) (u
 		refusal.CommitIndex = view.CommitIndex()
 		return 0, refusal
 	}
-	if sequence == 0 {
-		return view.OldestOpenSequence(), nil
+	if sequence == 0 || request.GetSkipSettled() {
+		return max(sequence, view.OldestOpenSequence()), nil
 	}
 	return sequence, nil
 }
@@ -97,8 +108,8 @@ func (s *sweepSubscriber) needsBacklog(batch *sweepBatch) bool {
 // readBacklog reads the subscriber's next seals before endSequence. It adds the refutations that followed
 // them: otherwise every watcher that reconnects would read each false claim.
 func (s *sweepSubscriber) readBacklog(view *registry.View, endSequence uint64) (*sweepBatch, error) {
-	page, err := readSweepBatch(view, s.nextSequence, endSequence)
-	if err != nil {
+	page, err := s.feed.readBatch(view, s.nextSequence, endSequence)
+	if err != nil || s.feed.isSeries {
 		return page, err
 	}
 	afterIndex := max(s.announcedIndex, page.firstCommitIndex)
@@ -134,15 +145,21 @@ func (s *sweepSubscriber) sendLive(ctx context.Context, first *sweepBatch) (*swe
 // sendBatches sends as many of the batches from first through limit as one message holds, and returns the last
 // of them. It leaves out the records that the subscriber is already past.
 func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatch, err error) {
-	response, firstSequence, filterBytes := &bcrv1.StreamSweepResponse{}, s.nextSequence, 0
+	response, firstSequence, recordCount := &bcrv1.StreamSweepResponse{}, s.nextSequence, 0
+	if response.ResetsFilters = s.sentWeight >= maxStreamFilterWeight; response.GetResetsFilters() {
+		clear(s.sentFilters)
+		s.sentWeight = 0
+	}
+	weightLimit := s.sentWeight + maxMessageFilterWeight
 	s.records = s.records[:0]
 	for last = first; ; last = last.next {
 		response.RefutedSequences = append(response.RefutedSequences, last.refutedSequences...)
 		if s.nextSequence == last.firstSequence {
 			s.records, s.nextSequence = append(s.records, last.records...), last.nextSequence
-			filterBytes += s.addNewFilters(response, last.filters)
+			recordCount += last.recordCount
+			s.addNewFilters(response, last.filters)
 		}
-		isFull := s.nextSequence-firstSequence >= maxSweepRecords || filterBytes >= maxSweepFilterBytes
+		isFull := recordCount >= maxSweepRecords || s.sentWeight >= weightLimit
 		if last == limit || isFull || last.next.err != nil || s.needsBacklog(last.next) {
 			break
 		}
@@ -150,18 +167,17 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 	response.CommitIndex, response.ClockMs = last.commitIndex, last.clockMs
 	response.RegistryEpoch, response.UnfreezeEpoch = last.registryEpoch, last.unfreezeEpoch
 	response.Records, response.NextSequence = s.records, s.nextSequence
-	response.AssignedCount = s.feed.assignClaims(firstSequence, s.nextSequence)
+	response.AssignedCount = min(s.feed.assignClaims(firstSequence, s.nextSequence), uint32(recordCount))
 	return last, s.send(response)
 }
 
-// addNewFilters adds to response the filters that the subscriber has not been sent, and returns their size.
-func (s *sweepSubscriber) addNewFilters(response *bcrv1.StreamSweepResponse, filters []*bcrv1.SweepFilter) (byteCount int) {
+// addNewFilters adds to response the filters that the subscriber lacks.
+func (s *sweepSubscriber) addNewFilters(response *bcrv1.StreamSweepResponse, filters []filterDefinition) {
 	for _, filter := range filters {
-		if id := int(filter.GetFilterId()); s.sentFilters.Bit(id) == 0 {
-			s.sentFilters.SetBit(&s.sentFilters, id, 1)
-			response.Filters = append(response.Filters, filter)
-			byteCount += len(filter.GetEncoded())
+		if !s.sentFilters[filter.GetFilterId()] {
+			s.sentFilters[filter.GetFilterId()] = true
+			s.sentWeight += filter.weight
+			response.Filters = append(response.Filters, filter.SweepFilter)
 		}
 	}
-	return byteCount
 }

@@ -20,7 +20,7 @@ func linkSweepBatches(boundaries ...uint64) []*sweepBatch {
 			records = append(records, claim.SweepRecord{Sequence: sequence})
 		}
 		batches[i] = &sweepBatch{
-			commitIndex: next - 1, firstSequence: first, nextSequence: next,
+			commitIndex: next - 1, firstSequence: first, nextSequence: next, recordCount: len(records),
 			records: claim.AppendSweepRecords(nil, records), refutedSequences: []uint64{first},
 		}
 		if i > 0 {
@@ -32,11 +32,10 @@ func linkSweepBatches(boundaries ...uint64) []*sweepBatch {
 
 // sendSweepMessage returns the message that a new subscriber at the first of batches gets.
 func sendSweepMessage(t *testing.T, feed *sweepFeed, batches []*sweepBatch) (sent *bcrv1.StreamSweepResponse) {
-	subscriber := &sweepSubscriber{feed: feed, nextSequence: batches[0].firstSequence}
-	subscriber.send = func(response *bcrv1.StreamSweepResponse) error {
+	subscriber := newSweepSubscriber(feed, batches[0].firstSequence, func(response *bcrv1.StreamSweepResponse) error {
 		sent = response
 		return nil
-	}
+	})
 	_, err := subscriber.sendBatches(batches[0], batches[len(batches)-1])
 	require.NoError(t, err)
 	return sent
@@ -57,7 +56,7 @@ func TestSweepMessageDoesNotPassClaimsThatItLacks(t *testing.T) {
 		"error":        func(batches []*sweepBatch) { *batches[1] = sweepBatch{err: errors.New("closed")} },
 		"record limit": func(batches []*sweepBatch) { copy(batches, linkSweepBatches(1, 1+maxSweepRecords, 2+maxSweepRecords)) },
 		"filter limit": func(batches []*sweepBatch) {
-			batches[0].filters = []*bcrv1.SweepFilter{{Encoded: make([]byte, maxSweepFilterBytes)}}
+			batches[0].filters = []filterDefinition{{&bcrv1.SweepFilter{}, maxMessageFilterWeight}}
 		},
 	} {
 		batches := linkSweepBatches(1, 3, 5)
@@ -73,4 +72,26 @@ func TestEachClaimIsAssignedToItsFirstSubscriber(t *testing.T) {
 	require.EqualValues(t, 2, sendSweepMessage(t, feed, batches[:1]).GetAssignedCount())
 	require.EqualValues(t, 3, sendSweepMessage(t, feed, batches).GetAssignedCount())
 	require.Zero(t, sendSweepMessage(t, feed, batches).GetAssignedCount())
+}
+
+func TestSubscriberRemembersABoundedSetOfFilters(t *testing.T) {
+	const sharedFilterID, weight = 1000, maxStreamFilterWeight / 8
+	defined := map[uint64]bool{}
+	subscriber := newSweepSubscriber(&sweepFeed{}, 1, func(response *bcrv1.StreamSweepResponse) error {
+		if response.GetResetsFilters() {
+			clear(defined)
+		}
+		for _, filter := range response.GetFilters() {
+			defined[filter.GetFilterId()] = true
+		}
+		return nil
+	})
+	for sequence := uint64(1); sequence < 100; sequence++ {
+		batch := linkSweepBatches(sequence, sequence+1)[0]
+		batch.filters = []filterDefinition{{&bcrv1.SweepFilter{FilterId: sequence}, weight}, {&bcrv1.SweepFilter{FilterId: sharedFilterID}, weight}}
+		_, err := subscriber.sendBatches(batch, batch)
+		require.NoError(t, err)
+		require.True(t, defined[sequence] && defined[sharedFilterID])
+		require.LessOrEqual(t, len(defined), 8)
+	}
 }

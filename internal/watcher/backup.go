@@ -1,0 +1,55 @@
+package watcher
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+const (
+	// minBackupDelay exceeds the longest time between two messages of a busy feed, so a backup first learns whether
+	// an assigned watcher has refuted the claim.
+	minBackupDelay = 150 * time.Millisecond
+	// The share of watchers that are past their delay doubles every backupDelayStep, backupDelayStepCount times.
+	backupDelayStep      = 75 * time.Millisecond
+	backupDelayStepCount = 8
+	// evidenceDelayFactor multiplies a backup's delay for evidence, which has no deadline.
+	evidenceDelayFactor = 10
+	// maxBackupRefutations is the largest concurrency of a watcher's backup refutations.
+	maxBackupRefutations = 32
+)
+
+// backupPacer paces a watcher's backup refutations: those of claims that its replica assigned to another subscriber.
+//
+// Rendezvous hashing gives each watcher a uniform rank per claim, and the rank a delay of 150 to 750 ms. Backups
+// run one at a time, because when refutations are slow all watchers reach their delay, and would slow them
+// further. A backup wins only if the assigned watchers fail, so each win doubles the concurrency and halves the
+// delays, and each loss takes one step back.
+type backupPacer struct {
+	payee       common.Address
+	concurrency int
+}
+
+// getRank returns the watcher's rank for a claim, in [0, 1).
+func (p *backupPacer) getRank(sequence uint64) float64 {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(p.payee.Bytes(), sequence))
+	return float64(binary.BigEndian.Uint32(digest[:])) / (1 << 32)
+}
+
+// getDelay returns how long to leave a claim to other watchers, at a concurrency of 1.
+func (p *backupPacer) getDelay(sequence uint64) time.Duration {
+	stepCount := math.Log2(1 + p.getRank(sequence)*(1<<backupDelayStepCount-1))
+	return minBackupDelay + time.Duration(stepCount*float64(backupDelayStep))
+}
+
+// recordResult counts an attempt that refuted its claim or found it settled.
+func (p *backupPacer) recordResult(disputed sealedClaim, isWon bool) {
+	if !isWon {
+		p.concurrency = max(p.concurrency-1, 1)
+	} else if !disputed.isAssigned {
+		p.concurrency = min(2*p.concurrency, maxBackupRefutations)
+	}
+}

@@ -1,0 +1,266 @@
+package watcher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	// deadlineSpreadMs is how far rendezvous hashing may reorder the deadlines of a queue.
+	deadlineSpreadMs = 1000
+	summaryInterval  = time.Second
+	// The mean time between refutations while no replica has a quorum. A message of the feed ends the wait.
+	minOutageDelay, maxOutageDelay = 500 * time.Millisecond, 10 * time.Second
+)
+
+// workerLimits has the most running tasks of each kind. backupPacer sets that of backupRefutation.
+var workerLimits = [taskKindCount]int{
+	assignedCount: 1, backupCount: 1, repeatedCount: 4, assignedRefutation: 32, repeatedRefutation: 8, settledWork: 1,
+}
+
+type completion struct {
+	task *task
+	outcome
+}
+
+// coordinator schedules the tasks of one sweeper. Its goroutine owns all its fields, and never waits for I/O: each
+// task runs on a goroutine of its own, which sends back the outcome.
+type coordinator struct {
+	*backlog
+	sweeper *sweeper
+	pacer   backupPacer
+	// A task that is not running is in delayed until its startTime, and then in the queue of its kind.
+	delayed       taskHeap
+	queues        [taskKindCount]taskHeap
+	runningCounts [taskKindCount]int
+	workers       sync.WaitGroup
+	completions   chan completion
+	// deferredRead is the latest task that reads deferred claims.
+	deferredRead *task
+	// resendTime is the time of the next refutation while the registry is unavailable, and otherwise zero.
+	resendTime    time.Time
+	outageBackoff wait.Backoff
+}
+
+func newCoordinator(owner *sweeper, start cursor) *coordinator {
+	return &coordinator{
+		backlog: newBacklog(start), sweeper: owner, pacer: backupPacer{payee: owner.Payee, concurrency: 1},
+		completions: make(chan completion), outageBackoff: wait.Backoff{Min: minOutageDelay, Max: maxOutageDelay},
+	}
+}
+
+// runTasks resolves the claims of messages until ctx ends.
+func (c *coordinator) runTasks(ctx context.Context, messages <-chan feedMessage) error {
+	defer c.workers.Wait()
+	defer func() { c.sweeper.summary.Store(new(c.getSummary())) }()
+	summaryTicks, delayTimer := time.Tick(summaryInterval), time.NewTimer(0)
+	for {
+		c.startTasks(ctx)
+		c.sweeper.publishWatermark(c.backlog)
+		if delayTimer.Stop(); len(c.delayed) > 0 {
+			delayTimer.Reset(time.Until(c.delayed[0].task.startTime))
+		}
+		admitted := messages
+		if c.openWeight >= maxOpenWeight {
+			admitted = nil
+		}
+		select {
+		case message := <-admitted:
+			c.receiveMessage(message)
+		case completed := <-c.completions:
+			c.completeTask(completed.task, completed.outcome)
+		case <-delayTimer.C:
+		case <-summaryTicks:
+			c.pruneRefuted()
+			c.sweeper.summary.Store(new(c.getSummary()))
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *coordinator) receiveMessage(message feedMessage) {
+	if firstSequence := message.GetNextSequence() - uint64(len(message.claims)); c.received != 0 && !c.sweeper.isSeries {
+		c.deferred.include(sequenceRange{c.received, firstSequence})
+	}
+	if c.commitIndex == 0 {
+		// The claims before the starting cursor were resolved earlier, but may not have been reported.
+		c.sealIndex = message.GetCommitIndex()
+	}
+	if len(message.claims) > 0 {
+		c.sealIndex = max(c.sealIndex, message.claims[len(message.claims)-1].CommitIndex)
+	}
+	c.registryEpoch, c.received = message.GetRegistryEpoch(), message.GetNextSequence()
+	c.commitIndex, c.clockMs = max(c.commitIndex, message.GetCommitIndex()), max(c.clockMs, message.GetClockMs())
+	c.endOutage() // Only a replica with a quorum sends messages.
+	for _, sequence := range message.GetRefutedSequences() {
+		if refutation := c.refutations[sequence]; refutation != nil {
+			c.removeTask(refutation)
+			c.scheduleEvidence(refutation.claims[0], statusRefuted)
+		} else {
+			c.refuted[sequence] = true
+		}
+	}
+	assignedIndex := len(message.claims) - int(message.GetAssignedCount())
+	if assignedIndex < len(message.claims) {
+		c.scheduleTask(c.sweeper.newCountTask(assignedCount, append(takeClaimBuffer(), message.claims[assignedIndex:]...)))
+	}
+	if assignedIndex > 0 {
+		c.scheduleTask(c.sweeper.newCountTask(backupCount, message.claims[:assignedIndex]))
+	}
+}
+
+func (c *coordinator) completeTask(completed *task, result outcome) {
+	c.runningCounts[completed.kind]--
+	if completed.kind.isRefutation() && result.err == nil {
+		c.endOutage()
+		c.pacer.recordResult(completed.claims[0], result.isWon)
+	}
+	if !c.hasTask(completed) { // The feed announced the refutation first.
+		return
+	}
+	if result.err != nil {
+		c.retryTask(completed, result.err)
+		return
+	}
+	c.removeTask(completed)
+	c.deferred.include(result.unread)
+	if completed.kind.isRefutation() {
+		c.scheduleEvidence(completed.claims[0], result.status)
+	}
+	if result.successor != nil {
+		c.scheduleTask(result.successor)
+	}
+	for _, disputed := range result.disputed {
+		switch {
+		case completed.kind == settledWork:
+			c.scheduleTask(c.newEvidenceTask(disputed))
+		case c.refuted[disputed.Sequence]:
+			c.scheduleEvidence(disputed, statusRefuted)
+		default:
+			c.scheduleRefutation(disputed)
+		}
+	}
+	for _, unchecked := range result.settled {
+		c.scheduleOrDefer(c.sweeper.newCountTask(settledWork, []sealedClaim{unchecked}))
+	}
+}
+
+func (c *coordinator) retryTask(failed *task, err error) {
+	c.sweeper.warn("a claim is unresolved", fmt.Errorf("sequence %d: %w", failed.firstSequence, err))
+	if errors.Is(err, errNoQuorum) {
+		// The refutation itself is sound, so it keeps its kind, and waits only for the end of the outage.
+		failed.backoff.Reset()
+		if now := time.Now(); now.After(c.resendTime) {
+			c.resendTime = now.Add(c.outageBackoff.DrawDelay())
+		}
+	} else if failed.kind.isRefutation() {
+		failed.kind = repeatedRefutation
+	}
+	failed.startTime = time.Now().Add(failed.backoff.DrawDelay())
+	c.enqueueTask(failed)
+}
+
+func (c *coordinator) endOutage() {
+	c.resendTime = time.Time{}
+	c.outageBackoff.Reset()
+}
+
+func (c *coordinator) scheduleRefutation(disputed sealedClaim) {
+	refutation := c.sweeper.newTask(assignedRefutation, (*sweeper).refuteClaim, []sealedClaim{disputed})
+	// Default verdicts wait for the series watermark, so a watcher that signs it is no backup for a series claim.
+	if !disputed.isAssigned && (!c.sweeper.isSeries || c.sweeper.Key == nil) {
+		refutation.kind = backupRefutation
+		refutation.startTime = time.Now().Add(c.pacer.getDelay(disputed.Sequence) / time.Duration(c.pacer.concurrency))
+	}
+	c.scheduleTask(refutation)
+}
+
+// scheduleEvidence schedules whatever work is left on a disputed claim that has been settled with status.
+func (c *coordinator) scheduleEvidence(disputed sealedClaim, status bcrv1.ClaimStatus) {
+	if disputed.status = status; c.sweeper.needsEvidence(disputed) {
+		c.scheduleOrDefer(c.newEvidenceTask(disputed))
+	}
+}
+
+func (c *coordinator) newEvidenceTask(disputed sealedClaim) *task {
+	evidence := c.sweeper.newTask(settledWork, (*sweeper).submitEvidence, []sealedClaim{disputed})
+	if !disputed.isAssigned {
+		evidence.startTime = time.Now().Add(evidenceDelayFactor * c.pacer.getDelay(disputed.Sequence))
+	}
+	return evidence
+}
+
+// scheduleOrDefer schedules a task on one settled claim, if the backlog has room. The series sweeper defers nothing,
+// because the other one reads its claims too.
+func (c *coordinator) scheduleOrDefer(settled *task) {
+	if sequence := settled.claims[0].Sequence; c.settledWeight < maxSettledWeight {
+		c.scheduleTask(settled)
+	} else if !c.sweeper.isSeries {
+		c.deferred.include(sequenceRange{sequence, sequence + 1})
+	}
+}
+
+func (c *coordinator) scheduleTask(added *task) {
+	c.addTask(added)
+	c.enqueueTask(added)
+}
+
+func (c *coordinator) enqueueTask(waiting *task) {
+	if !waiting.startTime.IsZero() {
+		c.delayed.insert(&waiting.queueEntry, waiting, uint64(waiting.startTime.UnixNano()))
+		return
+	}
+	// A watcher that can sign works in seal order, so that its watermark advances. The others take the earliest
+	// deadline first, offset by their rendezvous rank, so that they cover different claims first.
+	priority := waiting.firstSequence
+	if c.sweeper.Key == nil && waiting.kind != settledWork {
+		priority = waiting.deadlineClockMs + uint64(c.pacer.getRank(waiting.firstSequence)*deadlineSpreadMs)
+	}
+	c.queues[waiting.kind].insert(&waiting.queueEntry, waiting, priority)
+}
+
+func (c *coordinator) startTasks(ctx context.Context) {
+	for len(c.delayed) > 0 && time.Until(c.delayed[0].task.startTime) <= 0 {
+		due := c.delayed.popTask()
+		due.startTime = time.Time{}
+		c.enqueueTask(due)
+	}
+	if !c.deferred.isEmpty() && c.settledWeight < maxSettledWeight/2 && !c.hasTask(c.deferredRead) {
+		c.deferredRead, c.deferred = c.sweeper.newDeferredReadTask(c.registryEpoch, c.deferred), sequenceRange{}
+		c.scheduleTask(c.deferredRead)
+	}
+	for kind := range taskKindCount {
+		for len(c.queues[kind]) > 0 && c.canStart(kind) {
+			started := c.queues[kind].popTask()
+			c.runningCounts[kind]++
+			c.workers.Go(func() {
+				result := started.run(c.sweeper, ctx, started)
+				select {
+				case c.completions <- completion{started, result}:
+				case <-ctx.Done():
+				}
+			})
+		}
+	}
+}
+
+func (c *coordinator) canStart(kind taskKind) bool {
+	switch running := &c.runningCounts; {
+	case kind.isRefutation() && !c.resendTime.IsZero():
+		return running[assignedRefutation]+running[backupRefutation]+running[repeatedRefutation] == 0 && time.Now().After(c.resendTime)
+	case kind == backupRefutation:
+		return running[kind] < c.pacer.concurrency
+	case kind == settledWork && slices.ContainsFunc(firstAttemptKinds, func(open taskKind) bool { return len(c.queues[open]) > 0 }):
+		return false
+	default:
+		return running[kind] < workerLimits[kind]
+	}
+}

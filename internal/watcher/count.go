@@ -1,0 +1,103 @@
+package watcher
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// statusReadDelay is how long an index may lack a claim's heights before the watcher reads the claim's status and warns.
+const statusReadDelay = 500 * time.Millisecond
+
+// newCountTask takes ownership of claims.
+func (s *sweeper) newCountTask(kind taskKind, claims []sealedClaim) *task {
+	return s.newTask(kind, (*sweeper).countClaims, claims)
+}
+
+// countClaims counts the claims of batch in the indexes.
+func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome) {
+	unchecked, failures := s.findDisputes(ctx, batch, &result)
+	s.countCheckedClaims(len(batch.claims) - len(unchecked))
+	releaseClaimBuffer(batch.claims)
+	if len(unchecked) == 0 {
+		return result
+	}
+	isOverdue := time.Since(batch.creationTime) >= statusReadDelay
+	if isOverdue && failures[0].err != nil {
+		s.warn("a claim could not be checked", fmt.Errorf("sequence %d: %w", unchecked[0].Sequence, failures[0].err))
+	}
+	// A settled claim need not hold the watermark, and may lie on a fork that an unfreeze has discarded, which no
+	// correct index covers. The claims after the first open one cannot change the watermark.
+	var remaining []sealedClaim
+	canRead := true
+	for i, sealed := range unchecked {
+		undercountingIndex := failures[i].undercountingIndex
+		if canRead && !sealed.isSettled() && (undercountingIndex != nil || isOverdue && len(remaining) == 0 && !failures[i].isOutage()) {
+			response, err := s.readClaim(ctx, sealed)
+			if canRead = err == nil; canRead {
+				if sealed.status = response.GetClaim().GetStatus(); sealed.status == statusOpen {
+					s.markIndexFaulty(undercountingIndex, sealed)
+				}
+			}
+		}
+		switch {
+		case sealed.status == statusVoid, sealed.isSettled() && undercountingIndex != nil:
+		case sealed.isSettled() && batch.kind != settledWork:
+			result.settled = append(result.settled, sealed)
+		default:
+			remaining = append(remaining, sealed)
+		}
+	}
+	if len(remaining) > 0 {
+		result.successor = s.newRepeatedCountTask(batch, remaining)
+	}
+	return result
+}
+
+func (s *sweeper) newRepeatedCountTask(previous *task, claims []sealedClaim) *task {
+	repeated := s.newCountTask(repeatedCount, claims)
+	if previous.kind == settledWork {
+		repeated.kind = settledWork
+	}
+	repeated.creationTime, repeated.backoff = previous.creationTime, previous.backoff
+	repeated.startTime = time.Now().Add(repeated.backoff.DrawDelay())
+	return repeated
+}
+
+// findDisputes adds the claims with a surplus to result, and returns those that it could not check.
+func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome) (unchecked []sealedClaim, failures []checkResult) {
+	isBackground := batch.kind == settledWork || batch.kind == backupCount && s.Key == nil
+	if slots := s.Indexes.backgroundSlots; slots != nil && isBackground && !s.isSeries {
+		slots <- struct{}{}
+		defer func() { <-slots }()
+	}
+	checker := s.Indexes.takeChecker(s.Genesis.Source.ID, s.Key != nil)
+	defer checker.release()
+	for i, checked := range checker.checkClaims(ctx, batch.claims) {
+		switch sealed := &batch.claims[i]; {
+		case checked.surplus > 0:
+			if sealed.surplus = checked.surplus; s.needsEvidence(*sealed) {
+				result.disputed = append(result.disputed, *sealed)
+			}
+		case !checked.isComplete || checked.undercountingIndex != nil:
+			unchecked, failures = append(unchecked, *sealed), append(failures, checked)
+		}
+	}
+	return unchecked, failures
+}
+
+// countCheckedClaims counts each claim once, although both sweepers check a series claim.
+func (s *sweeper) countCheckedClaims(claimCount int) {
+	if !s.isSeries {
+		s.metrics.checkedClaims.Add(float64(claimCount))
+	}
+}
+
+// markIndexFaulty marks an index, unless it is nil, as faulty: it has fewer events than an open claim has members.
+func (w *Watcher) markIndexFaulty(faulty *namedIndex, sealed sealedClaim) {
+	if faulty != nil && !faulty.isFaulty.Swap(true) {
+		w.metrics.indexFaults.Inc()
+		w.Logger.Error("the index lacks proven events and no longer passes claims; rebuild it and restart",
+			"index", faulty.name, "sequence", sealed.Sequence, "from_height", sealed.FromHeight, "through_height", sealed.ThroughHeight)
+	}
+}

@@ -1,0 +1,50 @@
+package watcher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+var errNoQuorum = errors.New("no replica with a quorum answers")
+
+// refuteClaim succeeds once the claim is settled. A surplus that cannot be proven is never taken for a complete
+// claim, since the source may be withholding the proof.
+func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
+	finder, err := s.newOmissionFinder(ctx, refutation.claims[0])
+	if err != nil {
+		return outcome{err: err}
+	}
+	if finder.status != statusOpen {
+		return outcome{status: finder.status}
+	}
+	proofs, err := finder.proveLatestOmissions(ctx)
+	if err != nil {
+		return outcome{err: err}
+	}
+	_, err = s.Registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: finder.claimID, Payee: ledger.FormatAddress(s.Payee), Proof: proofs[0]})
+	if apierror.ReasonOf(err) == apierror.ClaimSettled {
+		s.metrics.lostRefutations.Inc()
+		return outcome{status: statusUnknown}
+	}
+	if err != nil {
+		return outcome{err: markOutage(err)}
+	}
+	s.metrics.wonRefutations.Inc()
+	s.Logger.Info("refuted a claim", "claim_id", finder.claimID, "omitted", getPosition(proofs[0]))
+	return outcome{status: statusRefuted, isWon: true}
+}
+
+// markOutage wraps errNoQuorum around an error of the registry that every other request would get too.
+func markOutage(err error) error {
+	switch apierror.ReasonOf(err) {
+	case apierror.NoQuorum, apierror.Recovering, apierror.Unavailable, apierror.OutcomeUnknown:
+		return fmt.Errorf("%w: %w", errNoQuorum, err)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,106 @@
+package watcher
+
+import (
+	"container/heap"
+	"context"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// taskKind selects a task's queue. Each queue has its own workers, so no kind waits behind another.
+type taskKind int
+
+const (
+	// The first count of the claims that the replica sent to this watcher first, and of the others.
+	assignedCount taskKind = iota
+	backupCount
+	// repeatedCount is for open claims that an earlier count could not check.
+	repeatedCount
+	assignedRefutation
+	backupRefutation
+	// repeatedRefutation keeps refutations that cannot succeed from starving new ones.
+	repeatedRefutation
+	// settledWork is every task on settled claims: reading them again, counting them, and submitting evidence.
+	settledWork
+	taskKindCount
+)
+
+// firstAttemptKinds are the queues that must be empty before a task of settledWork starts.
+var firstAttemptKinds = []taskKind{assignedCount, backupCount, assignedRefutation, backupRefutation}
+
+func (k taskKind) isRefutation() bool { return k >= assignedRefutation && k <= repeatedRefutation }
+
+// task is one step of the work on some claims. The coordinator owns it, except that a worker owns claims during run.
+type task struct {
+	kind taskKind
+	run  func(*sweeper, context.Context, *task) outcome
+	// claims are in seal order. A refutation or a submission of evidence has one.
+	claims []sealedClaim
+	// startTime, unless zero, is the earliest time of the next call of run.
+	creationTime, startTime time.Time
+	backoff                 wait.Backoff
+
+	// The backlog sets the remaining fields.
+	firstSequence, firstCommitIndex, deadlineClockMs uint64
+	claimCount, weight                               int
+	// queueEntry is in the heap that the task waits in, and watermarkEntry in the heap of tasks on open claims.
+	queueEntry, watermarkEntry heapEntry
+}
+
+// outcome is the result of running a task. The claims of a count that it does not list are resolved.
+type outcome struct {
+	// err, if set, makes the task run again after a backoff.
+	err error
+	// successor, unless nil, counts the claims that have no result yet.
+	successor *task
+	// disputed has the claims with a surplus, and settled those that were settled before an index could count them.
+	disputed, settled []sealedClaim
+	// status is how the claim of a refutation is settled, and isWon whether this watcher refuted it.
+	status bcrv1.ClaimStatus
+	isWon  bool
+	// unread is the part of a range of deferred claims that the task did not read.
+	unread sequenceRange
+}
+
+// heapEntry is the position of a task in at most one taskHeap.
+type heapEntry struct {
+	task  *task
+	key   uint64
+	owner *taskHeap
+	index int
+}
+
+func (e *heapEntry) remove() {
+	if e.owner != nil {
+		heap.Remove(e.owner, e.index)
+	}
+}
+
+// taskHeap has the entry with the lowest key at index 0.
+type taskHeap []*heapEntry
+
+func (h *taskHeap) insert(entry *heapEntry, inserted *task, key uint64) {
+	*entry = heapEntry{task: inserted, key: key, owner: h, index: len(*h)}
+	heap.Push(h, entry)
+}
+
+func (h *taskHeap) popTask() *task { return heap.Pop(h).(*task) }
+
+func (h *taskHeap) Len() int           { return len(*h) }
+func (h *taskHeap) Less(i, j int) bool { return (*h)[i].key < (*h)[j].key }
+func (h *taskHeap) Push(entry any)     { *h = append(*h, entry.(*heapEntry)) }
+
+func (h *taskHeap) Swap(i, j int) {
+	entries := *h
+	entries[i], entries[j] = entries[j], entries[i]
+	entries[i].index, entries[j].index = i, j
+}
+
+func (h *taskHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	last.owner, (*h)[lastIndex], *h = nil, nil, (*h)[:lastIndex]
+	return last.task
+}
