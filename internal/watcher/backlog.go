@@ -46,8 +46,6 @@ type backlog struct {
 
 	// The position of the feed.
 	registryEpoch, received, commitIndex, clockMs uint64
-	// sealIndex is at least the commit index of the latest seal received.
-	sealIndex uint64
 }
 
 func newBacklog(start cursor) *backlog {

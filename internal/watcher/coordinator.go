@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,9 @@ type coordinator struct {
 	runningCounts [taskKindCount]int
 	workers       sync.WaitGroup
 	completions   chan completion
+	// blockingIndex is the lowest watermark that passes another claim. It starts at 1, because the claims before the
+	// starting cursor may not have been reported.
+	blockingIndex uint64
 	// deferredRead is the latest task that reads deferred claims.
 	deferredRead *task
 	// resendTime is the time of the next refutation while the registry is unavailable, and otherwise zero.
@@ -52,7 +56,7 @@ type coordinator struct {
 func newCoordinator(owner *sweeper, start cursor) *coordinator {
 	return &coordinator{
 		backlog: newBacklog(start), sweeper: owner, pacer: backupPacer{payee: owner.Payee, concurrency: 1},
-		completions: make(chan completion), outageBackoff: wait.Backoff{Min: minOutageDelay, Max: maxOutageDelay},
+		completions: make(chan completion), blockingIndex: 1, outageBackoff: wait.Backoff{Min: minOutageDelay, Max: maxOutageDelay},
 	}
 }
 
@@ -63,7 +67,7 @@ func (c *coordinator) runTasks(ctx context.Context, messages <-chan feedMessage)
 	summaryTicks, delayTimer := time.Tick(summaryInterval), time.NewTimer(0)
 	for {
 		c.startTasks(ctx)
-		c.sweeper.publishWatermark(c.backlog)
+		c.publishWatermark()
 		if delayTimer.Stop(); len(c.delayed) > 0 {
 			delayTimer.Reset(time.Until(c.delayed[0].task.startTime))
 		}
@@ -86,16 +90,25 @@ func (c *coordinator) runTasks(ctx context.Context, messages <-chan feedMessage)
 	}
 }
 
+// publishWatermark passes the watermark to reportWatermarks if it passes another claim, so an idle watcher writes nothing.
+func (c *coordinator) publishWatermark() {
+	watermark := c.getWatermark()
+	if watermark >= c.blockingIndex {
+		c.blockingIndex = math.MaxUint64
+		c.sweeper.watermark.Store(&pendingWatermark{c.registryEpoch, watermark})
+		select {
+		case c.sweeper.watermarkChanges <- struct{}{}:
+		default:
+		}
+	}
+	if len(c.openTasks) > 0 {
+		c.blockingIndex = min(c.blockingIndex, c.openTasks[0].key)
+	}
+}
+
 func (c *coordinator) receiveMessage(message feedMessage) {
 	if firstSequence := message.GetNextSequence() - uint64(len(message.claims)); c.received != 0 && !c.sweeper.isSeries {
 		c.deferred.include(sequenceRange{c.received, firstSequence})
-	}
-	if c.commitIndex == 0 {
-		// The claims before the starting cursor were resolved earlier, but may not have been reported.
-		c.sealIndex = message.GetCommitIndex()
-	}
-	if len(message.claims) > 0 {
-		c.sealIndex = max(c.sealIndex, message.claims[len(message.claims)-1].CommitIndex)
 	}
 	c.registryEpoch, c.received = message.GetRegistryEpoch(), message.GetNextSequence()
 	c.commitIndex, c.clockMs = max(c.commitIndex, message.GetCommitIndex()), max(c.clockMs, message.GetClockMs())

@@ -19,24 +19,7 @@ const (
 )
 
 // pendingWatermark is a watermark that a sweeper can sign.
-type pendingWatermark struct {
-	registryEpoch, commitIndex uint64
-	// sealIndex, at most commitIndex, is a watermark that passes the same claims.
-	sealIndex uint64
-}
-
-// publishWatermark passes the watermark of source to reportWatermarks if it passes another claim, so an idle watcher
-// writes nothing.
-func (s *sweeper) publishWatermark(source *backlog) {
-	commitIndex := source.getWatermark()
-	if sealIndex := min(commitIndex, source.sealIndex); s.Key != nil && sealIndex > s.watermark.Load().sealIndex {
-		s.watermark.Store(&pendingWatermark{source.registryEpoch, commitIndex, sealIndex})
-		select {
-		case s.watermarkChanges <- struct{}{}:
-		default:
-		}
-	}
-}
+type pendingWatermark struct{ registryEpoch, commitIndex uint64 }
 
 // reportWatermarks signs watermarks for as long as the registry names the watcher as designated.
 func (s *sweeper) reportWatermarks(ctx context.Context) error {
@@ -81,7 +64,7 @@ func (s *sweeper) reportUntil(ctx context.Context, reported uint64, timeout <-ch
 		interval = seriesWatermarkInterval
 	}
 	for {
-		if pending := s.watermark.Load(); pending.sealIndex > reported {
+		if pending := s.watermark.Load(); pending.commitIndex > reported {
 			if err := s.reportWatermark(ctx, pending); err != nil {
 				return err
 			}
