@@ -4,14 +4,19 @@ package evm
 
 import (
 	"cmp"
-	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/trie"
+	"github.com/segmentio/encoding/json"
 
 	"github.com/wuyan-lending/bcr/ledger"
 )
+
+var errRootMismatch = errors.New("the receipts do not reproduce receiptsRoot")
 
 // verifiedHeader is a result of eth_getBlockByNumber whose fields hash to the stated block hash.
 type verifiedHeader struct {
@@ -31,8 +36,9 @@ func (h *verifiedHeader) UnmarshalJSON(text []byte) error {
 	if err := cmp.Or(json.Unmarshal(text, &header), json.Unmarshal(text, &stated)); err != nil {
 		return err
 	}
-	if hash := header.Hash(); hash != stated.Hash {
-		return fmt.Errorf("the header at height %d hashes to %s; expected %s", header.Number, hash, stated.Hash)
+	if header.Hash() != stated.Hash {
+		return fmt.Errorf("the header at height %d does not hash to its stated hash %s: upgrade bcr if a fork has added a header field, "+
+			"and otherwise use another endpoint", header.Number, stated.Hash)
 	}
 	if !header.Number.IsUint64() || header.Number.Uint64() > ledger.MaxHeight {
 		return fmt.Errorf("height %d is above the limit %d", header.Number, uint64(ledger.MaxHeight))
@@ -48,26 +54,55 @@ func (h *verifiedHeader) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
-// buildBlock verifies receipts against the header and numbers their logs. excludedLogCount counts the logs of
-// a state-sync receipt, which are left out because the header does not commit to them.
-func (h *verifiedHeader) buildBlock(receipts receiptList) (block ledger.Block, excludedLogCount int, err error) {
-	committedCount, err := receipts.verifyRoot(h.receiptsRoot)
-	if err != nil {
-		return block, 0, fmt.Errorf("block %d, with %d receipts for %d transactions: %w", h.height, len(receipts), h.transactionCount, err)
+// buildBlock verifies receipts against the header and numbers their logs.
+func (h *verifiedHeader) buildBlock(receipts rawReceipts) (block ledger.Block, err error) {
+	if types.DeriveSha(receipts, trie.NewStackTrie(nil)) != h.receiptsRoot {
+		return block, errRootMismatch
 	}
 	block = ledger.Block{Height: h.height, Hash: h.hash, ParentHash: h.parentHash, Timestamp: h.timestamp}
-	for txIndex, receipt := range receipts[:committedCount] {
-		for _, log := range receipt.Logs {
+	for txIndex, encoded := range receipts {
+		logs, err := decodeLogs(encoded)
+		if err != nil {
+			return block, fmt.Errorf("receipt %d of block %d has an unknown layout, so upgrade bcr: %w", txIndex, h.height, err)
+		}
+		for _, log := range logs {
 			position := ledger.Position{Height: h.height, TxIndex: uint32(txIndex), LogIndex: uint32(len(block.Events))}
 			event := ledger.Event{Position: position, Contract: log.Address, Topics: log.Topics}
 			event.SetData(log.Data)
 			block.Events = append(block.Events, event)
 		}
 	}
-	for _, receipt := range receipts[committedCount:] {
-		excludedLogCount += len(receipt.Logs)
+	return block, block.Validate()
+}
+
+// buildBlockFromJSON is buildBlock for a result of eth_getBlockReceipts. excludedLogCount counts the logs of a
+// state-sync receipt, which are left out because the header does not commit to them.
+func (h *verifiedHeader) buildBlockFromJSON(receipts []receipt) (block ledger.Block, excludedLogCount int, err error) {
+	encoded := encodeReceipts(receipts)
+	block, err = h.buildBlock(encoded)
+	if last := len(receipts) - 1; errors.Is(err, errRootMismatch) && last >= 0 && receipts[last].isStateSync() {
+		block, err = h.buildBlock(encoded[:last])
+		excludedLogCount = len(receipts[last].Logs)
 	}
-	return block, excludedLogCount, block.Validate()
+	if errors.Is(err, errRootMismatch) {
+		return block, 0, fmt.Errorf("block %d, with %d receipts for %d transactions: %w: %s",
+			h.height, len(receipts), h.transactionCount, err, h.explainMismatch(receipts))
+	}
+	return block, excludedLogCount, err
+}
+
+// explainMismatch returns the probable cause of errRootMismatch, and its remedy.
+func (h *verifiedHeader) explainMismatch(receipts []receipt) string {
+	precedesByzantium := h.height < params.MainnetChainConfig.ByzantiumBlock.Uint64() && matchesMainnetSchedule(h.height, h.timestamp)
+	switch {
+	case len(receipts) == 0 || len(receipts) < h.transactionCount:
+		return "receipts are " + errPruned.Error()
+	case !receipts[0].hasRoot() && (receipts[0].Status == nil || precedesByzantium):
+		return "they lack the field root, which they need before Byzantium: enable debug_getRawReceipts, use another endpoint, " +
+			"or create the source with a --first-height after that fork"
+	default:
+		return "they are altered, or their type has further fields: enable debug_getRawReceipts, or use another endpoint"
+	}
 }
 
 // checkLink returns an error unless child directly follows parent.
@@ -76,7 +111,8 @@ func checkLink(parent, child *ledger.Block) error {
 		return fmt.Errorf("block %d is missing: block %d follows block %d", parent.Height+1, child.Height, parent.Height)
 	}
 	if child.ParentHash != parent.Hash {
-		return fmt.Errorf("block %d has parent hash %s; expected %s", child.Height, child.ParentHash, parent.Hash)
+		return fmt.Errorf("block %d has parent hash %s, but its predecessor has the hash %s: they are on different forks, so use an endpoint "+
+			"whose nodes agree on the final chain", child.Height, child.ParentHash, parent.Hash)
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func syncOnce(t *testing.T, directory, url string) (storedCount uint64, err erro
 	return nextHeight - runStart, err
 }
 
-func newTestEndpoint(t *testing.T, url string) *Endpoint {
+func newTestEndpoint(t testing.TB, url string) *Endpoint {
 	endpoint, err := NewEndpoint(url, 0, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(endpoint.Close)
@@ -165,7 +165,7 @@ func TestErrorOmitsTheURLAndTheEndpointsText(t *testing.T) {
 		"JSON-RPC error -32000": func(response http.ResponseWriter, request *http.Request) {
 			fmt.Fprintf(response, `{"jsonrpc":"2.0","id":1,"error":{"code":-32000,"message":%q}}`, request.URL.Path)
 		},
-		"invalid character": func(response http.ResponseWriter, request *http.Request) {
+		"not JSON": func(response http.ResponseWriter, request *http.Request) {
 			fmt.Fprint(response, "<p>", request.URL.Path)
 		},
 		"the HTTP exchange failed": func(response http.ResponseWriter, request *http.Request) {

@@ -77,7 +77,7 @@ func readFile(path string) (block ledger.Block, excludedLogCount int, err error)
 func parseBlockFile(text []byte) (block ledger.Block, excludedLogCount int, err error) {
 	var content struct {
 		Header   *verifiedHeader `json:"block"`
-		Receipts receiptList     `json:"receipts"`
+		Receipts []receipt       `json:"receipts"`
 	}
 	if err := json.Unmarshal(text, &content); err != nil {
 		return block, 0, err
@@ -85,5 +85,5 @@ func parseBlockFile(text []byte) (block ledger.Block, excludedLogCount int, err 
 	if content.Header == nil {
 		return block, 0, errors.New(`the key "block" is missing`)
 	}
-	return content.Header.buildBlock(content.Receipts)
+	return content.Header.buildBlockFromJSON(content.Receipts)
 }

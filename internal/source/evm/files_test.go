@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
 	"github.com/stretchr/testify/require"
 
@@ -60,20 +61,39 @@ func TestAlteredReceiptsAreRejected(t *testing.T) {
 			block.Receipts[0]["logs"] = block.Receipts[0]["logs"].([]any)[1:]
 		},
 		"missing receipt": func(block *sourcetest.EVMBlock, _ map[string]any) { block.Receipts = block.Receipts[1:] },
+		"type":            func(block *sourcetest.EVMBlock, _ map[string]any) { block.Receipts[3]["type"] = "0x6a" },
 		"null receipt":    func(block *sourcetest.EVMBlock, _ map[string]any) { block.Receipts[1] = nil },
 		"no receipts":     func(block *sourcetest.EVMBlock, _ map[string]any) { block.Receipts = nil },
 		"order":           func(block *sourcetest.EVMBlock, _ map[string]any) { slices.Reverse(block.Receipts) },
 	} {
 		_, err := parseEdited(t, edit)
 		require.ErrorContains(t, err, "block 13004256", name)
-		require.ErrorContains(t, err, "expected receiptsRoot", name)
+		require.ErrorContains(t, err, "do not reproduce receiptsRoot", name)
 	}
 }
 
-func TestUnknownReceiptTypeIsRejected(t *testing.T) {
-	_, err := parseEdited(t, func(block *sourcetest.EVMBlock, _ map[string]any) { block.Receipts[3]["type"] = "0x6a" })
-	require.ErrorContains(t, err, "block 13004256")
-	require.ErrorContains(t, err, "receipt 3 has the unknown type 0x6a")
+func TestAnyReceiptTypeThatReproducesTheRootIsAccepted(t *testing.T) {
+	blocks, _, err := ReadFiles(sourcetest.FindBlockFiles(t, "../evm-additions/arbitrum-150000000")...)
+	require.NoError(t, err)
+	require.Len(t, blocks[0].Events, 18)
+
+	fields, err := rlp.EncodeToBytes([]any{uint(1), uint(2), types.Bloom{}, []receiptLog{{Address: common.Address{3}}}, "a further field"})
+	require.NoError(t, err)
+	receipts := rawReceipts{append([]byte{0x7d}, fields...)}
+	block, err := (&verifiedHeader{receiptsRoot: types.DeriveSha(receipts, trie.NewStackTrie(nil))}).buildBlock(receipts)
+	require.NoError(t, err)
+	require.Equal(t, common.Address{3}, block.Events[0].Contract)
+}
+
+func TestReceiptsWithoutRootBeforeByzantiumAreExplained(t *testing.T) {
+	block := sourcetest.LoadBlocks(t, "mainnet-4000000")[0]
+	for _, receipt := range block.Receipts {
+		receipt["root"], receipt["status"] = nil, "0x1"
+	}
+	text, err := json.Marshal(block)
+	require.NoError(t, err)
+	_, _, err = parseBlockFile(text)
+	require.ErrorContains(t, err, "they lack the field root")
 }
 
 func TestUnverifiedFieldsDoNotAffectBlock(t *testing.T) {
@@ -100,7 +120,7 @@ func encodeSyntheticFile(t testing.TB) []byte {
 
 func TestAlteredHeaderIsRejected(t *testing.T) {
 	_, _, err := parseBlockFile(bytes.Replace(encodeSyntheticFile(t), []byte(`"0x55"`), []byte(`"0x56"`), 1))
-	require.ErrorContains(t, err, "the header at height 7 hashes to")
+	require.ErrorContains(t, err, "the header at height 7 does not hash to")
 }
 
 func FuzzParseBlockFile(f *testing.F) {

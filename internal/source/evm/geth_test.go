@@ -76,7 +76,7 @@ func TestLiquidationOnGethIsProvenOnceFinalized(t *testing.T) {
 	built := sourcetest.Build(t, directory, chain)
 	require.Zero(t, built.GetCheckpoint().Height)
 
-	const finalizedHeight = fetchBatchSize + gethEpochLength
+	const finalizedHeight = initialConcurrency*blocksPerConcurrentRequest + gethEpochLength
 	for range finalizedHeight {
 		backend.Commit()
 	}

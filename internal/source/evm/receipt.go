@@ -2,21 +2,15 @@ package evm
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
-	"github.com/ethereum/go-ethereum/trie"
 )
 
-const (
-	// depositType is the transaction type of an OP Stack deposit.
-	depositType = 0x7e
-	// stateSyncType is that of a Polygon state sync since PIP-74, whose receipt is under the receipts root.
-	stateSyncType = 0x7f
-)
+// depositType is the transaction type of an OP Stack deposit.
+const depositType = 0x7e
 
 // receipt holds the consensus fields of a JSON-RPC receipt. go-ethereum's type cannot encode a deposit, and
 // requires fields that no hash covers.
@@ -43,46 +37,55 @@ type receiptLog struct {
 	Data    hexutil.Bytes  `json:"data"`
 }
 
+func (r *receipt) hasRoot() bool { return r.Root != nil && len(*r.Root) > 0 }
+
 // isStateSync reports whether r has the form of the receipt that Polygon adds for its bridge's events.
 func (r *receipt) isStateSync() bool {
 	return r.From == common.Address{} && r.To != nil && *r.To == common.Address{}
 }
 
-// receiptList is a result of eth_getBlockReceipts, and a types.DerivableList.
-type receiptList []receipt
+// rawReceipts is a block's receipts in their consensus encoding: a result of debug_getRawReceipts, and a
+// types.DerivableList.
+type rawReceipts []hexutil.Bytes
 
-func (l receiptList) Len() int { return len(l) }
+func (r rawReceipts) Len() int { return len(r) }
 
-func (l receiptList) EncodeIndex(index int, buffer *bytes.Buffer) {
-	receipt := &l[index]
-	fields := []any{receipt.Status, receipt.CumulativeGasUsed, &receipt.Bloom, receipt.Logs}
-	if receipt.Root != nil && len(*receipt.Root) > 0 {
-		fields[0] = receipt.Root
-	}
-	if receipt.Type == depositType && receipt.DepositReceiptVersion != nil {
-		fields = append(fields, receipt.DepositNonce, receipt.DepositReceiptVersion)
-	}
-	if receipt.Type != types.LegacyTxType {
-		buffer.WriteByte(byte(receipt.Type))
-	}
-	_ = rlp.Encode(buffer, fields) // Every field has an encoding, and a bytes.Buffer accepts every write.
-}
+func (r rawReceipts) EncodeIndex(index int, buffer *bytes.Buffer) { buffer.Write(r[index]) }
 
-// verifyRoot returns the number of leading receipts that root commits to: all, or all but a state-sync one.
-func (l receiptList) verifyRoot(root common.Hash) (committedCount int, err error) {
-	for i := range l {
-		if kind := l[i].Type; kind > types.SetCodeTxType && kind != depositType && kind != stateSyncType {
-			return 0, fmt.Errorf("receipt %d has the unknown type %s", i, kind)
+// encodeReceipts gives every type but a deposit the four standard fields. The receipts root decides whether that is right.
+func encodeReceipts(receipts []receipt) rawReceipts {
+	encoded := make(rawReceipts, len(receipts))
+	for i := range receipts {
+		receipt := &receipts[i]
+		fields := []any{receipt.Status, receipt.CumulativeGasUsed, &receipt.Bloom, receipt.Logs}
+		if receipt.hasRoot() {
+			fields[0] = receipt.Root
 		}
+		if receipt.Type == depositType && receipt.DepositReceiptVersion != nil {
+			fields = append(fields, receipt.DepositNonce, receipt.DepositReceiptVersion)
+		}
+		var buffer bytes.Buffer
+		if receipt.Type != types.LegacyTxType {
+			buffer.WriteByte(byte(receipt.Type))
+		}
+		_ = rlp.Encode(&buffer, fields) // Every field has an encoding, and a bytes.Buffer accepts every write.
+		encoded[i] = buffer.Bytes()
 	}
-	computed := l.computeRoot()
-	if computed == root {
-		return len(l), nil
-	}
-	if last := len(l) - 1; last >= 0 && l[last].isStateSync() && l[:last].computeRoot() == root {
-		return last, nil
-	}
-	return 0, fmt.Errorf("the receipts have the root %s; expected receiptsRoot %s", computed, root)
+	return encoded
 }
 
-func (l receiptList) computeRoot() common.Hash { return types.DeriveSha(l, trie.NewStackTrie(nil)) }
+// decodeLogs returns the logs of a receipt of any type that begins with the four standard fields.
+func decodeLogs(encoded []byte) ([]receiptLog, error) {
+	const maxType = 0x7f // EIP-2718
+	if len(encoded) > 0 && encoded[0] <= maxType {
+		encoded = encoded[1:]
+	}
+	var fields struct {
+		Status, CumulativeGasUsed rlp.RawValue
+		Bloom                     types.Bloom
+		Logs                      []receiptLog
+		Rest                      []rlp.RawValue `rlp:"tail"`
+	}
+	err := rlp.DecodeBytes(encoded, &fields)
+	return fields.Logs, err
+}

@@ -1,22 +1,23 @@
 package evm
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/http"
-	"net/url"
-	"slices"
-	"syscall"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/segmentio/encoding/json"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 )
+
+// go-ethereum's JSON-RPC client scans each response several times with encoding/json, which costs more than verifying
+// it: see journal/evm-backfill.md.
 
 const (
 	maxResponseBytes = 256 << 20
@@ -24,93 +25,113 @@ const (
 	// defaultRetryDelay is the mean delay after the first attempt. It doubles after each further one.
 	defaultRetryDelay     = 250 * time.Millisecond
 	defaultRequestTimeout = 30 * time.Second
-
-	// unavailableCode is "resource unavailable" in EIP-1474, which go-ethereum also sends for a timeout.
-	unavailableCode    = -32002
-	methodNotFoundCode = -32601
-	// prunedHistoryCode is go-ethereum's code for a block that history expiry has removed.
-	prunedHistoryCode = 4444
 )
 
-// rateLimitCodes holds the JSON-RPC error code of a rate limit in EIP-1474, and those that providers use.
-var rateLimitCodes = []int{-32005, -32007, -32016, http.StatusTooManyRequests}
+var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-var errMethodNotFound = errors.New("the endpoint does not implement the method")
+// call is a JSON-RPC request and the destination of its result.
+type call struct {
+	Version string `json:"jsonrpc"`
+	ID      int    `json:"id"`
+	Method  string `json:"method"`
+	Params  []any  `json:"params,omitempty"`
+	result  any
+}
+
+// answer is a JSON-RPC response.
+type answer struct {
+	ID     int             `json:"id"`
+	Result json.RawMessage `json:"result"`
+	Error  *callError      `json:"error"`
+}
 
 // callMethod decodes the result of a JSON-RPC method into result, and retries transient failures.
 func (e *Endpoint) callMethod(ctx context.Context, result any, method string, arguments ...any) error {
+	return e.sendWithRetries(ctx, []call{{Method: method, Params: arguments, result: result}})
+}
+
+// sendWithRetries is sendCalls with retries of transient failures. Its error is safe to publish.
+func (e *Endpoint) sendWithRetries(ctx context.Context, calls []call) error {
 	backoff := wait.Backoff{Min: e.retryDelay, Max: e.retryDelay << maxAttempts}
 	for attempt := 1; ; attempt++ {
-		attemptCtx, cancel := context.WithTimeout(ctx, e.requestTimeout)
-		err := e.client.CallContext(attemptCtx, result, method, arguments...)
-		cancel()
+		err := e.sendCalls(ctx, calls)
 		if err == nil {
 			return nil
 		}
-		if attempt < maxAttempts && isTransient(err) && backoff.Sleep(ctx) == nil {
-			continue
+		if attempt == maxAttempts || !isTransient(err) || backoff.Sleep(ctx) != nil {
+			return fmt.Errorf("%s: %w", calls[0].Method, redactError(err))
 		}
-		return fmt.Errorf("%s: %w", method, redactError(err))
 	}
 }
 
-// redactError describes a failed call without any part of the URL and without any text that the endpoint chose. Either
-// can hold an API key, and the source logs the error and publishes it as its stall reason.
-func redactError(err error) error {
-	if httpError, ok := errors.AsType[rpc.HTTPError](err); ok {
-		return fmt.Errorf("HTTP status %d %s", httpError.StatusCode, http.StatusText(httpError.StatusCode))
+// sendCalls makes one HTTP request, which is a batch if there are several calls. It fails if any call does.
+func (e *Endpoint) sendCalls(ctx context.Context, calls []call) (err error) {
+	if len(calls) == 0 {
+		return nil
 	}
-	if rpcError, ok := errors.AsType[rpc.Error](err); ok {
-		switch code := rpcError.ErrorCode(); {
-		case code == methodNotFoundCode:
-			return errMethodNotFound
-		case code == prunedHistoryCode:
-			return errors.New("the endpoint has pruned this block: use one with the full history, or create the source with a higher --first-height")
-		case slices.Contains(rateLimitCodes, code):
-			return fmt.Errorf("JSON-RPC error %d: the endpoint's rate limit is exceeded", code)
-		default:
-			return fmt.Errorf("JSON-RPC error %d", code)
-		}
+	release := e.limiter.acquire()
+	defer func() { release(err != nil && ctx.Err() == nil && isTransient(err)) }()
+	for i := range calls {
+		calls[i].Version, calls[i].ID = "2.0", i+1
 	}
-	if errno, ok := errors.AsType[syscall.Errno](err); ok {
-		return errno
+	var payload any = calls
+	if len(calls) == 1 {
+		payload = calls[0]
 	}
-	for _, cause := range []error{context.Canceled, context.DeadlineExceeded, io.EOF, io.ErrUnexpectedEOF, http.ErrSchemeMismatch} {
-		if errors.Is(err, cause) {
-			return cause
-		}
+	response := responseBuffers.Get().(*bytes.Buffer)
+	defer responseBuffers.Put(response)
+	if err := e.postJSON(ctx, payload, response); err != nil {
+		return err
 	}
-	switch {
-	case errors.As(err, new(*net.DNSError)):
-		return errors.New("the endpoint's host name does not resolve")
-	case errors.As(err, new(*tls.CertificateVerificationError)):
-		return errors.New("the endpoint's TLS certificate is not valid")
-	case errors.As(err, new(*url.Error)):
-		return errors.New("the HTTP exchange failed")
-	}
-	return err // The result failed to decode or to verify.
+	return decodeAnswers(bytes.TrimSpace(response.Bytes()), calls)
 }
 
-func isTransient(err error) bool {
-	if httpError, ok := errors.AsType[rpc.HTTPError](err); ok {
-		status := httpError.StatusCode
-		return status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status >= http.StatusInternalServerError
+func (e *Endpoint) postJSON(ctx context.Context, payload any, responseBody *bytes.Buffer) error {
+	ctx, cancel := context.WithTimeout(ctx, e.requestTimeout)
+	defer cancel()
+	body, encodeErr := json.Marshal(payload)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(body))
+	if err := cmp.Or(encodeErr, err); err != nil {
+		return err
 	}
-	if rpcError, ok := errors.AsType[rpc.Error](err); ok {
-		code := rpcError.ErrorCode()
-		return code == unavailableCode || slices.Contains(rateLimitCodes, code)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := e.client.Do(request)
+	if err != nil {
+		return err
 	}
-	_, isNetworkError := errors.AsType[net.Error](err)
-	return isNetworkError || errors.Is(err, io.ErrUnexpectedEOF)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return rpc.HTTPError{StatusCode: response.StatusCode}
+	}
+	responseBody.Reset()
+	_, err = responseBody.ReadFrom(http.MaxBytesReader(nil, response.Body, maxResponseBytes))
+	return err
 }
 
-// limitedTransport bounds each response body, after decompression, to maxResponseBytes.
-type limitedTransport struct{ *http.Transport }
-
-func (t limitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.Transport.RoundTrip(request)
-	if err == nil {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxResponseBytes)
+// decodeAnswers fills in the result of each of calls. No result aliases text.
+func decodeAnswers(text []byte, calls []call) error {
+	answers := make([]answer, 1)
+	var destination any = &answers[0]
+	if bytes.HasPrefix(text, []byte("[")) {
+		destination = &answers
 	}
-	return response, err
+	if _, err := json.Parse(text, destination, json.DontCopyRawMessage); err != nil {
+		return err
+	}
+	results := make(map[int]json.RawMessage, len(answers))
+	for _, next := range answers {
+		if next.Error != nil {
+			return next.Error
+		}
+		results[next.ID] = next.Result
+	}
+	for _, next := range calls {
+		if results[next.ID] == nil {
+			return errors.New("the response lacks a result")
+		}
+		if err := json.Unmarshal(results[next.ID], next.result); err != nil {
+			return err
+		}
+	}
+	return nil
 }

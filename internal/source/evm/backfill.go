@@ -1,0 +1,172 @@
+package evm
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+const (
+	// maxBlocksPerBatch is within the batch limit of most providers, which is 10 calls.
+	maxBlocksPerBatch = 8
+	// blocksPerConcurrentRequest sizes a range, so that a slow endpoint also returns one within seconds.
+	blocksPerConcurrentRequest = 32
+
+	rawReceiptsMethod, jsonReceiptsMethod = "debug_getRawReceipts", "eth_getBlockReceipts"
+)
+
+// rangeFetch fetches the blocks from fromHeight and below endHeight.
+type rangeFetch struct {
+	fromHeight, endHeight uint64
+	cancel                context.CancelFunc
+	// done is closed once blocks, which are linked and precede any failure, and err are set.
+	done   chan struct{}
+	blocks []ledger.Block
+	err    error
+}
+
+func (e *Endpoint) startRange(ctx context.Context, fromHeight uint64, finalized *verifiedHeader) *rangeFetch {
+	count := min(finalized.height+1-fromHeight, uint64(e.limiter.getLimit()*blocksPerConcurrentRequest))
+	ctx, cancel := context.WithCancel(ctx)
+	fetch := &rangeFetch{fromHeight: fromHeight, endHeight: fromHeight + count, cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(fetch.done)
+		defer cancel()
+		fetch.blocks, fetch.err = e.fetchRange(ctx, fromHeight, int(count))
+		if err := checkFinalChain(fetch.blocks, finalized); err != nil {
+			fetch.blocks, fetch.err = nil, err // Either side of a broken link may be off the final chain.
+		}
+	}()
+	return fetch
+}
+
+// discard ends f, which may be nil.
+func (f *rangeFetch) discard() {
+	if f != nil {
+		f.cancel()
+		<-f.done
+	}
+}
+
+func checkFinalChain(blocks []ledger.Block, finalized *verifiedHeader) error {
+	for i := 1; i < len(blocks); i++ {
+		if err := checkLink(&blocks[i-1], &blocks[i]); err != nil {
+			return err
+		}
+	}
+	if last := len(blocks) - 1; last >= 0 && blocks[last].Height == finalized.height && blocks[last].Hash != finalized.hash {
+		return fmt.Errorf("block %d has the hash %s; expected the finalized hash %s: use an endpoint whose nodes agree on the final chain",
+			finalized.height, blocks[last].Hash, finalized.hash)
+	}
+	return nil
+}
+
+// fetchRange returns count blocks, or those that precede the failure at the lowest height.
+func (e *Endpoint) fetchRange(ctx context.Context, fromHeight uint64, count int) ([]ledger.Block, error) {
+	// Each batch has the elements at its first block's index.
+	batches, failures := make([][]ledger.Block, count), make([]error, count)
+	// A failure prevents further fetches, but does not cancel those of lower heights.
+	group, untilFailure := errgroup.WithContext(context.WithoutCancel(ctx))
+	group.SetLimit(maxConcurrency)
+	for endIndex := 0; endIndex < count && untilFailure.Err() == nil; {
+		index, batchSize := endIndex, min(int(e.blocksPerBatch.Load()), count-endIndex)
+		endIndex += batchSize
+		group.Go(func() error {
+			batches[index], failures[index] = e.fetchBatch(ctx, fromHeight+uint64(index), batchSize)
+			return failures[index]
+		})
+	}
+	if group.Wait() == nil {
+		return slices.Concat(batches...), nil
+	}
+	failedIndex := slices.IndexFunc(failures, func(err error) bool { return err != nil })
+	return slices.Concat(batches[:failedIndex+1]...), failures[failedIndex]
+}
+
+// fetchBatch fetches count blocks with two batch requests. If those fail, it fetches one block at a time, with retries,
+// which also finds the block at fault.
+func (e *Endpoint) fetchBatch(ctx context.Context, fromHeight uint64, count int) (blocks []ledger.Block, err error) {
+	isRaw := !e.lacksRawReceipts.Load()
+	blocks, batchErr := e.fetchWith(ctx, e.sendCalls, fromHeight, count, isRaw)
+	if batchErr == nil {
+		return blocks, nil
+	}
+	for height := fromHeight; len(blocks) < count; height++ {
+		fetched, err := e.fetchBlock(ctx, height)
+		if err != nil {
+			return blocks, err
+		}
+		blocks = append(blocks, fetched...)
+	}
+	if count > 1 && !isTransient(batchErr) && isRaw != e.lacksRawReceipts.Load() { // The endpoint refused only the batch size.
+		e.blocksPerBatch.Store(int64(count / 2))
+	}
+	return blocks, nil
+}
+
+// fetchBlock returns the one block at height. It stops asking for raw receipts if only the JSON form succeeds.
+func (e *Endpoint) fetchBlock(ctx context.Context, height uint64) ([]ledger.Block, error) {
+	if !e.lacksRawReceipts.Load() {
+		if blocks, err := e.fetchWith(ctx, e.sendWithRetries, height, 1, true); err == nil {
+			return blocks, nil
+		}
+	}
+	blocks, err := e.fetchWith(ctx, e.sendWithRetries, height, 1, false)
+	if err == nil && !e.lacksRawReceipts.Swap(true) {
+		e.logger.Info("the endpoint serves no raw receipts, so backfill is slower", "method", rawReceiptsMethod)
+	}
+	return blocks, err
+}
+
+// sendFunc is Endpoint.sendCalls or Endpoint.sendWithRetries.
+type sendFunc func(context.Context, []call) error
+
+// fetchWith fetches and verifies count headers, and then the receipts of those that have any.
+func (e *Endpoint) fetchWith(ctx context.Context, send sendFunc, fromHeight uint64, count int, isRaw bool) (_ []ledger.Block, err error) {
+	headers, calls := make([]*verifiedHeader, count), make([]call, count)
+	for i := range calls {
+		calls[i] = call{Method: "eth_getBlockByNumber", Params: []any{rpc.BlockNumber(fromHeight + uint64(i)), false}, result: &headers[i]}
+	}
+	if err := send(ctx, calls); err != nil {
+		return nil, fmt.Errorf("block %d: %w", fromHeight, err)
+	}
+	encoded, decoded, calls := make([]rawReceipts, count), make([][]receipt, count), calls[:0]
+	for i, header := range headers {
+		switch height := fromHeight + uint64(i); {
+		case header == nil:
+			return nil, fmt.Errorf("block %d: %w", height, errPruned)
+		case header.height != height:
+			return nil, fmt.Errorf("block %d: the endpoint returned block %d", height, header.height)
+		case header.receiptsRoot == types.EmptyReceiptsHash:
+		case isRaw:
+			calls = append(calls, call{Method: rawReceiptsMethod, Params: []any{rpc.BlockNumber(height)}, result: &encoded[i]})
+		default:
+			calls = append(calls, call{Method: jsonReceiptsMethod, Params: []any{rpc.BlockNumber(height)}, result: &decoded[i]})
+		}
+	}
+	if err := send(ctx, calls); err != nil {
+		return nil, fmt.Errorf("block %d: %w", fromHeight, err)
+	}
+	blocks := make([]ledger.Block, count)
+	for i, header := range headers {
+		var excludedLogCount int
+		if isRaw {
+			blocks[i], err = header.buildBlock(encoded[i])
+		} else {
+			blocks[i], excludedLogCount, err = header.buildBlockFromJSON(decoded[i])
+		}
+		if err != nil {
+			return nil, err
+		}
+		if excludedLogCount > 0 {
+			e.logger.Warn("unprovable state-sync logs left out", "height", header.height, "log_count", excludedLogCount)
+		}
+	}
+	return blocks, nil
+}
