@@ -1,5 +1,5 @@
-# Prometheus alert rules for replicas (job "bcr-node") and watchers (job "bcr-watcher").
-# docs/monitoring.md says how to respond.
+# Prometheus alert rules for replicas (job "bcr-node"), watchers (job "bcr-watcher"), keepers (job "bcr-keeper") and sources.
+# docs/monitoring.md and docs/keeper.md say how to respond.
 groups:
   - name: bcr-registry
     rules:
@@ -103,3 +103,47 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.contract }} is not in never-liquidated, but emitted one of its events this week."
+
+  - name: bcr-keeper
+    rules:
+      - alert: BcrKeeperDown
+        expr: up{job="bcr-keeper"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A keeper does not answer.
+      - alert: BcrKeeperNotReady
+        expr: avg_over_time(bcr_keeper_ready[2m]) < 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A keeper cannot claim its ranges.
+      - alert: BcrNoKeeperReady
+        expr: absent(bcr_keeper_ready == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No keeper is ready, so no verdict stays CLEAN.
+      - alert: BcrKeeperFundsLow
+        expr: bcr_keeper_available_balance < scalar(sum(bcr_keeper_escrowed_balance))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A keeper has less available than all keepers have in escrow.
+      - alert: BcrSeriesGap
+        expr: min by (series) (bcr_keeper_gap_blocks) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Series {{ $labels.series }} has a gap that no keeper repairs."
+      - alert: BcrSeriesStalled
+        expr: max by (series) (bcr_keeper_unswept_blocks > 0 and changes(bcr_keeper_swept_height[2m]) == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Series {{ $labels.series }} is not swept through the checkpoint, so no verdict under it is CLEAN."
+      - alert: BcrSeriesSkippedBlock
+        expr: max by (series) (delta(bcr_keeper_skipped_blocks[1d])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Series {{ $labels.series }} skipped a block, for which each wallet needs its own claim."

@@ -21,6 +21,14 @@ tests:
       - {series: bcr_watcher_oldest_unswept_remaining_seconds, values: "3599x40"}
       - {series: bcr_watcher_feed_timestamp_seconds, values: "0+60x40"}
       - {series: bcr_watcher_index_faults_total, values: "0x40"}
+      - {series: 'up{job="bcr-keeper"}', values: "1x40"}
+      - {series: bcr_keeper_ready, values: "1x38 0 1"}
+      - {series: bcr_keeper_available_balance, values: "996400000000x40"}
+      - {series: bcr_keeper_escrowed_balance, values: "3600000000x40"}
+      - {series: bcr_keeper_gap_blocks, values: "0x39 1"}
+      - {series: bcr_keeper_unswept_blocks, values: "0x39 32"}
+      - {series: bcr_keeper_swept_height, values: "0x12 32x12 64x14"}
+      - {series: bcr_keeper_skipped_blocks, values: "1x40"}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m, exp_samples: []}
 
@@ -44,8 +52,16 @@ tests:
       - {series: bcr_watcher_oldest_unswept_remaining_seconds, values: "3600-60x40"}
       - {series: bcr_watcher_feed_timestamp_seconds, values: "60x40"}
       - {series: bcr_watcher_index_faults_total, values: "0+1x40"}
+      - {series: 'up{job="bcr-keeper"}', values: "0x40"}
+      - {series: bcr_keeper_ready, values: "0x40"}
+      - {series: bcr_keeper_available_balance, values: "1000000000x40"}
+      - {series: bcr_keeper_escrowed_balance, values: "3600000000x40"}
+      - {series: bcr_keeper_gap_blocks, values: "1x40"}
+      - {series: bcr_keeper_unswept_blocks, values: "32x40"}
+      - {series: bcr_keeper_swept_height, values: "64x40"}
+      - {series: bcr_keeper_skipped_blocks, values: "0x20 1x19"}
       - {series: 'bcr_source_unlisted_event_timestamp_seconds{contract="0xaa"}', values: "60x40"}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 16}]
+        exp_samples: [{labels: '{}', value: 23}]

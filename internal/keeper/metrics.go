@@ -8,9 +8,9 @@ import (
 )
 
 type metrics struct {
-	sealedClaims, lostRaces, sourceFailures, indexFailures prometheus.Counter
-	ready, availableBalance, escrowedBalance               prometheus.Gauge
-	tipLag, sweepLag, gapBlocks, skippedBlocks             *prometheus.GaugeVec
+	sealedClaims, lostRaces, sourceFailures, indexFailures  prometheus.Counter
+	ready, availableBalance, escrowedBalance                prometheus.Gauge
+	tipLag, sweepLag, sweptHeight, gapBlocks, skippedBlocks *prometheus.GaugeVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -33,7 +33,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		availableBalance: newGauge("bcr_keeper_available_balance", "Funds that the keeper can bond."),
 		escrowedBalance:  newGauge("bcr_keeper_escrowed_balance", "Bonds of the keeper's open claims."),
 		tipLag:           newSeriesGauge("bcr_keeper_unclaimed_blocks", "Attested blocks above the tip of the series."),
-		sweepLag:         newSeriesGauge("bcr_keeper_unswept_blocks", "Claimed blocks above the swept height of the series."),
+		sweepLag:         newSeriesGauge("bcr_keeper_unswept_blocks", "Attested blocks above the swept height of the series."),
+		sweptHeight:      newSeriesGauge("bcr_keeper_swept_height", "The swept height of the series."),
 		gapBlocks:        newSeriesGauge("bcr_keeper_gap_blocks", "Blocks in the gaps of the series."),
 		skippedBlocks:    newSeriesGauge("bcr_keeper_skipped_blocks", "Blocks with too many matches for a claim of the series."),
 	}
@@ -45,7 +46,8 @@ func (m *metrics) recordSeries(state *snapshot) {
 		name := series.GetDefinition().GetName()
 		for gauge, value := range map[*prometheus.GaugeVec]uint64{
 			m.tipLag:        countBlocks(listUnclaimedTail(state, series)),
-			m.sweepLag:      getNextHeight(series, series.TipHeight) - getNextHeight(series, series.SweptHeight),
+			m.sweepLag:      countBlocks(listRangeAbove(state, series, series.SweptHeight)),
+			m.sweptHeight:   series.GetSweptHeight(),
 			m.gapBlocks:     countBlocks(listGaps(state, series)),
 			m.skippedBlocks: uint64(len(series.GetSkippedHeights())),
 		} {

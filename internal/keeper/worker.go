@@ -44,19 +44,20 @@ func (k *keeper) newWorkers(series *bcrv1.Series) []*worker {
 	return []*worker{newWorker("tail", listUnclaimedTail), newWorker("gaps", listGaps)}
 }
 
-// getNextHeight returns the height after height, or the first height of series if height is nil.
-func getNextHeight(series *bcrv1.Series, height *uint64) uint64 {
-	if height == nil {
-		return series.GetDefinition().GetFirstHeight()
+// listRangeAbove returns the attested heights of series above height, or all of them if height is nil.
+func listRangeAbove(state *snapshot, series *bcrv1.Series, height *uint64) []index.HeightRange {
+	from := series.GetDefinition().GetFirstHeight()
+	if height != nil {
+		from = *height + 1
 	}
-	return *height + 1
+	if from > state.checkpoint.Height {
+		return nil
+	}
+	return []index.HeightRange{{From: from, Through: state.checkpoint.Height}}
 }
 
 func listUnclaimedTail(state *snapshot, series *bcrv1.Series) []index.HeightRange {
-	if from := getNextHeight(series, series.TipHeight); from <= state.checkpoint.Height {
-		return []index.HeightRange{{From: from, Through: state.checkpoint.Height}}
-	}
-	return nil
+	return listRangeAbove(state, series, series.TipHeight)
 }
 
 // listGaps returns the latest gap first, because it is the likeliest to lie in the tail of a verdict.

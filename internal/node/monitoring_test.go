@@ -55,23 +55,27 @@ func TestReplicaWithoutAQuorumIsLiveButNotReady(t *testing.T) {
 
 func TestAlertsAndDocumentationNameRealMetrics(t *testing.T) {
 	t.Parallel()
-	watcherAddress := devnettest.FindFreeAddress(t)
+	addresses, err := devnet.FindFreeAddresses(2)
+	require.NoError(t, err)
+	watcherAddress, keeperAddress := addresses[0], addresses[1]
 	const unlistedLiquidation = `{"height": 5, "contract": "0x00000000000000000000000000000000000000aa", "data": "0x",` +
 		` "topics": ["0xe413a321e8681d831f4dbccbca790d2952b56f977908e45be37335533e005286"]}`
 	eventsPath := filepath.Join(t.TempDir(), "events.jsonl")
 	require.NoError(t, os.WriteFile(eventsPath, []byte(unlistedLiquidation), 0o600))
 	cluster := devnettest.Start(t, devnet.Config{
+		KeeperCount: 1, KeeperArgs: []string{"--listen", keeperAddress},
 		WatcherCount: 1, WatcherArgs: []string{"--listen", watcherAddress}, SourceArgs: []string{"--blocks", "100", "--extra-events", eventsPath},
 	})
-	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md", "../../docs/watcher.md"} {
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md", "../../docs/watcher.md", "../../docs/keeper.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			_, replicaPage := getPage(t, cluster.GetReplica(1).ClientURL+"/metrics")
 			_, watcherPage := getPage(t, "http://"+watcherAddress+"/metrics")
+			_, keeperPage := getPage(t, "http://"+keeperAddress+"/metrics")
 			_, sourcePage := getPage(t, cluster.SourceURL+"/metrics")
 			for _, name := range regexp.MustCompile(`bcr_\w+`).FindAllString(string(content), -1) {
-				assert.True(t, strings.Contains(replicaPage+watcherPage+sourcePage, "# TYPE "+name+" "), "%s names %s", path, name)
+				assert.True(t, strings.Contains(replicaPage+watcherPage+keeperPage+sourcePage, "# TYPE "+name+" "), "%s names %s", path, name)
 			}
 		}, waitTimeout, pollInterval)
 	}
