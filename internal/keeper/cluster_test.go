@@ -180,8 +180,8 @@ func (c *testCluster) waitUntilSwept(height uint64) (series *bcrv1.Series) {
 	return series
 }
 
-func (c *testCluster) waitForNewBlocks(blockCount uint64) *bcrv1.Series {
-	return c.waitUntilSwept(c.getRegistry().GetCheckpoint().GetHeight() + blockCount)
+func (c *testCluster) waitForNewBlocks(blockCount uint64) {
+	c.waitUntilSwept(c.getRegistry().GetCheckpoint().GetHeight() + blockCount)
 }
 
 type claimSummary struct {

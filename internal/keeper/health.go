@@ -15,13 +15,14 @@ import (
 
 const (
 	registryComponent = "registry"
+	seriesComponent   = "series"
 	fundsComponent    = "funds"
 	warningInterval   = 10 * time.Second
 )
 
 var errNotConnected = errors.New("no replica has answered yet")
 
-// health holds the latest result of each component: the registry, the funds and each worker. It is safe for concurrent use.
+// health holds the latest result of each component: the registry, its series, the funds and each worker. It is safe for concurrent use.
 type health struct {
 	logger *slog.Logger
 	ready  prometheus.Gauge

@@ -8,8 +8,10 @@ package keeper
 import (
 	"context"
 	"crypto/ecdsa"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,7 +67,7 @@ func newKeeper(config Config, registerer prometheus.Registerer) *keeper {
 		account:       crypto.PubkeyToAddress(config.Key.PublicKey),
 		sources:       sourceSet{clients: config.Sources, metrics: metrics},
 		metrics:       metrics,
-		health:        health{logger: config.Logger, ready: metrics.ready, failures: map[string]error{registryComponent: errNotConnected}},
+		health:        health{logger: config.Logger, ready: metrics.ready, failures: map[string]error{registryComponent: errNotConnected, fundsComponent: errNotConnected}},
 		indexWarnings: rate.Sometimes{Interval: warningInterval},
 	}
 }
@@ -142,8 +144,16 @@ func (k *keeper) followSeries(ctx context.Context) {
 			}
 		}
 		k.metrics.recordSeries(state)
+		k.health.recordResult(ctx, seriesComponent, checkActiveSeries(state))
 		k.health.recordResult(ctx, fundsComponent, k.checkFunds(ctx, state))
 	}
+}
+
+func checkActiveSeries(state *snapshot) error {
+	if !slices.ContainsFunc(state.GetSeries(), func(series *bcrv1.Series) bool { return !series.GetRetired() }) {
+		return errors.New("the registry has no active series: see bcr series add")
+	}
+	return nil
 }
 
 // checkFunds returns an error unless the account can bond a claim of each active series.

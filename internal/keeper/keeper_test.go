@@ -107,6 +107,7 @@ func TestRangeOfARefutedClaimIsClaimedAgain(t *testing.T) {
 func TestRetiredSeriesGetsNoFurtherClaim(t *testing.T) {
 	cluster := startCluster(t, shortInterval)
 	running := cluster.startKeeper()
+	running.waitForReadiness(http.StatusServiceUnavailable, "no active series")
 	cluster.addSeries("old", nil, firstTerm)
 	cluster.waitForNewBlocks(1)
 	_, err := cluster.admin.RetireSeries(t.Context(), &bcrv1.RetireSeriesRequest{Name: "old"})

@@ -57,6 +57,7 @@ func (c *Cluster) registerKeepers(ctx context.Context) error {
 	}
 	admin := registry.NewAdmin(token)
 	if series := provision.ListDefaultSeries(c.Genesis.Source, limits); len(series) > 0 && len(listed.GetSeries()) == 0 {
+		series[0].FirstHeight = &c.Genesis.Source.FirstHeight // Existing claims may end at any height, or have an older filter.
 		if _, err := admin.AddSeries(ctx, &bcrv1.AddSeriesRequest{Definition: series[0].ToProto()}); err != nil {
 			return err
 		}
