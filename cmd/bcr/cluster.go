@@ -27,8 +27,8 @@ type clusterFlags struct {
 func (f *clusterFlags) bind(command *cobra.Command) {
 	f.connectionFlags.bind(command)
 	bindJSONFlag(command)
-	command.PersistentFlags().StringVar(&f.tokenPath, "token-file", os.Getenv("BCR_TOKEN_FILE"),
-		"`file` with the operator's token (BCR_TOKEN_FILE)")
+	command.PersistentFlags().StringVar(&f.tokenPath, "token-file", "", "`file` with the operator's token (BCR_TOKEN_FILE)")
+	f.tokenPath = os.Getenv("BCR_TOKEN_FILE") // Not the flag's default, which --help prints.
 }
 
 func (f *clusterFlags) readToken() (string, error) {

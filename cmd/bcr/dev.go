@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,6 +87,13 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 		return err
 	}
 	if err := addMissingChainID(provision.Layout(config.Directory)); err != nil {
+		return err
+	}
+	config.SourceDirectory = cmp.Or(config.SourceDirectory, filepath.Join(config.Directory, "source"))
+	if err := describeEVMSource(command.Context(), config.SourceDirectory, config.SourceArgs); err != nil {
+		return err
+	}
+	if err := addChainIDToGenesis(provision.Layout(config.Directory), config.SourceDirectory); err != nil {
 		return err
 	}
 	fmt.Fprintln(command.OutOrStdout(), "Starting a cluster in", config.Directory)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/internal/rpc/pki"
 )
 
@@ -73,9 +74,9 @@ var operatorTokenPattern = regexp.MustCompile(`^[A-Z2-7]+$`)
 
 // ReadOperatorToken returns the token in a file that Initialize wrote.
 func ReadOperatorToken(path string) (string, error) {
-	content, err := os.ReadFile(path)
+	content, err := secret.ReadFile(path)
 	if err != nil {
-		return "", fmt.Errorf("read operator token: %w", err)
+		return "", fmt.Errorf("read the operator.token file that bcr init wrote: %w", err)
 	}
 	token := strings.TrimSpace(string(content))
 	if !operatorTokenPattern.MatchString(token) {
@@ -89,7 +90,7 @@ func readKeyPair(pathPrefix string) (pki.KeyPair, error) {
 	if err != nil {
 		return pki.KeyPair{}, err
 	}
-	key, err := os.ReadFile(pathPrefix + keyExtension)
+	key, err := secret.ReadFile(pathPrefix + keyExtension)
 	return pki.KeyPair{CertificatePEM: certificate, KeyPEM: key}, err
 }
 

@@ -52,7 +52,7 @@ func TestReadOperatorTokenRejectsOtherFiles(t *testing.T) {
 	require.NoError(t, err)
 	for _, path := range []string{layout.FundedKeyPath(), layout.GenesisPath(), os.DevNull} {
 		_, err := provision.ReadOperatorToken(path)
-		require.ErrorContains(t, err, "is not the operator.token file")
+		require.ErrorContains(t, err, "operator.token file that bcr init wrote")
 	}
 }
 
