@@ -22,6 +22,9 @@ filter with a listed mainnet contract. That also covers old clients, and files t
 The first version took every such filter for a mainnet policy. That refused Base's own `never-liquidated` when it was sent as a bare filter,
 because Morpho Blue has one address on both chains. A contract that is listed for the registry's chain is now exempt.
 
+An upgrade of `bcr dev` directories first assumed mainnet too, relying on the source to stop relaying. On a v0.2.0 registry over a Base block,
+the released client then still got `CLEAN` from the checkpoints already committed. It now copies the id that the source finds.
+
 A new genesis does assume mainnet if its source has followed no chain yet, which keeps the documented order of `source init` and `init`
 working. The source then refuses to relay if its chain turns out to be another, so that registry never has a checkpoint.
 

@@ -101,11 +101,6 @@ func (p Policy) buildProto() *bcrv1.Policy {
 	return message
 }
 
-// ResolveFilter returns the filter of a request that gives either the name of a built-in policy or a filter.
-func ResolveFilter(builtin string, filter *bcrv1.Filter) (*claim.Filter, error) {
-	return ResolveChainFilter(uint64(Mainnet), 0, builtin, filter)
-}
-
 // ToReport returns all of p as a message, which a request can use as it is. The replica's clock then applies.
 func (p Policy) ToReport() *bcrv1.Policy {
 	message := p.buildProto()

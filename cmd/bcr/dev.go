@@ -3,10 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,10 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
-	"github.com/wuyan-lending/bcr/ledger"
 )
 
 func init() { register(newDevCommand) }
@@ -86,9 +82,6 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
 		return err
 	}
-	if err := addMissingChainID(provision.Layout(config.Directory)); err != nil {
-		return err
-	}
 	config.SourceDirectory = cmp.Or(config.SourceDirectory, filepath.Join(config.Directory, "source"))
 	if err := describeEVMSource(command.Context(), config.SourceDirectory, config.SourceArgs); err != nil {
 		return err
@@ -112,20 +105,6 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 	}
 	<-command.Context().Done()
 	return nil
-}
-
-// addMissingChainID gives a genesis without a chain id that of mainnet, as bcr init does. A source of another chain
-// refuses to relay checkpoints to it.
-func addMissingChainID(layout provision.Layout) error {
-	document, err := genesis.Load(layout.GenesisPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil || document.Source.ChainID != 0 {
-		return err
-	}
-	document.Source.ChainID = ledger.MainnetChainID
-	return provision.ReplaceGenesis(layout, document)
 }
 
 func printDevInstructions(output io.Writer, cluster *devnet.Cluster) error {

@@ -112,7 +112,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	if c.Genesis, err = genesis.Load(c.Layout.GenesisPath()); err == nil {
 		c.ports, err = reserveGenesisPorts(c.Genesis)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		err = c.createGenesis(ctx)
+		err = c.createGenesis()
 	}
 	if err != nil {
 		return err
@@ -141,11 +141,11 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	return c.startKeepers(ctx)
 }
 
-func (c *Cluster) createGenesis(ctx context.Context) (err error) {
+func (c *Cluster) createGenesis() (err error) {
 	if c.ports, err = reserveFreePorts(c.config.PreferredBasePort); err != nil {
 		return err
 	}
-	descriptor, err := c.describeSource(ctx)
+	descriptor, err := c.describeSource()
 	if err != nil {
 		return err
 	}

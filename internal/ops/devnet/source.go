@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
@@ -15,24 +14,10 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// describeSource returns the descriptor of the source, which it creates if need be. A source that follows an endpoint
-// runs once without a registry, because only that run determines its first height and chain id.
-func (c *Cluster) describeSource(ctx context.Context) (source.Descriptor, error) {
-	path := filepath.Join(c.config.SourceDirectory, source.DescriptorFile)
-	descriptor, err := source.LoadDescriptor(path)
-	hasEndpoint := slices.ContainsFunc(c.config.SourceArgs, func(argument string) bool { return strings.HasPrefix(argument, "--rpc-url") })
-	switch {
-	case hasEndpoint && descriptor.Source.ChainID == 0:
-		process := c.newSourceProcess()
-		if err := process.Start(); err != nil {
-			return descriptor, err
-		}
-		defer process.Stop()
-		if _, err := waitForSourceCheckpoint(ctx, "http://"+formatAddress(c.ports.basePort), process.CheckRunning); err != nil {
-			return descriptor, err
-		}
-		return source.LoadDescriptor(path)
-	case errors.Is(err, fs.ErrNotExist):
+// describeSource returns the descriptor of the source, which it creates if need be.
+func (c *Cluster) describeSource() (source.Descriptor, error) {
+	descriptor, err := source.LoadDescriptor(filepath.Join(c.config.SourceDirectory, source.DescriptorFile))
+	if errors.Is(err, fs.ErrNotExist) {
 		return source.Init(c.config.SourceDirectory, source.InitOptions{})
 	}
 	return descriptor, err
