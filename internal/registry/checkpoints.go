@@ -1,9 +1,6 @@
 package registry
 
 import (
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -74,29 +71,6 @@ func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension)
 	return nil
 }
 
-func (t *transaction) applyConflict(conflict *registrypb.Conflict) error {
-	first, err := t.settings.verifyCheckpoint(conflict.GetFirst())
-	if err != nil {
-		return err
-	}
-	second, err := t.settings.verifyCheckpoint(conflict.GetSecond())
-	if err != nil {
-		return err
-	}
-	if first.Height != second.Height || first.Checkpoint == second.Checkpoint {
-		return apierror.New(apierror.InvalidArgument,
-			"checkpoints at heights %d and %d do not conflict: they must differ at one height", first.Height, second.Height)
-	}
-	t.freezeRegistry()
-	return nil
-}
-
-func (t *transaction) freezeRegistry() {
-	if !t.settings.frozen {
-		t.editSettings().frozen = true
-	}
-}
-
 func (t *transaction) applyRotation(message *bcrv1.Rotation) error {
 	rotation, err := ledger.RotationFromProto(message)
 	if err != nil {
@@ -117,64 +91,6 @@ func (t *transaction) applyRotation(message *bcrv1.Rotation) error {
 	t.putMessage(key, rotation.ToProto())
 	t.editSettings().attestors = rotation.Next
 	return nil
-}
-
-// applyUnfreeze revokes every checkpoint above the last good height. Open claims on a revoked checkpoint become
-// void, and reads ignore final claims on one and events above that height.
-func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
-	attestors, err := ledger.AttestorSetFromProto(unfreeze.GetAttestors())
-	if err != nil {
-		return err
-	}
-	revocation := &registrypb.Revocation{AttestorEpoch: attestors.Epoch, LastGoodHeight: unfreeze.GetLastGoodHeight()}
-	if !t.settings.frozen {
-		isRetry := proto.Equal(t.settings.attestors.ToProto(), attestors.ToProto()) &&
-			slices.ContainsFunc(t.settings.revocations, func(earlier *registrypb.Revocation) bool {
-				return earlier.GetAttestorEpoch() == attestors.Epoch && earlier.GetLastGoodHeight() == revocation.GetLastGoodHeight()
-			})
-		if isRetry {
-			return nil
-		}
-		return apierror.New(apierror.FailedPrecondition, "registry is not frozen")
-	}
-	if attestors.Epoch <= t.settings.attestors.Epoch {
-		return apierror.New(apierror.InvalidArgument,
-			"attestor epoch %d is not above the frozen epoch %d", attestors.Epoch, t.settings.attestors.Epoch)
-	}
-	edited := t.editSettings()
-	edited.frozen, edited.attestors = false, attestors
-	edited.revocations = append(slices.Clip(edited.revocations), revocation)
-	if edited.checkpoint, err = t.findLatestValidCheckpoint(); err != nil {
-		return err
-	}
-	if t.rulesVersion > 0 {
-		if revocation.UnattestedCount = revocation.GetLastGoodHeight(); edited.checkpoint != nil {
-			revocation.UnattestedCount -= edited.checkpoint.Height
-		}
-	}
-	if err := t.revokeSeriesClaims(revocation.GetLastGoodHeight()); err != nil {
-		return err
-	}
-	t.counters.VoidedCount, t.counters.VoidLimit = t.counters.SettledCount, t.counters.ClaimCount
-	t.counters.IsResuming = true
-	return t.voidRevokedClaims()
-}
-
-// findLatestValidCheckpoint returns the last committed checkpoint that is not revoked, or nil.
-func (r *reader) findLatestValidCheckpoint() (*ledger.Checkpoint, error) {
-	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: checkpointTable.makeKey(), UpperBound: checkpointTable.makeUpperBound()})
-	if err != nil {
-		return nil, r.database.fail(err)
-	}
-	defer iterator.Close()
-	for valid := iterator.Last(); valid; valid = iterator.Prev() {
-		epoch, height := readNumber(iterator.Key()[1:], 0), readNumber(iterator.Key()[1:], 1)
-		if !r.settings.isRevoked(epoch, height) {
-			checkpoint, err := r.loadCheckpoint(epoch, height)
-			return &checkpoint, err
-		}
-	}
-	return nil, r.database.fail(iterator.Error())
 }
 
 // loadCheckpoint returns a committed checkpoint, revoked or not.
@@ -202,7 +118,7 @@ func (r *reader) loadSignedCheckpoint(attestorEpoch, height uint64) (*bcrv1.Sign
 	signed := new(bcrv1.SignedCheckpoint)
 	found, err := r.getMessage(checkpointTable.makeKey(attestorEpoch, height), signed)
 	if err == nil && !found {
-		err = r.refuse(apierror.NotFound, "no checkpoint of attestor epoch %d is committed at height %d", attestorEpoch, height)
+		err = r.newRefusal(apierror.NotFound, "no checkpoint of attestor epoch %d is committed at height %d", attestorEpoch, height)
 	}
 	return signed, err
 }

@@ -36,7 +36,7 @@ func (t *transaction) appendFeed(record *registrypb.FeedRecord) {
 func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex uint64) (*bcrv1.StreamDecisionsResponse, *bcrv1.Cursor, error) {
 	isGenesis := from.GetRegistryEpoch() == 0 && from.GetCommitIndex() == 0 && from.GetOrdinal() == 0
 	if !isGenesis && from.GetRegistryEpoch() != v.Epoch() {
-		return nil, nil, v.refuse(apierror.WrongEpoch, "cursor has registry epoch %d, but the current epoch is %d", from.GetRegistryEpoch(), v.Epoch())
+		return nil, nil, v.newRefusal(apierror.WrongEpoch, "cursor has registry epoch %d, but the current epoch is %d", from.GetRegistryEpoch(), v.Epoch())
 	}
 	if throughCommitIndex == 0 || throughCommitIndex > v.CommitIndex() {
 		throughCommitIndex = v.CommitIndex()
@@ -48,7 +48,7 @@ func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex uint64) (*bc
 	}
 	defer page.close()
 	defer page.feed.close()
-	completeIndex, err := page.fill(throughCommitIndex)
+	completeIndex, err := page.appendDecisions(throughCommitIndex)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -65,8 +65,8 @@ type feedPage struct {
 	filterBytes int
 }
 
-// fill appends decisions through throughIndex until the page is full, and returns the last complete commit index.
-func (p *feedPage) fill(throughIndex uint64) (uint64, error) {
+// appendDecisions appends decisions through throughIndex until the page is full, and returns the last complete commit index.
+func (p *feedPage) appendDecisions(throughIndex uint64) (uint64, error) {
 	if p.next.GetCommitIndex() > throughIndex {
 		return throughIndex, nil
 	}

@@ -48,8 +48,8 @@ var (
 		"Attested heights of an active series, other than oversized blocks, that no claim of at least this stage covers.", []string{"series", "stage"}, nil)
 	seriesSkippedDescription = prometheus.NewDesc("bcr_series_skipped_heights",
 		"Blocks of an active series with too many matches for an all-wallet claim.", []string{"series"}, nil)
-	seriesRemovedDescription = prometheus.NewDesc("bcr_series_claims_removed_total",
-		"Claims that an active series has lost to a refutation, late evidence or an unfreeze.", []string{"series"}, nil)
+	seriesRetractionsDescription = prometheus.NewDesc("bcr_series_retractions_total",
+		"Times that an active series has lost coverage to a refutation, late evidence or an unfreeze.", []string{"series"}, nil)
 )
 
 // seriesCollector exports the coverage of each active series.
@@ -58,7 +58,7 @@ type seriesCollector struct{ store *Store }
 func (seriesCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- seriesLagDescription
 	descriptions <- seriesSkippedDescription
-	descriptions <- seriesRemovedDescription
+	descriptions <- seriesRetractionsDescription
 }
 
 // Collect exports nothing if storage has failed, so that the scrape still reports that failure.
@@ -89,6 +89,6 @@ func (c seriesCollector) Collect(metrics chan<- prometheus.Metric) {
 			metrics <- prometheus.MustNewConstMetric(seriesLagDescription, prometheus.GaugeValue, float64(lag), coverage.Name, label)
 		}
 		metrics <- prometheus.MustNewConstMetric(seriesSkippedDescription, prometheus.GaugeValue, float64(skippedCount), coverage.Name)
-		metrics <- prometheus.MustNewConstMetric(seriesRemovedDescription, prometheus.CounterValue, float64(series.GetRemovedClaimCount()), coverage.Name)
+		metrics <- prometheus.MustNewConstMetric(seriesRetractionsDescription, prometheus.CounterValue, float64(series.GetRetractionCount()), coverage.Name)
 	}
 }

@@ -75,7 +75,7 @@ func (r *reader) FindClaim(id common.Hash) (uint64, error) {
 		return 0, err
 	}
 	if result.Sequence == 0 {
-		return 0, r.refuse(apierror.NotFound, "claim %s is not sealed", id)
+		return 0, r.newRefusal(apierror.NotFound, "claim %s is not sealed", id)
 	}
 	r.database.sequencesByID.Add(id, result.Sequence)
 	return result.Sequence, nil

@@ -159,7 +159,7 @@ func (c *tableCursor) close() {
 // GetFilter returns the filter that a seal registered as filterID.
 func (r *reader) GetFilter(filterID uint64) (*claim.Filter, error) {
 	if filterID == 0 || filterID > r.counters.FilterCount {
-		return nil, r.refuse(apierror.NotFound, "filter %d does not exist", filterID)
+		return nil, r.newRefusal(apierror.NotFound, "filter %d does not exist", filterID)
 	}
 	if filter, ok := r.database.filtersByID.Get(filterID); ok {
 		return filter, nil
@@ -190,8 +190,8 @@ func (r *reader) findFilterID(hash common.Hash) (uint64, error) {
 	return filterID, nil
 }
 
-// refuse returns an error that is tagged with the commit index of the state.
-func (r *reader) refuse(reason apierror.Reason, format string, args ...any) error {
+// newRefusal returns an error that is tagged with the commit index of the state.
+func (r *reader) newRefusal(reason apierror.Reason, format string, args ...any) error {
 	refusal := apierror.New(reason, format, args...)
 	refusal.CommitIndex = r.counters.CommitIndex
 	return refusal

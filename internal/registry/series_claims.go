@@ -14,17 +14,18 @@ func encodeSeriesClaim(stored storedClaim) (key, value []byte) {
 	return seriesClaimTable.makeKey(stored.record.GetSeriesId(), stored.record.GetThroughHeight()), binary.AppendUvarint(nil, stored.sequence)
 }
 
-// loadSeriesClaim returns the claim of a series that covers height, or else the next one. It loads no settlement.
+// loadSeriesClaim returns the claim of a series that covers height, which must be in a run. It loads no settlement.
 func (l *claimLoader) loadSeriesClaim(seriesID, height uint64) (storedClaim, error) {
-	key, value, err := l.seriesClaims.seek(seriesClaimTable.makeKey(seriesID, height))
+	_, value, err := l.seriesClaims.seek(seriesClaimTable.makeKey(seriesID, height))
 	if err != nil {
 		return storedClaim{}, err
 	}
 	sequence, _ := binary.Uvarint(value)
-	if sequence == 0 || readNumber(key[1:], 0) != seriesID {
-		return storedClaim{}, l.database.failCorrupt("claim of series %d at height %d is missing", seriesID, height)
-	}
 	record, err := l.loadRecord(sequence)
+	if record.GetSeriesId() != seriesID || record.GetFromHeight() > height {
+		// After a storage failure, this returns that failure.
+		err = l.database.failCorrupt("claim of series %d at height %d is missing", seriesID, height)
+	}
 	return storedClaim{sequence: sequence, record: record}, err
 }
 
@@ -32,7 +33,6 @@ func (l *claimLoader) loadSeriesClaim(seriesID, height uint64) (storedClaim, err
 func (t *transaction) addSeriesClaim(sealed storedClaim) {
 	record := sealed.record
 	series := t.editSeries(record.GetSeriesId())
-	series.OpenClaimCount++
 	insertRun(series, &registrypb.Run{FromHeight: record.GetFromHeight(), FinalEndHeight: record.GetFromHeight(), EndHeight: record.GetThroughHeight() + 1})
 	t.putBytes(encodeSeriesClaim(sealed))
 	if record.GetThroughHeight() < record.GetCheckpointHeight() {
@@ -48,7 +48,6 @@ func (t *transaction) removeSeriesClaim(stored storedClaim) (isRemoved bool, _ e
 	}
 	t.deleteKey(key)
 	series := t.editSeries(stored.record.GetSeriesId())
-	countRemoval(series, stored.record.GetThroughHeight())
 	openGap(series, seriesGap{from: stored.record.GetFromHeight(), end: stored.record.GetThroughHeight() + 1})
 	return true, nil
 }
@@ -69,8 +68,6 @@ func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 			finalized = append(finalized, next.sequence)
 			series = t.editSeries(series.GetId())
 			series.Runs[findRun(series, next.record.GetFromHeight())].FinalEndHeight = next.record.GetThroughHeight() + 1
-			series.OpenClaimCount--
-			series.FinalClaimCount++
 			mergeRuns(series)
 		}
 	}
@@ -108,7 +105,7 @@ func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 	loader := t.newClaimLoader()
 	defer loader.close()
 	for _, series := range t.series {
-		if err := t.truncateSeries(loader, t.editSeries(series.GetId()), firstRevokedHeight); err != nil {
+		if err := t.truncateSeries(loader, series, firstRevokedHeight); err != nil {
 			return err
 		}
 	}
@@ -124,23 +121,18 @@ func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 
 // truncateSeries removes every claim and oversized block of series that reaches height.
 func (t *transaction) truncateSeries(loader *claimLoader, series *registrypb.Series, height uint64) error {
-	lower, upper := seriesClaimTable.makeKey(series.GetId(), height), seriesClaimTable.makeKey(series.GetId()+1)
-	previousCount := series.GetRemovedClaimCount()
-	err := t.scanRange(lower, upper, func(key, _ []byte) (bool, error) {
-		countRemoval(series, readNumber(key[1:], 1))
-		return true, nil
-	})
-	if err != nil {
-		return err
+	runIndex := findRun(series, height)
+	if runIndex == len(series.GetRuns()) {
+		return nil
 	}
-	if series.GetRemovedClaimCount() > previousCount {
+	if series.GetRuns()[runIndex].GetFromHeight() < height {
 		first, err := loader.loadSeriesClaim(series.GetId(), height)
 		if err != nil {
 			return err
 		}
-		height = min(height, first.record.GetFromHeight())
-		t.deleteRange(lower, upper)
+		height = first.record.GetFromHeight()
 	}
-	openGap(series, seriesGap{from: height, end: math.MaxUint64})
+	t.deleteRange(seriesClaimTable.makeKey(series.GetId(), height), seriesClaimTable.makeKey(series.GetId()+1))
+	openGap(t.editSeries(series.GetId()), seriesGap{from: height, end: math.MaxUint64})
 	return nil
 }

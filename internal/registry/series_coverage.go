@@ -1,8 +1,6 @@
 package registry
 
 import (
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -22,8 +20,6 @@ type SeriesRange struct {
 	Stage                     Stage
 	FromHeight, ThroughHeight uint64
 	ThroughTimestamp          uint64
-	// LastClaimID identifies the claim that ends at ThroughHeight.
-	LastClaimID common.Hash
 }
 
 // SeriesCoverage is what the claims of one series cover for every wallet that the match index can hold.
@@ -34,8 +30,6 @@ type SeriesCoverage struct {
 	IsRetired      bool
 	// FirstHeight is nil before the registry's first checkpoint.
 	FirstHeight *uint64
-	// These count the claims in Ranges. A swept claim that is not final is open.
-	FinalClaimCount, OpenClaimCount uint64
 	// Ranges is ascending and disjoint.
 	Ranges []SeriesRange
 }
@@ -51,7 +45,6 @@ func (v *View) loadSeriesCoverage() (coverages []SeriesCoverage, err error) {
 		coverage := SeriesCoverage{
 			ID: series.GetId(), FilterID: series.GetFilterId(), Name: series.GetName(),
 			Bond: series.GetBond(), WindowMs: series.GetWindowMs(), IsRetired: series.GetRetired(), FirstHeight: series.FirstHeight,
-			FinalClaimCount: series.GetFinalClaimCount(), OpenClaimCount: series.GetOpenClaimCount(),
 		}
 		for _, run := range series.GetRuns() {
 			if coverage.Ranges, err = loader.appendRanges(coverage.Ranges, series.GetId(), run); err != nil {
@@ -82,8 +75,7 @@ func (l *claimLoader) appendRanges(dst []SeriesRange, seriesID uint64, run *regi
 			return nil, err
 		}
 		dst = append(dst, SeriesRange{
-			Stage: StageFinal - Stage(i), FromHeight: from, ThroughHeight: end - 1,
-			ThroughTimestamp: last.record.GetThroughTimestamp(), LastClaimID: getID(last.record),
+			Stage: StageFinal - Stage(i), FromHeight: from, ThroughHeight: end - 1, ThroughTimestamp: last.record.GetThroughTimestamp(),
 		})
 		from = end
 	}
@@ -111,10 +103,10 @@ func (l *claimLoader) searchOpenClaims(seriesID uint64, run *registrypb.Run, isI
 	return low, nil
 }
 
-// CountRemovedSeriesClaims returns the number of claims that all series have lost since genesis.
-func (v *View) CountRemovedSeriesClaims() (count uint64) {
+// CountSeriesRetractions returns the number of times that any series has lost coverage.
+func (v *View) CountSeriesRetractions() (count uint64) {
 	for _, series := range v.series {
-		count += series.GetRemovedClaimCount()
+		count += series.GetRetractionCount()
 	}
 	return count
 }

@@ -207,15 +207,16 @@ func (m *seriesModel) requireProvenEvent(height uint64) {
 func (m *seriesModel) checkCoverage() {
 	expectedStages, actualStages := make(map[uint64]registry.Stage), make(map[uint64]registry.Stage)
 	var expectedSequences, actualSequences []uint64
-	var finalCount, openCount uint64
+	var openCount uint64
 	fromSequence := m.random.Uint64N(uint64(len(m.claims) + 2))
 	for _, sealed := range slices.DeleteFunc(slices.Clone(m.claims), func(sealed *modelClaim) bool { return sealed.isRemoved }) {
 		for height := sealed.Claim.FromHeight; height <= sealed.Claim.ThroughHeight; height++ {
 			expectedStages[height] = m.getStage(sealed)
 		}
 		if sealed.isFinal {
-			finalCount++
-		} else if openCount++; sealed.Sequence >= fromSequence && len(expectedSequences) < 3 {
+			continue
+		}
+		if openCount++; sealed.Sequence >= fromSequence && len(expectedSequences) < 3 {
 			expectedSequences = append(expectedSequences, sealed.Sequence)
 		}
 	}
@@ -225,14 +226,13 @@ func (m *seriesModel) checkCoverage() {
 			actualStages[height] = covered.Stage
 		}
 		last := m.findClaim(covered.ThroughHeight)
-		require.Equal(m.t, []any{last.ID, last.ThroughTimestamp}, []any{covered.LastClaimID, covered.ThroughTimestamp})
+		require.Equal(m.t, last.ThroughTimestamp, covered.ThroughTimestamp)
 		require.Equal(m.t, last.isFinal, m.state.GetClaim(last.ID).GetStatus() == statusFinal)
 		if last.omitted == nil {
 			m.requireProvenEvent(covered.ThroughHeight)
 		}
 	}
 	require.Equal(m.t, expectedStages, actualStages)
-	require.Equal(m.t, []uint64{finalCount, openCount}, []uint64{coverage.FinalClaimCount, coverage.OpenClaimCount})
 	require.Equal(m.t, openCount*bond, m.state.GetBalance(borrower).GetEscrowed())
 	records, err := m.state.View().AppendSeriesSweepRecords(nil, fromSequence, 3)
 	require.NoError(m.t, err)

@@ -90,13 +90,5 @@ func openGap(series *registrypb.Series, gap seriesGap) {
 		appendSubrange(run, max(run.GetFromHeight(), gap.end), run.GetEndHeight())
 	}
 	series.Runs = runs
-}
-
-// countRemoval updates the claim counts for the removal of the claim through throughHeight, which is still in a run.
-func countRemoval(series *registrypb.Series, throughHeight uint64) {
-	if series.RemovedClaimCount++; throughHeight < series.GetRuns()[findRun(series, throughHeight)].GetFinalEndHeight() {
-		series.FinalClaimCount--
-	} else {
-		series.OpenClaimCount--
-	}
+	series.RetractionCount++
 }

@@ -28,20 +28,20 @@ func (r *reader) checkSeriesRange(record *registrypb.Claim) (isValidEnd bool, _ 
 			series.GetBond() == record.GetBond() && series.GetWindowMs() == record.GetWindowMs()
 	})
 	if index < 0 {
-		return false, r.refuse(apierror.FailedPrecondition,
+		return false, r.newRefusal(apierror.FailedPrecondition,
 			"scope has slots and no subject, but no active series has its filter, bond %d and window of %d ms", record.GetBond(), record.GetWindowMs())
 	}
 	series, from, through := r.series[index], record.GetFromHeight(), record.GetThroughHeight()
 	record.SeriesId = series.GetId()
 	gap, isUncovered := findGap(series, from)
 	if !isUncovered || from != gap.from || through >= gap.end {
-		return false, r.refuse(apierror.FailedPrecondition,
+		return false, r.newRefusal(apierror.FailedPrecondition,
 			"heights %d through %d are not the start of an unclaimed range of series %s, which continues at height %d",
 			from, through, series.GetName(), getGap(series, len(series.GetRuns())).from)
 	}
 	isFragmented := gap.isAfterTip() && countFragments(series) >= maxUnreservedRuns
 	if (isFragmented || r.counters.ClockMs < series.GetReservedUntilMs()) && r.settings.isExcludedByReservation(record) {
-		return false, r.refuse(apierror.FailedPrecondition, "series %s is reserved for designated keepers after a false claim", series.GetName())
+		return false, r.newRefusal(apierror.FailedPrecondition, "series %s is reserved for designated keepers after a false claim", series.GetName())
 	}
 	if !gap.isAfterTip() {
 		return through+1 == gap.end, nil
@@ -71,13 +71,13 @@ func (r *reader) checkSeriesMembers(record *registrypb.Claim, members []ledger.E
 	switch fittingCount, isOversized := filter.FitSeriesClaim(members); {
 	case isOversized:
 		block := &registrypb.OversizedBlock{SeriesId: record.GetSeriesId(), Height: members[fittingCount].Height, AttestorEpoch: record.GetAttestorEpoch()}
-		return block, r.refuse(apierror.TooManyMembers,
+		return block, r.newRefusal(apierror.TooManyMembers,
 			"block %d has more than %d matches: the series skips it, and only per-wallet claims cover it", block.GetHeight(), claim.MaxBlockMatches)
 	case fittingCount < len(members):
-		return nil, r.refuse(apierror.TooManyMembers, "the claim has %d matches and the limit is %d: end it before height %d",
+		return nil, r.newRefusal(apierror.TooManyMembers, "the claim has %d matches and the limit is %d: end it before height %d",
 			filter.CountMatches(members), claim.MaxSeriesMatches, members[fittingCount].Height)
 	case !isValidEnd && filter.CountMatches(members) <= claim.MaxBlockMatches:
-		return nil, r.refuse(apierror.FailedPrecondition,
+		return nil, r.newRefusal(apierror.FailedPrecondition,
 			"through_height %d is neither the end of a gap nor the height of a recent checkpoint, and the claim has at most %d matches",
 			record.GetThroughHeight(), claim.MaxBlockMatches)
 	}

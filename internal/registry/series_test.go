@@ -382,7 +382,9 @@ func newGrownSeries(t testing.TB, claimCount uint64, edits ...func(*registry.Con
 func TestSeriesOfManyFinalClaimsIsOneRange(t *testing.T) {
 	state := newGrownSeries(t, 10_000)
 	requireRanges(t, state, "final 0-10020")
-	require.Equal(t, statusFinal, state.GetClaim(getCoverage(t, state).Ranges[0].LastClaimID).GetStatus())
+	last, err := state.View().GetClaim(10_001)
+	require.NoError(t, err)
+	require.Equal(t, statusFinal, state.GetClaim(common.HexToHash(last.GetClaimId())).GetStatus())
 	require.Len(t, state.ListDecisions(nil), 1+2*10_001)
 	require.EqualValues(t, 10_002, state.Replay(state.BuildSealEntries(state.NewClaim(0, 9), 1, func(*claim.Claim) {}))[0].Sequence)
 }

@@ -34,7 +34,7 @@ func (s *Server) waitForUnclaimedRange(ctx context.Context, afterHeight uint64) 
 	}
 	first, err := getView()
 	for view := first; err == nil && ctx.Err() == nil; view, err = getView() {
-		if checkpoint, _ := view.LatestCheckpoint(); checkpoint.Height > afterHeight || view.CountRemovedSeriesClaims() != first.CountRemovedSeriesClaims() {
+		if checkpoint, _ := view.LatestCheckpoint(); checkpoint.Height > afterHeight || view.CountSeriesRetractions() != first.CountSeriesRetractions() {
 			return
 		}
 		select {

@@ -438,13 +438,10 @@ type Series struct {
 	Retired     bool    `protobuf:"varint,7,opt,name=retired,proto3" json:"retired,omitempty"`
 	// Ascending and disjoint.
 	Runs []*Run `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"`
-	// These two count the claims in runs.
-	FinalClaimCount uint64 `protobuf:"varint,9,opt,name=final_claim_count,json=finalClaimCount,proto3" json:"final_claim_count,omitempty"`
-	OpenClaimCount  uint64 `protobuf:"varint,10,opt,name=open_claim_count,json=openClaimCount,proto3" json:"open_claim_count,omitempty"`
-	// The claims that a refutation, late evidence or an unfreeze has removed from runs.
-	RemovedClaimCount uint64 `protobuf:"varint,11,opt,name=removed_claim_count,json=removedClaimCount,proto3" json:"removed_claim_count,omitempty"`
+	// The number of times that a refutation, late evidence or an unfreeze has removed heights from runs.
+	RetractionCount uint64 `protobuf:"varint,9,opt,name=retraction_count,json=retractionCount,proto3" json:"retraction_count,omitempty"`
 	// Before this reading of the challenge clock, only designated keepers may claim.
-	ReservedUntilMs uint64 `protobuf:"varint,12,opt,name=reserved_until_ms,json=reservedUntilMs,proto3" json:"reserved_until_ms,omitempty"`
+	ReservedUntilMs uint64 `protobuf:"varint,10,opt,name=reserved_until_ms,json=reservedUntilMs,proto3" json:"reserved_until_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -535,23 +532,9 @@ func (x *Series) GetRuns() []*Run {
 	return nil
 }
 
-func (x *Series) GetFinalClaimCount() uint64 {
+func (x *Series) GetRetractionCount() uint64 {
 	if x != nil {
-		return x.FinalClaimCount
-	}
-	return 0
-}
-
-func (x *Series) GetOpenClaimCount() uint64 {
-	if x != nil {
-		return x.OpenClaimCount
-	}
-	return 0
-}
-
-func (x *Series) GetRemovedClaimCount() uint64 {
-	if x != nil {
-		return x.RemovedClaimCount
+		return x.RetractionCount
 	}
 	return 0
 }
@@ -1052,7 +1035,7 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\fmember_count\x18\x11 \x01(\rR\vmemberCount\x12!\n" +
 	"\fmembers_root\x18\x12 \x01(\fR\vmembersRoot\x12*\n" +
 	"\x11has_external_body\x18\x13 \x01(\bR\x0fhasExternalBody\x12\x1b\n" +
-	"\tseries_id\x18\x14 \x01(\x04R\bseriesId\"\xb2\x03\n" +
+	"\tseries_id\x18\x14 \x01(\x04R\bseriesId\"\xd7\x02\n" +
 	"\x06Series\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1061,12 +1044,10 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\twindow_ms\x18\x05 \x01(\x04R\bwindowMs\x12&\n" +
 	"\ffirst_height\x18\x06 \x01(\x04H\x00R\vfirstHeight\x88\x01\x01\x12\x18\n" +
 	"\aretired\x18\a \x01(\bR\aretired\x121\n" +
-	"\x04runs\x18\b \x03(\v2\x1d.bcr.internal.registry.v1.RunR\x04runs\x12*\n" +
-	"\x11final_claim_count\x18\t \x01(\x04R\x0ffinalClaimCount\x12(\n" +
-	"\x10open_claim_count\x18\n" +
-	" \x01(\x04R\x0eopenClaimCount\x12.\n" +
-	"\x13removed_claim_count\x18\v \x01(\x04R\x11removedClaimCount\x12*\n" +
-	"\x11reserved_until_ms\x18\f \x01(\x04R\x0freservedUntilMsB\x0f\n" +
+	"\x04runs\x18\b \x03(\v2\x1d.bcr.internal.registry.v1.RunR\x04runs\x12)\n" +
+	"\x10retraction_count\x18\t \x01(\x04R\x0fretractionCount\x12*\n" +
+	"\x11reserved_until_ms\x18\n" +
+	" \x01(\x04R\x0freservedUntilMsB\x0f\n" +
 	"\r_first_height\"\x89\x01\n" +
 	"\x03Run\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +

@@ -49,7 +49,6 @@ func (r *Registry) GrowSeries(count uint64) {
 
 	checkpoint.Height += count
 	run.FinalEndHeight, run.EndHeight = checkpoint.GetHeight()+1, checkpoint.GetHeight()+1
-	series.FinalClaimCount += count
 	pairs["S"], pairs[string(makeKey('T', 1))] = encodeMessage(&settings), encodeMessage(&series)
 	pairs[string(makeKey('k', checkpoint.GetAttestorEpoch(), checkpoint.GetHeight()))] = encodeMessage(&bcrv1.SignedCheckpoint{Checkpoint: checkpoint})
 	binary.BigEndian.PutUint64(pairs["A"], history.getFinalIndex(count))

@@ -1,0 +1,138 @@
+package registry
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// EventQuery is a filter in the order of the match keys. It is immutable.
+type EventQuery []queryKind
+
+type queryKind struct {
+	key   []byte
+	slots claim.SlotMask
+}
+
+// NewEventQuery prepares filter for WalletReader.FindEvent.
+func NewEventQuery(filter *claim.Filter) EventQuery {
+	var query EventQuery
+	for _, group := range filter.Groups() {
+		query = append(query, queryKind{key: slices.Concat(group.Topic0[:], group.Contract[:]), slots: group.Slots})
+	}
+	slices.SortFunc(query, func(left, right queryKind) int { return bytes.Compare(left.key, right.key) })
+	return query
+}
+
+// ProvenEvent is an event and the claim through which it was proven: as a member, an omission or late evidence.
+type ProvenEvent struct {
+	Event   ledger.Event
+	ClaimID common.Hash
+}
+
+// FindEvent returns a proven event of the wallet that matches query at or after firstHeight, or nil. It
+// alternates between the query and the wallet's keys, so the smaller of the two bounds its cost. A seal records
+// only its last matches, so with hasRevokedMatch the event may still be one that View.FindUnrevokedMember finds.
+func (w *WalletReader) FindEvent(query EventQuery, firstHeight uint64) (proven *ProvenEvent, hasRevokedMatch bool, _ error) {
+	w.target = matchSection.appendKey(w.target[:0], w.wallet)
+	for {
+		key, value, err := w.advanceToTarget(matchSection, matchKeySize, matchValueSize)
+		if key == nil {
+			return nil, hasRevokedMatch, err
+		}
+		index, isQueried := slices.BinarySearchFunc(query, key[:eventKindSize], func(kind queryKind, stored []byte) int {
+			return bytes.Compare(kind.key, stored)
+		})
+		if query = query[index:]; len(query) == 0 {
+			return nil, hasRevokedMatch, nil
+		}
+		slots, height := claim.SlotMask(binary.BigEndian.Uint16(key[eventKindSize:])), ^readNumber(key[matchGroupSize:], 0)
+		switch {
+		case !isQueried:
+			w.target = append(w.target[:walletHeaderSize], query[0].key...)
+		case slots&query[0].slots == 0 || height < firstHeight:
+			w.skipPrefix(matchGroupSize)
+		case w.view.settings.isRevoked(readNumber(value, 0), height):
+			hasRevokedMatch = true
+			w.skipPrefix(len(key))
+		default:
+			proven, err = w.view.loadProvenEvent(readNumber(value, 1), readNumber(value, 2))
+			return proven, hasRevokedMatch, err
+		}
+	}
+}
+
+// FindUnrevokedMember searches the claims on wallet whose range an unfreeze has partly revoked. It returns a member
+// that is not revoked and matches filter at or after firstHeight, or nil.
+func (v *View) FindUnrevokedMember(
+	wallet common.Address, filter *claim.Filter, firstHeight uint64, loadMembers func(Body) (claim.Members, error),
+) (*ProvenEvent, error) {
+	candidates, err := v.listPartlyRevokedClaims(wallet, firstHeight)
+	if err != nil {
+		return nil, err
+	}
+	for _, candidate := range candidates {
+		body, err := v.GetBody(candidate.sequence)
+		if err != nil {
+			return nil, err
+		}
+		members, err := loadMembers(body)
+		if err != nil {
+			return nil, err
+		}
+		events, err := members.Decode()
+		if err != nil {
+			return nil, v.database.failCorrupt("members of claim %d: %v", candidate.sequence, err)
+		}
+		for _, event := range slices.Backward(events) {
+			isRevoked := v.settings.isRevoked(candidate.record.GetAttestorEpoch(), event.Height)
+			if !isRevoked && event.Height >= firstHeight && filter.Matches(&event, &wallet) {
+				return &ProvenEvent{Event: event, ClaimID: body.ClaimID}, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// listPartlyRevokedClaims returns the claims on wallet that have several members, and both valid and revoked
+// heights from firstHeight on. Their settlements are not loaded.
+func (v *View) listPartlyRevokedClaims(wallet common.Address, firstHeight uint64) (claims []storedClaim, err error) {
+	loader := v.newClaimLoader()
+	defer loader.close()
+	// VoidLimit is the claim count at the latest unfreeze.
+	lower, upper := claimSection.appendKey(nil, wallet), claimSection.appendKey(nil, wallet, v.counters.VoidLimit+1)
+	err = v.scanRange(lower, upper, func(key, _ []byte) (bool, error) {
+		sequence := readNumber(key[walletHeaderSize:], 0)
+		record, err := loader.loadRecord(sequence)
+		epoch := record.GetAttestorEpoch()
+		if bytes.Equal(record.GetSubject(), wallet[:]) && record.GetMemberCount() > 1 &&
+			v.settings.isRevoked(epoch, record.GetThroughHeight()) && !v.settings.isRevoked(epoch, max(record.GetFromHeight(), firstHeight)) {
+			claims = append(claims, storedClaim{sequence: sequence, record: record})
+		}
+		return true, err
+	})
+	return claims, err
+}
+
+func (r *reader) loadProvenEvent(commitIndex, chunkAndOrdinal uint64) (*ProvenEvent, error) {
+	chunkIndex, ordinal := chunkAndOrdinal>>32, chunkAndOrdinal&math.MaxUint32
+	var stored registrypb.ProvenEvents
+	if err := r.requireMessage(makeEventKey(commitIndex, chunkIndex), &stored); err != nil {
+		return nil, err
+	}
+	if ordinal >= uint64(len(stored.GetEvents())) {
+		return nil, r.database.failCorrupt("event %d of commit index %d is missing", ordinal, commitIndex)
+	}
+	proven := &ProvenEvent{ClaimID: common.BytesToHash(stored.GetClaimId())}
+	if _, err := proven.Event.Decode(stored.GetEvents()[ordinal]); err != nil {
+		return nil, r.database.failCorrupt("event %d of commit index %d: %v", ordinal, commitIndex, err)
+	}
+	return proven, nil
+}

@@ -1,0 +1,168 @@
+package registry
+
+import (
+	"bytes"
+
+	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, error) {
+	loader := t.newClaimLoader()
+	defer loader.close()
+	target, err := loader.loadOmissionTarget(omission)
+	if err != nil {
+		return Result{}, err
+	}
+	if target.settlement != nil {
+		return answerLateRefutation(target, omission)
+	}
+	if t.settings.hasRevokedCheckpoint(target.record) {
+		return Result{}, apierror.New(apierror.Frozen, "claim %s has a revoked checkpoint and is about to be void", getID(target.record))
+	}
+	proof, err := t.verifyOmission(target, omission)
+	if err != nil {
+		return Result{}, err
+	}
+	deadline, err := loader.loadDeadline(target)
+	if err != nil {
+		return Result{}, err
+	}
+	settlement := &registrypb.Settlement{Status: statusRefuted, DeadlineClockMs: deadline, Payee: omission.GetPayee(), Omission: proof.ToProto()}
+	if err := t.settleClaim(target, settlement); err != nil {
+		return Result{}, err
+	}
+	if err := t.recordOmission(target, &proof.Event); err != nil {
+		return Result{}, err
+	}
+	t.appendFeed(&registrypb.FeedRecord{SettledSequences: []uint64{target.sequence}, Refuted: true})
+	target.settlement = settlement
+	return Result{Settlement: describeSettlement(target)}, nil
+}
+
+// recordOmission indexes a proven event that target omits, and removes target from the coverage of its series.
+func (t *transaction) recordOmission(target storedClaim, event *ledger.Event) error {
+	if err := t.putMatches(target.record, []ledger.Event{*event}); err != nil || !target.isInSeries() {
+		return err
+	}
+	isRemoved, err := t.removeSeriesClaim(target)
+	if isRemoved {
+		t.reserveSeries(target.record)
+	}
+	return err
+}
+
+// answerLateRefutation acknowledges a retry of the refutation that settled target, and refuses any other.
+func answerLateRefutation(target storedClaim, omission *registrypb.Omission) (Result, error) {
+	settlement := target.settlement
+	if settlement.GetStatus() == statusRefuted && bytes.Equal(settlement.GetPayee(), omission.GetPayee()) &&
+		proto.Equal(settlement.GetOmission().GetEvent(), omission.GetProof().GetEvent()) {
+		return Result{CommitIndex: settlement.GetCommitIndex(), Settlement: describeSettlement(target)}, nil
+	}
+	return Result{}, apierror.New(apierror.ClaimSettled, "claim %s was settled as %s at commit index %d",
+		getID(target.record), settlement.GetStatus(), settlement.GetCommitIndex())
+}
+
+// applyEvidence stores an omission from a settled claim. One that is already stored against that claim, as evidence
+// or as its refutation, succeeds without a write.
+func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
+	loader := t.newClaimLoader()
+	defer loader.close()
+	target, err := loader.loadOmissionTarget(omission)
+	if err != nil {
+		return err
+	}
+	proof, err := t.verifyOmission(target, omission)
+	if err != nil {
+		return err
+	}
+	if target.settlement == nil {
+		return apierror.New(apierror.FailedPrecondition, "claim %s is open: submit the omission as a refutation", getID(target.record))
+	}
+	if t.rulesVersion >= 2 && target.settlement.GetOmission() == nil { // Earlier rules kept no proof.
+		target.settlement.Omission = proof.ToProto()
+		t.putMessage(settlementTable.makeKey(target.sequence), target.settlement)
+	}
+	if isNew, err := t.deduplicateEvidence(target, &proof.Event); err != nil || !isNew {
+		return err
+	}
+	if target.isCoverage() {
+		t.deleteSpan(finalSection, target)
+	}
+	if err := t.recordOmission(target, &proof.Event); err != nil {
+		return err
+	}
+	target.settlement.HasLateEvidence = true
+	t.putMessage(settlementTable.makeKey(target.sequence), target.settlement)
+	evidence := &bcrv1.Evidence{ClaimId: getID(target.record).Hex(), Event: proof.Event.ToProto()}
+	if subject := getSubject(target.record); subject != nil {
+		evidence.Subject = ledger.FormatAddress(*subject)
+	}
+	t.appendFeed(&registrypb.FeedRecord{Evidence: evidence})
+	return nil
+}
+
+// deduplicateEvidence reports whether event must be stored as evidence against target, and does so only once.
+func (t *transaction) deduplicateEvidence(target storedClaim, event *ledger.Event) (isNew bool, _ error) {
+	if t.rulesVersion == 0 {
+		isLatest, err := t.isLatestMatch(target.record, event)
+		return isLatest || target.isCoverage(), err
+	}
+	key := evidenceTable.makeKey(target.sequence, event.Height, uint64(event.LogIndex))
+	stored, err := t.getBytes(key)
+	if err != nil || stored != nil || target.getStatus() == statusRefuted && proto.Equal(target.settlement.GetOmission().GetEvent(), event.ToProto()) {
+		return false, err
+	}
+	t.putBytes(key, nil)
+	return true, nil
+}
+
+func (c storedClaim) isCoverage() bool {
+	return c.getStatus() == statusFinal && !c.settlement.GetHasLateEvidence()
+}
+
+func (l *claimLoader) loadOmissionTarget(omission *registrypb.Omission) (storedClaim, error) {
+	sequence, err := l.FindClaim(common.BytesToHash(omission.GetClaimId()))
+	if err != nil {
+		return storedClaim{}, err
+	}
+	return l.loadClaim(sequence)
+}
+
+// verifyOmission checks that the event of omission is in the scope of target, is no member, and is attested.
+func (r *reader) verifyOmission(target storedClaim, omission *registrypb.Omission) (*ledger.EventProof, error) {
+	if err := r.settings.checkNotFrozen(); err != nil {
+		return nil, err
+	}
+	proof, err := ledger.EventProofFromProto(omission.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	record := target.record
+	if r.settings.isRevoked(record.GetAttestorEpoch(), proof.Event.Height) {
+		return nil, apierror.New(apierror.InvalidProof, "event height %d is above the last good height of attestor epoch %d",
+			proof.Event.Height, record.GetAttestorEpoch())
+	}
+	filter, err := r.GetFilter(record.GetFilterId())
+	if err != nil {
+		return nil, err
+	}
+	var members claim.Positions
+	if record.GetMemberCount() > 0 {
+		if members, err = r.GetPositions(target.sequence); err != nil {
+			return nil, err
+		}
+	}
+	checkpoint, err := r.loadCheckpoint(record.GetAttestorEpoch(), record.GetCheckpointHeight())
+	if err != nil {
+		return nil, err
+	}
+	scope := getScope(record, r.settings.source.ID, filter)
+	return &proof, scope.VerifyOmission(r.settings.source, checkpoint, members, &proof)
+}
