@@ -12,8 +12,8 @@ const maxFieldWidth = 56
 // bitBuffer is a zero-filled, little-endian bit string whose fields are written once, in any order.
 type bitBuffer []uint64
 
-// grow extends the buffer to at least bitCount bits, and one spare word for put.
-func (b *bitBuffer) grow(bitCount uint64) {
+// reserveBits extends the buffer to at least bitCount bits, and one spare word for put.
+func (b *bitBuffer) reserveBits(bitCount uint64) {
 	if missing := int(bitCount/64) + 2 - len(*b); missing > 0 {
 		*b = append(*b, make([]uint64, missing)...)
 	}
@@ -44,30 +44,11 @@ func (s bitString) loadBits(position uint64) uint64 {
 	return binary.LittleEndian.Uint64(loaded[:]) >> (position % 8)
 }
 
-// segmentReader reads a segment's data. Every bit on which a result depends must pass verifyBits, which readBytes and
-// readBits call. A failure sets err and leaves arbitrary values, so callers check err in unbounded loops and before
-// they use a result. It belongs to one goroutine.
-type segmentReader struct {
-	*segment
-	err error
-}
-
-// verifyBits fails unless size bits at a bit position are in the data and their pages match their checksums.
-func (r *segmentReader) verifyBits(position, size uint64) {
-	if position >= r.DataSize*8 || size > r.DataSize*8-position {
-		r.fail("an offset is past the end of the data")
-	} else if position%pageBits+size > pageBits || !r.isVerified(position/pageBits) {
-		if err := r.verifyPages(position/pageBits, countPages((position+size+7)/8)); err != nil {
-			r.err = err
-		}
-	}
-}
-
 var zeroEntry [max(keyEntrySize, slotSize, partitionEntrySize)]byte
 
 // readBytes returns size bytes at offset, or zeroEntry after a failure.
 func (r *segmentReader) readBytes(offset, size uint64) []byte {
-	if r.verifyBits(min(offset, r.DataSize)*8, size*8); r.err != nil {
+	if r.trackBits(min(offset, r.DataSize)*8, size*8); r.err != nil {
 		return zeroEntry[:]
 	}
 	return r.data[offset : offset+size]
@@ -75,7 +56,7 @@ func (r *segmentReader) readBytes(offset, size uint64) []byte {
 
 // readBits returns the field of width bits at a bit position. width is at most maxFieldWidth.
 func (r *segmentReader) readBits(position, width uint64) uint64 {
-	r.verifyBits(position, width)
+	r.trackBits(position, width)
 	return truncateBits(r.data.loadBits(position), width)
 }
 

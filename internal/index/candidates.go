@@ -1,15 +1,12 @@
 package index
 
 const (
-	laneCount = 8
 	// maxProbedKeys is the most candidates that one step adds to a batch.
-	maxProbedKeys = 256
-	// candidateCapacity includes room for a vector store at the last candidate.
-	candidateCapacity = 2*maxProbedKeys + laneCount
+	maxProbedKeys     = 256
+	candidateCapacity = 2 * maxProbedKeys
 )
 
-// candidateBatch holds key ranges of which a record may have a key, as arrays for vector loads. The skip tables of their
-// records are verified.
+// candidateBatch holds key ranges of which a record may have a key.
 type candidateBatch struct {
 	queryIndexes [candidateCapacity]int
 	references   [candidateCapacity]rangeReference
@@ -29,14 +26,11 @@ func (b *candidateBatch) add(lookup *recordLookup, reference rangeReference) {
 }
 
 // probeFilter adds the range of each of the probed keys [firstKey, endKey) of plan that passes the key filter of lookup.
-func (b *candidateBatch) probeFilter(target *segment, lookup *recordLookup, plan *queryPlan, firstKey, endKey int) {
-	if hasVectors {
-		probeFilterVector(b, target, lookup, plan, firstKey, endKey)
-		return
-	}
-	filter, shift := target.data[lookup.filterStart/8:], lookup.filterStart%8
+func (b *candidateBatch) probeFilter(reader *segmentReader, lookup *recordLookup, plan *queryPlan, firstKey, endKey int) {
+	filter, shift := reader.data[lookup.filterStart/8:], lookup.filterStart%8
 	for i := firstKey; i < endKey; i++ {
 		position := 64 * selectFilterWord(plan.keyHashes[i], lookup.filterWordCount)
+		reader.trackBits(lookup.filterStart+position, 64)
 		if plan.keyMasks[i]&^(filter.loadBits(position)>>shift|filter.loadBits(position+8)<<(8-shift)) == 0 {
 			b.add(lookup, plan.probedRanges[i])
 		}
@@ -48,10 +42,6 @@ func (b *candidateBatch) findGroups(target *segment) {
 	for i, reference := range b.references[:b.length] {
 		// Each group has at least one key, so the busiest keys need no search even in the longest table.
 		b.groupCounts[i] = min(b.groupCounts[i], reference.getFirstKeyID()+1)
-	}
-	if hasVectors {
-		findGroupsVector(b, target)
-		return
 	}
 	for isSearching := true; isSearching; {
 		isSearching = false

@@ -64,7 +64,7 @@ func (f *format2) scanPartition(reader *segmentReader, partitionIndex uint64) er
 			}
 		})
 	}
-	return reader.err
+	return reader.verifyReadPages()
 }
 
 func readFormat2Key(reader *segmentReader, keyID uint64) *listKey {
@@ -101,9 +101,8 @@ func visitFormat2Record(reader *segmentReader, offset uint64, visit func(posting
 		layout.filterWordCount = layout.groupCount * filterWordsPerGroup
 	}
 	layout.locateSections(offset*8+widthPairSize+listCountWidth, reader.keyWidth)
-	reader.verifyBits(layout.tableStart, layout.groupsStart-layout.tableStart)
 	for groupIndex := uint64(0); groupIndex < layout.groupCount && reader.err == nil; groupIndex++ {
-		keyID, position := layout.locateGroup(reader.segment, groupIndex)
+		keyID, position := layout.locateGroup(reader, groupIndex)
 		gapWidth, countWidth := unpackWidths(reader.readBits(position, widthPairSize))
 		entry, length := position+widthPairSize, min(listCount-groupIndex*groupLength, groupLength)
 		start := entry + length*(gapWidth+countWidth)

@@ -39,7 +39,7 @@ func (g *postingGroup) locateTags() uint64 {
 
 func (g *postingGroup) locateHeights() uint64 { return g.locateTags() + g.count*g.tagWidth }
 
-// readKeyID returns the key id of the posting at index, given the result of locateTags. It does not verify the tag.
+// readKeyID returns the key id of the posting at index, given the result of locateTags. It does not track the tag.
 func (g *postingGroup) readKeyID(data bitString, tagsStart, index uint64) uint64 {
 	return g.firstKeyID + truncateBits(data.loadBits(tagsStart+index*g.tagWidth), g.tagWidth)
 }
@@ -50,7 +50,7 @@ func (g *postingGroup) open(reader *segmentReader, firstKeyID, position uint64) 
 	tagWidth, countWidth := unpackWidths(header)
 	g.start, g.count = position+widthPairSize+countWidth, truncateBits(header>>widthPairSize, countWidth)+1
 	g.firstKeyID, g.tagWidth = firstKeyID, tagWidth
-	reader.verifyBits(position, g.start-position)
+	reader.trackBits(position, g.start-position)
 	if tagWidth > maxSparseTagWidth || tagWidth > maxDenseTagWidth && g.count > maxSparseCount {
 		reader.fail("a group's tag width is out of range")
 		g.tagWidth = 0
@@ -106,7 +106,7 @@ func (r *segmentReader) countTags(rows countRows, tags *tagSet, first, end uint6
 func (r *segmentReader) countTagsFrom(rows countRows, tags *tagSet, first uint64) (count uint64) {
 	rowIndex := rows.selectRow(first)
 	if rowIndex < rows.rowCount {
-		r.verifyBits(rows.locateRow(rowIndex), rows.getRowSize())
+		r.trackBits(rows.locateRow(rowIndex), rows.getRowSize())
 		count = r.data.sumFields(rows.locateRow(rowIndex), rows.fieldWidth, tags)
 	}
 	rowFirst := rows.getFirstPosting(rowIndex)
@@ -133,11 +133,8 @@ func (r *segmentReader) scanTags(rows countRows, tags *tagSet, first, end uint64
 		return 0
 	}
 	data, width, position := r.data, rows.tagWidth, rows.locateTags()+first*rows.tagWidth
-	if r.verifyBits(position, (end-first)*width); r.err != nil {
+	if r.trackBits(position, (end-first)*width); r.err != nil {
 		return 0
-	}
-	if hasVectors {
-		return scanTagsVector(&data[0], position, width, end-first, tags)
 	}
 	if width == 8 { // The longest scans are of whole bytes.
 		for _, tag := range data[position/8:][:end-first] {

@@ -26,11 +26,11 @@ func drawUniformRecord(t *rapid.T) *syntheticRecord {
 }
 
 func TestCountsAreExactInDenseGroups(t *testing.T) {
-	runInBothModes(t, rapid.MakeCheck(func(t *rapid.T) { drawUniformRecord(t).requireExactCounts(t) }))
+	rapid.Check(t, func(t *rapid.T) { drawUniformRecord(t).requireExactCounts(t) })
 }
 
 func TestHeightsAreExactInDenseGroups(t *testing.T) {
-	runInBothModes(t, rapid.MakeCheck(func(t *rapid.T) {
+	rapid.Check(t, func(t *rapid.T) {
 		synthetic := drawUniformRecord(t)
 		for range 4 {
 			scope, expected := synthetic.drawScope(t)
@@ -40,11 +40,11 @@ func TestHeightsAreExactInDenseGroups(t *testing.T) {
 			slices.Sort(expected)
 			require.True(t, slices.Equal(expected, actual))
 		}
-	}))
+	})
 }
 
 func TestCorruptPageOfADenseGroupNeverChangesACount(t *testing.T) {
-	runInBothModes(t, func(t *testing.T) { newUniformRecord(t, 3, 1000, 300, 1500).requireCorruptPagesDetected(t) })
+	newUniformRecord(t, 3, 1000, 300, 1500).requireCorruptPagesDetected(t)
 }
 
 func TestCorruptPageOfADenseGroupNeverChangesHeights(t *testing.T) {
@@ -76,12 +76,12 @@ func TestSparseTagsOnACorruptPageFail(t *testing.T) {
 	reader.togglePage(1)
 	keys, _ := newKeyRange([]uint64{0})
 	reader.matchPostings(&postingGroup{start: pageBits - 8, count: 2, tagWidth: 8}, &keys)
-	require.ErrorContains(t, reader.err, "page 1 does not match its checksum")
+	require.ErrorContains(t, reader.verifyReadPages(), "page 1 does not match its checksum")
 }
 
 func TestSparseTagsOfEveryWidthMatchAtEveryBitOffset(t *testing.T) {
 	reader := segmentReader{segment: newUniformRecord(t, 0, 1<<40, 1, 1000).segment} // Its low bits serve as random tags.
-	runInBothModes(t, rapid.MakeCheck(func(t *rapid.T) {
+	rapid.Check(t, func(t *rapid.T) {
 		group := postingGroup{
 			start: rapid.Uint64Range(8000, 9000).Draw(t, "start"), count: rapid.Uint64Range(1, maxSparseCount).Draw(t, "count"),
 			firstKeyID: rapid.Uint64Range(0, 1<<20).Draw(t, "firstKeyID"), tagWidth: rapid.Uint64Range(1, maxSparseTagWidth).Draw(t, "tagWidth"),
@@ -100,7 +100,7 @@ func TestSparseTagsOfEveryWidthMatchAtEveryBitOffset(t *testing.T) {
 			keys, _ := newKeyRange([]uint64{keyID})
 			require.Equal(t, expected, reader.matchPostings(&group, &keys))
 		}
-	}))
+	})
 }
 
 func TestFormGroup(t *testing.T) {
@@ -140,11 +140,9 @@ func (r *syntheticRecord) selectKeys(t *testing.T, keyIDs ...int) (scope claim.S
 
 func (r *syntheticRecord) requireCountOfKeys(t *testing.T, keyIDs ...int) {
 	scope, expected := r.selectKeys(t, keyIDs...)
-	runInBothModes(t, func(t *testing.T) {
-		count, err := countInSegment(r.segment, scope)
-		require.NoError(t, err)
-		require.Equal(t, expected, count)
-	})
+	count, err := countInSegment(r.segment, scope)
+	require.NoError(t, err)
+	require.Equal(t, expected, count)
 }
 
 func TestKeyRangeAtABatchBoundaryIsCountedOnce(t *testing.T) {

@@ -43,7 +43,7 @@ func TestQueriesMatchANaiveScanWithInfrequentKeys(t *testing.T) {
 	chain := newRandomChain(1, chainShape{blockCount: 2500, maxBlockEvents: 200, addressCount: 3000, topicCount: 60})
 	writer := chain.buildIndex(t, t.TempDir(), Shard{})
 	require.Greater(t, writer.segments[0].KeyCount, uint64(frequentKeyCount*5/4))
-	runInBothModes(t, func(t *testing.T) { chain.requireAnswers(t, writer) })
+	chain.requireAnswers(t, writer)
 	require.True(t, bytes.Equal(chain.buildRun(t, writer.segments[0].Summary.HeightRange).data, writer.segments[0].data))
 	require.Equal(t, uint32(0x586ed89e), crc32.ChecksumIEEE(writer.segments[0].data), "see TestSegmentFormatIsStable")
 }

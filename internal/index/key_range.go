@@ -65,11 +65,8 @@ func (k *keyRange) selectTags(group *postingGroup) (tags tagSet) {
 
 // matchPostings sets bit i of its result if the key of posting i of a sparse group is in keys.
 func (r *segmentReader) matchPostings(group *postingGroup, keys *keyRange) (matches uint32) {
-	if r.verifyBits(group.start, group.count*group.tagWidth); r.err != nil {
+	if r.trackBits(group.start, group.count*group.tagWidth); r.err != nil {
 		return 0
-	}
-	if hasVectors {
-		return matchPostingsVector(&r.data[0], group, keys)
 	}
 	for i := range group.count {
 		if keys.hasKey(group.readKeyID(r.data, group.start, i)) {

@@ -82,23 +82,3 @@ func encodeKeyEntry(key tableKey) (entry keyEntry) {
 func (r *segmentReader) readKeyEntry(keyIndex uint64) *keyEntry {
 	return (*keyEntry)(r.readBytes(r.KeysOffset+keyIndex*keyEntrySize, keyEntrySize))
 }
-
-// searchKeys returns, for each of targets, the index of the first key that is not below it, or the key count. It bisects
-// for all targets in lockstep, so that their cache misses overlap.
-func (r *segmentReader) searchKeys(targets []listKey) []uint64 {
-	keyIndexes := make([]uint64, len(targets))
-	prefetches := make(prefetchQueue, 0, 2*len(targets))
-	for length := r.KeyCount + 1; length > 1; length -= length / 2 {
-		half := length / 2
-		for _, keyIndex := range keyIndexes {
-			prefetches.addRange((r.KeysOffset+(keyIndex+half-1)*keyEntrySize)*8, keySize*8-1)
-		}
-		prefetches.flush(r.segment, 1)
-		for i, keyIndex := range keyIndexes {
-			if r.readKeyEntry(keyIndex+half-1).key().compare(&targets[i]) < 0 {
-				keyIndexes[i] += half
-			}
-		}
-	}
-	return keyIndexes
-}

@@ -92,7 +92,7 @@ func (r *segmentReader) findBucket(list *postingList, bucket, sample uint64) (fi
 	for length := uint64(maxFieldWidth); length == maxFieldWidth; position += length {
 		length = uint64(bits.TrailingZeros64(^data.loadBits(position) | 1<<maxFieldWidth))
 	}
-	r.verifyBits(start, position+1-start)
+	r.trackBits(start, position+1-start)
 	return min(first, list.count), min(position-list.bucketsStart-bucket, list.count)
 }
 

@@ -48,11 +48,10 @@ func (s *searcher) findHomeSlots() {
 		s.prefetches.add((s.PartitionsOffset + partitionIndex*partitionEntrySize) * 8)
 	}
 	s.prefetches.flush(s.segment, 1)
-	partitions := s.readPartitionTable()
 	for i := 0; i < len(s.lookups) && s.err == nil; i++ {
 		lookup := &s.lookups[i]
 		hash := s.queries[lookup.queryIndex].ownerHash
-		table := partitions.getEntry(selectPartition(hash, s.partitionBits))
+		table := s.readPartition(selectPartition(hash, s.partitionBits))
 		lookup.table, lookup.homeSlot = table, min(selectHomeSlot(hash, s.partitionBits, table.homeSlotCount), table.slotCount)
 		s.prefetches.add((table.offset + lookup.homeSlot*slotSize) * 8)
 	}
@@ -91,8 +90,6 @@ func (s *searcher) prefetchFilter(lookup *recordLookup, hashes []uint64) {
 	case len(hashes) == 0:
 	case 64*lookup.filterWordCount <= uint64(len(hashes))*cacheLineBits:
 		s.prefetches.addRange(lookup.filterStart, 64*lookup.filterWordCount)
-	case hasVectors:
-		prefetchFilterVector(&s.data[lookup.filterStart/8], lookup.filterWordCount, hashes)
 	default:
 		for _, hash := range hashes {
 			s.prefetches.addRange(lookup.filterStart+64*selectFilterWord(hash, lookup.filterWordCount), 64)
@@ -128,7 +125,7 @@ func (s *searcher) addCandidates(lookup *recordLookup, plan *queryPlan) {
 		}
 		s.reserveCandidates()
 		addedCount -= s.candidates.length
-		s.candidates.probeFilter(s.segment, lookup, plan, firstKey, endKey)
+		s.candidates.probeFilter(&s.segmentReader, lookup, plan, firstKey, endKey)
 		addedCount += s.candidates.length
 	}
 	for _, reference := range plan.unprobedRanges {

@@ -41,7 +41,7 @@ func encodeAliasedFormat2(t *testing.T, slotCount int, postingCount uint64) segm
 		return newHashedAddress(left.address()).compare(newHashedAddress(right.address()))
 	})
 	var record bitBuffer
-	record.grow(64 + postingCount)
+	record.reserveBits(64 + postingCount)
 	record[0] = packWidths(1, 0) | 1<<12 | packWidths(0, 38)<<14 | (postingCount-1)<<26
 	for i := range postingCount / 64 {
 		record[1+i] = 1<<64 - 1

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -115,7 +116,11 @@ func (m *merger) writeSegment(ctx context.Context, output io.Writer, workerCount
 	if m.postingCount.Load() != m.summary.PostingCount {
 		return m.newInputError("the posting counts of the records and of the footer differ")
 	}
-	return encoder.finish(m.keys, &m.summary)
+	err := encoder.finish(m.keys, &m.summary)
+	for _, input := range m.inputs { // m.keys alias the key tables of the inputs.
+		err = cmp.Or(err, input.verifyPagesFrom(input.KeysOffset))
+	}
+	return err
 }
 
 // newInputError reports a defect that may be in any of the inputs.
@@ -190,6 +195,11 @@ func (w *mergeWorker) mergePartition(partitionIndex uint64) error {
 			return err
 		}
 		records = records[end:]
+	}
+	for i := range w.readers {
+		if err := w.readers[i].verifyReadPages(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ func (currentFormat) appendGroups(groups []inputGroup, input *mergeInput, offset
 	var layout record
 	layout.open(&input.segmentReader, offset)
 	for groupIndex := uint64(0); groupIndex < layout.groupCount && input.err == nil; groupIndex++ {
-		firstKeyID, position := layout.locateGroup(input.segment, groupIndex)
+		firstKeyID, position := layout.locateGroup(&input.segmentReader, groupIndex)
 		groups = append(groups, inputGroup{input: input})
 		groups[len(groups)-1].open(&input.segmentReader, firstKeyID, position)
 	}
@@ -61,11 +61,7 @@ func (currentFormat) appendGroups(groups []inputGroup, input *mergeInput, offset
 // partition of the input, because an input never has more partitions than the output.
 func (r *segmentReader) appendRecords(records []owned[inputRecord], inputIndex int, partitionIndex, partitionBits uint64) []owned[inputRecord] {
 	firstHash := partitionIndex << (64 - partitionBits)
-	partitions := r.readPartitionTable()
-	if r.err != nil {
-		return records
-	}
-	table := partitions.getEntry(selectPartition(firstHash, r.partitionBits))
+	table := r.readPartition(selectPartition(firstHash, r.partitionBits))
 	slotIndex := selectHomeSlot(firstHash, r.partitionBits, table.homeSlotCount)
 	for ; slotIndex < table.slotCount && r.err == nil; slotIndex++ {
 		current := r.readSlot(table, slotIndex)

@@ -15,7 +15,7 @@ func mergeKeys(format inputFormat, inputs []*segment, keyIDs [][]uint32) (merged
 			}
 			keyIDs[0][merged[keyIndex].keyID] = uint32(keyIndex)
 		}
-		return merged, reader.err
+		return merged, reader.verifyReadPages()
 	}
 	middle := len(inputs) / 2
 	var left, right []tableKey

@@ -88,7 +88,7 @@ func (w *mergeWorker) declareCounts() error {
 		for index := uint64(0); index < group.count; index += step {
 			counts[group.readOutputKeyID(tagsStart, index)] += step
 		}
-		if group.input.verifyBits(tagsStart, group.count*group.tagWidth); group.input.err != nil {
+		if group.input.trackBits(tagsStart, group.count*group.tagWidth); group.input.err != nil {
 			return group.input.err
 		}
 	}
@@ -165,7 +165,7 @@ func (g *inputGroup) countBelow(end uint64) uint64 {
 // appendPostings decodes the postings of the current window, which starts at the height offset from.
 func (g *inputGroup) appendPostings(postings []keyedValue, from uint64) []keyedValue {
 	reader, shift, tagsStart := &g.input.segmentReader, g.input.heightShift, g.locateTags()
-	reader.verifyBits(tagsStart+g.decodedCount*g.tagWidth, (g.endIndex-g.decodedCount)*g.tagWidth)
+	reader.trackBits(tagsStart+g.decodedCount*g.tagWidth, (g.endIndex-g.decodedCount)*g.tagWidth)
 	cursor := listCursor{postingList: layOutList(g.locateHeights(), g.count, reader.heightCount)}
 	for cursor.seek(reader, max(from, shift)-shift, g.decodedCount); cursor.index < g.endIndex && reader.err == nil; {
 		keyID := g.readOutputKeyID(tagsStart, cursor.index)
@@ -179,7 +179,7 @@ func (g *inputGroup) appendPostings(postings []keyedValue, from uint64) []keyedV
 	return postings
 }
 
-// readOutputKeyID does not verify the tag.
+// readOutputKeyID does not track the tag.
 func (g *inputGroup) readOutputKeyID(tagsStart, index uint64) uint32 {
 	keyID := g.readKeyID(g.input.data, tagsStart, index)
 	if keyID >= uint64(len(g.input.outputKeyIDs)) {

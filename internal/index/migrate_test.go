@@ -6,9 +6,9 @@ import (
 	"encoding/binary"
 	"io"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -125,7 +125,7 @@ func TestMigrationKeepsACorruptSegment(t *testing.T) {
 }
 
 // The skip table of a large record has pages of its own, which no other read verifies.
-func TestFormat2SkipTableIsVerifiedBeforeAnyListIsRead(t *testing.T) {
+func TestFormat2SkipTableIsVerified(t *testing.T) {
 	const listCount, listCountWidth, filterBytes = 1 << 14, 15, 3 * 8 << 10
 	directory := copyFormat2Index(t)
 	path := filepath.Join(directory, format2Names[0])
@@ -133,18 +133,21 @@ func TestFormat2SkipTableIsVerifiedBeforeAnyListIsRead(t *testing.T) {
 	require.NoError(t, err)
 	clear(data[:2*filterBytes])
 	binary.LittleEndian.PutUint64(data, packWidths(listCountWidth, 32)|listCount<<widthPairSize)
+	original, err := decodeSegment("", data)
+	require.NoError(t, err)
+	checksums := data[original.DataSize:original.DataSize]
+	for page := range slices.Chunk(data[:original.DataSize], pageSize) {
+		checksums = appendChecksum(checksums, page)
+	}
+	data[original.DataSize+filterBytes/pageSize*4] ^= 1
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 	opened, err := openSegment(directory, format2Names[0])
 	require.NoError(t, err)
 	defer func() { require.NoError(t, opened.close()) }()
 	opened.KeyCount = listCount
-	for i := range opened.verifiedPages {
-		opened.verifiedPages[i].Store(math.MaxUint64)
-	}
-	opened.verifiedPages[0].And(^uint64(1 << (8 * filterBytes / pageBits)))
 	reader := &segmentReader{segment: opened}
-	visitFormat2Record(reader, 0, func(postingGroup) { t.Fatal("a list was read through an unverified skip table") })
-	require.ErrorContains(t, reader.err, "checksum")
+	visitFormat2Record(reader, 0, func(postingGroup) {})
+	require.ErrorContains(t, reader.verifyReadPages(), "page 6 does not match")
 }
 
 func TestFormat2SegmentThatAppearsAfterOpeningIsAGap(t *testing.T) {

@@ -20,17 +20,16 @@ func (s *segment) buildOwnerFilter() ownerFilter {
 		return nil
 	}
 	reader := segmentReader{segment: s}
-	partitions := reader.readPartitionTable()
 	var hashes []uint64
 	for partitionIndex := uint64(0); partitionIndex < 1<<s.partitionBits && reader.err == nil; partitionIndex++ {
-		table := partitions.getEntry(partitionIndex)
+		table := reader.readPartition(partitionIndex)
 		for slotIndex := uint64(0); slotIndex < table.slotCount && reader.err == nil; slotIndex++ {
 			if current := reader.readSlot(table, slotIndex); !current.isEmpty() {
 				hashes = append(hashes, hashAddress(current.address()))
 			}
 		}
 	}
-	if reader.err != nil {
+	if reader.verifyReadPages() != nil {
 		return nil
 	}
 	filter := make(ownerFilter, len(hashes)/ownersPerFilterWord+1)

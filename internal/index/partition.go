@@ -96,16 +96,8 @@ func (p partition) locateRecord(occupied *slot) uint64 {
 	return p.offset + p.slotCount*slotSize + occupied.recordOffset()
 }
 
-// partitionTable is the verified partition table of a segment.
-type partitionTable []byte
-
-// readPartitionTable returns a table that is valid only if r.err is nil.
-func (r *segmentReader) readPartitionTable() partitionTable {
-	return r.readBytes(r.PartitionsOffset, partitionEntrySize<<r.partitionBits)
-}
-
-func (t partitionTable) getEntry(partitionIndex uint64) partition {
-	entry := (*[partitionEntrySize]byte)(t[partitionIndex*partitionEntrySize:])
+func (r *segmentReader) readPartition(partitionIndex uint64) partition {
+	entry := (*[partitionEntrySize]byte)(r.readBytes(r.PartitionsOffset+partitionIndex*partitionEntrySize, partitionEntrySize))
 	return partition{
 		offset:        binary.LittleEndian.Uint64(entry[:]),
 		homeSlotCount: uint64(binary.LittleEndian.Uint32(entry[8:])),

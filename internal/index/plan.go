@@ -1,23 +1,16 @@
 package index
 
 import (
-	"cmp"
-	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"sort"
-	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
 )
 
-// A segment caches at most planCacheSets × planCacheWays plans.
-const (
-	planCacheSets = 1024
-	planCacheWays = 4
-)
+// planCacheBytes bounds the plans that a process keeps for one segment.
+const planCacheBytes = 32 << 20
 
 // maxProbedRangeKeys is the most keys of a range for which probes of the key filter are cheaper than one search of a
 // skip table.
@@ -30,7 +23,6 @@ func (r rangeReference) getFirstKeyID() uint64 { return uint64(uint32(r)) }
 
 // queryPlan is a filter resolved against the key table of one segment. It is immutable.
 type queryPlan struct {
-	filterHash common.Hash
 	// ranges has the keys that a filter with slots selects, in ascending order.
 	ranges []keyRange
 	// unprobedRanges are searched in every record.
@@ -82,50 +74,52 @@ func (p *queryPlan) findRange(keyID uint64) (reference rangeReference, ok bool) 
 	return p.getReference(rangeIndex), true
 }
 
-// planCache is a lock-free, set-associative cache with random replacement. A hit writes no shared memory, so the
-// watchers of one process do not contend.
-type planCache [planCacheSets][planCacheWays]atomic.Pointer[queryPlan]
-
-func (r *segmentReader) getPlan(filter *claim.Filter) *queryPlan {
-	filterHash := filter.Hash()
-	set := &r.planCache[binary.LittleEndian.Uint64(filterHash[:])%planCacheSets]
-	way := 0
-	for ; way < planCacheWays; way++ {
-		plan := set[way].Load()
-		if plan == nil {
-			break
-		}
-		if plan.filterHash == filterHash {
-			return plan
-		}
+// estimateSize returns about the bytes that the plan takes in a cache.
+func (p *queryPlan) estimateSize() int {
+	size := 256 + 128*len(p.selections) + 32*len(p.probedRanges)
+	for i := range p.ranges {
+		size += 64 + 8*len(p.ranges[i].bitmap)
 	}
-	if way == planCacheWays {
-		way = rand.IntN(planCacheWays)
-	}
-	plan := r.compilePlan(filter)
-	if r.err == nil {
-		set[way].Store(plan)
-	}
-	return plan
+	return size
 }
 
-func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
-	var keyIDs []uint64
-	keyIDsByOwner := make(map[common.Address][]uint64)
-	groups := filter.Groups()
-	prefixes := make([]listKey, len(groups))
-	for i := range groups {
-		prefixes[i] = newListKey(&groups[i].Topic0, &groups[i].Contract)
+// getPlan caches a plan only once the pages that it was compiled from are verified. Later damage does not change it.
+func (s *segment) getPlan(filter *claim.Filter) (*queryPlan, error) {
+	if plan, isCached := s.planCache.Get(filter.Hash()); isCached {
+		return plan, nil
 	}
-	for i, keyIndex := range r.searchKeys(prefixes) {
+	search := takeSearcher(0)
+	defer searcherPool.Put(search)
+	search.begin(s)
+	keyIDs, keyIDsByOwner := search.findKeyIDs(filter)
+	if err := search.verifyReadPages(); err != nil {
+		return nil, err
+	}
+	plan := newQueryPlan(keyIDs)
+	for owner, ownerKeyIDs := range keyIDsByOwner {
+		plan.selections = append(plan.selections, search.selectInRecord(s, owner, newQueryPlan(ownerKeyIDs))...)
+		if err := search.verifyReadPages(); err != nil {
+			return nil, err
+		}
+	}
+	s.planCache.Add(filter.Hash(), plan, plan.estimateSize())
+	return plan, nil
+}
+
+// findKeyIDs returns the ids of the keys that filter selects: in keyIDs if it has slots, and otherwise by record.
+func (r *segmentReader) findKeyIDs(filter *claim.Filter) (keyIDs []uint64, keyIDsByOwner map[common.Address][]uint64) {
+	keyIDsByOwner = make(map[common.Address][]uint64)
+	for _, group := range filter.Groups() {
+		prefix := newListKey(&group.Topic0, &group.Contract)
+		keyIndex := r.searchTable(r.KeyCount, func(i uint64) bool { return r.readKeyEntry(i).key().compare(&prefix) >= 0 })
 		for ; keyIndex < r.KeyCount; keyIndex++ {
 			entry := r.readKeyEntry(keyIndex)
 			key := entry.key()
-			if !key.hasPrefix(&prefixes[i]) {
+			if !key.hasPrefix(&prefix) {
 				break
 			}
 			switch {
-			case key.slots()&groups[i].Slots == 0:
+			case key.slots()&group.Slots == 0:
 			case filter.HasSlots():
 				keyIDs = append(keyIDs, uint64(entry.keyID()))
 			default:
@@ -134,13 +128,5 @@ func (r *segmentReader) compilePlan(filter *claim.Filter) *queryPlan {
 			}
 		}
 	}
-	plan := newQueryPlan(keyIDs)
-	plan.filterHash = filter.Hash()
-	search := searcherPool.Get().(*searcher)
-	defer searcherPool.Put(search)
-	for owner, ownerKeyIDs := range keyIDsByOwner {
-		plan.selections = append(plan.selections, search.selectInRecord(r.segment, owner, newQueryPlan(ownerKeyIDs))...)
-		r.err = cmp.Or(r.err, search.err)
-	}
-	return plan
+	return keyIDs, keyIDsByOwner
 }

@@ -7,7 +7,6 @@
 TEXT ·prefetchBits(SB), NOSPLIT, $0-40
 	MOVQ target+0(FP), DX
 	MOVQ segment_data(DX), SI
-	MOVQ segment_verifiedPages(DX), R8
 	MOVQ positions_base+8(FP), DI
 	MOVQ positions_len+16(FP), CX
 	MOVQ size+32(FP), DX
@@ -25,13 +24,4 @@ prefetchData:
 	ADDQ       $const_cacheLineSize, SI
 	SUBQ       $const_cacheLineSize, DX
 	JGT        nextLine
-	XORL       BX, BX
-
-prefetchPageBit:
-	MOVQ       (DI)(BX*8), AX
-	SHRQ       $(const_pageBitsLog2+3), AX
-	PREFETCHT0 (R8)(AX*1)
-	INCQ       BX
-	CMPQ       BX, CX
-	JLT        prefetchPageBit
 	RET

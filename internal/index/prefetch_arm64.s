@@ -7,7 +7,6 @@
 TEXT ·prefetchBits(SB), NOSPLIT, $0-40
 	MOVD target+0(FP), R0
 	MOVD segment_data(R0), R1
-	MOVD segment_verifiedPages(R0), R2
 	MOVD positions_base+8(FP), R3
 	MOVD positions_len+16(FP), R4
 	MOVD size+32(FP), R5
@@ -25,14 +24,4 @@ prefetchData:
 	ADD  $const_cacheLineSize, R1
 	SUBS $const_cacheLineSize, R5
 	BGT  nextLine
-	MOVD ZR, R6
-
-prefetchPageBit:
-	MOVD (R3)(R6<<3), R0
-	LSR  $(const_pageBitsLog2+3), R0
-	ADD  R2, R0
-	PRFM (R0), PLDL1KEEP
-	ADD  $1, R6
-	CMP  R4, R6
-	BLT  prefetchPageBit
 	RET

@@ -2,8 +2,7 @@
 
 package index
 
-// prefetchBits implements prefetchQueue.flush for at least one position. It also prefetches their bits of
-// target.verifiedPages, and never faults.
+// prefetchBits implements prefetchQueue.flush for at least one position. It never faults.
 //
 //go:noescape
 func prefetchBits(target *segment, positions []uint64, size uint64)

@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -21,12 +22,9 @@ const (
 // group, rank sample, buckets, low bits, tags. So the searcher takes all its queries through one step before it starts
 // the next, and the misses of a step overlap.
 type searcher struct {
-	// The batches come first and are padded, which aligns their arrays for vector loads.
-	candidates candidateBatch
-	_          [laneCount - 1]uint64
-	ranks      rankBatch
-
 	segmentReader
+	candidates candidateBatch
+	ranks      rankBatch
 	prefetches prefetchQueue
 	queries    [maxStageScopes]query
 	// filters has the distinct filters of the queries, and plans their plans in the segment, or nil until one is needed.
@@ -46,6 +44,12 @@ type query struct {
 }
 
 var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
+
+func takeSearcher(maxVerificationAge time.Duration) *searcher {
+	taken := searcherPool.Get().(*searcher)
+	taken.maxVerificationAge = maxVerificationAge
+	return taken
+}
 
 // computeStageLength returns the length of the longest prefix of scopes that is one stage.
 func computeStageLength(scopes []claim.Scope) (length int) {
@@ -68,7 +72,10 @@ func (s *searcher) addCounts(scopes []claim.Scope, results []CountResult, segmen
 		for i := range s.selections {
 			results[s.selections[i].queryIndex].Count += s.countSelection(&s.selections[i])
 		}
-		for i := 0; i < len(scopes) && s.err != nil; i++ {
+		if s.verifyReadPages() == nil {
+			continue
+		}
+		for i := range scopes {
 			if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
 				results[i] = CountResult{Err: s.err}
 			}
@@ -85,7 +92,7 @@ func (s *searcher) appendHeights(heights []uint64, target *segment, scope *claim
 	for _, selected := range s.selections {
 		heights = s.appendSelectedHeights(heights, selected, maxLength)
 	}
-	return heights, s.err
+	return heights, s.verifyReadPages()
 }
 
 func (s *searcher) prepareQueries(scopes []claim.Scope) {
@@ -102,7 +109,8 @@ func (s *searcher) prepareQueries(scopes []claim.Scope) {
 }
 
 func (s *searcher) begin(target *segment) {
-	s.segmentReader, s.plans, s.lookups, s.selections = segmentReader{segment: target}, s.plans[:0], s.lookups[:0], s.selections[:0]
+	s.segment, s.err, s.readPages = target, nil, s.readPages[:0]
+	s.plans, s.lookups, s.selections = s.plans[:0], s.lookups[:0], s.selections[:0]
 }
 
 // selectPostings sets s.selections and s.limits for the prepared scopes that overlap target and whose results have no error.
@@ -117,7 +125,9 @@ func (s *searcher) selectPostings(target *segment, scopes []claim.Scope, results
 			continue
 		}
 		if s.plans[filterIndex] == nil {
-			s.plans[filterIndex] = s.getPlan(scope.GetIndexFilter())
+			if s.plans[filterIndex], s.err = target.getPlan(scope.GetIndexFilter()); s.err != nil {
+				return
+			}
 		}
 		s.limits[2*i], s.limits[2*i+1] = max(scope.FromHeight, first)-first, min(scope.ThroughHeight, last)-first+1
 		plan := s.plans[filterIndex]

@@ -1,20 +1,13 @@
 package index
 
-import "math"
+// rankCapacity is the number of ranks that a searcher takes through each step together.
+const rankCapacity = 128
 
-const (
-	// rankCapacity is the number of ranks that a searcher takes through each step together.
-	rankCapacity = 128
-	// unresolved marks a rank that computeRanksVector leaves to the scalar code.
-	unresolved = math.MaxUint64
-)
-
-// rankBatch holds the arguments and results of calls of countBelow, as arrays for vector loads.
+// rankBatch holds the arguments of calls of countBelow.
 type rankBatch struct {
-	listStarts, listCounts, limits, ranks [rankCapacity]uint64
+	listStarts, listCounts, limits [rankCapacity]uint64
 	// boundIndexes has 2i+j for a rank that is bound j of selection i.
 	boundIndexes [rankCapacity]int
-	scratch      [7][rankCapacity]uint64 //nolint:unused // computeRanksVector uses it.
 	length       int
 }
 
@@ -50,27 +43,19 @@ func (s *searcher) flushRanks() {
 	if batch.length == 0 {
 		return
 	}
-	if hasVectors {
-		computeRanksVector(batch, s.segment)
-	} else {
-		batch.prefetchRanks(&s.segmentReader, &s.prefetches)
-	}
-	for i, rank := range batch.ranks[:batch.length] {
-		if rank == unresolved {
-			list := layOutList(batch.listStarts[i], batch.listCounts[i], s.heightCount)
-			rank = s.countBelow(&list, batch.limits[i])
-		}
-		s.selections[batch.boundIndexes[i]>>1].bounds[batch.boundIndexes[i]&1] = rank
+	batch.prefetchRanks(&s.segmentReader, &s.prefetches)
+	for i, boundIndex := range batch.boundIndexes[:batch.length] {
+		list := layOutList(batch.listStarts[i], batch.listCounts[i], s.heightCount)
+		s.selections[boundIndex/2].bounds[boundIndex%2] = s.countBelow(&list, batch.limits[i])
 	}
 	batch.length = 0
 }
 
-// prefetchRanks prefetches the samples, and then the buckets and low bits. It leaves every rank unresolved.
+// prefetchRanks prefetches the samples, and then the buckets and low bits.
 func (b *rankBatch) prefetchRanks(reader *segmentReader, prefetches *prefetchQueue) {
 	for i, limit := range b.limits[:b.length] {
 		list := layOutList(b.listStarts[i], b.listCounts[i], reader.heightCount)
 		prefetches.addRange(list.locateSample(list.selectBucket(limit)), 64)
-		b.ranks[i] = unresolved
 	}
 	prefetches.flush(reader.segment, 1)
 	for i, limit := range b.limits[:b.length] {

@@ -141,8 +141,17 @@ func (r *Reader) getMappedCoverage() (coverage Coverage) {
 	return coverage
 }
 
+type verificationAgeKey struct{}
+
+// WithSharedVerification lets the counts of a local index under ctx rely on checksums that other such counts verified up
+// to maxAge ago, so they can miss more recent damage. It is for many watchers of one process that count the same claims,
+// and never for a count that a watermark or a bond rests on. See journal/index-verification.md for what it gains.
+func WithSharedVerification(ctx context.Context, maxAge time.Duration) context.Context {
+	return context.WithValue(ctx, verificationAgeKey{}, maxAge)
+}
+
 // CountEvents implements Index. It does not allocate for a filter that it has seen recently.
-func (r *Reader) CountEvents(_ context.Context, scopes []claim.Scope, results []CountResult) {
+func (r *Reader) CountEvents(ctx context.Context, scopes []claim.Scope, results []CountResult) {
 	var refreshErr error
 	isRefreshed := time.Since(*r.listingTime.Load()) > maxListingAge
 	if isRefreshed {
@@ -150,9 +159,10 @@ func (r *Reader) CountEvents(_ context.Context, scopes []claim.Scope, results []
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
+	maxVerificationAge, _ := ctx.Value(verificationAgeKey{}).(time.Duration)
 	for start := 0; start < len(scopes); {
 		end := start + computeStageLength(scopes[start:])
-		r.countStage(scopes[start:end], results[start:])
+		r.countStage(scopes[start:end], results[start:], maxVerificationAge)
 		start = end
 	}
 	// Each failed scope is retried alone, so a corrupt page fails only the scopes that need it.
@@ -164,7 +174,7 @@ func (r *Reader) CountEvents(_ context.Context, scopes []claim.Scope, results []
 			isRefreshed, refreshErr = true, r.refreshDuringQuery()
 		}
 		if results[i].Err = refreshErr; refreshErr == nil {
-			r.countStage(scopes[i:i+1], results[i:])
+			r.countStage(scopes[i:i+1], results[i:], 0)
 		}
 	}
 }
@@ -176,21 +186,21 @@ func (r *Reader) refreshDuringQuery() error {
 	return r.refresh()
 }
 
-func (r *Reader) countStage(scopes []claim.Scope, results []CountResult) {
+func (r *Reader) countStage(scopes []claim.Scope, results []CountResult, maxVerificationAge time.Duration) {
 	for i := range scopes {
 		results[i] = CountResult{AttestorEpoch: r.attestorEpoch}
 		if err := r.checkCovered(&scopes[i]); err != nil {
 			results[i] = CountResult{Err: err}
 		}
 	}
-	search := searcherPool.Get().(*searcher)
+	search := takeSearcher(maxVerificationAge)
 	defer searcherPool.Put(search)
 	search.addCounts(scopes, results, r.segments...)
 }
 
 func (r *Reader) countScope(scope claim.Scope) (uint64, error) {
 	var results [1]CountResult
-	r.countStage([]claim.Scope{scope}, results[:])
+	r.countStage([]claim.Scope{scope}, results[:], 0)
 	return results[0].Count, results[0].Err
 }
 
@@ -252,7 +262,7 @@ func (r *Reader) ListHeights(_ context.Context, scope claim.Scope, limit Limit) 
 func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint64, err error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	search := searcherPool.Get().(*searcher)
+	search := takeSearcher(0)
 	defer searcherPool.Put(search)
 	if scope, err = r.narrowScope(scope, limit); err != nil {
 		return nil, err

@@ -53,7 +53,7 @@ type record struct {
 	filterStart, tableStart, groupsStart     uint64
 }
 
-// open reads the header of the record at a byte offset, and verifies the key filter and the skip table.
+// open reads the header of the record at a byte offset.
 func (c *record) open(reader *segmentReader, offset uint64) {
 	header := reader.data.loadBits(offset * 8)
 	countWidth, offsetWidth := unpackWidths(header)
@@ -65,7 +65,10 @@ func (c *record) open(reader *segmentReader, offset uint64) {
 	}
 	c.filterWordCount = countFilterWords(listCount)
 	c.locateSections(offset*8+widthPairSize+2*countWidth, reader.keyWidth)
-	reader.verifyBits(offset*8, c.groupsStart-offset*8)
+	reader.trackBits(offset*8, c.filterStart-offset*8)
+	if c.groupsStart >= reader.DataSize*8 {
+		reader.fail("a record is past the end of the data")
+	}
 }
 
 // locateSections derives the positions from the other fields.
@@ -74,15 +77,17 @@ func (c *record) locateSections(filterStart, keyWidth uint64) {
 	c.groupsStart = c.tableStart + c.groupCount*(keyWidth+c.offsetWidth)
 }
 
-// locateGroup reads an entry of the verified skip table.
-func (c *record) locateGroup(target *segment, groupIndex uint64) (firstKeyID, position uint64) {
-	firstKeyID, groupOffset := target.readTableEntry(c.tableStart+groupIndex*(target.keyWidth+c.offsetWidth), c.offsetWidth)
+// locateGroup reads an entry of the skip table.
+func (c *record) locateGroup(reader *segmentReader, groupIndex uint64) (firstKeyID, position uint64) {
+	firstKeyID, groupOffset := reader.readTableEntry(c.tableStart+groupIndex*(reader.keyWidth+c.offsetWidth), c.offsetWidth)
 	return firstKeyID, c.groupsStart + groupOffset
 }
 
-// readTableEntry decodes the entry at a bit position of a verified skip table.
-func (s *segment) readTableEntry(position, offsetWidth uint64) (firstKeyID, groupOffset uint64) {
-	return s.readFirstKeyID(position), truncateBits(s.data.loadBits(position+s.keyWidth), offsetWidth)
+// readTableEntry decodes the entry at a bit position of a skip table. It also tracks the next entry's key id: the two
+// determine the result of a search, whose other probes thus need no tracking.
+func (r *segmentReader) readTableEntry(position, offsetWidth uint64) (firstKeyID, groupOffset uint64) {
+	r.trackBits(position, 2*r.keyWidth+offsetWidth)
+	return r.readFirstKeyID(position), truncateBits(r.data.loadBits(position+r.keyWidth), offsetWidth)
 }
 
 func (s *segment) readFirstKeyID(position uint64) uint64 {

@@ -42,7 +42,7 @@ func (e *recordEncoder) layOutRecord() error {
 	if e.byteCount > maxPartitionSize {
 		return fmt.Errorf("a partition of %d bytes exceeds the limit of %d", e.byteCount, uint64(maxPartitionSize))
 	}
-	e.buffer.grow(e.byteCount * 8)
+	e.buffer.reserveBits(e.byteCount * 8)
 	e.buffer.put(start, packWidths(countWidth, layout.offsetWidth)|listCount<<widthPairSize)
 	e.buffer.put(start+widthPairSize+countWidth, groupCount)
 	for i := 0; i < len(e.declared) && layout.filterWordCount > 0; i++ {

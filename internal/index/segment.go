@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math/bits"
 	"os"
 	"path/filepath"
 	"sync"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/cache"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -57,9 +57,6 @@ type footer struct {
 }
 
 // segment is an open segment, in a mapped file or on the heap. It is safe for concurrent use until close.
-//
-// A page's checksum is verified when the process first reads the page, so opening takes no time and no answer comes
-// from unverified bytes.
 type segment struct {
 	footer
 	name     string
@@ -70,11 +67,11 @@ type segment struct {
 	keyWidth      uint64
 	partitionBits uint64
 
-	// verifiedPages has a bit for each page of the file, and a spare word for unaligned vector loads.
-	verifiedPages  []atomic.Uint64
-	isCorrupt      atomic.Bool
-	planCache      planCache
-	getOwnerFilter func() ownerFilter
+	// verificationRecords is a direct-mapped table of the latest verifications by readers with a maxVerificationAge.
+	verificationRecords []atomic.Uint64
+	isCorrupt           atomic.Bool
+	planCache           *cache.Cache[common.Hash, *queryPlan]
+	getOwnerFilter      func() ownerFilter
 }
 
 func countPages(size uint64) uint64 { return (size + pageSize - 1) / pageSize }
@@ -137,7 +134,8 @@ func decodeSegment(name string, data []byte) (*segment, error) {
 	decoded.heightCount = decoded.Summary.countHeights()
 	decoded.keyWidth = countBits(decoded.KeyCount)
 	decoded.partitionBits = computePartitionBits(decoded.Summary.PostingCount)
-	decoded.verifiedPages = make([]atomic.Uint64, countPages(uint64(len(data)))/64+2)
+	decoded.verificationRecords = make([]atomic.Uint64, min(countPages(decoded.DataSize), maxVerificationRecords))
+	decoded.planCache = cache.New[common.Hash, *queryPlan](planCacheBytes)
 	decoded.getOwnerFilter = sync.OnceValue(decoded.buildOwnerFilter)
 	return decoded, nil
 }
@@ -174,29 +172,6 @@ func (s *segment) advise(advice int) {
 func (s *segment) getInfo() SegmentInfo {
 	return SegmentInfo{s.Summary.HeightRange, s.name, uint64(len(s.data)), s.Summary.EventCount}
 }
-
-func (s *segment) isVerified(page uint64) bool {
-	return s.verifiedPages[page/64].Load()>>(page%64)&1 != 0
-}
-
-// verifyPages checks those pages of [page, endPage) that were not checked before.
-func (s *segment) verifyPages(page, endPage uint64) error {
-	for page < endPage {
-		verified := &s.verifiedPages[page/64]
-		if verifiedCount := bits.TrailingZeros64(^(verified.Load() >> (page % 64))); verifiedCount > 0 {
-			page += uint64(verifiedCount)
-			continue
-		}
-		content := s.data[page*pageSize : min((page+1)*pageSize, s.DataSize)]
-		if !matchesChecksum(content, s.data[s.DataSize+page*crc32.Size:]) {
-			return s.markCorrupt(fmt.Sprintf("page %d does not match its checksum", page))
-		}
-		verified.Or(1 << (page % 64))
-	}
-	return nil
-}
-
-func (s *segment) verifyChecksums() error { return s.verifyPages(0, countPages(s.DataSize)) }
 
 func (s *segment) markCorrupt(cause string) error {
 	s.isCorrupt.Store(true)

@@ -145,9 +145,7 @@ func FuzzDenseGroups(f *testing.F) {
 // readArbitrarySegments queries the first of segments and merges all, and ignores the results.
 func readArbitrarySegments(scopes []claim.Scope, segments ...*segment) {
 	var search searcher
-	for range 2 { // computeRanksVector reads only the pages that the first pass has verified.
-		search.addCounts(scopes, make([]CountResult, len(scopes)), segments[0])
-	}
+	search.addCounts(scopes, make([]CountResult, len(scopes)), segments[0])
 	for i := range scopes {
 		_, _ = search.appendHeights(nil, segments[0], &scopes[i], 1000)
 	}
@@ -172,4 +170,23 @@ func fuzzPatchedSegment(f *testing.F, original *segment, read func(patched *segm
 			read(patched)
 		}
 	})
+}
+
+func TestBitThatFlipsAfterAQueryNeverChangesItsAnswer(t *testing.T) {
+	chain := newRandomChain(2, defaultShape)
+	run := chain.buildRun(t, HeightRange{1000, 1199})
+	for range 12 {
+		scope := chain.drawNonEmptyScope(t, HeightRange{1010, 1190})
+		var search searcher
+		expected, err := search.appendHeights(nil, run, &scope, 1<<20) // This caches the plan and the owner filter.
+		require.NoError(t, err)
+		for offset := chain.random.Uint64N(7); offset < run.DataSize; offset += 7 {
+			run.data[offset] ^= 1 << (offset % 8)
+			count, countErr := countInSegment(run, scope)
+			heights, listErr := search.appendHeights(nil, run, &scope, 1<<20)
+			require.True(t, int(count) == len(expected) || apierror.ReasonOf(countErr) == apierror.StorageFailure, "offset %d", offset)
+			require.True(t, slices.Equal(expected, heights) || apierror.ReasonOf(listErr) == apierror.StorageFailure, "offset %d", offset)
+			run.data[offset] ^= 1 << (offset % 8)
+		}
+	}
 }

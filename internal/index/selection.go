@@ -100,7 +100,8 @@ func (s *searcher) appendSelectedIndexes(indexes []uint64, selected selection, m
 		lower.bounds[1], upper.bounds[0] = (first+end)/2, (first+end)/2
 		return s.appendSelectedIndexes(s.appendSelectedIndexes(indexes, lower, maxLength), upper, maxLength)
 	}
-	tagsStart := selected.locateTags() // countSelection has scanned, and so verified, these few tags.
+	tagsStart := selected.locateTags()
+	s.trackBits(tagsStart+first*selected.tagWidth, (end-first)*selected.tagWidth)
 	for index := first; index < end && len(indexes) < maxLength; index++ {
 		if selected.keys.hasKey(selected.readKeyID(s.data, tagsStart, index)) {
 			indexes = append(indexes, index)

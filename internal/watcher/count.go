@@ -4,10 +4,16 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/wuyan-lending/bcr/internal/index"
 )
 
 // statusReadDelay is how long an index may lack a claim's heights before the watcher reads the claim's status and warns.
 const statusReadDelay = 500 * time.Millisecond
+
+// maxBackupVerificationAge covers the time in which a claim reaches all watchers of a process, so that its backups verify
+// each page about once. A watcher that is assigned the claim, or has a key, verifies each page after it has read it.
+const maxBackupVerificationAge = 200 * time.Millisecond
 
 // newCountTask takes ownership of claims.
 func (s *sweeper) newCountTask(kind taskKind, claims []sealedClaim) *task {
@@ -66,10 +72,13 @@ func (s *sweeper) newRepeatedCountTask(previous *task, claims []sealedClaim) *ta
 
 // findDisputes adds the claims with a surplus to result, and returns those that it could not check.
 func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome) (unchecked []sealedClaim, failures []checkResult) {
-	isBackground := batch.kind == settledWork || batch.kind == backupCount && s.Key == nil
-	if slots := s.Indexes.backgroundSlots; slots != nil && isBackground && !s.isSeries {
+	isKeylessBackup := batch.kind == backupCount && s.Key == nil
+	if slots := s.Indexes.backgroundSlots; slots != nil && (isKeylessBackup || batch.kind == settledWork) && !s.isSeries {
 		slots <- struct{}{}
 		defer func() { <-slots }()
+	}
+	if isKeylessBackup && !s.isSeries {
+		ctx = index.WithSharedVerification(ctx, maxBackupVerificationAge)
 	}
 	checker := s.Indexes.takeChecker(s.Genesis.Source.ID, s.Key != nil)
 	defer checker.release()

@@ -37,7 +37,7 @@ type IndexSet struct {
 }
 
 type namedIndex struct {
-	index.Index
+	index.Monitor
 	name string
 	// isFaulty is set once the index has lacked a proven event. Its surpluses are still disputed, because a
 	// refutation proves itself, but it no longer shows a claim complete.
@@ -47,7 +47,7 @@ type namedIndex struct {
 
 // Add adds an index. name identifies it in errors.
 func (s *IndexSet) Add(name string, added index.Index) {
-	s.indexes = append(s.indexes, &namedIndex{Index: added, name: name})
+	s.indexes = append(s.indexes, &namedIndex{Monitor: index.Monitor{Index: added}, name: name})
 	s.evidenceSlots = semaphore.NewWeighted(maxEvidenceSearches)
 	if _, isLocal := added.(*index.Reader); !isLocal {
 		s.backgroundSlots = nil
@@ -56,9 +56,14 @@ func (s *IndexSet) Add(name string, added index.Index) {
 	}
 }
 
-// CheckTrusted returns an error if an index has proven faulty.
-func (s *IndexSet) CheckTrusted() error {
+// CheckTrusted returns an error if an index has proven faulty, or has a corrupt page.
+func (s *IndexSet) CheckTrusted(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
 	for _, candidate := range s.indexes {
+		if err := candidate.CheckIntact(ctx); err != nil {
+			return fmt.Errorf("index %s: %w", candidate.name, err)
+		}
 		if candidate.isFaulty.Load() {
 			return fmt.Errorf("index %s lacks proven events", candidate.name)
 		}

@@ -44,7 +44,7 @@ func CheckReady(ctx context.Context, watchers ...*Watcher) error {
 		feedErr = cmp.Or(feedErr, checked.fullFeed.checkFlowing(), checked.seriesFeed.checkFlowing())
 	}
 	shared := watchers[0].Config
-	return errors.Join(feedErr, shared.probeSources(ctx), shared.probeIndexes(ctx), shared.Indexes.CheckTrusted())
+	return errors.Join(feedErr, shared.probeSources(ctx), shared.probeIndexes(ctx), shared.Indexes.CheckTrusted(ctx))
 }
 
 // warnUntilReady reveals a wrong URL or directory before a false claim depends on it.

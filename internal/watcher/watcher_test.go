@@ -186,7 +186,7 @@ func TestIndexThatLacksAMemberPassesNoFurtherClaim(t *testing.T) {
 		f.sealClaim(statusOpen, 2)
 		f.startWatcher()
 		f.requireOutcome(0)
-		require.Error(f, f.config.Indexes.CheckTrusted())
+		require.Error(f, f.config.Indexes.CheckTrusted(f.Context()))
 	})
 }
 

@@ -16,16 +16,6 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// runInBothModes runs test with the scalar code, and with the vector functions if the processor has them.
-func runInBothModes(t *testing.T, test func(*testing.T)) {
-	if hasVectors {
-		t.Run("vector", test)
-		hasVectors = false
-		defer func() { hasVectors = true }()
-	}
-	t.Run("scalar", test)
-}
-
 // syntheticRecord is a segment with one record. It is encoded without blocks, so it can have any height count.
 type syntheticRecord struct {
 	*segment
@@ -136,18 +126,17 @@ func (r *syntheticRecord) drawScopes(t require.TestingT) (scopes []claim.Scope, 
 }
 
 func (r *syntheticRecord) requireExactCounts(t require.TestingT) {
-	// computeRanksVector leaves unverified pages to the scalar code.
-	require.NoError(t, r.verifyChecksums())
 	scopes, expected := r.drawScopes(t)
 	results := make([]CountResult, len(scopes))
 	new(searcher).addCounts(scopes, results, r.segment)
 	require.Equal(t, expected, results)
 }
 
-// requireUnchangedOrCorrupt corrupts one page at a time, while all others are verified, and calls read.
+// requireUnchangedOrCorrupt calls read on the intact segment, and then with one page at a time corrupt.
 func (r *syntheticRecord) requireUnchangedOrCorrupt(t *testing.T, read func() (isUnchanged bool, err error)) {
+	isUnchanged, err := read()
+	require.True(t, isUnchanged, err)
 	for page := range countPages(r.DataSize) {
-		require.NoError(t, r.verifyChecksums())
 		r.togglePage(page)
 		isUnchanged, err := read()
 		require.True(t, isUnchanged || apierror.ReasonOf(err) == apierror.StorageFailure, "page %d", page)
@@ -166,26 +155,23 @@ func (r *syntheticRecord) requireCorruptPagesDetected(t *testing.T) {
 }
 
 func TestCountsAreExactInListsOfAnyDensity(t *testing.T) {
-	runInBothModes(t, rapid.MakeCheck(func(t *rapid.T) {
+	rapid.Check(t, func(t *rapid.T) {
 		heightCount := 1 + rapid.Uint64Range(ledger.MaxHeight/2, ledger.MaxHeight).Draw(t, "lastHeight")>>rapid.IntRange(0, 48).Draw(t, "shift")
 		keyCount := rapid.IntRange(1, 2000).Draw(t, "keyCount")
 		newSyntheticRecord(t, rapid.Uint64().Draw(t, "seed"), heightCount, keyCount, 400_000/keyCount).requireExactCounts(t)
-	}))
-}
-
-func TestCorruptPageAmongVerifiedOnesNeverChangesACount(t *testing.T) {
-	runInBothModes(t, func(t *testing.T) {
-		for seed := range uint64(6) {
-			keyCount := 1000 >> (seed % 2 * 6)
-			newSyntheticRecord(t, seed, 1000<<(2*seed), keyCount, 4_000_000/keyCount).requireCorruptPagesDetected(t)
-		}
 	})
 }
 
-// togglePage flips one bit in each byte of a page, and marks the page unverified.
+func TestCorruptPageThatWasReadBeforeNeverChangesACount(t *testing.T) {
+	for seed := range uint64(6) {
+		keyCount := 1000 >> (seed % 2 * 6)
+		newSyntheticRecord(t, seed, 1000<<(2*seed), keyCount, 4_000_000/keyCount).requireCorruptPagesDetected(t)
+	}
+}
+
+// togglePage flips one bit in each byte of a page.
 func (s *segment) togglePage(page uint64) {
 	for offset := page * pageSize; offset < min((page+1)*pageSize, s.DataSize); offset++ {
 		s.data[offset] ^= 1 << (offset % 8)
 	}
-	s.verifiedPages[page/64].And(^(1 << (page % 64)))
 }
