@@ -74,6 +74,7 @@ type Plan struct {
 type submission struct {
 	signature    claim.Signature
 	isDuplicated bool
+	hasOwnFilter bool
 	accountIndex uint16
 	// memberSetIndex indexes Plan.memberSets, whose first element is the empty set.
 	memberSetIndex uint32
@@ -156,6 +157,7 @@ func (p *Plan) drawClaims(random *rand.Rand) error {
 		if err := drawer.drawContent(index); err != nil {
 			return err
 		}
+		drawer.drawOwnFilter(index)
 		drawer.drawBond(index)
 		p.submissions[index].isDuplicated = random.Float64() < p.workload.DuplicateShare
 	}

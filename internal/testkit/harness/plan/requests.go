@@ -35,7 +35,7 @@ func (p *Plan) BuildScope(index int) claim.Scope {
 		FromHeight:    planned.FromHeight,
 		ThroughHeight: planned.ThroughHeight,
 		Subject:       &planned.Subject,
-		Filter:        p.corpus.filters[planned.FilterIndex],
+		Filter:        p.buildFilter(index),
 	}
 }
 

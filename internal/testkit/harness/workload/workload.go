@@ -55,6 +55,9 @@ type Workload struct {
 	DuplicateShare float64 `json:"duplicate_share"`
 	// OverdraftShare of the claims are sent in concurrent pairs from an account that can fund only one.
 	OverdraftShare float64 `json:"overdraft_share"`
+	// OwnFilterShare of the claims each have a filter of their own, with OwnFilterTermCount terms.
+	OwnFilterShare     float64 `json:"own_filter_share"`
+	OwnFilterTermCount int     `json:"own_filter_terms"`
 
 	VerdictsPerClaim float64 `json:"verdicts_per_claim"`
 	// ReadRate is the number of claim, member, balance and supply reads each second.
@@ -135,6 +138,8 @@ func (w *Workload) Validate() error {
 		checkRange("forged_share", w.ForgedShare, 0, 1-w.FalseShare),
 		checkRange("duplicate_share", w.DuplicateShare, 0, 1),
 		checkRange("overdraft_share", w.OverdraftShare, 0, 1),
+		checkRange("own_filter_share", w.OwnFilterShare, 0, 1),
+		checkRange("own_filter_terms", w.OwnFilterTermCount, 3*int(math.Ceil(w.OwnFilterShare)), claim.MaxTerms),
 		checkRange("verdicts_per_claim", w.VerdictsPerClaim, 0, 100),
 		checkRange("read_rate", w.ReadRate, 0, maxRate),
 		checkRange("transfer_rate", w.TransferRate, 0, maxRate),
