@@ -24,20 +24,37 @@ const (
 	listedEventBytes = 30
 )
 
-type handler struct{ reader *index.Reader }
+type handler struct {
+	reader *index.Reader
+	// monitor wraps reader.
+	monitor index.Monitor
+}
+
+func newHandler(reader *index.Reader) *handler {
+	return &handler{reader: reader, monitor: index.Monitor{Index: reader}}
+}
 
 // NewHandler returns the path and handler of an IndexService for reader.
 func NewHandler(reader *index.Reader) (string, http.Handler) {
-	return admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewIndexServiceHandler(&handler{reader}, httpserver.WithDefaults()))
+	return newHandler(reader).createRoute()
 }
 
+func (h *handler) createRoute() (string, http.Handler) {
+	return admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewIndexServiceHandler(h, httpserver.WithDefaults()))
+}
+
+// CountEvents runs on a worker, which bounds the requests whose filters are decoded at one time.
 func (h *handler) CountEvents(ctx context.Context, request *bcrv1.CountEventsRequest) (*bcrv1.CountEventsResponse, error) {
+	return admission.RunOnWorker(ctx, func() (*bcrv1.CountEventsResponse, error) { return h.countBatch(ctx, request) })
+}
+
+func (h *handler) countBatch(ctx context.Context, request *bcrv1.CountEventsRequest) (*bcrv1.CountEventsResponse, error) {
 	scopes, err := decodeBatch(request)
 	if err != nil {
 		return nil, err
 	}
 	results := make([]index.CountResult, len(scopes))
-	h.reader.CountEvents(ctx, scopes, results)
+	h.monitor.CountEvents(ctx, scopes, results)
 	response := &bcrv1.CountEventsResponse{Counts: make([]uint64, len(results)), AttestorEpoch: math.MaxUint64}
 	for i, result := range results {
 		response.Counts[i] = result.Count
@@ -62,7 +79,7 @@ func (h *handler) ListHeights(ctx context.Context, request *bcrv1.ListHeightsReq
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := h.reader.ListHeights(ctx, scope, index.Limit{EventCount: request.GetEventLimit(), Latest: request.GetLatest()})
+	blocks, err := h.monitor.ListHeights(ctx, scope, index.Limit{EventCount: request.GetEventLimit(), Latest: request.GetLatest()})
 	if err != nil {
 		return nil, err
 	}

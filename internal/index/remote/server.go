@@ -12,7 +12,7 @@ import (
 )
 
 // NewServerHandler returns all routes of a standalone index server: the IndexService, metrics and health checks.
-// The server is ready once it has a segment.
+// The server is ready once it has a segment, unless a query has met a corrupt page.
 func NewServerHandler(reader *index.Reader, metrics *prometheus.Registry) http.Handler {
 	metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "bcr_index_head_height", Help: "The highest height that the index covers."},
@@ -20,11 +20,12 @@ func NewServerHandler(reader *index.Reader, metrics *prometheus.Registry) http.H
 			head, _ := getHeadHeight(reader) // Readiness reports the error.
 			return float64(head)
 		}))
+	service := newHandler(reader)
 	mux := httpserver.NewMux(metrics, func() error {
 		_, err := getHeadHeight(reader)
-		return err
+		return errors.Join(err, service.monitor.CheckIntact(context.Background()))
 	})
-	mux.Handle(NewHandler(reader))
+	mux.Handle(service.createRoute())
 	return mux
 }
 
