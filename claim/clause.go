@@ -10,9 +10,9 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/cache"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -24,8 +24,8 @@ const (
 	clausePrefixSize = common.HashLength + 2 + 2
 	// maxEncodedFilterSize is reached with one clause per term.
 	maxEncodedFilterSize = MaxTerms * (clausePrefixSize + common.AddressLength)
-	// filterCacheSize keeps the cache under 150 MiB even if every filter has MaxTerms terms.
-	filterCacheSize = 256
+	// A decoded filter takes about filterBytes, and termBytes for each term.
+	filterCacheBytes, filterBytes, termBytes = 128 << 20, 1024, 256
 )
 
 // Clause is the terms that combine one topic 0 with each of some contracts and each of some slots.
@@ -127,7 +127,7 @@ func (f *Filter) FindSharedTerms(encoded []byte) iter.Seq[int] {
 
 // Nearly every request names one of a few filters, so decoded filters are cached by their encoding's hash.
 var (
-	filterCache     = lru.NewCache[uint64, *Filter](filterCacheSize)
+	filterCache     = cache.New[uint64, *Filter](filterCacheBytes)
 	filterCacheSeed = maphash.MakeSeed()
 )
 
@@ -152,7 +152,7 @@ func DecodeFilter(encoded []byte) (*Filter, error) {
 	if !bytes.Equal(filter.encoded, encoded) {
 		return nil, apierror.New(apierror.InvalidScope, "filter.encoded is not a canonical encoding")
 	}
-	filterCache.Add(key, filter)
+	filterCache.Add(key, filter, filterBytes+termBytes*len(filter.terms))
 	return filter, nil
 }
 

@@ -71,3 +71,11 @@ func (v *View) ListRefutedSequences(afterCommitIndex, throughCommitIndex uint64)
 	})
 	return sequences, err
 }
+
+// GetHighestWatermark returns the watermark of the leading designated watcher, or 0.
+func (v *View) GetHighestWatermark() (highest uint64) {
+	for _, watermark := range v.settings.watermarks {
+		highest = max(highest, watermark)
+	}
+	return highest
+}

@@ -5,10 +5,10 @@ import (
 	"math"
 )
 
-// A claim weighs claimWeight and the size of its encoded filter, which bounds both the count and the memory of claims.
+// A claim weighs claimWeight, and filterByteWeight for each byte of its encoded filter.
 const (
-	claimWeight = 512
-	// With open claims of maxOpenWeight unresolved, the watcher stops reading the feed.
+	claimWeight, filterByteWeight = 512, 4
+	// With open claims of maxOpenWeight unresolved, which take about 32 MiB, the watcher stops reading the feed.
 	maxOpenWeight = 128 << 20
 	// With settled claims of maxSettledWeight unresolved, it keeps only the range of the sequences of further ones.
 	maxSettledWeight = 8 << 20
@@ -58,7 +58,7 @@ func newBacklog(start cursor) *backlog {
 func (b *backlog) addTask(added *task) {
 	added.claimCount, added.deadlineClockMs = len(added.claims), math.MaxUint64
 	for i := range added.claims {
-		added.weight += claimWeight + len(added.claims[i].encodedFilter)
+		added.weight += claimWeight + filterByteWeight*len(added.claims[i].encodedFilter)
 		added.deadlineClockMs = min(added.deadlineClockMs, added.claims[i].DeadlineClockMs)
 	}
 	if len(added.claims) > 0 {

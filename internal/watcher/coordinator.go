@@ -198,7 +198,7 @@ func (c *coordinator) scheduleRefutation(disputed sealedClaim) {
 
 // scheduleEvidence schedules whatever work is left on a disputed claim that has been settled with status.
 func (c *coordinator) scheduleEvidence(disputed sealedClaim, status bcrv1.ClaimStatus) {
-	if disputed.status = status; c.sweeper.needsEvidence(disputed) {
+	if disputed.status = status; disputed.needsEvidence() {
 		c.scheduleOrDefer(c.newEvidenceTask(disputed))
 	}
 }
@@ -211,12 +211,13 @@ func (c *coordinator) newEvidenceTask(disputed sealedClaim) *task {
 	return evidence
 }
 
-// scheduleOrDefer schedules a task on one settled claim, if the backlog has room. The series sweeper defers nothing,
-// because the other one reads its claims too.
+// scheduleOrDefer schedules a task on one settled claim, if the backlog has room.
 func (c *coordinator) scheduleOrDefer(settled *task) {
-	if sequence := settled.claims[0].Sequence; c.settledWeight < maxSettledWeight {
+	switch sequence := settled.claims[0].Sequence; {
+	case c.sweeper.isSeries: // The full sweeper has the claim too.
+	case c.settledWeight < maxSettledWeight:
 		c.scheduleTask(settled)
-	} else if !c.sweeper.isSeries {
+	default:
 		c.deferred.include(sequenceRange{sequence, sequence + 1})
 	}
 }

@@ -85,7 +85,7 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 	for i, checked := range checker.checkClaims(ctx, batch.claims) {
 		switch sealed := &batch.claims[i]; {
 		case checked.surplus > 0:
-			if sealed.surplus = checked.surplus; s.needsEvidence(*sealed) {
+			if sealed.surplus = checked.surplus; sealed.needsEvidence() {
 				result.disputed = append(result.disputed, *sealed)
 			}
 		case !checked.isComplete || checked.undercountingIndex != nil:

@@ -13,20 +13,18 @@ const maxSeriesEvidence = 256
 
 // needsEvidence reports whether a claim with a surplus may be left, once settled, with an unrecorded omission that
 // can change a verdict. A refutation records one omission.
-func (s *sweeper) needsEvidence(disputed sealedClaim) bool {
-	if disputed.status == statusRefuted {
-		return disputed.surplus > 1 && (disputed.HasSubject || s.isSeries)
+func (c *sealedClaim) needsEvidence() bool {
+	if c.status == statusRefuted {
+		return c.surplus > 1
 	}
-	return disputed.status != statusVoid
+	return c.status != statusVoid
 }
 
 func (s *sweeper) submitEvidence(ctx context.Context, evidence *task) outcome {
-	if slots := s.Indexes.evidenceSlots; !s.isSeries {
-		if err := slots.Acquire(ctx, 1); err != nil {
-			return outcome{err: err}
-		}
-		defer slots.Release(1)
+	if err := s.Indexes.evidenceSlots.Acquire(ctx, 1); err != nil {
+		return outcome{err: err}
 	}
+	defer s.Indexes.evidenceSlots.Release(1)
 	disputed := evidence.claims[0]
 	finder, err := s.newOmissionFinder(ctx, disputed)
 	if err != nil {
@@ -35,10 +33,10 @@ func (s *sweeper) submitEvidence(ctx context.Context, evidence *task) outcome {
 	switch disputed.status = finder.status; {
 	case disputed.status == statusOpen:
 		err = errors.New("the replica has not applied the claim's settlement")
-	case !s.needsEvidence(disputed):
+	case !disputed.needsEvidence():
 	case finder.scope.IsAllWallet():
 		err = finder.submitLatestOmissions(ctx, int(min(disputed.surplus, maxSeriesEvidence)))
-	default:
+	case disputed.HasSubject || disputed.status != statusRefuted:
 		err = finder.submitLatestOfEachTerm(ctx)
 	}
 	return outcome{err: err}

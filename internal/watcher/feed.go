@@ -24,6 +24,9 @@ const (
 	statusVoid    = bcrv1.ClaimStatus_CLAIM_STATUS_VOID
 )
 
+// From minSharedFilterBytes on, the watchers of a process keep the encoding in the cache of claim.DecodeFilter, not a copy each.
+const minSharedFilterBytes = 1024
+
 var errPageComplete = errors.New("the page is complete")
 
 // sealedClaim is a sweep record with what the watcher knows about its claim.
@@ -77,7 +80,15 @@ func (d *feedDecoder) decodeClaims(response *bcrv1.StreamSweepResponse) (claims 
 		clear(d.encodedFilters)
 	}
 	for _, definition := range response.GetFilters() {
-		d.encodedFilters[definition.GetFilterId()] = definition.GetEncoded()
+		encoded := definition.GetEncoded()
+		if len(encoded) >= minSharedFilterBytes {
+			filter, err := claim.DecodeFilter(encoded)
+			if err != nil {
+				return nil, err
+			}
+			encoded = filter.Encode()
+		}
+		d.encodedFilters[definition.GetFilterId()] = encoded
 	}
 	if d.records, err = claim.DecodeSweepRecords(d.records[:0], response.GetRecords()); err != nil {
 		return nil, err

@@ -54,7 +54,7 @@ func TestSeriesWatermarkWaitsForTheRefutationOfASeriesClaim(t *testing.T) {
 }
 
 func TestEachOmissionOfASeriesClaimBecomesEvidence(t *testing.T) {
-	for _, status := range []bcrv1.ClaimStatus{statusOpen, statusFinal} {
+	for _, status := range []bcrv1.ClaimStatus{statusOpen, statusFinal, bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED} {
 		runWithFixture(t, func(f *fixture) {
 			f.sealSeriesClaim(status, 4)
 			f.startWatcher()

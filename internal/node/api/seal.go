@@ -89,8 +89,8 @@ func (s *Server) sealClaim(ctx context.Context, seal *registry.Seal, proven clai
 	}
 	if seal.Claim.IsAllWallet() {
 		err = s.checkSeriesMembers(ctx, seal)
-	} else {
-		_, err = checkWrite(ctx, s, func(view *registry.View) (any, error) { return nil, checkBondForSize(view, seal) })
+	} else if _, err = checkWrite(ctx, s, func(view *registry.View) (any, error) { return nil, checkBondForSize(view, seal) }); err == nil {
+		err = s.feeds.AdmitSeal(seal.Claim.Filter)
 	}
 	if err != nil {
 		return registry.Result{}, err

@@ -1,4 +1,5 @@
-// Package feeds serves a replica's two streams: the sweep feed, which watchers follow, and the decision feed.
+// Package feeds serves a replica's two streams: the sweep feed, which watchers follow, and the decision feed. It
+// also throttles seals to what watchers can sweep.
 package feeds
 
 import (
@@ -24,11 +25,15 @@ type Feeds struct {
 	config Config
 	// fullFeed has every seal, and seriesFeed those of series claims.
 	fullFeed, seriesFeed *sweepFeed
+	throttle             *sealThrottle
 }
 
 // New returns the feeds of a replica. Call Run.
 func New(config Config) *Feeds {
-	return &Feeds{config: config, fullFeed: newSweepFeed(config.State, false), seriesFeed: newSweepFeed(config.State, true)}
+	return &Feeds{
+		config: config, throttle: newSealThrottle(),
+		fullFeed: newSweepFeed(config.State, false), seriesFeed: newSweepFeed(config.State, true),
+	}
 }
 
 // Run publishes new seals to the subscribers of the sweep feed until ctx ends.

@@ -42,7 +42,7 @@ type filterDefinition struct {
 }
 
 func getFilterWeight(filter *claim.Filter) int {
-	const entryWeight, termWeight = 128, 16
+	const entryWeight, termWeight = 64, 16
 	return entryWeight + max(len(filter.Encode()), termWeight*len(filter.Terms()))
 }
 

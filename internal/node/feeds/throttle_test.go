@@ -1,0 +1,65 @@
+package feeds
+
+import (
+	"encoding/binary"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+)
+
+func newNumberedFilter(t *testing.T, number uint64, termCount int) *claim.Filter {
+	terms := make([]claim.Term, termCount)
+	for i := range terms {
+		binary.BigEndian.PutUint64(terms[i].Topic0[:], number)
+		binary.BigEndian.PutUint64(terms[i].Contract[:], uint64(i))
+	}
+	filter, err := claim.NewFilter(terms)
+	require.NoError(t, err)
+	return filter
+}
+
+func TestSealRateFollowsTheLeadingWatcher(t *testing.T) {
+	const offeredRate = 1000
+	for name, test := range map[string]struct{ sweepRate, expectedRate uint64 }{
+		"fast watcher":      {5000, offeredRate},
+		"slow watcher":      {500, 500},
+		"very slow watcher": {10, laggingSealsPerSecond},
+		"dead watcher":      {0, offeredRate},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const seconds = 100
+			throttle, filter := newSealThrottle(), newNumberedFilter(t, 0, 1)
+			var sealCount, watermark uint64
+			for i := range seconds * offeredRate {
+				if i%(offeredRate/10) == 0 {
+					watermark = min(watermark+test.sweepRate/10, sealCount)
+				}
+				if throttle.admitSeal(filter, sealCount, watermark) == nil {
+					sealCount++
+				}
+				time.Sleep(time.Second / offeredRate)
+			}
+			require.InEpsilon(t, test.expectedRate, sealCount/seconds, 0.1, name)
+		})
+	}
+}
+
+func TestFloodOfLargeFiltersIsLimitedAndSparesOtherClaims(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle, repeated := newSealThrottle(), newNumberedFilter(t, 0, claim.MaxTerms)
+		largeCount := 0
+		for number := range uint64(2000) {
+			require.NoError(t, throttle.admitSeal(repeated, 0, 0))
+			require.NoError(t, throttle.admitSeal(newNumberedFilter(t, number, 3), 0, 0))
+			if number%10 == 1 && throttle.admitSeal(newNumberedFilter(t, number, claim.MaxTerms), 0, 0) == nil {
+				largeCount++
+			}
+			time.Sleep(time.Millisecond)
+		}
+		require.InDelta(t, 44, largeCount, 5)
+	})
+}
