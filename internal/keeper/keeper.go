@@ -75,7 +75,12 @@ func newKeeper(config Config, registerer prometheus.Registerer) *keeper {
 // Run keeps the registry's series current until ctx ends or the monitoring listener fails.
 func Run(ctx context.Context, config Config) error {
 	registerer := httpserver.NewMetrics()
+	monitor := &index.Monitor{Index: config.Index}
+	if config.Index != nil {
+		config.Index = monitor
+	}
 	k := newKeeper(config, registerer)
+	checkReady := func() error { return errors.Join(k.health.checkReady(), monitor.CheckIntact(ctx)) }
 	group, ctx := errgroup.WithContext(ctx)
 	if config.Monitoring.Address != "" {
 		listener, err := httpserver.Listen(config.Monitoring)
@@ -83,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		group.Go(func() error {
-			return httpserver.Serve(ctx, listener, httpserver.NewMux(registerer, k.health.checkReady))
+			return httpserver.Serve(ctx, listener, httpserver.NewMux(registerer, checkReady))
 		})
 	}
 	config.Logger.Info("started", "registry_id", config.Genesis.RegistryID, "account", k.account)
