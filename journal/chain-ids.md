@@ -32,7 +32,7 @@ working. The source then refuses to relay if its chain turns out to be another, 
 
 A block file has no chain id. Requiring a flag breaks the documented import, and assuming mainnet repeats the bug. The source compares the
 block's height and timestamp with seven mainnet blocks up to the Merge, and with 12 s slots after it. That classifies all 32 real test
-blocks correctly: 27 of mainnet, and 5 of Base, Mode, Polygon and Sepolia. A chain that shares mainnet's schedule, such as an early fork of
+blocks correctly: 27 of mainnet, of which those seven are part, and 5 of Base, Mode, Polygon and Sepolia. A chain that shares mainnet's schedule, such as an early fork of
 it, needs `--chain-id`.
 
 ## Deployment heights
