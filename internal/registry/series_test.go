@@ -110,9 +110,9 @@ func TestThresholdZeroSweepsAClaimAfterThreeSeconds(t *testing.T) {
 		expected bool
 	}{{2999, false}, {1, true}} {
 		state.AdvanceClock(step.creditMs)
-		isSwept, err := state.View().IsSwept(1)
+		sweptSequence, err := state.View().GetSweptSequence()
 		require.NoError(t, err)
-		require.Equal(t, step.expected, isSwept)
+		require.Equal(t, step.expected, sweptSequence == 1)
 	}
 }
 

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
@@ -14,6 +15,9 @@ const (
 	MaxTrackedWallets = 1 << 16
 	// maxTrackedChanges bounds the retained changes of all wallets together.
 	maxTrackedChanges = 1 << 17
+	// changesPerSample is the mean number of span changes for one wallet in Store.SampleChangedWallets.
+	changesPerSample = 512
+	maxQueuedSamples = 16
 )
 
 // SpanChange is the seal or finalization of a claim, or with IsRemoval the end of its coverage.
@@ -39,6 +43,9 @@ type spanHistory struct {
 // spanTracker retains in memory the recent span changes of the wallets that readers have asked for. It belongs to one
 // database, and is safe for concurrent use.
 type spanTracker struct {
+	// sampledWallets belongs to the writer.
+	sampledWallets []common.Address
+
 	mutex     sync.Mutex
 	histories *simplelru.LRU[common.Address, *spanHistory]
 	// queue has the history of each retained change, from the oldest.
@@ -54,6 +61,9 @@ func newSpanTracker() *spanTracker {
 
 // recordChange is called by the writer before it publishes a view that contains change.
 func (t *spanTracker) recordChange(wallet common.Address, change SpanChange) {
+	if rand.N(changesPerSample) == 0 {
+		t.sampledWallets = append(t.sampledWallets, wallet)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lastChangeIndex = change.commitIndex
@@ -69,6 +79,22 @@ func (t *spanTracker) recordChange(wallet common.Address, change SpanChange) {
 			oldest.changes = slices.Clone(oldest.changes) // Frees the dropped prefix each time the history halves.
 		}
 	}
+}
+
+// SampleChangedWallets returns a channel that receives, once a view contains them, the wallets of a random sample of the
+// span changes. A wallet with many claims is almost certain to appear. Samples are dropped while the channel is full.
+func (s *Store) SampleChangedWallets() <-chan common.Address { return s.changedWallets }
+
+// publishSamples is called by the writer after it publishes a view.
+func (s *Store) publishSamples() {
+	tracker := s.database.spanTracker
+	for _, wallet := range tracker.sampledWallets {
+		select {
+		case s.changedWallets <- wallet:
+		default:
+		}
+	}
+	tracker.sampledWallets = tracker.sampledWallets[:0]
 }
 
 // TrackSpans returns the cursor of wallet at v, and the changes to its spans since previous, which is the zero value or

@@ -28,7 +28,7 @@ type Span struct {
 	FromHeight, ThroughHeight uint64
 	ThroughTimestamp          uint64
 	Bond, WindowMs            uint64
-	// Stage is StageOpen or StageFinal. View.IsSwept tells whether an open claim is swept.
+	// Stage is StageOpen or StageFinal. View.GetSweptSequence tells whether an open claim is swept.
 	Stage Stage
 }
 

@@ -117,17 +117,32 @@ func (l *claimLoader) isSwept(open storedClaim) (bool, error) {
 	return deadline != 0 && deadline-open.record.GetWindowMs()+unwatchedSweepMs <= l.counters.ClockMs, err
 }
 
-// IsSwept reports whether the open claim with sequence counts for the tail of a verdict: the sweep threshold has
-// passed it, or the threshold is 0 and 3 s of its window have elapsed.
-func (v *View) IsSwept(sequence uint64) (bool, error) {
-	if v.settings.sweep.Threshold > 0 && sequence <= v.counters.QueuedCount {
-		return true, nil
-	}
+// GetSweptSequence returns the sequence through which open claims on a wallet count for the tail of a verdict: the sweep
+// threshold has passed them, or the threshold is 0 and 3 s of their windows have elapsed.
+func (v *View) GetSweptSequence() (uint64, error) { return v.getSweptSequence() }
+
+func (v *View) findSweptSequence() (uint64, error) {
 	loader := v.newClaimLoader()
 	defer loader.close()
-	record, err := loader.loadRecord(sequence)
-	if err != nil {
-		return false, err
+	low, high := v.counters.SettledCount, v.counters.ClaimCount
+	if v.settings.sweep.Threshold > 0 {
+		low = max(low, v.counters.QueuedCount)
 	}
-	return loader.isSwept(storedClaim{sequence: sequence, record: record})
+	for low < high {
+		middle := high - (high-low)/2
+		record, err := loader.loadRecord(middle)
+		if err != nil {
+			return 0, err
+		}
+		record.SeriesId = 0 // The watermark of the series can be ahead of the one that applies here.
+		switch isSwept, err := loader.isSwept(storedClaim{sequence: middle, record: record}); {
+		case err != nil:
+			return 0, err
+		case isSwept:
+			low = middle
+		default:
+			high = middle - 1
+		}
+	}
+	return low, nil
 }

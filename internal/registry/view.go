@@ -21,6 +21,7 @@ type View struct {
 	// idleReaders holds closed readers for reuse, with their files still open.
 	idleReaders       chan *WalletReader
 	getSeriesCoverage func() ([]SeriesCoverage, error)
+	getSweptSequence  func() (uint64, error)
 }
 
 // newView returns a view of what db has committed, with one reference. The caller is the writer.
@@ -32,6 +33,7 @@ func newView(db *database, committed state) *View {
 		idleReaders: make(chan *WalletReader, maxIdleReaders),
 	}
 	view.getSeriesCoverage = sync.OnceValues(view.loadSeriesCoverage)
+	view.getSweptSequence = sync.OnceValues(view.findSweptSequence)
 	view.references.Store(1)
 	return view
 }

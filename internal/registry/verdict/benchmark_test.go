@@ -1,7 +1,6 @@
 package verdict_test
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -33,13 +32,14 @@ func measureVerdicts(b *testing.B, name string, state *registrytest.Registry, re
 	b.Run(name, func(b *testing.B) {
 		evaluator := verdict.NewEvaluator(loadInlineMembers)
 		readLinearizably(b, evaluator, state, required, registrytest.Watcher)
-		var firstTime time.Duration
+		start := time.Now()
+		readLinearizably(b, evaluator, state, required, registrytest.Borrower)
+		coldTime := time.Since(start)
 		for b.Loop() {
 			prepare()
 			last = readLinearizably(b, evaluator, state, required, registrytest.Borrower)
-			firstTime = cmp.Or(firstTime, b.Elapsed())
 		}
-		b.ReportMetric(float64(firstTime), "ns/first")
+		b.ReportMetric(float64(coldTime), "ns/cold")
 		b.ReportMetric(float64(getJSONSize(b, last)), "JSON-bytes")
 	})
 	return last

@@ -35,10 +35,10 @@ type chain struct {
 }
 
 // followStretches appends stretches of sources from start until none continues, and returns where they end.
-func (c *chain) followStretches(start frontier, sources []*layerSet, selected layer, isAccepted rankPredicate) frontier {
+func (c *chain) followStretches(start frontier, sources []*layerSet, selected layer, minRank uint64) frontier {
 	for i, exhaustedCount := 0, 0; exhaustedCount < len(sources); i++ {
 		exhaustedCount++
-		if next := sources[i%len(sources)][selected].findStretch(start.nextHeight, isAccepted); next.count > 0 {
+		if next := sources[i%len(sources)][selected].findStretch(start.nextHeight, minRank); next.count > 0 {
 			c.stretches = append(c.stretches, next)
 			start, exhaustedCount = frontier{nextHeight: next.last.ThroughHeight + 1, last: next.last}, 1
 		}
@@ -46,12 +46,12 @@ func (c *chain) followStretches(start frontier, sources []*layerSet, selected la
 	return start
 }
 
-// extendChain continues extended as far as the accepted spans of a layer allow. It uses partial spans only at heights
+// extendChain continues extended as far as the spans of at least minRank allow. It uses partial spans only at heights
 // where no full span continues, so their number does not affect a wallet that needs none.
-func (c *coverage) extendChain(extended chain, selected layer, isAccepted rankPredicate) chain {
+func (c *coverage) extendChain(extended chain, selected layer, minRank uint64) chain {
 	var classEnds []frontier
 	for {
-		extended.frontier = extended.followStretches(extended.frontier, c.full, selected, isAccepted)
+		extended.frontier = extended.followStretches(extended.frontier, c.full, selected, minRank)
 		if len(c.classes) == 0 {
 			return extended
 		}
@@ -61,7 +61,7 @@ func (c *coverage) extendChain(extended chain, selected layer, isAccepted rankPr
 				classEnds = append(classEnds, frontier{})
 			}
 			if classEnds[i].nextHeight <= extended.nextHeight {
-				if classEnds[i] = attempt.followStretches(extended.frontier, c.classes[i].partial, selected, isAccepted); classEnds[i] == extended.frontier {
+				if classEnds[i] = attempt.followStretches(extended.frontier, c.classes[i].partial, selected, minRank); classEnds[i] == extended.frontier {
 					return extended
 				}
 			}
@@ -73,7 +73,7 @@ func (c *coverage) extendChain(extended chain, selected layer, isAccepted rankPr
 
 // buildChain returns the longest chain from the first height of required with bonds of at least minBond.
 func (c *coverage) buildChain(required *Policy, selected layer, minBond uint64) chain {
-	return c.extendChain(chain{frontier: frontier{nextHeight: required.FirstHeight}}, selected, requireRank(minBond))
+	return c.extendChain(chain{frontier: frontier{nextHeight: required.FirstHeight}}, selected, minBond)
 }
 
 func (c *chain) getMinRank() uint64 {
@@ -101,7 +101,7 @@ func (c *coverage) maximizeBond(required *Policy, selected layer, longest chain)
 		}
 	}
 	if best.nextHeight < longest.nextHeight {
-		best = c.extendChain(best, selected, requireRank(required.MinBond))
+		best = c.extendChain(best, selected, required.MinBond)
 	}
 	return best, low
 }

@@ -36,13 +36,6 @@ const (
 	sweptRank   = math.MaxUint64
 )
 
-// rankPredicate accepts every rank from some minimum on.
-type rankPredicate func(rank uint64) bool
-
-func requireRank(minRank uint64) rankPredicate {
-	return func(rank uint64) bool { return rank >= minRank }
-}
-
 func (s *span) getRank(selected layer) uint64 {
 	switch {
 	case selected != tailLayer:

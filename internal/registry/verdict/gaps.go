@@ -69,7 +69,7 @@ type gapSearch struct {
 // addUncoveredRanges adds what sources leave uncovered from start on, and returns where the search ended.
 func (l *rangeList) addUncoveredRanges(sources []*layerSet, start frontier, search gapSearch) frontier {
 	for {
-		if start = new(chain).followStretches(start, sources, search.layer, requireRank(search.minRank)); search.isReachedBy(start) {
+		if start = new(chain).followStretches(start, sources, search.layer, search.minRank); search.isReachedBy(start) {
 			return start
 		}
 		coveredHeight := uint64(math.MaxUint64)

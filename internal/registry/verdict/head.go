@@ -98,7 +98,7 @@ func (e *evaluation) applyHeadAge(covered *coverage, swept frontier) requiredHea
 		return e.head
 	}
 	checkpoint, _ := e.view.LatestCheckpoint()
-	head := covered.extendChain(chain{frontier: frontier{nextHeight: checkpoint.Height}}, tailLayer, requireRank(unsweptRank))
+	head := covered.extendChain(chain{frontier: frontier{nextHeight: checkpoint.Height}}, tailLayer, unsweptRank)
 	switch {
 	case head.last != nil && head.last.ThroughTimestamp < e.policy.MinHeadTimestamp:
 		return requiredHead{refusal: bcrv1.VerdictReason_VERDICT_REASON_HEAD_TOO_OLD}

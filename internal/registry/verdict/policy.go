@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -26,6 +28,14 @@ type Policy struct {
 	// OmitFullGapTerms leaves out the terms of a gap if they are all the terms of Filter.
 	OmitFullGapTerms bool
 }
+
+// policyKey is the part of a policy that envelopes depend on.
+type policyKey struct {
+	filterHash  common.Hash
+	minWindowMs uint64
+}
+
+func (p *Policy) getKey() policyKey { return policyKey{p.Filter.Hash(), p.MinWindowMs} }
 
 // PolicyFromProto validates message for a registry of source, and applies its defaults. now stands in for an absent
 // clock of the lender.

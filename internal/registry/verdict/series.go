@@ -9,9 +9,8 @@ import (
 
 // seriesKey is all that the coverage of the series depends on.
 type seriesKey struct {
-	view         *registry.View
-	policyFilter common.Hash
-	minWindowMs  uint64
+	view *registry.View
+	policyKey
 	// coversDataSlots is false for a wallet whose matches in event data a series does not record.
 	coversDataSlots bool
 	// minStage raises the stage of every range.
@@ -26,7 +25,7 @@ type seriesCoverage struct {
 
 // loadSeriesCoverage returns what the series cover for wallet. Consecutive wallets and requests mostly share it.
 func (e *evaluation) loadSeriesCoverage(wallet common.Address, minStage registry.Stage) (*coverage, error) {
-	key := seriesKey{e.view, e.policy.Filter.Hash(), e.policy.MinWindowMs, claim.IsIndexedInData(&wallet), minStage}
+	key := seriesKey{e.view, e.policy.getKey(), claim.IsIndexedInData(&wallet), minStage}
 	if e.series != nil && e.series.key == key {
 		return &e.series.coverage, nil
 	}

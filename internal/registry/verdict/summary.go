@@ -18,6 +18,7 @@ type summary struct {
 	coverage
 	// partialSpans ascends by Sequence.
 	partialSpans []*span
+	byteCount    int
 }
 
 var emptySummary = &summary{coverage: coverage{full: []*layerSet{emptyLayerSet}}}
@@ -29,8 +30,8 @@ func (s *summary) estimateBytes() int {
 	addLayers := func(layers *layerSet) {
 		byteCount += int(unsafe.Sizeof(*layers) + unsafe.Sizeof(termClass{}))
 		for i := range layers {
-			byteCount += cap(layers[i].segments) * segmentBytes
-			maxSegmentCount = max(maxSegmentCount, len(layers[i].segments))
+			segmentCount := layers[i].countSegments()
+			byteCount, maxSegmentCount = byteCount+segmentCount*segmentBytes, max(maxSegmentCount, segmentCount)
 		}
 	}
 	addLayers(s.full[0])
@@ -90,6 +91,7 @@ func (b *summaryBuilder) buildSummary() *summary {
 			built.classes = buildClasses(&b.allTerms, built.partialSpans, b.policy.MinWindowMs)
 		}
 	}
+	built.byteCount = built.estimateBytes()
 	return &built
 }
 

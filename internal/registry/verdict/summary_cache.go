@@ -25,9 +25,8 @@ const (
 )
 
 type summaryKey struct {
-	wallet       common.Address
-	policyFilter common.Hash
-	minWindowMs  uint64
+	wallet common.Address
+	policyKey
 }
 
 // summaryVersion is the summary at the commit index of cursor.
@@ -88,7 +87,7 @@ func (c *summaryCache) resizeEntry(key summaryKey, entry *summaryEntry, byteCoun
 	}
 }
 
-// insertVersion inserts added at index, and returns the size of the versions that remain.
+// insertVersion inserts added at index, and returns the size of the remaining versions, which share most of their memory.
 func (e *summaryEntry) insertVersion(index int, added summaryVersion) (byteCount int) {
 	if e.versions = slices.Insert(e.versions, index, added); len(e.versions) > maxVersionCount {
 		removedIndex := len(e.versions) - 2
@@ -97,17 +96,15 @@ func (e *summaryEntry) insertVersion(index int, added summaryVersion) (byteCount
 		}
 		e.versions = slices.Delete(e.versions, removedIndex, removedIndex+1)
 	}
-	for i, version := range e.versions {
-		if i == 0 || version.summary != e.versions[i-1].summary {
-			byteCount += version.summary.estimateBytes()
-		}
+	for _, version := range e.versions {
+		byteCount = max(byteCount, version.summary.byteCount)
 	}
 	return byteCount
 }
 
 // loadSummary returns the summary of wallet, which is selected in e.reader.
 func (e *evaluation) loadSummary(wallet common.Address) (*summary, error) {
-	key := summaryKey{wallet: wallet, policyFilter: e.policy.Filter.Hash(), minWindowMs: e.policy.MinWindowMs}
+	key := summaryKey{wallet, e.policy.getKey()}
 	entry := e.summaries.findEntry(key, false)
 	if entry == nil {
 		if small, err := e.scanSummary(maxUncachedKeys); small != nil || err != nil {

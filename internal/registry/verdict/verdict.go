@@ -1,6 +1,6 @@
 // Package verdict answers a lender: it evaluates a policy against the series, and the claims and proven events of a wallet.
 //
-// The ranges of the claims form envelopes, in which a chain of claims is found in time logarithmic in their number.
+// The ranges of the claims form envelopes, in which one step follows a chain of hundreds of claims.
 // A wallet with many claims keeps its envelopes in a cache that follows the state.
 package verdict
 
@@ -19,7 +19,13 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-const queryCacheSize = 256
+const maxRecentPolicies = 256
+
+// preparedPolicy is a policy with its filter in the order of the match keys.
+type preparedPolicy struct {
+	policy *Policy
+	query  registry.EventQuery
+}
 
 // MemberLoader returns the members of a sealed claim. A verdict needs them only if an unfreeze has revoked one of
 // the wallet's matching events.
@@ -27,19 +33,18 @@ type MemberLoader func(context.Context, registry.Body) (claim.Members, error)
 
 // Evaluator evaluates policies against views of one registry. It is safe for concurrent use.
 type Evaluator struct {
-	// queries is keyed by the hash of a policy's filter.
-	queries     *lru.Cache[common.Hash, registry.EventQuery]
-	overlaps    overlapCache
-	summaries   *summaryCache
-	lastSeries  atomic.Pointer[seriesCoverage]
-	heads       headTracker
-	loadMembers MemberLoader
+	recentPolicies *lru.Cache[policyKey, preparedPolicy]
+	overlaps       overlapCache
+	summaries      *summaryCache
+	lastSeries     atomic.Pointer[seriesCoverage]
+	heads          headTracker
+	loadMembers    MemberLoader
 }
 
 // NewEvaluator returns an Evaluator with empty caches. No verdict with a tail is clean before a call of RecordHead.
 func NewEvaluator(loadMembers MemberLoader) *Evaluator {
-	queries, _ := lru.New[common.Hash, registry.EventQuery](queryCacheSize) // Fails only for a size below 1.
-	return &Evaluator{queries: queries, summaries: newSummaryCache(), loadMembers: loadMembers}
+	recentPolicies, _ := lru.New[policyKey, preparedPolicy](maxRecentPolicies) // Fails only for a size below 1.
+	return &Evaluator{recentPolicies: recentPolicies, summaries: newSummaryCache(), loadMembers: loadMembers}
 }
 
 // Evaluate returns the verdicts on wallets, in the same order. The lag of the head is measured back from now.
@@ -68,10 +73,10 @@ func (e *Evaluator) evaluatePage(
 	}
 	defer run.reader.Close()
 	run.page, run.head = page, e.heads.findRequiredHead(view, required, now)
-	query, isCached := e.queries.Get(required.Filter.Hash())
+	prepared, isCached := e.recentPolicies.Get(required.getKey())
 	if !isCached {
-		query = registry.NewEventQuery(required.Filter)
-		e.queries.Add(required.Filter.Hash(), query)
+		prepared = preparedPolicy{policy: required, query: registry.NewEventQuery(required.Filter)}
+		e.recentPolicies.Add(required.getKey(), prepared)
 	}
 	order := make([]int, len(wallets))
 	for i := range order {
@@ -81,7 +86,7 @@ func (e *Evaluator) evaluatePage(
 	verdicts := make([]*bcrv1.Verdict, len(wallets))
 	for _, i := range order {
 		verdicts[i] = &bcrv1.Verdict{Wallet: ledger.FormatAddress(wallets[i]), Frozen: view.IsFrozen(), ChainId: view.Source().ChainID}
-		if err := run.evaluateWallet(ctx, query, wallets[i], verdicts[i]); err != nil {
+		if err := run.evaluateWallet(ctx, prepared.query, wallets[i], verdicts[i]); err != nil {
 			return nil, err
 		}
 		explainReason(verdicts[i])
@@ -174,7 +179,7 @@ func (e *evaluation) evaluateCoverage(covered *coverage, verdict *bcrv1.Verdict)
 		verdict.Reason = head.refusal
 	case !e.policy.isReachedBy(history.frontier):
 		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED
-	case !head.isReachedBy(swept) && !head.isReachedBy(covered.extendChain(chain{frontier: swept}, tailLayer, requireRank(unsweptRank)).frontier):
+	case !head.isReachedBy(swept) && !head.isReachedBy(covered.extendChain(chain{frontier: swept}, tailLayer, unsweptRank).frontier):
 		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED
 	case selected == claimedLayer:
 		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_OPEN
@@ -189,13 +194,11 @@ func (e *evaluation) evaluateCoverage(covered *coverage, verdict *bcrv1.Verdict)
 }
 
 // findSweptFrontier returns how far swept claims continue from start.
-func (e *evaluation) findSweptFrontier(covered *coverage, start frontier) (_ frontier, err error) {
-	swept := covered.extendChain(chain{frontier: start}, tailLayer, func(rank uint64) (isSwept bool) {
-		if rank == sweptRank || rank == unsweptRank || err != nil {
-			return rank == sweptRank
-		}
-		isSwept, err = e.view.IsSwept(^rank)
-		return isSwept
-	})
-	return swept.frontier, err
+func (e *evaluation) findSweptFrontier(covered *coverage, start frontier) (frontier, error) {
+	claimed := covered.extendChain(chain{frontier: start}, tailLayer, unsweptRank)
+	if claimed.getMinRank() == sweptRank {
+		return claimed.frontier, nil
+	}
+	sweptSequence, err := e.view.GetSweptSequence()
+	return covered.extendChain(chain{frontier: start}, tailLayer, ^sweptSequence).frontier, err
 }
