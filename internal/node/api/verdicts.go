@@ -116,11 +116,7 @@ func (s *Server) GetGaps(ctx context.Context, request *bcrv1.GetGapsRequest) (*b
 }
 
 func (s *Server) parsePolicy(message *bcrv1.Policy) (*verdict.Policy, error) {
-	required, err := verdict.PolicyFromProto(message, s.config.Genesis.Source, time.Now())
-	if err == nil && len(s.config.Genesis.Series) == 0 && required.MaxLag == 10*time.Second {
-		required.MaxLag = 0 // Temporary: bcr init does not register a series yet.
-	}
-	return required, err
+	return verdict.PolicyFromProto(message, s.config.Genesis.Source, time.Now())
 }
 
 func (s *Server) parseWalletQuery(walletText string, policyMessage *bcrv1.Policy) (common.Address, *verdict.Policy, error) {

@@ -22,7 +22,7 @@ func (e *envelope) addSpans(added []*span) envelope {
 		for i := range blockCount {
 			segments = append(segments, remaining[i].segments...)
 		}
-		merged.appendBlocks(mergeSegments(e.layer, segments, added[:spanCount], endHeight))
+		merged.appendBlocks(mergeSegments(e.layer, segments, added[:spanCount], endHeight), endHeight)
 		remaining, added = remaining[blockCount:], added[spanCount:]
 	}
 	merged.blocks = append(merged.blocks, remaining...)
@@ -75,25 +75,29 @@ func mergeSegments(selected layer, existing []segment, added []*span, endHeight 
 	return merged
 }
 
-// appendBlocks appends segments, which is not empty, in blocks of equal size.
-func (e *envelope) appendBlocks(segments []segment) {
-	blockCount := (len(segments)-1)/maxBlockSegments + 1
-	for chunk := range slices.Chunk(segments, (len(segments)-1)/blockCount+1) {
-		if len(chunk) < cap(segments) {
+// appendBlocks appends segments in blocks of equal size. The following block starts at endHeight.
+func (e *envelope) appendBlocks(segments []segment, endHeight uint64) {
+	capacity := cap(segments)
+	for blockCount := (len(segments)-1)/maxBlockSegments + 1; blockCount > 0; blockCount-- {
+		chunk, chunkEndHeight := segments[:len(segments)/blockCount], endHeight
+		if segments = segments[len(chunk):]; len(segments) > 0 {
+			chunkEndHeight = segments[0].fromHeight
+		}
+		if len(chunk) < capacity {
 			chunk = slices.Clone(chunk) // A block must not retain the memory of others.
 		}
-		e.blocks = append(e.blocks, newBlock(e.layer, chunk))
+		e.blocks = append(e.blocks, newBlock(e.layer, chunk, chunkEndHeight))
 	}
 }
 
-// newBlock sets the shortcuts of segments.
-func newBlock(selected layer, segments []segment) block {
+// newBlock sets the shortcuts of segments, which end below endHeight.
+func newBlock(selected layer, segments []segment, endHeight uint64) block {
 	single := blockList{{segments: segments}}
 	for i := len(segments) - 1; i >= 0; i-- {
 		current, rank := &segments[i], segments[i].span.getRank(selected)
 		single[0].maxRank = max(single[0].maxRank, rank)
 		current.shortcutIndex, current.shortcutMinRank = int32(i), rank
-		if at, exists := single.findSuccessor(position{0, i}); exists {
+		if at, exists := single.findSuccessor(position{0, i}); exists && current.span.ThroughHeight+1 < endHeight {
 			next := single.getSegment(at)
 			current.shortcutIndex, current.shortcutLength, current.shortcutMinRank = next.shortcutIndex, next.shortcutLength+1, min(rank, next.shortcutMinRank)
 		}
