@@ -23,7 +23,8 @@ func TestDocumentedExamples(t *testing.T) {
 			t.Skip("the examples need", program)
 		}
 	}
-	cluster := devnettest.Start(t, devnet.Config{SourceArgs: []string{"--blocks=3000"}})
+	cluster := devnettest.Start(t, devnet.Config{SourceArgs: []string{"--blocks=3000"}, KeeperCount: 1})
+	require.NoError(t, cluster.WaitForSeries(t.Context()))
 	for page, expectedOutput := range map[string]string{
 		"api.md":      `burnIfRefuted.*CLAIM_STATUS_OPEN.*VERDICT_KIND_PENDING.*CLAIM_STATUS_REFUTED.*REASON_NOT_FOUND`,
 		"borrower.md": `Status +FINAL.*Status +REFUTED.*VALID`,

@@ -115,49 +115,61 @@ func (f *fullRegistry) getRegistry() *bcrv1.GetRegistryResponse {
 	return response
 }
 
-// buildState seals, in this order: the retained claims with one wallet's renewals spread among them, the claims
-// that expire together (each of its own account), the open claims, and the false claims.
-func (f *fullRegistry) buildState(directory string, checkpoint ledger.SignedCheckpoint) {
+// beginState returns a state with checkpoint, and an empty claim of the funded account on all of its heights.
+func (f *fullRegistry) beginState(directory string, checkpoint ledger.SignedCheckpoint) (*registrytest.Registry, *claim.Claim) {
 	account, accountErr := provision.EnsureAccountKey(f.Layout.FundedKeyPath())
 	builtin, builtinErr := policy.GetBuiltin(policy.NeverLiquidated)
-	chain, chainErr := simulated.Load(f.sourceDirectory)
-	require.NoError(f.b, cmp.Or(accountErr, builtinErr, chainErr))
-
+	require.NoError(f.b, cmp.Or(accountErr, builtinErr))
 	state := registrytest.New(f.b, func(config *registry.Config) {
 		*config = registry.Config{FS: vfs.Default, Directory: directory + "-partial", Genesis: f.Genesis}
 	})
 	state.MustApply(registry.EncodeCheckpoint(checkpoint, nil))
 	template := state.NewClaim(0, checkpoint.Height)
 	template.SourceID, template.Account, template.Filter = checkpoint.SourceID, account, builtin.Filter
-	random := rand.New(rand.NewPCG(1, 2))
-	sealClaims := func(count int, edit func(*claim.Claim)) {
-		for ; count > 0; count -= 2000 {
-			require.Nil(f.b, state.Replay(state.BuildSealEntries(template, min(count, 2000), edit))[0].Err)
-		}
+	return state, template
+}
+
+func (f *fullRegistry) sealClaims(state *registrytest.Registry, template *claim.Claim, count int, edit func(*claim.Claim)) {
+	for ; count > 0; count -= 2000 {
+		require.Nil(f.b, state.Replay(state.BuildSealEntries(template, min(count, 2000), edit))[0].Err)
 	}
-	wallets := f.listWalletsWithoutEvents(chain, template.Scope)
-	drawWallet := func(statement *claim.Claim) { statement.Subject = &wallets[random.IntN(len(wallets))] }
-	for height := range uint64(renewalCount) {
-		sealClaims(*scaleRetainedCount/renewalCount-1, drawWallet)
-		sealClaims(1, func(statement *claim.Claim) { statement.FromHeight, statement.ThroughHeight = height, height })
-		state.AdvanceClock(windowMs)
-	}
-	template.WindowMs = expiringWindowMs
-	borrowers := wallets[:expiringCount]
-	fundAccounts(state, account, borrowers)
-	sealClaims(expiringCount, func(statement *claim.Claim) {
-		statement.Account, statement.Subject, borrowers = borrowers[0], &borrowers[0], borrowers[1:]
-	})
-	template.WindowMs = f.Genesis.Limits.MaxWindowMs
-	sealClaims(*scaleOpenCount, drawWallet)
-	template.Subject = new(chain.Wallet(0))
-	template.Filter = state.NewFilter(claim.Term{Contract: chain.Token(0), Topic0: simulated.TransferTopic, Slot: claim.Topic1})
-	sealClaims(falseClaimCount, func(*claim.Claim) {})
-	require.NoError(f.b, state.Store.BeginEpoch(2, false))
+}
+
+// closeState moves the complete state to directory.
+func (f *fullRegistry) closeState(state *registrytest.Registry, directory string) {
 	state.Restart(func() {
 		require.NoError(f.b, os.Rename(state.Config.Directory, directory))
 		state.Config.FS = vfs.NewMem()
 	})
+}
+
+// buildState seals, in this order: the retained claims with one wallet's renewals spread among them, the claims
+// that expire together (each of its own account), the open claims, and the false claims.
+func (f *fullRegistry) buildState(directory string, checkpoint ledger.SignedCheckpoint) {
+	chain, err := simulated.Load(f.sourceDirectory)
+	require.NoError(f.b, err)
+	state, template := f.beginState(directory, checkpoint)
+	random := rand.New(rand.NewPCG(1, 2))
+	wallets := f.listWalletsWithoutEvents(chain, template.Scope)
+	drawWallet := func(statement *claim.Claim) { statement.Subject = &wallets[random.IntN(len(wallets))] }
+	for height := range uint64(renewalCount) {
+		f.sealClaims(state, template, *scaleRetainedCount/renewalCount-1, drawWallet)
+		f.sealClaims(state, template, 1, func(statement *claim.Claim) { statement.FromHeight, statement.ThroughHeight = height, height })
+		state.AdvanceClock(windowMs)
+	}
+	template.WindowMs = expiringWindowMs
+	borrowers := wallets[:expiringCount]
+	fundAccounts(state, template.Account, borrowers)
+	f.sealClaims(state, template, expiringCount, func(statement *claim.Claim) {
+		statement.Account, statement.Subject, borrowers = borrowers[0], &borrowers[0], borrowers[1:]
+	})
+	template.WindowMs = f.Genesis.Limits.MaxWindowMs
+	f.sealClaims(state, template, *scaleOpenCount, drawWallet)
+	template.Subject = new(chain.Wallet(0))
+	template.Filter = state.NewFilter(claim.Term{Contract: chain.Token(0), Topic0: simulated.TransferTopic, Slot: claim.Topic1})
+	f.sealClaims(state, template, falseClaimCount, func(*claim.Claim) {})
+	require.NoError(f.b, state.Store.BeginEpoch(2, false))
+	f.closeState(state, directory)
 }
 
 // listWalletsWithoutEvents returns the chain's wallets for which an empty claim over scope is true.

@@ -26,6 +26,8 @@ const (
 	maxClaimIDsPerPage = 10_000
 	// headConfirmationInterval is how much of max_lag a verdict can lose on a replica without other linearizable verdicts.
 	headConfirmationInterval = 250 * time.Millisecond
+	// headRetryInterval lets a replica that regains its quorum see the head before the next checkpoint is committed.
+	headRetryInterval = 10 * time.Millisecond
 )
 
 // readVerdicts is readConsistent for verdicts with a tail. It records the head that a linearizable read sees. getTime
@@ -47,9 +49,12 @@ func readVerdicts[T any](
 // confirmHeads records the head periodically until ctx ends. Weak reads have no other head, and without an earlier one
 // a linearizable verdict would be pending from each checkpoint until its series claim is swept.
 func (s *Server) confirmHeads(ctx context.Context) {
-	for wait.Sleep(ctx, headConfirmationInterval) == nil {
+	for interval := time.Duration(0); wait.Sleep(ctx, interval) == nil; {
 		// After a failure the recorded heads expire, and verdicts report that.
-		_, _ = readVerdicts(ctx, s, nil, func(*registry.View, func() time.Time) (struct{}, error) { return struct{}{}, nil })
+		_, err := readVerdicts(ctx, s, nil, func(*registry.View, func() time.Time) (struct{}, error) { return struct{}{}, nil })
+		if interval = headConfirmationInterval; err != nil {
+			interval = headRetryInterval
+		}
 	}
 }
 

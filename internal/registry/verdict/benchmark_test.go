@@ -1,8 +1,10 @@
 package verdict_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +23,7 @@ import (
 func newBenchmarkRegistry(b *testing.B, blockCount int) (*registrytest.Registry, *verdict.Policy) {
 	state := registrytest.New(b, func(config *registry.Config) {
 		config.FS, config.Directory, config.CacheBytes = vfs.Default, b.TempDir(), registry.DefaultCacheBytes
+		config.Genesis.Source.ChainID = mainnet.ChainID
 	})
 	state.AddBlocks(blockCount)
 	return state, &verdict.Policy{Filter: getNeverLiquidated(b), TargetHeight: state.Chain.Head(), MaxLag: maxLag}
@@ -45,6 +48,17 @@ func measureVerdicts(b *testing.B, name string, state *registrytest.Registry, re
 	return last
 }
 
+func startWarming(t testing.TB, state *registrytest.Registry) (_ *verdict.Evaluator, stopWarming func()) {
+	evaluator := verdict.NewEvaluator(loadInlineMembers)
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() { evaluator.WarmSummaries(ctx, state.Store) })
+	return evaluator, func() {
+		cancel()
+		group.Wait()
+	}
+}
+
 func BenchmarkRenewals(b *testing.B) {
 	for _, claimCount := range []int{1, 4, 12, 13, 366, 10_000} {
 		state, required := newBenchmarkRegistry(b, claimCount)
@@ -62,7 +76,13 @@ func BenchmarkStrangersClaims(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			state, required := newBenchmarkRegistry(b, 2*claimCount)
 			required.TargetHeight = claimCount - 1
+			warmed, stopWarming := startWarming(b, state)
 			sealOneHeightClaims(state, required.Filter, claimCount, edit)
+			time.Sleep(time.Second)
+			start := time.Now()
+			readLinearizably(b, warmed, state, required, registrytest.Borrower)
+			b.Log("first verdict of a warmed evaluator:", time.Since(start))
+			stopWarming()
 			require.EqualValues(b, claimCount, state.View().ClaimCount())
 			measureVerdicts(b, "open", state, required, func() {})
 			state.AdvanceClock(1 << 20)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -212,4 +213,15 @@ func TestSummaryIsScannedAgainAfterItsChangesAreDropped(t *testing.T) {
 	sealOneHeightClaims(state, required.Filter, claimCount, func(_ uint64, statement *claim.Claim) { statement.FromHeight, statement.ThroughHeight = 0, 0 })
 	state.AdvanceClock(registrytest.WindowMs)
 	requireVerdict(t, pending, historyOpen, readLinearizably(t, evaluator, state, required, registrytest.Borrower))
+}
+
+func TestWalletThatGainsManyClaimsIsSummarizedBeforeItsFirstVerdict(t *testing.T) {
+	state := registrytest.New(t, func(config *registry.Config) { config.Genesis.Source.ChainID = ledger.MainnetChainID })
+	state.AddBlocks(500)
+	evaluator, stopWarming := startWarming(t, state)
+	defer stopWarming()
+	for round := 0; evaluator.CountSummaries() == 0; round++ {
+		require.Less(t, round, 500)
+		sealOneHeightClaims(state, getNeverLiquidated(t), 500, strangerPatterns["adjacent"])
+	}
 }

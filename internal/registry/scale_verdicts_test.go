@@ -1,0 +1,116 @@
+package registry_test
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+var scaleSeriesCount = flag.Uint64("scale-series", 31_000_000, "series claims in BenchmarkCurrentVerdicts")
+
+const (
+	strangerClaimCount = 250_000
+	// One in liquidationInterval wallets has an event.
+	liquidationInterval = 20
+	// These are the batches of bcr verdict.
+	bookBatchSize, bookConcurrency = 2000, 8
+)
+
+// BenchmarkCurrentVerdicts reads verdicts with a tail from five replicas whose state was built without them: a long
+// series, one claim on each wallet for the heights below it, and a stranger's one-height claims on one wallet.
+func BenchmarkCurrentVerdicts(b *testing.B) {
+	config := devnet.Config{Directory: b.TempDir()}
+	full := &fullRegistry{Cluster: devnettest.Start(b, config), b: b}
+	checkpoint := full.waitForSource()
+	require.NoError(b, full.Close())
+	master := filepath.Join(config.Directory, "master")
+	required := full.buildSeriesState(master, checkpoint)
+	full.installState(master)
+	full.Cluster = devnettest.Start(b, config)
+
+	wallets := make([]string, scaleWalletCount)
+	for i := range wallets {
+		wallets[i] = ledger.FormatAddress(registrytest.DeriveWallet(i))
+	}
+	full.measureBook("book", required, wallets, scaleWalletCount/liquidationInterval)
+	full.measureMemory("book")
+	full.measureBook("stranger-verdict", required, wallets[1:2], 0)
+	full.measureBook("stranger-1000-rows", required, slices.Repeat(wallets[1:2], 1000), 0)
+	full.measureBook("stranger-40-batches", required, slices.Repeat(wallets[1:2], 40*bookBatchSize), 0)
+	full.measureMemory("stranger")
+	http.DefaultClient.CloseIdleConnections()
+}
+
+// buildSeriesState returns the default policy for the filter of the series, at the time of its last block.
+func (f *fullRegistry) buildSeriesState(directory string, checkpoint ledger.SignedCheckpoint) *bcrv1.Policy {
+	state, template := f.beginState(directory, checkpoint)
+	template.Filter = state.NewFilter(append(slices.Clone(template.Filter.Terms()), registrytest.Liquidation)...)
+	state.MustApply(registry.EncodeAddSeries(claim.SeriesDefinition{Name: "book", Filter: template.Filter, Bond: bond, WindowMs: windowMs}))
+	f.sealClaims(state, template, 1, func(statement *claim.Claim) { statement.Subject, statement.FromHeight = nil, checkpoint.Height })
+	state.AdvanceClock(windowMs)
+	for range checkpoint.Height + 1 {
+		state.Chain.AddBlock()
+	}
+	state.GrowSeries(*scaleSeriesCount)
+	var index int
+	f.sealClaims(state, template, scaleWalletCount, func(statement *claim.Claim) {
+		if statement.Subject = new(registrytest.DeriveWallet(index)); index%liquidationInterval == 0 {
+			statement.MemberCount = 1
+		}
+		index++
+	})
+	template.Subject, template.Bond, index = new(registrytest.DeriveWallet(1)), 2, 0
+	f.sealClaims(state, template, strangerClaimCount, func(statement *claim.Claim) {
+		statement.FromHeight, statement.ThroughHeight = uint64(index), uint64(index)
+		index++
+	})
+	state.AdvanceClock(windowMs)
+	f.closeState(state, directory)
+	headTime := time.Unix(int64(state.Chain.Header(checkpoint.Height).Timestamp+*scaleSeriesCount), 0)
+	return policy.Policy{Filter: template.Filter, MaxAge: policy.DefaultMaxAge}.ToProtoAtTime(headTime)
+}
+
+// measureBook times five readings of the verdicts on wallets, of which eventCount have an event and the others are clean.
+// The first reading is usually the slowest, because it finds the caches empty.
+func (f *fullRegistry) measureBook(name string, required *bcrv1.Policy, wallets []string, eventCount int) {
+	var latencies []time.Duration
+	for range 5 {
+		var group errgroup.Group
+		group.SetLimit(bookConcurrency)
+		start, replicas := time.Now(), f.ListReplicas()
+		for i, batch := range slices.Collect(slices.Chunk(wallets, bookBatchSize)) {
+			group.Go(func() error {
+				response, err := replicas[i%len(replicas)].Client.BatchGetVerdicts(f.b.Context(), &bcrv1.BatchGetVerdictsRequest{Wallets: batch, Policy: required})
+				kindCounts := make(map[bcrv1.VerdictKind]int)
+				for _, verdict := range response.GetVerdicts() {
+					kindCounts[verdict.GetKind()]++
+				}
+				expectedCount := eventCount * len(batch) / len(wallets)
+				if err == nil && (kindCounts[bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND] != expectedCount ||
+					kindCounts[bcrv1.VerdictKind_VERDICT_KIND_CLEAN] != len(batch)-expectedCount) {
+					return fmt.Errorf("batch %d has the verdicts %v", i, kindCounts)
+				}
+				return err
+			})
+		}
+		require.NoError(f.b, group.Wait())
+		latencies = append(latencies, time.Since(start))
+	}
+	f.reportLatencies(name, latencies)
+}
