@@ -38,11 +38,23 @@ func BenchmarkCurrentVerdicts(b *testing.B) {
 	config := devnet.Config{Directory: b.TempDir()}
 	full := &fullRegistry{Cluster: devnettest.Start(b, config), b: b}
 	checkpoint := full.waitForSource()
-	require.NoError(b, full.Close())
+	full.Source.Stop()
+	for _, replica := range full.ListReplicas() {
+		replica.Kill()
+	}
 	master := filepath.Join(config.Directory, "master")
 	required := full.buildSeriesState(master, checkpoint)
 	full.installState(master)
-	full.Cluster = devnettest.Start(b, config)
+	for _, replica := range full.ListReplicas() {
+		require.NoError(b, replica.Start())
+	}
+	// WaitUntilReady would wait for headers, but the blocks of the series do not exist.
+	for _, replica := range full.ListReplicas() {
+		full.waitUntil(func() bool {
+			_, err := replica.Client.GetRegistry(b.Context(), &bcrv1.GetRegistryRequest{})
+			return err == nil
+		})
+	}
 
 	wallets := make([]string, scaleWalletCount)
 	for i := range wallets {

@@ -21,7 +21,7 @@ export interface Borrower {
 
 /** Claims the heights that are not covered yet, waits until the claims are settled, and returns the verdict. */
 export async function claimHistory(borrower: Borrower): Promise<string> {
-  const { registryUrl, wallet } = borrower;
+  const { registryUrl, wallet, account } = borrower;
   const { source, checkpoint } = await callService(registryUrl, "RegistryService/GetRegistry", {});
   const policy = {
     builtin: borrower.policy,
@@ -29,7 +29,7 @@ export async function claimHistory(borrower: Borrower): Promise<string> {
     minBond: borrower.bond,
     throughHeight: checkpoint?.height ?? "0",
   };
-  const { ranges = [] } = await callService(registryUrl, "RegistryService/GetGaps", { wallet, policy });
+  const { ranges = [] } = await callService(registryUrl, "RegistryService/GetGaps", { wallet, policy, account });
   const claimIds: Hex[] = [];
   for (const range of ranges) {
     claimIds.push(...(await claimRange(borrower, BigInt(range.fromHeight ?? 0), BigInt(range.throughHeight ?? 0))));
@@ -37,8 +37,13 @@ export async function claimHistory(borrower: Borrower): Promise<string> {
   for (const claimId of claimIds) {
     borrower.reportProgress(`Claim ${claimId.slice(0, 10)}… is ${await waitForSettlement(registryUrl, claimId)}.`);
   }
-  const { verdict } = await callService(registryUrl, "RegistryService/GetVerdict", { wallet, policy });
-  return verdict.kind.replace("VERDICT_KIND_", "");
+  // Without throughHeight the verdict is the one that a lender gets: it extends to the attested head.
+  const request = { wallet, policy: { ...policy, throughHeight: undefined } };
+  for (;;) {
+    const { verdict } = await callService(registryUrl, "RegistryService/GetVerdict", request);
+    if (verdict.kind !== "VERDICT_KIND_PENDING") return verdict.kind.replace("VERDICT_KIND_", "");
+    await sleep(pollIntervalMs);
+  }
 }
 
 /** Seals one claim, or several if the source splits the range at 10,000 members. */
