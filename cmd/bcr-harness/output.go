@@ -46,6 +46,10 @@ func printReport(output io.Writer, report *harness.Report) {
 	printLatency(output, "no-quorum refusal", report.NoQuorumRefusalLatency)
 	printLatency(output, "no-quorum wait", report.NoQuorumWait)
 	printLatency(output, "overload refusal", report.OverloadRefusalLatency)
+	if book := report.Book; book != nil {
+		printLatency(output, "liquidation", book.LiquidationLatency)
+		fmt.Fprintf(output, "book\t%.2f series claims for a checkpoint, %.2f%% CLEAN on never-liquidated wallets\n", book.SeriesClaimsPerCheckpoint, 100*book.CleanShare)
+	}
 	if benchmark := report.VerdictBenchmark; benchmark != nil {
 		fmt.Fprintf(output, "verdict benchmark\t%.0f reads/s, all wallets by batch in %.1f s\n", benchmark.ReadsPerSecond, benchmark.AllWalletsSeconds)
 	}

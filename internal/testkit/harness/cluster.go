@@ -24,6 +24,7 @@ type cluster struct {
 	replicaURLs                    []string
 	sourceURL                      string
 	fundedKeyPath, sourceDirectory string
+	funder                         *client.Account
 
 	// The remaining fields are zero for a cluster that the harness did not start.
 	local    *devnet.Cluster
@@ -44,7 +45,7 @@ func (h *Harness) openCluster(ctx context.Context, config *workload.Workload, ru
 		err = h.startCluster(ctx, target, config, runDirectory, seed)
 	}
 	if err == nil {
-		target.Cluster, err = load.Connect(target.replicaURLs, target.sourceURL, target.genesis.CACertificate)
+		err = target.connectClients()
 	}
 	if err == nil {
 		err = target.waitForWatchers(ctx)
@@ -54,6 +55,17 @@ func (h *Harness) openCluster(ctx context.Context, config *workload.Workload, ru
 		return nil, err
 	}
 	return target, nil
+}
+
+func (c *cluster) connectClients() error {
+	key, err := client.LoadKey(c.fundedKeyPath)
+	if err != nil {
+		return err
+	}
+	if c.Cluster, err = load.Connect(c.replicaURLs, c.sourceURL, c.genesis.CACertificate); err == nil {
+		c.funder = client.NewAccount(c.Registry, key)
+	}
+	return err
 }
 
 func (c *cluster) attach(running RunningCluster, config *workload.Workload) (err error) {
@@ -76,6 +88,9 @@ func (c *cluster) attach(running RunningCluster, config *workload.Workload) (err
 func (h *Harness) startCluster(ctx context.Context, target *cluster, config *workload.Workload, runDirectory string, seed uint64) (err error) {
 	target.sourceDirectory = cmp.Or(target.sourceDirectory, filepath.Join(h.directory, "source"))
 	target.lacksSweepQuorum = config.WatcherCount < config.SweepThreshold
+	if config.KeeperCount == 0 && (config.BookReadRate > 0 || config.DefaultVerdicts) {
+		return errors.New("book_read_rate and default_verdicts need keepers")
+	}
 	if target.cores, err = affinity.Assign(config.ReplicaCount, config.CoresPerReplica); err != nil {
 		return err
 	}
@@ -88,6 +103,13 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 	if target.injector, err = faults.NewInjector(selectFaults(config), seed, h.options.HarnessBinary); err != nil {
 		return err
 	}
+	var sourceArgs []string
+	if config.BookReadRate > 0 {
+		sourceArgs = []string{"--extra-events", filepath.Join(runDirectory, "extra-events.jsonl")}
+		if err := writeLiveLiquidations(ctx, sourceArgs[1], target.sourceDirectory, config); err != nil {
+			return err
+		}
+	}
 	target.local, err = devnet.Start(ctx, devnet.Config{
 		Binary:          h.options.Binary,
 		Directory:       runDirectory,
@@ -95,6 +117,8 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 		DesignatedCount: countDesignatedWatchers(config),
 		SweepThreshold:  config.SweepThreshold,
 		WatcherCount:    len(target.watchers.processes),
+		KeeperCount:     config.KeeperCount,
+		SourceArgs:      sourceArgs,
 		Preset:          config.Chain,
 		SourceDirectory: target.sourceDirectory,
 		NodeArgs:        h.options.NodeArgs,
@@ -143,6 +167,9 @@ func (c *cluster) close() {
 	}
 	if c.local != nil {
 		c.local.Close()
+	}
+	if c.injector != nil {
+		c.injector.Close()
 	}
 	c.watchers.close()
 }

@@ -132,8 +132,11 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 	if err != nil {
 		return nil, err
 	}
-	if err := fundAccounts(ctx, target, planned.Accounts); err != nil {
+	if err := fundAccounts(ctx, target.funder, planned.Accounts); err != nil {
 		return nil, fmt.Errorf("fund the accounts: %w", err)
+	}
+	if err := coverBook(ctx, target.Registry, target.funder, planned); err != nil {
+		return nil, fmt.Errorf("cover the book: %w", err)
 	}
 	runtime.GC() // Otherwise the garbage of the preparation is collected during the timed part.
 	restoreAffinity, err := target.cores.PinCurrentProcess()
@@ -168,6 +171,7 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 	recorded := driver.Finish(ctx)
 	report.DistinctMemberSetCount = planned.CountMemberSets(len(recorded.Claims))
 	recorded.Setup.Seed, recorded.Setup.AllowsOpenClaims = report.Seed, target.lacksSweepQuorum
+	recorded.Setup.Keepers = target.genesis.DesignatedAccounts.Keepers
 	recorded.Setup.AllowsFalseFinals = config.RefuteAtDeadline && config.WatcherCount == 0 && config.SweepThreshold == 0
 	report.Faults = outages.addTo(recorded, config.SweepThreshold)
 	if config.InferOutages {
@@ -232,15 +236,8 @@ func (h *Harness) preparePlan(ctx context.Context, target *cluster, config *work
 	if windowMs, limits := uint64(config.Window.Milliseconds()), state.GetLimits(); windowMs < limits.GetMinWindowMs() || windowMs > limits.GetMaxWindowMs() {
 		return nil, fmt.Errorf("the window of %d ms is outside the registry's limits of %d to %d ms", windowMs, limits.GetMinWindowMs(), limits.GetMaxWindowMs())
 	}
-	if h.corpus == nil {
-		chain, err := loadChain(target.sourceDirectory, config.Chain)
-		if err != nil {
-			return nil, err
-		}
-		h.options.Logger.Info("scanning the chain", "through_height", state.GetCheckpoint().GetHeight())
-		if h.corpus, err = plan.ScanCorpus(ctx, chain, state.GetCheckpoint().GetHeight(), seed); err != nil {
-			return nil, err
-		}
+	if err := h.scanChain(ctx, target, config, state.GetCheckpoint().GetHeight(), seed); err != nil {
+		return nil, err
 	}
 	h.options.Logger.Info("proving and signing the claims")
 	return plan.New(ctx, h.corpus, config, plan.Registry{
@@ -251,6 +248,22 @@ func (h *Harness) preparePlan(ctx context.Context, target *cluster, config *work
 	}, seed)
 }
 
+// scanChain gives the corpus the chain through headHeight, and the liquidations that follow during the run.
+func (h *Harness) scanChain(ctx context.Context, target *cluster, config *workload.Workload, headHeight, seed uint64) error {
+	chain, err := loadChain(target.sourceDirectory, config.Chain)
+	if err != nil {
+		return err
+	}
+	if h.corpus == nil {
+		h.options.Logger.Info("scanning the chain", "through_height", headHeight)
+		if h.corpus, err = plan.ScanCorpus(ctx, chain, headHeight, seed); err != nil {
+			return err
+		}
+	}
+	remaining := max(0, time.Until(h.options.StartTime)) + config.Duration.Duration + config.Window.Duration + config.RetryTimeout.Duration
+	return h.corpus.AdvanceHead(ctx, chain, headHeight, findLastHeight(ctx, chain, headHeight, remaining))
+}
+
 func loadChain(sourceDirectory, preset string) (*simulated.Chain, error) {
 	if sourceDirectory != "" {
 		return simulated.Load(sourceDirectory)
@@ -258,12 +271,7 @@ func loadChain(sourceDirectory, preset string) (*simulated.Chain, error) {
 	return plan.NewPresetChain(preset)
 }
 
-func fundAccounts(ctx context.Context, target *cluster, accounts []plan.Account) error {
-	key, err := client.LoadKey(target.fundedKeyPath)
-	if err != nil {
-		return err
-	}
-	funder := client.NewAccount(target.Registry, key)
+func fundAccounts(ctx context.Context, funder *client.Account, accounts []plan.Account) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, account := range accounts {
 		if account.Funding > 0 {

@@ -81,14 +81,14 @@ func TestFaultWorkloadKeepsEveryPromise(t *testing.T) {
 func TestFalseClaimsAreViolationsOnARunningClusterWithoutWatchers(t *testing.T) {
 	running := devnettest.Start(t, devnet.Config{ReplicaCount: 3})
 	config := loadShortWorkload(t, "smoke.json", 200*time.Millisecond)
-	config.Window.Duration, config.FalseShare = time.Second, 0.5
+	config.Window.Duration, config.FalseShare, config.BookReadRate = time.Second, 0.5, 0
 	report := runWorkload(t, config, Options{Running: RunningCluster{GenesisPath: running.Layout.GenesisPath(), KeyPath: running.Layout.FundedKeyPath()}})
 	require.Positive(t, report.FalseFinalCount)
 	require.Equal(t, report.FalseFinalCount, report.ViolationCount)
 }
 
 func TestConcurrentHarnessesShareARunningCluster(t *testing.T) {
-	running := devnettest.Start(t, devnet.Config{ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1})
+	running := devnettest.Start(t, devnet.Config{ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1, KeeperCount: 1})
 	options := Options{
 		Running:   RunningCluster{GenesisPath: running.Layout.GenesisPath(), KeyPath: running.Layout.FundedKeyPath()},
 		StartTime: time.Now().Add(4 * time.Second),

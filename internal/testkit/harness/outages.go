@@ -43,6 +43,9 @@ func selectFaults(config *workload.Workload) faults.Config {
 			return kind == faults.WatchersCutOff || kind == faults.SourceOutage
 		})
 	}
+	if config.SweepThreshold == 0 && len(selected.KeeperKinds) == 0 { // P6 assumes a sweep quorum.
+		selected.KeeperKinds = slices.DeleteFunc(faults.ListKeeperKinds(), func(kind faults.Kind) bool { return kind == faults.LyingKeeper })
+	}
 	return selected
 }
 

@@ -56,6 +56,7 @@ type Report struct {
 	NoQuorumWait             Latency `json:"no_quorum_wait_ms,omitzero"`
 	OverloadRefusalLatency   Latency `json:"overload_refusal_latency_ms,omitzero"`
 
+	Book             *BookReport            `json:"book,omitempty"`
 	VerdictBenchmark *load.VerdictBenchmark `json:"verdict_benchmark,omitempty"`
 	WatcherChecks    *WatcherChecks         `json:"watcher_checks,omitempty"`
 	Processes        []Usage                `json:"processes"`
@@ -109,6 +110,9 @@ func (r *Report) addAnalysis(analysis *checker.Analysis, loadDuration time.Durat
 	r.addCosts(analysis)
 	r.addWrites(analysis)
 	r.addReads(analysis, loadDuration)
+	if analysis.Setup.HasBook {
+		r.Book = newBookReport(analysis, loadDuration)
+	}
 }
 
 func (r *Report) addOutcomes(analysis *checker.Analysis) {

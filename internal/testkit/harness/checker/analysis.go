@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -14,6 +15,11 @@ const (
 	statusOpen    = bcrv1.ClaimStatus_CLAIM_STATUS_OPEN
 	statusFinal   = bcrv1.ClaimStatus_CLAIM_STATUS_FINAL
 	statusRefuted = bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
+
+	clean       = bcrv1.VerdictKind_VERDICT_KIND_CLEAN
+	pending     = bcrv1.VerdictKind_VERDICT_KIND_PENDING
+	unknown     = bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
+	eventsFound = bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
 )
 
 // Analysis is a history with the indexes that the checks and the report need. It is immutable.
@@ -27,16 +33,28 @@ type Analysis struct {
 	sealAttempts []attemptSummary
 	// appliedTransfers has one element for each planned transfer: its decision, or nil.
 	appliedTransfers []*history.Decision
-	// foreignSubjects have claims that this run did not plan, so the oracle cannot know their verdicts.
+	// unplannedClaims are in seal order.
+	unplannedClaims []*unplannedClaim
+	// foreignSubjects have other claims that this run did not plan, so the oracle cannot know their verdicts.
 	foreignSubjects map[common.Address]bool
+	// FirstLiquidationHeights has a key for each wallet of Liquidations.
+	FirstLiquidationHeights map[common.Address]uint64
 }
 
 // Outcome is the decisions about one claim.
 type Outcome struct {
 	// Seal and Settlement are the first decisions of their kind, or nil.
 	Seal, Settlement *history.Decision
-	// evidence is the first late evidence, or nil. A planned claim has at most one omission.
-	evidence *history.Decision
+	// evidence is the late evidence, in log order.
+	evidence []*history.Decision
+}
+
+// listOmissions returns the refutation, if any, and the late evidence.
+func (o *Outcome) listOmissions() []*history.Decision {
+	if o.IsRefuted() {
+		return append([]*history.Decision{o.Settlement}, o.evidence...)
+	}
+	return o.evidence
 }
 
 // IsFinal reports whether the claim became final.
@@ -66,13 +84,17 @@ func isDecidedAt(decision *history.Decision, commitIndex uint64) bool {
 // Analyze indexes a history.
 func Analyze(recorded *history.History) *Analysis {
 	analysis := &Analysis{
-		History:          recorded,
-		Timeline:         history.NewTimeline(recorded),
-		Availability:     history.NewAvailability(recorded.QuorumOutages),
-		Outcomes:         make([]Outcome, len(recorded.Claims)),
-		sealAttempts:     summarizeAttempts(recorded.SealWrites, len(recorded.Claims)),
-		appliedTransfers: make([]*history.Decision, len(recorded.Transfers)),
-		foreignSubjects:  map[common.Address]bool{},
+		History:                 recorded,
+		Timeline:                history.NewTimeline(recorded),
+		Availability:            history.NewAvailability(recorded.QuorumOutages),
+		Outcomes:                make([]Outcome, len(recorded.Claims)),
+		sealAttempts:            summarizeAttempts(recorded.SealWrites, len(recorded.Claims)),
+		appliedTransfers:        make([]*history.Decision, len(recorded.Transfers)),
+		foreignSubjects:         map[common.Address]bool{},
+		FirstLiquidationHeights: map[common.Address]uint64{},
+	}
+	for _, liquidation := range slices.Backward(recorded.Liquidations) {
+		analysis.FirstLiquidationHeights[liquidation.Wallet] = liquidation.Position.Height
 	}
 	outcomes := make(map[common.Hash]*Outcome, len(recorded.Claims))
 	for i := range recorded.Claims {
@@ -84,6 +106,8 @@ func Analyze(recorded *history.History) *Analysis {
 		switch outcome := outcomes[decision.ID]; {
 		case decision.Kind == history.AppliedTransfer:
 			transfers[decision.ID] = cmp.Or(transfers[decision.ID], decision)
+		case outcome == nil && hasKnownMembers(decision):
+			outcomes[decision.ID] = analysis.addUnplannedClaim(decision)
 		case outcome == nil && decision.Kind == history.Seal:
 			analysis.foreignSubjects[decision.Counterparty] = true
 		case outcome == nil:
@@ -92,7 +116,7 @@ func Analyze(recorded *history.History) *Analysis {
 		case decision.Kind == history.Settlement:
 			outcome.Settlement = cmp.Or(outcome.Settlement, decision)
 		case decision.Kind == history.Evidence:
-			outcome.evidence = cmp.Or(outcome.evidence, decision)
+			outcome.evidence = append(outcome.evidence, decision)
 		}
 	}
 	for i := range recorded.Transfers {

@@ -57,11 +57,15 @@ func (a *Analysis) checkSettledStatuses(result *Result) {
 func (a *Analysis) checkWindows(result *Result) {
 	for i := range a.Outcomes {
 		if outcome := &a.Outcomes[i]; outcome.Seal != nil && outcome.IsFinal() {
-			result.require(outcome.Settlement.ClockMs >= outcome.Seal.ClockMs+a.Setup.WindowMs,
-				"a claim became final before its window had elapsed: %+v, %+v", outcome.Seal, outcome.Settlement)
-			a.requireFullWindow(result, i, "became final", outcome.Settlement.CommitIndex)
+			requireElapsedWindow(result, outcome, a.Setup.WindowMs)
+			a.requirePlannedWindow(result, i, "became final", outcome.Settlement.CommitIndex)
 		}
 	}
+}
+
+func requireElapsedWindow(result *Result, outcome *Outcome, windowMs uint64) {
+	result.require(outcome.Settlement.ClockMs >= outcome.Seal.ClockMs+windowMs,
+		"a claim became final before its window had elapsed: %+v, %+v", outcome.Seal, outcome.Settlement)
 }
 
 // checkDeadlines requires the clock to reach each reported deadline no sooner than a window with a quorum after the
@@ -72,15 +76,20 @@ func (a *Analysis) checkDeadlines(result *Result) {
 		read := &a.ClaimReads[i]
 		first := sort.Search(len(readings), func(i int) bool { return readings[i].ClockMs >= read.DeadlineClockMs })
 		if read.DeadlineClockMs > 0 && first < len(readings) && a.Outcomes[read.ClaimIndex].Seal != nil {
-			a.requireFullWindow(result, read.ClaimIndex, "reached its deadline", readings[first].CommitIndex)
+			a.requirePlannedWindow(result, read.ClaimIndex, "reached its deadline", readings[first].CommitIndex)
 		}
 	}
 }
 
-func (a *Analysis) requireFullWindow(result *Result, claimIndex int, event string, eventCommitIndex uint64) {
-	seal, window := a.Outcomes[claimIndex].Seal, time.Duration(a.Setup.WindowMs)*time.Millisecond
+func (a *Analysis) requirePlannedWindow(result *Result, claimIndex int, event string, eventCommitIndex uint64) {
+	a.requireFullWindow(result, a.Outcomes[claimIndex].Seal, a.sealAttempts[claimIndex].firstEffectiveStart, a.Setup.WindowMs, event, eventCommitIndex)
+}
+
+// requireFullWindow requires windowMs with a quorum between a seal, which followed sendTime, and an event.
+func (a *Analysis) requireFullWindow(result *Result, seal *history.Decision, sendTime time.Duration, windowMs uint64, event string, eventCommitIndex uint64) {
+	window := time.Duration(windowMs) * time.Millisecond
 	open := history.Interval{
-		Start: max(0, a.sealAttempts[claimIndex].firstEffectiveStart, a.FindCommitInterval(seal.CommitIndex).Start),
+		Start: max(0, sendTime, a.FindCommitInterval(seal.CommitIndex).Start),
 		End:   a.FindCommitInterval(eventCommitIndex).End,
 	}
 	available := a.MeasureAvailableTime(open)
@@ -141,11 +150,23 @@ func (a *Analysis) checkSweep(result *Result) {
 			result.require(!outcome.IsFinal(), "the false claim %+v, sealed during %+v, became final: %+v",
 				planned, a.FindCommitInterval(outcome.Seal.CommitIndex), outcome.Settlement)
 		}
-		for _, outage := range a.SweepOutages {
-			if sealTime := max(0, a.FindCommitInterval(outcome.Seal.CommitIndex).Start); sealTime >= outage.Start && sealTime < outage.End {
-				result.require(!outcome.IsFinal() || a.FindCommitInterval(outcome.Settlement.CommitIndex).End >= outage.End,
-					"claim %v was sealed and became final during the sweep outage %+v", &planned.ID, outage)
-			}
+		a.requireSweepQuorum(result, outcome)
+	}
+}
+
+func (a *Analysis) requireSweepQuorum(result *Result, outcome *Outcome) {
+	if outageEnd := a.findSweepOutageEnd(outcome.Seal); outageEnd > 0 {
+		result.require(!outcome.IsFinal() || a.FindCommitInterval(outcome.Settlement.CommitIndex).End >= outageEnd,
+			"claim %v was sealed and became final during the sweep outage that ended at %v", &outcome.Seal.ID, outageEnd)
+	}
+}
+
+// findSweepOutageEnd returns the end of the sweep outage during which seal was committed, or 0.
+func (a *Analysis) findSweepOutageEnd(seal *history.Decision) (end time.Duration) {
+	for _, outage := range a.SweepOutages {
+		if sealTime := max(0, a.FindCommitInterval(seal.CommitIndex).Start); sealTime >= outage.Start && sealTime < outage.End {
+			end = max(end, outage.End)
 		}
 	}
+	return end
 }

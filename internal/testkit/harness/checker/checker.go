@@ -49,15 +49,16 @@ func (r Results) CountViolations() (count int) {
 // Check runs every check, concurrently.
 func (a *Analysis) Check() Results {
 	checks := []struct {
-		name  string
-		parts []func(*Result)
+		name      string
+		subchecks []func(*Result)
 	}{
-		{"P1", []func(*Result){a.checkSeals, a.checkClaimContents}},
-		{"P2", []func(*Result){a.checkRefutations, a.checkSettledStatuses, a.checkWindows, a.checkDeadlines, a.checkClock}},
-		{"P3", []func(*Result){a.checkSettlements, a.checkBalances}},
-		{"P4", []func(*Result){a.checkProofs}},
+		{"P1", []func(*Result){a.checkSeals, a.checkClaimContents, a.checkUnplannedSeals}},
+		{"P2", []func(*Result){a.checkRefutations, a.checkSettledStatuses, a.checkWindows, a.checkDeadlines, a.checkClock, a.checkUnplannedWindows}},
+		{"P3", []func(*Result){a.checkSettlements, a.checkBalances, a.checkUnplannedSettlements}},
+		{"P4", []func(*Result){a.checkProofs, a.checkUnplannedProofs}},
 		{"P5", []func(*Result){a.checkReadFreshness, a.checkStatuses, a.checkWriteOutcomes, a.checkLinearizability}},
-		{"sweep", []func(*Result){a.checkSweep}},
+		{"P6", []func(*Result){a.checkCleanVerdicts, a.checkVerdictChanges}},
+		{"sweep", []func(*Result){a.checkSweep, a.checkUnplannedSweep}},
 		{"verdicts", []func(*Result){a.checkVerdicts}},
 		{"run", []func(*Result){a.checkRun}},
 	}
@@ -66,8 +67,8 @@ func (a *Analysis) Check() Results {
 	for i, check := range checks {
 		finished.Go(func() {
 			result := Result{Name: check.name}
-			for _, checkPart := range check.parts {
-				checkPart(&result)
+			for _, runSubcheck := range check.subchecks {
+				runSubcheck(&result)
 			}
 			results[i] = result
 		})

@@ -11,14 +11,6 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/ledger"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
-)
-
-const (
-	clean       = bcrv1.VerdictKind_VERDICT_KIND_CLEAN
-	pending     = bcrv1.VerdictKind_VERDICT_KIND_PENDING
-	unknown     = bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
-	eventsFound = bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
 )
 
 // Indexes into the Decisions of newLegalHistory.
@@ -95,7 +87,7 @@ func listFailedChecks(recorded *history.History) (names []string) {
 }
 
 func TestLegalHistoryPassesEveryCheck(t *testing.T) {
-	for _, result := range Analyze(newLegalHistory()).Check() {
+	for _, result := range Analyze(newBookHistory()).Check() {
 		require.Empty(t, result.Examples)
 		require.Positive(t, result.CheckedCount, result.Name)
 	}

@@ -16,18 +16,12 @@ func (a *Analysis) checkProofs(result *Result) {
 	}
 	for i := range a.Outcomes {
 		outcome, planned := &a.Outcomes[i], &a.Claims[i]
-		requireRealOmission := func(decision *history.Decision) {
-			result.require(planned.Truth.HasOmission() && decision.Omission == planned.Omission,
-				"the event of %+v is not an omission from %+v", decision, planned)
-		}
 		if planned.Truth == history.Forged {
 			result.require(outcome.Seal == nil, "the forged claim %v is sealed: %+v", &planned.ID, outcome.Seal)
 		}
-		if outcome.IsRefuted() {
-			requireRealOmission(outcome.Settlement)
-		}
-		if outcome.evidence != nil {
-			requireRealOmission(outcome.evidence)
+		for _, decision := range outcome.listOmissions() {
+			result.require(planned.Truth.HasOmission() && decision.Omission == planned.Omission,
+				"the event of %+v is not an omission from %+v", decision, planned)
 		}
 	}
 }

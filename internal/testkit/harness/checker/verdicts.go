@@ -1,101 +1,61 @@
 package checker
 
 import (
-	"cmp"
-	"slices"
-
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// walletKey selects the claims that bear on a verdict, since the filters of a run share no term.
-type walletKey struct {
-	subject     common.Address
-	filterIndex uint8
-}
-
-type walletClaim struct {
-	*history.Claim
-	*Outcome
-}
-
-// walletClaims is the sealed claims of one walletKey, sorted by FromHeight.
-type walletClaims []walletClaim
+func acceptEveryClaim(*Outcome) bool { return true }
+func acceptNoClaim(*Outcome) bool    { return false }
 
 // checkVerdicts recomputes each verdict from the oracle's claims and their statuses at the verdict's commit index.
 func (a *Analysis) checkVerdicts(result *Result) {
-	wallets := map[walletKey]walletClaims{}
-	for i := range a.Claims {
-		if planned := &a.Claims[i]; a.Outcomes[i].Seal != nil {
-			key := walletKey{planned.Subject, planned.FilterIndex}
-			wallets[key] = append(wallets[key], walletClaim{planned, &a.Outcomes[i]})
-		}
-	}
-	for _, claims := range wallets {
-		slices.SortStableFunc(claims, func(left, right walletClaim) int { return cmp.Compare(left.FromHeight, right.FromHeight) })
-	}
-	for i := range a.VerdictReads {
-		read := &a.VerdictReads[i]
+	wallets := a.indexWallets()
+	for read := range a.Verdicts {
 		if !read.IsSuccess() || a.foreignSubjects[read.Policy.Subject] {
 			continue
 		}
-		claims := wallets[walletKey{read.Policy.Subject, read.Policy.FilterIndex}]
-		expected := claims.computeVerdict(read)
-		result.require(read.Kind == expected && claims.supportsHeight(read), "the verdict %+v has the wrong kind or height; expected %v", read, expected)
+		switch wallet := wallets.getRecord(read.Policy); {
+		case wallet.hasProvenEvent(read.CommitIndex, read.Policy.FromHeight):
+			result.require(read.Kind == eventsFound && read.Height >= read.Policy.FromHeight && wallet.hasProvenEvent(read.CommitIndex, read.Height),
+				"the verdict %+v has the wrong kind or height; expected %v", read, eventsFound)
+		case read.MaxLag == 0:
+			checkPastVerdict(result, &wallet, read)
+		default:
+			a.checkCurrentVerdict(result, &wallet, read)
+		}
 	}
 }
 
-func (w walletClaims) computeVerdict(read *history.VerdictRead) bcrv1.VerdictKind {
+// checkPastVerdict checks a verdict without a tail on a wallet without a proven event.
+func checkPastVerdict(result *Result, wallet *walletRecord, read *history.VerdictRead) {
+	expected, countsWhileOpen := unknown, acceptNoClaim
+	if wallet.isCovered(read, read.Policy.ThroughHeight+1, acceptNoClaim) {
+		expected = clean
+	} else if wallet.isCovered(read, read.Policy.ThroughHeight+1, acceptEveryClaim) {
+		expected, countsWhileOpen = pending, acceptEveryClaim
+	}
+	isHeightCovered := expected == unknown || (read.Height >= read.Policy.ThroughHeight && wallet.isCovered(read, read.Height+1, countsWhileOpen))
+	result.require(read.Kind == expected && isHeightCovered, "the verdict %+v has the wrong kind or height; expected %v", read, expected)
+}
+
+// checkCurrentVerdict checks a verdict with a tail on a wallet without a proven event. The feed shows neither watermarks
+// nor the head that a replica requires, so this takes the verdict's own heights, and checkCleanVerdicts bounds them.
+func (a *Analysis) checkCurrentVerdict(result *Result, wallet *walletRecord, read *history.VerdictRead) {
+	mayBeSwept := func(outcome *Outcome) bool { return a.findSweepOutageEnd(outcome.Seal) <= read.End }
+	result.require(wallet.isCovered(read, read.FinalEnd, acceptNoClaim) && wallet.isCovered(read, read.SweptEnd, mayBeSwept),
+		"the verdict %+v overstates its final or swept height", read)
+	isClaimed := wallet.isCovered(read, read.RequiredEnd, acceptEveryClaim)
+	var isJustified bool
 	switch {
-	case w.hasProvenEvent(read.CommitIndex, read.Policy.FromHeight):
-		return bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
-	case w.isCovered(read, read.Policy.ThroughHeight, false):
-		return bcrv1.VerdictKind_VERDICT_KIND_CLEAN
-	case w.isCovered(read, read.Policy.ThroughHeight, true):
-		return bcrv1.VerdictKind_VERDICT_KIND_PENDING
+	case read.Kind == clean:
+		isJustified = read.FinalEnd > read.Policy.FromHeight && read.RequiredEnd > 0 && read.SweptEnd >= read.RequiredEnd
+	case read.Kind == pending:
+		isJustified = isClaimed && !wallet.isCovered(read, read.RequiredEnd, acceptNoClaim)
+	case read.VerdictReason == bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED || read.VerdictReason == bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED:
+		isJustified = read.Kind == unknown && !isClaimed
 	default:
-		return bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
+		isJustified = read.Kind == unknown
 	}
-}
-
-// supportsHeight reports whether the claims justify the height of the verdict's event or coverage.
-func (w walletClaims) supportsHeight(read *history.VerdictRead) bool {
-	switch read.Kind {
-	case bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN:
-		return true
-	case bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND:
-		return read.Height >= read.Policy.FromHeight && w.hasProvenEvent(read.CommitIndex, read.Height)
-	default:
-		return read.Height >= read.Policy.ThroughHeight && w.isCovered(read, read.Height, read.Kind == bcrv1.VerdictKind_VERDICT_KIND_PENDING)
-	}
-}
-
-// hasProvenEvent reports whether, at commitIndex, a member, a refutation or evidence is at or after fromHeight.
-func (w walletClaims) hasProvenEvent(commitIndex, fromHeight uint64) bool {
-	return slices.ContainsFunc(w, func(sealed walletClaim) bool {
-		if sealed.MemberCount > 0 && sealed.LastMemberHeight >= fromHeight && isDecidedAt(sealed.Seal, commitIndex) {
-			return true
-		}
-		return sealed.Truth.HasOmission() && sealed.Omission.Height >= fromHeight &&
-			(sealed.getStatus(commitIndex) == statusRefuted || isDecidedAt(sealed.evidence, commitIndex))
-	})
-}
-
-// isCovered reports whether the claims that count cover the policy's first height through throughHeight.
-func (w walletClaims) isCovered(read *history.VerdictRead, throughHeight uint64, countsOpenClaims bool) bool {
-	nextHeight := read.Policy.FromHeight
-	for _, sealed := range w {
-		if sealed.FromHeight > nextHeight || nextHeight > throughHeight {
-			break
-		}
-		if sealed.ThroughHeight < nextHeight || sealed.Bond < read.MinBond || isDecidedAt(sealed.evidence, read.CommitIndex) {
-			continue
-		}
-		if status := sealed.getStatus(read.CommitIndex); status == statusFinal || (status == statusOpen && countsOpenClaims) {
-			nextHeight = sealed.ThroughHeight + 1
-		}
-	}
-	return nextHeight > throughHeight
+	result.require(isJustified, "the claims at its commit index do not justify the kind of the verdict %+v", read)
 }

@@ -36,6 +36,12 @@ const (
 	OldDisk          Kind = "old_disk"
 	EmptyDisk        Kind = "empty_disk"
 	CorruptFiles     Kind = "corrupt_files"
+
+	KeeperKill     Kind = "keeper_kill"
+	KeeperPause    Kind = "keeper_pause"
+	KeeperUnfunded Kind = "keeper_unfunded"
+	LyingSource    Kind = "lying_source"
+	LyingKeeper    Kind = "lying_keeper"
 )
 
 // Target selects the replicas of a fault.
@@ -63,11 +69,14 @@ type definition struct {
 	// needsReadyCluster means that the fault must not overlap the recovery from another one. Together they
 	// could exceed the number of lost disks that the cluster tolerates.
 	needsReadyCluster bool
+	// targetsKeepers means that the targets are keepers, and that the fault may overlap any fault of the replicas.
+	targetsKeepers bool
 }
 
 var (
 	singleTargets = []Target{Any, Leader, Follower}
 	everyTarget   = []Target{Any, Leader, Follower, Two, Minority, Majority, All}
+	keeperTargets = []Target{All, Any}
 	wholeCluster  = []Target{All}
 
 	definitions = map[Kind]definition{
@@ -90,13 +99,24 @@ var (
 		OldDisk:          {inject: (*fault).restoreOldDisk, targets: singleTargets, needsReadyCluster: true},
 		EmptyDisk:        {inject: (*fault).eraseDisks, targets: []Target{Two, Any, Leader, Follower}, needsReadyCluster: true},
 		CorruptFiles:     {inject: (*fault).corruptFiles, targets: singleTargets, needsReadyCluster: true},
+
+		KeeperKill:     {inject: (*fault).killKeepers, targets: keeperTargets, targetsKeepers: true},
+		KeeperPause:    {inject: (*fault).pauseKeepers, targets: keeperTargets, targetsKeepers: true},
+		KeeperUnfunded: {inject: (*fault).withdrawKeeperFunds, targets: keeperTargets, targetsKeepers: true},
+		LyingSource:    {inject: (*fault).deceiveKeepers, targets: wholeCluster, targetsKeepers: true},
+		LyingKeeper:    {inject: (*fault).sealFalseSeriesClaims, targets: wholeCluster, targetsKeepers: true},
 	}
 )
 
-// ListKinds returns the kinds that this executable supports, in alphabetical order.
-func ListKinds() []Kind {
+// ListKinds returns the kinds that this executable supports, in alphabetical order, except those of ListKeeperKinds.
+func ListKinds() []Kind { return listSupportedKinds(false) }
+
+// ListKeeperKinds returns the kinds whose targets are keepers, in alphabetical order.
+func ListKeeperKinds() []Kind { return listSupportedKinds(true) }
+
+func listSupportedKinds(targetsKeepers bool) []Kind {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(definitions)), func(kind Kind) bool {
-		return kind == ClockOffset && !faultnode.SupportsClockOffset
+		return definitions[kind].targetsKeepers != targetsKeepers || (kind == ClockOffset && !faultnode.SupportsClockOffset)
 	})
 }
 
@@ -110,6 +130,10 @@ type Config struct {
 	MaxDurationMs int `json:"max_duration_ms,omitempty"`
 	// Kinds limits the random faults. The default is ListKinds.
 	Kinds []Kind `json:"kinds,omitempty"`
+	// MaxKeeperDurationMs, if positive, adds a concurrent sequence of random faults from KeeperKinds, with the same gaps.
+	MaxKeeperDurationMs int `json:"max_keeper_duration_ms,omitempty"`
+	// KeeperKinds defaults to ListKeeperKinds.
+	KeeperKinds []Kind `json:"keeper_kinds,omitempty"`
 }
 
 // Step is one fault. It ends with the run at the latest.
@@ -138,9 +162,13 @@ func (c Config) validate() error {
 	if c.MeanGapMs < 0 || c.MinDurationMs < 0 || c.MaxDurationMs < c.MinDurationMs {
 		return errors.New("expected mean_gap_ms >= 0 and 0 <= min_duration_ms <= max_duration_ms")
 	}
+	if c.MaxKeeperDurationMs != 0 && c.MaxKeeperDurationMs < c.MinDurationMs {
+		return errors.New("expected max_keeper_duration_ms to be 0 or at least min_duration_ms")
+	}
+	supportedKinds := slices.Concat(ListKinds(), ListKeeperKinds())
 	for _, kind := range c.listUsedKinds() {
-		if !slices.Contains(ListKinds(), kind) {
-			return fmt.Errorf("kind %q is not one of %v (%s needs scripts/build-harness)", kind, ListKinds(), ClockOffset)
+		if !slices.Contains(supportedKinds, kind) {
+			return fmt.Errorf("kind %q is not one of %v (%s needs scripts/build-harness)", kind, supportedKinds, ClockOffset)
 		}
 	}
 	for i, step := range c.Steps {
@@ -158,8 +186,20 @@ func (c Config) listRandomKinds() []Kind {
 	return slices.Clone(c.Kinds)
 }
 
+// getKeeperSchedule returns the random faults of the keepers as a Config of their own.
+func (c Config) getKeeperSchedule() Config {
+	if c.MaxKeeperDurationMs == 0 {
+		return Config{}
+	}
+	schedule := Config{MeanGapMs: c.MeanGapMs, MinDurationMs: c.MinDurationMs, MaxDurationMs: c.MaxKeeperDurationMs, Kinds: c.KeeperKinds}
+	if len(schedule.Kinds) == 0 {
+		schedule.Kinds = ListKeeperKinds()
+	}
+	return schedule
+}
+
 func (c Config) listUsedKinds() []Kind {
-	kinds := c.listRandomKinds()
+	kinds := slices.Concat(c.listRandomKinds(), c.getKeeperSchedule().Kinds)
 	for _, step := range c.Steps {
 		kinds = append(kinds, step.Kind)
 	}

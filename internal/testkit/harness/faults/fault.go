@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults/faultnode"
@@ -27,7 +28,9 @@ type fault struct {
 	random  *rand.Rand
 	// targets and others partition the replicas. Both are in random order.
 	targets, others []*devnet.Replica
-	record          Record
+	// keeperIndexes are the targets of a fault of the keepers.
+	keeperIndexes []int
+	record        Record
 }
 
 func (f *fault) selectTargets(ctx context.Context, target Target) error {
@@ -69,6 +72,10 @@ func (f *fault) recordStart() (recordEnd func()) {
 	f.record.Start = time.Now()
 	slog.Info("fault started", "kind", f.record.Kind, "replica_ids", f.record.ReplicaIDs, "detail", f.record.Detail)
 	return func() { f.record.End = time.Now() }
+}
+
+func (f *fault) createClient() (*client.Client, error) {
+	return client.New(client.Config{ReplicaURLs: f.cluster.Genesis.ListClientURLs(), RetryTimeout: recoveryTimeout})
 }
 
 // conditionsEditor changes the conditions of one replica.

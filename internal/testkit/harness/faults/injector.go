@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os/exec"
 	"slices"
@@ -29,6 +30,8 @@ type Injector struct {
 	seed           uint64
 	harnessBinary  string
 	needsFaultNode bool
+	// sourceProxy is nil unless a fault needs it.
+	sourceProxy *sourceProxy
 
 	mutex      sync.Mutex
 	conditions map[uint64]faultnode.Conditions // by replica id
@@ -40,19 +43,35 @@ func NewInjector(config Config, seed uint64, harnessBinary string) (*Injector, e
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("faults: %w", err)
 	}
-	return &Injector{
+	injector := &Injector{
 		config:         config,
 		seed:           seed,
 		harnessBinary:  harnessBinary,
 		needsFaultNode: slices.ContainsFunc(config.listUsedKinds(), func(kind Kind) bool { return definitions[kind].needsFaultNode }),
 		conditions:     make(map[uint64]faultnode.Conditions),
-	}, nil
+	}
+	if slices.Contains(config.listUsedKinds(), LyingSource) {
+		injector.sourceProxy = new(sourceProxy)
+	}
+	return injector, nil
 }
 
-// EditCommand is a devnet.Config.EditCommand. It runs the replicas as bcr-harness node if a fault needs that.
+// Close stops the server that the keepers use as their source. Call it after the cluster has stopped.
+func (i *Injector) Close() {
+	if i.sourceProxy != nil && i.sourceProxy.server != nil {
+		i.sourceProxy.server.Close()
+	}
+}
+
+// EditCommand is a devnet.Config.EditCommand. It runs the replicas as bcr-harness node, and gives the keepers a source that
+// can lie, if a fault needs that.
 func (i *Injector) EditCommand(_ string, command *exec.Cmd) {
 	if i.needsFaultNode && command.Args[1] == "node" {
 		command.Path, command.Args[0] = i.harnessBinary, i.harnessBinary
+	}
+	if i.sourceProxy != nil && command.Args[1] == "keeper" {
+		sourceURL := &command.Args[slices.Index(command.Args, "--source")+1]
+		*sourceURL = i.sourceProxy.startServer(*sourceURL)
 	}
 }
 
@@ -66,12 +85,16 @@ func (i *Injector) Run(ctx context.Context, cluster *devnet.Cluster, duration ti
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	return i.records, cluster.WaitUntilReady(ctx)
+	err = cluster.WaitUntilReady(ctx)
+	for _, keeper := range cluster.Keepers {
+		err = errors.Join(err, keeper.CheckRunning())
+	}
+	return i.records, err
 }
 
 // healCluster ends the faults that an error interrupted, so that the caller can still read and check the state.
 func healCluster(cluster *devnet.Cluster) (err error) {
-	var servers []*devnet.Process
+	servers := slices.Clone(cluster.Keepers)
 	if cluster.Source != nil {
 		servers = append(servers, cluster.Source)
 	}
@@ -103,6 +126,7 @@ func (i *Injector) runSchedule(ctx context.Context, cluster *devnet.Cluster, end
 		return nil
 	}
 	group.Go(func() error { return runSteps(i.config.drawSteps(i.seed), 1) })
+	group.Go(func() error { return runSteps(i.config.getKeeperSchedule().drawSteps(^i.seed), math.MaxUint64) })
 	for index, step := range i.config.Steps {
 		group.Go(func() error { return runSteps(slices.Values([]Step{step}), uint64(2+index)) })
 	}
@@ -135,6 +159,9 @@ func (i *Injector) runFault(ctx context.Context, next *fault) error {
 	defer cancel()
 	kind := definitions[next.step.Kind]
 	checkCluster := func() error {
+		if kind.targetsKeepers {
+			return nil
+		}
 		if kind.needsReadyCluster {
 			return next.cluster.WaitUntilReady(ctx)
 		}
@@ -146,7 +173,9 @@ func (i *Injector) runFault(ctx context.Context, next *fault) error {
 	if err := checkCluster(); err != nil {
 		return fmt.Errorf("before the fault: %w", err)
 	}
-	if err := next.selectTargets(ctx, cmp.Or(next.step.Target, kind.targets[0])); err != nil {
+	if target := cmp.Or(next.step.Target, kind.targets[0]); kind.targetsKeepers {
+		next.selectKeepers(target)
+	} else if err := next.selectTargets(ctx, target); err != nil {
 		return err
 	}
 	next.record = Record{Kind: next.step.Kind, ReplicaIDs: listIDs(next.targets)}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -19,7 +18,7 @@ func (f *fault) changeMembership(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	registry, err := client.New(client.Config{ReplicaURLs: f.cluster.ListClientURLs(), RetryTimeout: recoveryTimeout})
+	registry, err := f.createClient()
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion is the record of a history file's first line.
-const formatVersion = 1
+const formatVersion = 2
 
 // A history file is JSON Lines. It starts with its version and ends with the setup, so truncation is detected.
 const (
@@ -66,6 +66,10 @@ func (h *History) listSections() []section {
 		newSection("supply_read", &h.SupplyReads),
 		newSection("clock_read", &h.ClockReads),
 		newSection("verdict_read", &h.VerdictReads),
+		newSection("book_read", &h.BookReads),
+		newSection("probe_read", &h.ProbeReads),
+		newSection("checkpoint", &h.Checkpoints),
+		newSection("liquidation", &h.Liquidations),
 		newSection("decision", &h.Decisions),
 	}
 }

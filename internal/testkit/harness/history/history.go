@@ -22,6 +22,8 @@ type History struct {
 	Setup     Setup
 	Claims    []Claim
 	Transfers []Transfer
+	// Liquidations holds every liquidation on the chain through Setup.OracleHeight, in ledger order.
+	Liquidations []Liquidation
 
 	// Each attempt is one record. The Target of a transfer write indexes Transfers, every other one Claims.
 	SealWrites              []Write
@@ -35,6 +37,11 @@ type History struct {
 	SupplyReads  []SupplyRead
 	ClockReads   []ClockRead
 	VerdictReads []VerdictRead
+	// BookReads are the default verdicts on the wallets of the book. ProbeReads poll one replica for a new liquidation.
+	BookReads  []VerdictRead
+	ProbeReads []VerdictRead
+	// Checkpoints ascend in height and time.
+	Checkpoints []Checkpoint
 
 	// Decisions is the feed from genesis through Setup.FinalCommitIndex, read after the last fault.
 	Decisions []Decision
@@ -52,6 +59,13 @@ type Setup struct {
 	StartTime        time.Time `json:"start_time"`
 	WindowMs         uint64    `json:"window_ms"`
 	FinalCommitIndex uint64    `json:"final_commit_index"`
+	// Every claim that was sealed through SettledCommitIndex had the time to settle.
+	SettledCommitIndex uint64 `json:"settled_commit_index"`
+	OracleHeight       uint64 `json:"oracle_height"`
+	// Keepers are the accounts of the keeper processes, which must never bond a false claim.
+	Keepers []common.Address `json:"keepers,omitempty"`
+	// HasBook is set if the run reads default verdicts on a book of covered wallets.
+	HasBook bool `json:"has_book"`
 	// AllowsOpenClaims is set if too few watchers run for any claim to become final.
 	AllowsOpenClaims bool `json:"allows_open_claims"`
 	// AllowsFalseFinals is set if the only refuters are late on purpose.
@@ -87,6 +101,29 @@ var truthNames = map[Truth]string{
 }
 
 func (t Truth) String() string { return truthNames[t] }
+
+// Liquidation is an event of Wallet under LiquidationFilter.
+type Liquidation struct {
+	Wallet   common.Address  `json:"wallet"`
+	Position ledger.Position `json:"position"`
+}
+
+// Checkpoint is the first time at which a replica reported a committed checkpoint at Height.
+type Checkpoint struct {
+	Height uint64        `json:"height"`
+	Time   time.Duration `json:"time"`
+}
+
+// The values of Scope.FilterIndex.
+const (
+	// LiquidationFilter is the built-in filter never-liquidated.
+	LiquidationFilter uint8 = iota
+	// TransferFilter selects a wallet's payments in the busiest token and its receipts of the second busiest. It
+	// supplies the long histories, because no wallet has thousands of liquidations, and in a swap of the two tokens
+	// it has two events in one transaction.
+	TransferFilter
+	FilterCount
+)
 
 // Scope is the scope of a claim, or the range that a policy requires. The filters of a run share no term.
 type Scope struct {
@@ -216,15 +253,37 @@ type ClockRead struct {
 	ClockMs uint64 `json:"clock_ms"`
 }
 
-// VerdictRead is a linearizable GetVerdict, or one verdict of a batch.
+// PromisedMaxLag is the lag that P6 allows a policy with default settings.
+const PromisedMaxLag = 10 * time.Second
+
+// VerdictRead is a GetVerdict, or one verdict of a batch.
 type VerdictRead struct {
 	Call
-	Policy  Scope             `json:"policy"`
-	MinBond uint64            `json:"min_bond,omitzero"`
-	Kind    bcrv1.VerdictKind `json:"kind,omitzero"`
+	Policy  Scope  `json:"policy"`
+	MinBond uint64 `json:"min_bond,omitzero"`
+	// MaxLag is 0 if the policy asks about the past. Otherwise Policy.ThroughHeight is unused.
+	MaxLag  time.Duration `json:"max_lag,omitzero"`
+	IsStale bool          `json:"is_stale,omitzero"`
+
+	Kind          bcrv1.VerdictKind   `json:"kind,omitzero"`
+	VerdictReason bcrv1.VerdictReason `json:"verdict_reason,omitzero"`
 	// Height is the coverage's through_height, or the height of the event that was found.
 	Height uint64 `json:"height,omitzero"`
+	// Each of these is the verdict's height of that name plus 1, or 0 if it is absent.
+	FinalEnd    uint64 `json:"final_end,omitzero"`
+	SweptEnd    uint64 `json:"swept_end,omitzero"`
+	RequiredEnd uint64 `json:"required_end,omitzero"`
 }
+
+// ClaimClass says what a sealed claim is about.
+type ClaimClass uint8
+
+// The classes. The last two have LiquidationFilter.
+const (
+	OtherClaim ClaimClass = iota
+	WalletClaim
+	SeriesClaim
+)
 
 // DecisionKind selects the fields of a Decision that are set.
 type DecisionKind uint8
@@ -256,6 +315,12 @@ type Decision struct {
 	// StatementID is the EIP-712 digest of the statement in a seal.
 	StatementID common.Hash       `json:"statement_id,omitzero"`
 	Status      bcrv1.ClaimStatus `json:"status,omitzero"`
+	// These describe the claim of a seal.
+	Class         ClaimClass `json:"class,omitzero"`
+	MemberCount   uint32     `json:"member_count,omitzero"`
+	FromHeight    uint64     `json:"from_height,omitzero"`
+	ThroughHeight uint64     `json:"through_height,omitzero"`
+	WindowMs      uint64     `json:"window_ms,omitzero"`
 	// Omission is the event of a refutation or of evidence.
 	Omission ledger.Position `json:"omission,omitzero"`
 }

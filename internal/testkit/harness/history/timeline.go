@@ -72,10 +72,35 @@ func (h *History) Writes(yield func(*Call) bool) {
 		yieldCalls(h.RefutationWrites, yield) && yieldCalls(h.InvalidRefutationWrites, yield)
 }
 
-// Reads yields every read.
+// Reads yields every linearizable read.
 func (h *History) Reads(yield func(*Call) bool) {
+	for read := range h.Verdicts {
+		if !read.IsStale && !yield(&read.Call) {
+			return
+		}
+	}
 	_ = yieldCalls(h.ClaimReads, yield) && yieldCalls(h.MemberReads, yield) && yieldCalls(h.BalanceReads, yield) &&
-		yieldCalls(h.SupplyReads, yield) && yieldCalls(h.ClockReads, yield) && yieldCalls(h.VerdictReads, yield)
+		yieldCalls(h.SupplyReads, yield) && yieldCalls(h.ClockReads, yield)
+}
+
+// Verdicts yields every verdict read.
+func (h *History) Verdicts(yield func(*VerdictRead) bool) {
+	for _, reads := range [][]VerdictRead{h.VerdictReads, h.BookReads, h.ProbeReads} {
+		for i := range reads {
+			if !yield(&reads[i]) {
+				return
+			}
+		}
+	}
+}
+
+// FindAttestedHeight returns the highest checkpoint that is known to have been committed at a time.
+func (h *History) FindAttestedHeight(at time.Duration) (height uint64, isKnown bool) {
+	count := sort.Search(len(h.Checkpoints), func(i int) bool { return h.Checkpoints[i].Time > at })
+	if count == 0 {
+		return 0, false
+	}
+	return h.Checkpoints[count-1].Height, true
 }
 
 // CallRecord is a pointer to a record type that embeds Call.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -43,8 +42,7 @@ func (d *Driver) measureSingleReads(ctx context.Context) (readsPerSecond float64
 		var reads []history.VerdictRead
 		for now := start; now < start+d.workload.VerdictBenchmark.Duration && ctx.Err() == nil; now = d.getElapsed() {
 			question := d.plan.BuildWalletRead(rand.IntN(d.workload.WalletCount))
-			answer, attempt := sendOnce(ctx, d.chooseReplica(readerIndex), now, d.client.GetVerdict, d.buildVerdictRequest(&question))
-			reads = append(reads, completeVerdictRead(question, attempt, answer.GetVerdict()))
+			reads = append(reads, d.readVerdict(ctx, d.chooseReplica(readerIndex), now, question))
 		}
 		readsByReader[readerIndex] = reads
 	})
@@ -72,19 +70,13 @@ func (d *Driver) measureBatchReads(ctx context.Context) time.Duration {
 
 func (d *Driver) readVerdictBatch(ctx context.Context, replicaIndex, firstRank int) {
 	reads := make([]history.VerdictRead, min(verdictBatchSize, d.workload.WalletCount-firstRank))
-	request := new(bcrv1.BatchGetVerdictsRequest)
 	for i := range reads {
 		reads[i] = d.plan.BuildWalletRead(firstRank + i)
-		request.Wallets = append(request.Wallets, ledger.FormatAddress(reads[i].Policy.Subject))
 	}
-	request.Policy = d.plan.BuildPolicy(&reads[0])
-	answer, result := sendWithRetries(ctx, d, replicaIndex, d.getElapsed(), d.client.BatchGetVerdicts, request, func(*bcrv1.BatchGetVerdictsResponse, history.Call) {})
-	if len(answer.GetVerdicts()) != len(reads) {
-		d.RecordFailure("read a batch of verdicts", fmt.Errorf("%+v returned %d of %d verdicts", result, len(answer.GetVerdicts()), len(reads)))
-		return
+	answer, result := sendWithRetries(ctx, d, replicaIndex, d.getElapsed(), d.client.BatchGetVerdicts, d.buildBatchRequest(reads),
+		func(*bcrv1.BatchGetVerdictsResponse, history.Call) {})
+	if !result.IsSuccess() {
+		d.RecordFailure("read a batch of verdicts", fmt.Errorf("the last attempt is %+v", result))
 	}
-	for i, verdict := range answer.GetVerdicts() {
-		reads[i] = completeVerdictRead(reads[i], result, verdict)
-	}
-	record(d, &d.history.VerdictReads, reads...)
+	d.recordBatch(&d.history.VerdictReads, reads, result, answer)
 }

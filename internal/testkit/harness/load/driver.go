@@ -91,8 +91,10 @@ type Driver struct {
 	// deadlineOffset is the time.Duration by which a refutation at the deadline follows the end of the window.
 	deadlineOffset atomic.Int64
 	// loggedReasons holds each apierror.Reason whose first message has been logged.
-	loggedReasons  sync.Map
-	stopClockReads func()
+	loggedReasons sync.Map
+	// headHeight is the height of the last element of history.Checkpoints, or 0.
+	headHeight                 atomic.Uint64
+	stopClockReads, stopProbes func()
 
 	mutex   sync.Mutex // Guards the lists of history.
 	history *history.History
@@ -106,7 +108,10 @@ func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *wo
 		Transfers:    planned.Transfers,
 		SealWrites:   make([]history.Write, 0, len(planned.Claims)*spareCapacityPercent/100),
 		VerdictReads: make([]history.VerdictRead, 0, config.CountRequests(config.Rate*config.VerdictsPerClaim)*spareCapacityPercent/100),
-		Setup:        history.Setup{StartTime: time.Now(), WindowMs: uint64(config.Window.Milliseconds())},
+		Liquidations: planned.Liquidations,
+		Setup: history.Setup{
+			StartTime: time.Now(), WindowMs: uint64(config.Window.Milliseconds()), OracleHeight: planned.OracleHeight, HasBook: config.BookReadRate > 0,
+		},
 	}}
 	if err := driver.createClient(); err != nil {
 		return nil, err
@@ -116,6 +121,9 @@ func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *wo
 		driver.accounts[account.Address] = client.NewAccount(driver.client, account.Key)
 	}
 	driver.stopClockReads = StartTask(ctx, driver.readClocks)
+	if config.BookReadRate > 0 {
+		driver.stopProbes = StartTask(ctx, func(stopCtx context.Context) { driver.followCheckpoints(ctx, stopCtx) })
+	}
 	return driver, nil
 }
 
@@ -152,6 +160,7 @@ func (d *Driver) SendLoad(ctx context.Context) {
 		{d.workload.Rate * d.workload.VerdictsPerClaim, d.readRecentVerdict},
 	}
 	streams := []requestStream{
+		{d.workload.BookReadRate, d.readBook},
 		{d.workload.ReadRate, d.readRecentState},
 		{d.workload.TransferRate, d.submitTransfer},
 		{d.workload.InvalidRefutationRate, d.submitInvalidRefutation},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -21,7 +22,8 @@ var feedDigestSeed = maphash.MakeSeed()
 
 // feedReader reads the decision feed of one replica. Unlike client.FollowDecisions it never fails over.
 type feedReader struct {
-	next *bcrv1.Cursor
+	liquidationFilterHash common.Hash
+	next                  *bcrv1.Cursor
 	// digest is a hash chain over the decisions so far.
 	digest uint64
 	// decisions are kept only if the slice is not nil.
@@ -42,7 +44,7 @@ func (r *feedReader) readFrom(ctx context.Context, target *replica, throughCommi
 	for stream.Receive() {
 		idleTimer.Reset(feedIdleTimeout)
 		for _, decision := range stream.Msg().GetDecisions() {
-			r.add(decision)
+			r.addDecision(decision)
 		}
 		if stream.Msg().GetCommitIndex() >= throughCommitIndex {
 			return nil
@@ -51,12 +53,12 @@ func (r *feedReader) readFrom(ctx context.Context, target *replica, throughCommi
 	return fmt.Errorf("%s: %w", target.url, cmp.Or(stream.Err(), io.ErrUnexpectedEOF))
 }
 
-func (r *feedReader) add(message *bcrv1.Decision) {
+func (r *feedReader) addDecision(message *bcrv1.Decision) {
 	type chainLink struct {
 		previous uint64
 		decision history.Decision
 	}
-	decision := convertDecision(message)
+	decision := r.convertDecision(message)
 	r.digest = maphash.Comparable(feedDigestSeed, chainLink{r.digest, decision})
 	if r.decisions != nil {
 		r.decisions = append(r.decisions, decision)
@@ -66,7 +68,7 @@ func (r *feedReader) add(message *bcrv1.Decision) {
 }
 
 // convertDecision needs no error result: a malformed address or id becomes one that the checker does not expect.
-func convertDecision(message *bcrv1.Decision) history.Decision {
+func (r *feedReader) convertDecision(message *bcrv1.Decision) history.Decision {
 	var decision history.Decision
 	switch kind := message.GetKind().(type) {
 	case *bcrv1.Decision_GenesisBalance:
@@ -90,8 +92,8 @@ func convertDecision(message *bcrv1.Decision) history.Decision {
 			Account:      common.HexToAddress(kind.Seal.GetClaim().GetAuthorization().GetAccount()),
 			Counterparty: common.HexToAddress(kind.Seal.GetClaim().GetScope().GetSubject()),
 			Amount:       kind.Seal.GetClaim().GetBond(),
-			StatementID:  computeStatementID(kind.Seal.GetClaim()),
 		}
+		r.describeStatement(&decision, kind.Seal.GetClaim())
 	case *bcrv1.Decision_Settlement:
 		decision = history.Decision{
 			Kind:         history.Settlement,
@@ -113,4 +115,20 @@ func convertDecision(message *bcrv1.Decision) history.Decision {
 	}
 	decision.CommitIndex, decision.ClockMs = message.GetCursor().GetCommitIndex(), message.GetClockMs()
 	return decision
+}
+
+func (r *feedReader) describeStatement(seal *history.Decision, message *bcrv1.Claim) {
+	statement, err := claim.FromProto(message)
+	if err != nil {
+		return
+	}
+	seal.StatementID, seal.MemberCount, seal.WindowMs = statement.ID(), statement.MemberCount, statement.WindowMs
+	seal.FromHeight, seal.ThroughHeight = statement.FromHeight, statement.ThroughHeight
+	switch {
+	case statement.Filter.Hash() != r.liquidationFilterHash:
+	case statement.Subject == nil:
+		seal.Class = history.SeriesClaim
+	default:
+		seal.Class = history.WalletClaim
+	}
 }

@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -16,23 +15,31 @@ import (
 
 const (
 	pollInterval = 50 * time.Millisecond
-	// settlementTimeout is how long, beyond one window, the number of open claims may fail to fall.
+	// settlementTimeout is how long, beyond one window, one claim may remain the oldest open one.
 	settlementTimeout      = time.Minute
 	auditReadersPerReplica = 64
 )
 
-// WaitForSettlement returns once no claim is open, or once their number has stopped falling. The checker then
-// reports those that are the run's own.
+// WaitForSettlement returns once every claim that is sealed by now has settled, or once they have stopped settling. The
+// checker then reports the open ones. Keepers' later claims do not count.
 func (d *Driver) WaitForSettlement(ctx context.Context) {
-	lowestCount, lastProgress := uint64(math.MaxUint64), time.Now()
+	const step = "wait for the claims to settle"
+	initial, err := d.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	d.RecordFailure(step, err)
+	d.history.Setup.SettledCommitIndex = initial.GetCommitIndex()
+	request, lastProgress := &bcrv1.ListClaimsRequest{Status: bcrv1.ClaimStatus_CLAIM_STATUS_OPEN, PageSize: 1}, time.Now()
 	for time.Since(lastProgress) < d.workload.Window.Duration+settlementTimeout && wait.Sleep(ctx, pollInterval) == nil {
-		state, err := d.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-		d.RecordFailure("wait for the claims to settle", err)
-		if state.GetOpenClaimCount() == 0 {
+		page, err := d.Registry.ListClaims(ctx, request)
+		d.RecordFailure(step, err)
+		oldestSequence := page.GetNextSequence()
+		if len(page.GetClaims()) > 0 {
+			oldestSequence = page.GetClaims()[0].GetSequence()
+		}
+		if oldestSequence == 0 || oldestSequence > initial.GetClaimCount() {
 			return
 		}
-		if state.GetOpenClaimCount() < lowestCount {
-			lowestCount, lastProgress = state.GetOpenClaimCount(), time.Now()
+		if oldestSequence > request.GetFromSequence() {
+			request.FromSequence, lastProgress = oldestSequence, time.Now()
 		}
 	}
 }
@@ -40,6 +47,10 @@ func (d *Driver) WaitForSettlement(ctx context.Context) {
 // Finish reads the claims, balances and decision feed back from every replica, and returns the complete history.
 func (d *Driver) Finish(ctx context.Context) *history.History {
 	defer d.client.Close()
+	if d.history.Setup.HasBook {
+		d.RecordFailure("confirm that verdicts are current", d.confirmCurrentVerdicts(ctx))
+		d.stopProbes()
+	}
 	RunConcurrently(len(d.replicas), func(index int) {
 		d.RecordFailure("audit "+d.replicas[index].url, d.auditReplica(ctx, d.replicas[index]))
 	})
@@ -109,7 +120,7 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 
 // readFeeds stores the decision feed of the replica at storedIndex, and requires every other one to have the same digest.
 func (d *Driver) readFeeds(ctx context.Context, storedIndex int) error {
-	readers := make([]feedReader, len(d.replicas))
+	readers := slices.Repeat([]feedReader{{liquidationFilterHash: d.plan.GetLiquidationFilter().Hash()}}, len(d.replicas))
 	stored := &readers[storedIndex]
 	stored.decisions = make([]history.Decision, 0, 2*len(d.plan.Claims)+len(d.plan.Transfers)+2*len(d.plan.Accounts))
 	var group errgroup.Group

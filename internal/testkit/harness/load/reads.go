@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -56,14 +57,62 @@ func (d *Driver) readRecentVerdict(ctx context.Context, sequenceNumber int, sche
 	})
 }
 
+// readVerdict makes one attempt, and returns question with its answer. The caller must record it.
+func (d *Driver) readVerdict(ctx context.Context, target *replica, scheduled time.Duration, question history.VerdictRead) history.VerdictRead {
+	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetVerdict, d.buildVerdictRequest(&question))
+	return completeVerdictRead(question, attempt, answer.GetVerdict())
+}
+
+var staleConsistency = &bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}}
+
 func (d *Driver) buildVerdictRequest(question *history.VerdictRead) *bcrv1.GetVerdictRequest {
-	return &bcrv1.GetVerdictRequest{Wallet: ledger.FormatAddress(question.Policy.Subject), Policy: d.plan.BuildPolicy(question), OmitFullGapTerms: true}
+	request := &bcrv1.GetVerdictRequest{Wallet: ledger.FormatAddress(question.Policy.Subject), Policy: d.plan.BuildPolicy(question), OmitFullGapTerms: true}
+	if question.IsStale {
+		request.Consistency = staleConsistency
+	}
+	return request
+}
+
+// buildBatchRequest returns the request for questions that differ only in their wallets.
+func (d *Driver) buildBatchRequest(questions []history.VerdictRead) *bcrv1.BatchGetVerdictsRequest {
+	first := d.buildVerdictRequest(&questions[0])
+	request := &bcrv1.BatchGetVerdictsRequest{Consistency: first.GetConsistency(), Policy: first.GetPolicy()}
+	for i := range questions {
+		request.Wallets = append(request.Wallets, ledger.FormatAddress(questions[i].Policy.Subject))
+	}
+	return request
+}
+
+// recordBatch completes reads with the answer to their batch request, and appends them to list.
+func (d *Driver) recordBatch(list *[]history.VerdictRead, reads []history.VerdictRead, attempt history.Call, answer *bcrv1.BatchGetVerdictsResponse) {
+	verdicts := answer.GetVerdicts()
+	if !attempt.IsSuccess() {
+		verdicts = make([]*bcrv1.Verdict, len(reads))
+	}
+	if len(verdicts) != len(reads) {
+		d.RecordFailure("read a batch of verdicts", fmt.Errorf("%+v returned %d of %d verdicts", attempt, len(verdicts), len(reads)))
+		return
+	}
+	for i, verdict := range verdicts {
+		reads[i] = completeVerdictRead(reads[i], attempt, verdict)
+	}
+	record(d, list, reads...)
 }
 
 func completeVerdictRead(read history.VerdictRead, attempt history.Call, verdict *bcrv1.Verdict) history.VerdictRead {
-	read.Call, read.Kind = attempt, verdict.GetKind()
+	read.Call, read.Kind, read.VerdictReason = attempt, verdict.GetKind(), verdict.GetReason()
 	read.Height = max(verdict.GetCoverage().GetThroughHeight(), verdict.GetEvent().GetPosition().GetHeight())
+	if verdict != nil {
+		read.FinalEnd, read.SweptEnd, read.RequiredEnd = convertToEnd(verdict.FinalHeight), convertToEnd(verdict.SweptHeight), convertToEnd(verdict.RequiredHeight)
+	}
 	return read
+}
+
+func convertToEnd(height *uint64) uint64 {
+	if height == nil {
+		return 0
+	}
+	return *height + 1
 }
 
 // readRecentState makes one read without retries. It takes the replicas in turn, available or not, because a

@@ -12,20 +12,10 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/oracle"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
-)
-
-// The values of history.Scope.FilterIndex.
-const (
-	// liquidationFilter is the built-in filter never-liquidated.
-	liquidationFilter uint8 = iota
-	// transferFilter selects a wallet's payments in the busiest token and its receipts of the second busiest. It
-	// supplies the long histories, because no wallet has thousands of liquidations, and in a swap of the two tokens
-	// it has two events in one transaction.
-	transferFilter
-	filterCount
 )
 
 const (
@@ -47,10 +37,11 @@ const (
 type Corpus struct {
 	chain      *simulated.Chain
 	headHeight uint64
-	filters    [filterCount]*claim.Filter
-	// liquidations holds every match of liquidationFilter through headHeight.
-	liquidations oracle.Result
-	// postings is sorted by descending length; liquidatedPostings is its part under liquidationFilter.
+	filters    [history.FilterCount]*claim.Filter
+	// liquidations holds every match of history.LiquidationFilter through scannedHeight, which may lie in the future.
+	liquidations  oracle.Result
+	scannedHeight uint64
+	// postings is sorted by descending length; liquidatedPostings is its part under history.LiquidationFilter.
 	postings, liquidatedPostings []*postingList
 	pools                        map[poolKey][]*memberSet
 }
@@ -74,7 +65,7 @@ func NewPresetChain(preset string) (*simulated.Chain, error) {
 
 // ScanCorpus scans chain through headHeight.
 func ScanCorpus(ctx context.Context, chain *simulated.Chain, headHeight, seed uint64) (*Corpus, error) {
-	corpus := &Corpus{chain: chain, headHeight: headHeight, pools: map[poolKey][]*memberSet{}}
+	corpus := &Corpus{chain: chain, headHeight: headHeight, scannedHeight: headHeight, pools: map[poolKey][]*memberSet{}}
 	if err := corpus.buildFilters(); err != nil {
 		return nil, err
 	}
@@ -84,18 +75,18 @@ func ScanCorpus(ctx context.Context, chain *simulated.Chain, headHeight, seed ui
 	}
 	allHeights := oracle.HeightRange{Through: headHeight}
 	results, err := oracle.Scan(ctx, chain, allHeights,
-		oracle.Query{Terms: corpus.filters[liquidationFilter].Terms()},
-		oracle.Query{Terms: corpus.filters[transferFilter].Terms(), Subjects: tracked})
+		oracle.Query{Terms: corpus.filters[history.LiquidationFilter].Terms()},
+		oracle.Query{Terms: corpus.filters[history.TransferFilter].Terms(), Subjects: tracked})
 	if err != nil {
 		return nil, err
 	}
-	corpus.liquidations = results[liquidationFilter]
-	for subject, positions := range results[liquidationFilter] {
-		corpus.postings = append(corpus.postings, &postingList{subject, liquidationFilter, allHeights, positions})
+	corpus.liquidations = results[history.LiquidationFilter]
+	for subject, positions := range results[history.LiquidationFilter] {
+		corpus.postings = append(corpus.postings, &postingList{subject, history.LiquidationFilter, allHeights, positions})
 	}
-	for subject, positions := range results[transferFilter] {
+	for subject, positions := range results[history.TransferFilter] {
 		if isSparse(positions) {
-			corpus.postings = append(corpus.postings, &postingList{subject, transferFilter, tracked[subject], positions})
+			corpus.postings = append(corpus.postings, &postingList{subject, history.TransferFilter, tracked[subject], positions})
 		}
 	}
 	slices.SortFunc(corpus.postings, func(left, right *postingList) int {
@@ -103,9 +94,26 @@ func ScanCorpus(ctx context.Context, chain *simulated.Chain, headHeight, seed ui
 			bytes.Compare(left.subject[:], right.subject[:]), cmp.Compare(left.filterIndex, right.filterIndex))
 	})
 	corpus.liquidatedPostings = slices.DeleteFunc(slices.Clone(corpus.postings), func(list *postingList) bool {
-		return list.filterIndex != liquidationFilter
+		return list.filterIndex != history.LiquidationFilter
 	})
 	return corpus, nil
+}
+
+// AdvanceHead prepares the corpus for a run that starts at headHeight and ends by lastHeight. chain may have gained extra
+// events above the previous head.
+func (c *Corpus) AdvanceHead(ctx context.Context, chain *simulated.Chain, headHeight, lastHeight uint64) error {
+	results, err := oracle.Scan(ctx, chain, oracle.HeightRange{From: c.headHeight + 1, Through: lastHeight},
+		oracle.Query{Terms: c.filters[history.LiquidationFilter].Terms()})
+	if err != nil {
+		return err
+	}
+	for wallet, positions := range c.liquidations {
+		if earlier := positions.Select(oracle.HeightRange{Through: c.headHeight}); len(earlier) > 0 {
+			results[0][wallet] = slices.Concat(earlier, results[0][wallet])
+		}
+	}
+	c.chain, c.headHeight, c.scannedHeight, c.liquidations = chain, headHeight, lastHeight, results[0]
+	return nil
 }
 
 func isSparse(positions oracle.Positions) bool {
@@ -118,8 +126,8 @@ func (c *Corpus) buildFilters() error {
 	if err != nil {
 		return err
 	}
-	c.filters[liquidationFilter] = builtin.Filter
-	c.filters[transferFilter], err = claim.NewFilter([]claim.Term{
+	c.filters[history.LiquidationFilter] = builtin.Filter
+	c.filters[history.TransferFilter], err = claim.NewFilter([]claim.Term{
 		{Contract: c.chain.Token(0), Topic0: simulated.TransferTopic, Slot: claim.Topic1},
 		{Contract: c.chain.Token(1), Topic0: simulated.TransferTopic, Slot: claim.Topic2},
 	})
@@ -129,7 +137,7 @@ func (c *Corpus) buildFilters() error {
 func (c *Corpus) chooseTrackedRanges(ctx context.Context, random *rand.Rand) (map[common.Address]oracle.HeightRange, error) {
 	blockCount := c.headHeight + 1
 	sampleBlockCount := min(densitySampleBlockCount, blockCount/10+1)
-	sample, err := oracle.Scan(ctx, c.chain, oracle.HeightRange{Through: sampleBlockCount - 1}, oracle.Query{Terms: c.filters[transferFilter].Terms()})
+	sample, err := oracle.Scan(ctx, c.chain, oracle.HeightRange{Through: sampleBlockCount - 1}, oracle.Query{Terms: c.filters[history.TransferFilter].Terms()})
 	if err != nil {
 		return nil, fmt.Errorf("sample the event density: %w", err)
 	}

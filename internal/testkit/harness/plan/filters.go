@@ -18,9 +18,9 @@ func (d *claimDrawer) drawOwnFilter(index int) {
 	}
 	planned := &d.Claims[index]
 	if planned.Truth == history.Complete && planned.MemberCount == 0 {
-		planned.FilterIndex, planned.Subject = transferFilter, deriveUnusedAddress(index, 0)
+		planned.FilterIndex, planned.Subject = history.TransferFilter, deriveUnusedAddress(index, 0)
 	}
-	d.submissions[index].hasOwnFilter = planned.FilterIndex == transferFilter
+	d.submissions[index].hasOwnFilter = planned.FilterIndex == history.TransferFilter
 }
 
 // buildFilter returns the filter of the claim at index. A filter of its own adds terms that match no event.

@@ -36,6 +36,8 @@ const (
 	minBond, maxBond = 3002, 4001
 	// recentBlockCount is the number of blocks below the head at which an empty claim may end.
 	recentBlockCount = 100
+	// shortClaimShare of the empty claims end there if the workload has default verdicts. The others reach the series.
+	shortClaimShare = 0.1
 )
 
 // Registry identifies the registry that a plan is signed for.
@@ -58,6 +60,11 @@ type Plan struct {
 	Accounts  []Account
 	Claims    []history.Claim
 	Transfers []history.Transfer
+	// Liquidations holds every liquidation through OracleHeight, in ledger order.
+	Liquidations []history.Liquidation
+	OracleHeight uint64
+	// Book is empty unless the workload reads one.
+	Book Book
 
 	workload *workload.Workload
 	corpus   *Corpus
@@ -83,6 +90,10 @@ type submission struct {
 // New draws, proves and signs the claims and transfers of config.
 func New(ctx context.Context, corpus *Corpus, config *workload.Workload, registry Registry, seed uint64) (*Plan, error) {
 	plan := &Plan{workload: config, corpus: corpus, registry: registry, seed: seed}
+	plan.Liquidations, plan.OracleHeight = corpus.listLiquidations(), corpus.scannedHeight
+	if config.BookReadRate > 0 {
+		plan.Book = corpus.chooseBook(plan.Liquidations)
+	}
 	cryptorand.Read(plan.saltPrefix[:])
 	random := rand.New(rand.NewPCG(seed, claimStream))
 	if err := plan.createAccounts(); err != nil {
@@ -233,12 +244,15 @@ func (d *claimDrawer) drawEmptyScope() (history.Scope, error) {
 	isRenewal := d.random.IntN(2) == 0
 	for range maxDrawAttempts {
 		heights := oracle.HeightRange{Through: head - d.random.Uint64N(min(recentBlockCount, head+1))}
+		if d.workload.DefaultVerdicts && d.random.Float64() >= shortClaimShare {
+			heights.Through = head
+		}
 		if isRenewal {
 			heights.From = heights.Through - d.random.Uint64N(heights.Through/10+1)
 		}
 		wallet := d.corpus.chain.Wallet(d.drawWalletRank())
 		if len(d.corpus.liquidations[wallet].Select(heights)) == 0 {
-			return history.Scope{Subject: wallet, FilterIndex: liquidationFilter, FromHeight: heights.From, ThroughHeight: heights.Through}, nil
+			return history.Scope{Subject: wallet, FilterIndex: history.LiquidationFilter, FromHeight: heights.From, ThroughHeight: heights.Through}, nil
 		}
 	}
 	return history.Scope{}, errors.New("the chain has no wallet without a liquidation")

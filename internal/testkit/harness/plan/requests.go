@@ -102,6 +102,9 @@ func (p *Plan) DrawVerdictRead(sequenceNumber, lastClaimIndex, claimCount int) h
 	const variantCount = 8
 	random := rand.New(rand.NewPCG(p.seed, verdictStream+uint64(sequenceNumber)))
 	read := history.VerdictRead{Policy: p.Claims[lastClaimIndex-random.IntN(claimCount)].Scope}
+	if p.workload.DefaultVerdicts {
+		return NewDefaultRead(read.Policy.Subject)
+	}
 	switch random.IntN(variantCount) {
 	case 0:
 		read.Policy.FromHeight = 0
@@ -111,22 +114,41 @@ func (p *Plan) DrawVerdictRead(sequenceNumber, lastClaimIndex, claimCount int) h
 	return read
 }
 
+// NewDefaultRead returns the question whether wallet was never liquidated, with default settings.
+func NewDefaultRead(wallet common.Address) history.VerdictRead {
+	return history.VerdictRead{Policy: history.Scope{Subject: wallet, FilterIndex: history.LiquidationFilter}, MaxLag: history.PromisedMaxLag}
+}
+
+// GetLiquidationFilter returns the filter with the index history.LiquidationFilter.
+func (p *Plan) GetLiquidationFilter() *claim.Filter {
+	return p.corpus.filters[history.LiquidationFilter]
+}
+
 // BuildWalletRead returns the question whether the wallet at rank was never liquidated, up to a recent height.
 func (p *Plan) BuildWalletRead(rank int) history.VerdictRead {
+	if p.workload.DefaultVerdicts {
+		return NewDefaultRead(p.corpus.chain.Wallet(rank))
+	}
 	head := p.corpus.headHeight
 	return history.VerdictRead{Policy: history.Scope{
-		Subject: p.corpus.chain.Wallet(rank), FilterIndex: liquidationFilter, ThroughHeight: head - min(recentBlockCount, head),
+		Subject: p.corpus.chain.Wallet(rank), FilterIndex: history.LiquidationFilter, ThroughHeight: head - min(recentBlockCount, head),
 	}}
 }
 
 // BuildPolicy returns the policy of a verdict read.
 func (p *Plan) BuildPolicy(read *history.VerdictRead) *bcrv1.Policy {
+	if read.MaxLag == history.PromisedMaxLag {
+		return &bcrv1.Policy{Builtin: policy.NeverLiquidated}
+	}
+	if read.MaxLag > 0 {
+		return &bcrv1.Policy{Builtin: policy.NeverLiquidated, MaxLagMs: uint64(read.MaxLag.Milliseconds())}
+	}
 	built := &bcrv1.Policy{
 		FirstHeight: read.Policy.FromHeight,
 		MinBond:     read.MinBond,
 		Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: read.Policy.ThroughHeight},
 	}
-	if read.Policy.FilterIndex == liquidationFilter {
+	if read.Policy.FilterIndex == history.LiquidationFilter {
 		built.Builtin = policy.NeverLiquidated
 	} else {
 		built.Filter = p.corpus.filters[read.Policy.FilterIndex].ToEncodedProto()

@@ -28,6 +28,8 @@ type Workload struct {
 	// WatcherProcessCount is the number of processes that host the watchers; 0 means one for each watcher.
 	WatcherProcessCount int `json:"watcher_processes"`
 	SweepThreshold      int `json:"sweep_threshold"`
+	// KeeperCount keepers extend the never-liquidated series. With 0 the registry has no series.
+	KeeperCount int `json:"keepers"`
 
 	Duration Duration `json:"duration"`
 	// Rate is the number of claims offered each second.
@@ -60,6 +62,11 @@ type Workload struct {
 	OwnFilterTermCount int     `json:"own_filter_terms"`
 
 	VerdictsPerClaim float64 `json:"verdicts_per_claim"`
+	// DefaultVerdicts gives those reads the default policy, in place of one that asks about a claim's range.
+	DefaultVerdicts bool `json:"default_verdicts"`
+	// BookReadRate is the number of default verdict requests each second on a book of covered wallets, some of which
+	// are liquidated during the run.
+	BookReadRate float64 `json:"book_read_rate"`
 	// ReadRate is the number of claim, member, balance and supply reads each second.
 	ReadRate              float64 `json:"read_rate"`
 	TransferRate          float64 `json:"transfer_rate"`
@@ -125,6 +132,7 @@ func (w *Workload) Validate() error {
 		checkRange("watchers", w.WatcherCount, 0, maxCount),
 		checkRange("watcher_processes", w.WatcherProcessCount, 0, maxCount),
 		checkRange("sweep_threshold", w.SweepThreshold, 0, claim.MaxDesignatedWatchers),
+		checkRange("keepers", w.KeeperCount, 0, 16),
 		checkRange("duration", w.Duration.Duration, time.Millisecond, 24*time.Hour),
 		checkRange("rate", w.Rate, 0.001, maxRate),
 		checkRange("rate times duration", w.CountRequests(w.Rate), 0, MaxClaimCount),
@@ -141,6 +149,7 @@ func (w *Workload) Validate() error {
 		checkRange("own_filter_share", w.OwnFilterShare, 0, 1),
 		checkRange("own_filter_terms", w.OwnFilterTermCount, 3*int(math.Ceil(w.OwnFilterShare)), claim.MaxTerms),
 		checkRange("verdicts_per_claim", w.VerdictsPerClaim, 0, 100),
+		checkRange("book_read_rate", w.BookReadRate, 0, maxRate),
 		checkRange("read_rate", w.ReadRate, 0, maxRate),
 		checkRange("transfer_rate", w.TransferRate, 0, maxRate),
 		checkRange("invalid_refutation_rate", w.InvalidRefutationRate, 0, maxRate),
