@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,7 @@ func (f *runFlags) bind(command *cobra.Command) {
 	flags.StringVar(&f.options.Binary, "bcr", "", "bcr `executable` (default: the one beside bcr-harness, or built from the checkout)")
 	flags.StringVar(&f.options.Directory, "dir", "", "existing `directory` for temporary data; put it on the disk to measure (default: $TMPDIR)")
 	flags.StringVar(&f.options.SourceDirectory, "source-dir", "", "source data `directory` to create or reuse (default: a temporary one)")
+	flags.StringVar(&f.options.AgedDirectory, "aged-dir", "", "`directory` that keeps the retained claims of a workload for later runs on --source-dir")
 	flags.StringArrayVar(&f.options.NodeArgs, "node-arg", nil, "extra `argument` of each replica; repeatable")
 	flags.StringVar(&f.options.ProfileDirectory, "profile-dir", "", "`directory` for CPU profiles of the first third of the load")
 	bindJSONFlag(command, &f.isJSON)
@@ -43,6 +45,9 @@ func bindJSONFlag(command *cobra.Command, isJSON *bool) {
 
 // loadWorkload reads a workload file and applies the flags that are set.
 func (f *runFlags) loadWorkload(command *cobra.Command, path string) (*workload.Workload, error) {
+	if f.options.AgedDirectory != "" && f.options.SourceDirectory == "" {
+		return nil, errors.New("--aged-dir needs --source-dir")
+	}
 	config, err := workload.Load(path)
 	if err != nil {
 		return nil, err

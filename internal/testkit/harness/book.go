@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/plan"
@@ -57,18 +58,13 @@ func writeLiveLiquidations(ctx context.Context, path, sourceDirectory string, co
 	return os.WriteFile(path, lines.Bytes(), 0o600)
 }
 
-// coverBook seals the claims of the book's borrowers with the shortest window, and waits until they have settled.
-func coverBook(ctx context.Context, registry *client.Client, funder *client.Account, planned *plan.Plan) error {
+// coverBook seals the claims of the book's borrowers, and waits until they have settled.
+func coverBook(ctx context.Context, registry *client.Client, funder *client.Account, statements []claim.Claim) error {
 	ctx, cancel := context.WithTimeout(ctx, bookTimeout)
 	defer cancel()
-	state, err := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-	if err != nil {
-		return err
-	}
 	var senders, waiters errgroup.Group
 	senders.SetLimit(bookSenderCount)
 	waiters.SetLimit(bookSenderCount)
-	statements := planned.ListBookClaims(state.GetLimits().GetMinWindowMs())
 	seals := make([]*bcrv1.SubmitClaimResponse, len(statements))
 	for index, statement := range statements {
 		senders.Go(func() (err error) {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/affinity"
@@ -31,6 +32,8 @@ type cluster struct {
 	injector *faults.Injector
 	watchers watcherGroup
 	cores    affinity.Assignment
+	// agedCursor follows the decisions of the retained claims, if the workload has any.
+	agedCursor *bcrv1.Cursor
 	// lacksSweepQuorum is set if fewer watchers run than the sweep threshold.
 	lacksSweepQuorum bool
 }
@@ -103,14 +106,7 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 	if target.injector, err = faults.NewInjector(selectFaults(config), seed, h.options.HarnessBinary); err != nil {
 		return err
 	}
-	var sourceArgs []string
-	if config.BookReadRate > 0 {
-		sourceArgs = []string{"--extra-events", filepath.Join(runDirectory, "extra-events.jsonl")}
-		if err := writeLiveLiquidations(ctx, sourceArgs[1], target.sourceDirectory, config); err != nil {
-			return err
-		}
-	}
-	target.local, err = devnet.Start(ctx, devnet.Config{
+	clusterConfig := devnet.Config{
 		Binary:          h.options.Binary,
 		Directory:       runDirectory,
 		ReplicaCount:    config.ReplicaCount,
@@ -118,7 +114,6 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 		SweepThreshold:  config.SweepThreshold,
 		WatcherCount:    len(target.watchers.processes),
 		KeeperCount:     config.KeeperCount,
-		SourceArgs:      sourceArgs,
 		Preset:          config.Chain,
 		SourceDirectory: target.sourceDirectory,
 		NodeArgs:        h.options.NodeArgs,
@@ -127,8 +122,20 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 			target.injector.EditCommand(name, command)
 			target.cores.EditCommand(name, command)
 		},
-	})
-	if err != nil {
+	}
+	if config.RetainedClaimCount > 0 {
+		if target.agedCursor, err = h.installAgedCluster(ctx, config, clusterConfig, seed); err != nil {
+			return err
+		}
+	}
+	if config.BookReadRate > 0 {
+		eventsPath := filepath.Join(runDirectory, "extra-events.jsonl")
+		clusterConfig.SourceArgs = append(clusterConfig.SourceArgs, "--extra-events", eventsPath)
+		if err := writeLiveLiquidations(ctx, eventsPath, target.sourceDirectory, config); err != nil {
+			return err
+		}
+	}
+	if target.local, err = devnet.Start(ctx, clusterConfig); err != nil {
 		return err
 	}
 	target.genesis, target.fundedKeyPath = target.local.Genesis, target.local.Layout.FundedKeyPath()

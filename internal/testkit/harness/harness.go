@@ -42,6 +42,8 @@ type Options struct {
 	// SourceDirectory is a source data directory that outlives the run. With a running cluster, the oracle reads
 	// the chain's definition from it instead of the workload's preset.
 	SourceDirectory string
+	// AgedDirectory keeps the aged states of the chain in SourceDirectory for later runs.
+	AgedDirectory string
 	// NodeArgs are appended to each replica's command line.
 	NodeArgs []string
 	// HistoryPath receives the history. Without it, only a history with a violation is saved.
@@ -128,14 +130,19 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 		return nil, err
 	}
 	defer target.close()
-	planned, err := h.preparePlan(ctx, target, config, report.Seed)
+	state, err := target.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("read the registry: %w", err)
+	}
+	report.InitialClaimCount = state.GetClaimCount()
+	planned, err := h.preparePlan(ctx, target, config, state, report.Seed)
 	if err != nil {
 		return nil, err
 	}
 	if err := fundAccounts(ctx, target.funder, planned.Accounts); err != nil {
 		return nil, fmt.Errorf("fund the accounts: %w", err)
 	}
-	if err := coverBook(ctx, target.Registry, target.funder, planned); err != nil {
+	if err := coverBook(ctx, target.Registry, target.funder, planned.ListBookClaims(state.GetLimits().GetMinWindowMs())); err != nil {
 		return nil, fmt.Errorf("cover the book: %w", err)
 	}
 	runtime.GC() // Otherwise the garbage of the preparation is collected during the timed part.
@@ -168,7 +175,7 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 	err = restoreAffinity()
 
 	h.options.Logger.Info("reading the state back from every replica")
-	recorded := driver.Finish(ctx)
+	recorded := driver.Finish(ctx, target.agedCursor)
 	report.DistinctMemberSetCount = planned.CountMemberSets(len(recorded.Claims))
 	recorded.Setup.Seed, recorded.Setup.AllowsOpenClaims = report.Seed, target.lacksSweepQuorum
 	recorded.Setup.Keepers = target.genesis.DesignatedAccounts.Keepers
@@ -225,18 +232,14 @@ func (h *Harness) observeProcesses(ctx context.Context, target *cluster, profile
 	return usages
 }
 
-func (h *Harness) preparePlan(ctx context.Context, target *cluster, config *workload.Workload, seed uint64) (*plan.Plan, error) {
-	state, err := target.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-	if err != nil {
-		return nil, fmt.Errorf("read the registry: %w", err)
-	}
+func (h *Harness) preparePlan(ctx context.Context, target *cluster, config *workload.Workload, state *bcrv1.GetRegistryResponse, seed uint64) (*plan.Plan, error) {
 	if state.GetCheckpoint() == nil {
 		return nil, errors.New("the registry has no committed checkpoint")
 	}
 	if windowMs, limits := uint64(config.Window.Milliseconds()), state.GetLimits(); windowMs < limits.GetMinWindowMs() || windowMs > limits.GetMaxWindowMs() {
 		return nil, fmt.Errorf("the window of %d ms is outside the registry's limits of %d to %d ms", windowMs, limits.GetMinWindowMs(), limits.GetMaxWindowMs())
 	}
-	if err := h.scanChain(ctx, target, config, state.GetCheckpoint().GetHeight(), seed); err != nil {
+	if err := h.scanChain(ctx, target.sourceDirectory, config, state.GetCheckpoint().GetHeight(), seed); err != nil {
 		return nil, err
 	}
 	h.options.Logger.Info("proving and signing the claims")
@@ -249,8 +252,8 @@ func (h *Harness) preparePlan(ctx context.Context, target *cluster, config *work
 }
 
 // scanChain gives the corpus the chain through headHeight, and the liquidations that follow during the run.
-func (h *Harness) scanChain(ctx context.Context, target *cluster, config *workload.Workload, headHeight, seed uint64) error {
-	chain, err := loadChain(target.sourceDirectory, config.Chain)
+func (h *Harness) scanChain(ctx context.Context, sourceDirectory string, config *workload.Workload, headHeight, seed uint64) error {
+	chain, err := loadChain(sourceDirectory, config.Chain)
 	if err != nil {
 		return err
 	}

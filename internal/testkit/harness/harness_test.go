@@ -59,6 +59,14 @@ func TestSmokeWorkloadSettlesEveryClaimCorrectly(t *testing.T) {
 	require.Equal(t, report.SealedCount, report.FinalCount+report.RefutedCount)
 }
 
+func TestRetainedClaimsChangeNoExpectedVerdictOrBalance(t *testing.T) {
+	config := loadShortWorkload(t, "smoke.json", 3*time.Second)
+	config.RetainedClaimCount, config.DefaultVerdicts = 10_100, true
+	report := runWorkload(t, config, Options{})
+	requireNoViolation(t, report.Checks)
+	require.GreaterOrEqual(t, report.InitialClaimCount, uint64(config.RetainedClaimCount))
+}
+
 func TestClosedLoopBorrowersProveDistinctMemberSetsAtTheSource(t *testing.T) {
 	config := loadShortWorkload(t, "smoke.json", 2*time.Second)
 	config.ProveAtSource, config.BorrowerCount, config.FalseShare = true, 64, 0.2

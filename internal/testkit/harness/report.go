@@ -20,13 +20,14 @@ type Report struct {
 	ReplicaCount int       `json:"replica_count"`
 	StartTime    time.Time `json:"start_time"`
 
-	OfferedCount    int `json:"offered_count"`
-	SealedCount     int `json:"sealed_count"`
-	RefutedCount    int `json:"refuted_count"`
-	FinalCount      int `json:"final_count"`
-	FalseFinalCount int `json:"false_final_count"`
-	ViolationCount  int `json:"violation_count"`
-	FaultCount      int `json:"fault_count"`
+	InitialClaimCount uint64 `json:"initial_claim_count"`
+	OfferedCount      int    `json:"offered_count"`
+	SealedCount       int    `json:"sealed_count"`
+	RefutedCount      int    `json:"refuted_count"`
+	FinalCount        int    `json:"final_count"`
+	FalseFinalCount   int    `json:"false_final_count"`
+	ViolationCount    int    `json:"violation_count"`
+	FaultCount        int    `json:"fault_count"`
 
 	DistinctScopeCount     int            `json:"distinct_scope_count"`
 	DistinctMemberSetCount int            `json:"distinct_member_set_count"`

@@ -45,7 +45,8 @@ func (d *Driver) WaitForSettlement(ctx context.Context) {
 }
 
 // Finish reads the claims, balances and decision feed back from every replica, and returns the complete history.
-func (d *Driver) Finish(ctx context.Context) *history.History {
+// Unless agedCursor is nil, it skips the decisions between genesis and that cursor, which leave every balance unchanged.
+func (d *Driver) Finish(ctx context.Context, agedCursor *bcrv1.Cursor) *history.History {
 	defer d.client.Close()
 	if d.history.Setup.HasBook {
 		d.RecordFailure("confirm that verdicts are current", d.confirmCurrentVerdicts(ctx))
@@ -64,7 +65,7 @@ func (d *Driver) Finish(ctx context.Context) *history.History {
 		return attempt
 	})
 	if err == nil {
-		err = d.readFeeds(ctx, replicaIndex)
+		err = d.readFeeds(ctx, replicaIndex, agedCursor)
 	}
 	d.RecordFailure("read the decision feed", err)
 	return d.history
@@ -119,14 +120,23 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 }
 
 // readFeeds stores the decision feed of the replica at storedIndex, and requires every other one to have the same digest.
-func (d *Driver) readFeeds(ctx context.Context, storedIndex int) error {
+func (d *Driver) readFeeds(ctx context.Context, storedIndex int, agedCursor *bcrv1.Cursor) error {
 	readers := slices.Repeat([]feedReader{{liquidationFilterHash: d.plan.GetLiquidationFilter().Hash()}}, len(d.replicas))
 	stored := &readers[storedIndex]
 	stored.decisions = make([]history.Decision, 0, 2*len(d.plan.Claims)+len(d.plan.Transfers)+2*len(d.plan.Accounts))
 	var group errgroup.Group
 	for index, target := range d.replicas {
 		group.Go(func() error {
-			return retryUntilSuccess(ctx, func() error { return readers[index].readFrom(ctx, target, d.history.Setup.FinalCommitIndex) })
+			readThrough := func(commitIndex uint64) error {
+				return retryUntilSuccess(ctx, func() error { return readers[index].readFrom(ctx, target, commitIndex) })
+			}
+			if agedCursor != nil {
+				if err := readThrough(1); err != nil {
+					return err
+				}
+				readers[index].next = agedCursor
+			}
+			return readThrough(d.history.Setup.FinalCommitIndex)
 		})
 	}
 	err := group.Wait()

@@ -30,6 +30,8 @@ type Workload struct {
 	SweepThreshold      int `json:"sweep_threshold"`
 	// KeeperCount keepers extend the never-liquidated series. With 0 the registry has no series.
 	KeeperCount int `json:"keepers"`
+	// RetainedClaimCount final claims of the workload's mix are in the registry before the run.
+	RetainedClaimCount int `json:"retained_claims"`
 
 	Duration Duration `json:"duration"`
 	// Rate is the number of claims offered each second.
@@ -133,6 +135,7 @@ func (w *Workload) Validate() error {
 		checkRange("watcher_processes", w.WatcherProcessCount, 0, maxCount),
 		checkRange("sweep_threshold", w.SweepThreshold, 0, claim.MaxDesignatedWatchers),
 		checkRange("keepers", w.KeeperCount, 0, 16),
+		checkRange("retained_claims", w.RetainedClaimCount, 0, 1_000_000_000),
 		checkRange("duration", w.Duration.Duration, time.Millisecond, 24*time.Hour),
 		checkRange("rate", w.Rate, 0.001, maxRate),
 		checkRange("rate times duration", w.CountRequests(w.Rate), 0, MaxClaimCount),
