@@ -60,11 +60,11 @@ func (h *Harness) FindCapacity(ctx context.Context, config workload.Workload, se
 }
 
 func formatCores(processes []Usage) string {
-	var parts []string
+	var descriptions []string
 	for _, process := range processes {
-		parts = append(parts, fmt.Sprintf("%s %.2f", process.Name, process.CPUCores))
+		descriptions = append(descriptions, fmt.Sprintf("%s %.2f", process.Name, process.CPUCores))
 	}
-	return strings.Join(parts, ", ")
+	return strings.Join(descriptions, ", ")
 }
 
 func searchCapacity(rate float64, runTrial func(rate float64) (*Report, error)) (Capacity, error) {
