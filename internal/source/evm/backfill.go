@@ -105,7 +105,7 @@ func (e *Endpoint) fetchBatch(ctx context.Context, fromHeight uint64, count int)
 		blocks = append(blocks, fetched...)
 	}
 	if count > 1 && !isTransient(batchErr) && isRaw != e.lacksRawReceipts.Load() { // The endpoint refused only the batch size.
-		e.blocksPerBatch.Store(int64(count / 2))
+		e.blocksPerBatch.CompareAndSwap(int64(count), int64(count/2)) // A slower, larger batch must not raise it again.
 	}
 	return blocks, nil
 }
