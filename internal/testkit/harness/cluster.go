@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -75,6 +76,9 @@ func (c *cluster) attach(running RunningCluster, config *workload.Workload) (err
 	if config.Faults != nil || config.WatcherFaults.Count() > 0 || config.CoresPerReplica > 0 {
 		return errors.New("a workload for a running cluster cannot have faults, watcher_faults or cores_per_replica")
 	}
+	if config.Hostile != (workload.HostileClients{}) || config.MemoryLimitBytes > 0 {
+		return errors.New("a workload for a running cluster cannot have hostile or memory_limit_bytes")
+	}
 	if config.RefuterCount > 0 && running.SourceURL == "" {
 		return errors.New("a workload with refuters needs the URL of the source")
 	}
@@ -121,6 +125,7 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 			target.watchers.editCommand(name, command)
 			target.injector.EditCommand(name, command)
 			target.cores.EditCommand(name, command)
+			limitMemory(command, config.MemoryLimitBytes)
 		},
 	}
 	if config.RetainedClaimCount > 0 {
@@ -142,6 +147,15 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 	target.replicaURLs, target.sourceURL = target.local.ListClientURLs(), target.local.SourceURL
 	target.watchers.serveLossyIndex(target.sourceURL)
 	return nil
+}
+
+// limitMemory makes command crash once its writable memory exceeds limitBytes, unless that is 0.
+func limitMemory(command *exec.Cmd, limitBytes int) {
+	if limitBytes > 0 {
+		limited := exec.Command("prlimit", append([]string{fmt.Sprint("--data=", limitBytes), command.Path}, command.Args[1:]...)...)
+		command.Path, command.Args, command.Err = limited.Path, limited.Args, limited.Err
+		command.Env = append(command.Environ(), fmt.Sprint("GOMEMLIMIT=", limitBytes/4*3))
+	}
 }
 
 func (h *Harness) findBinaries(ctx context.Context) (err error) {

@@ -155,6 +155,7 @@ type requestStream struct {
 // SendLoad sends every stream of the workload, and returns when each request has its outcome.
 func (d *Driver) SendLoad(ctx context.Context) {
 	defer StartTask(ctx, d.stallConnections)()
+	defer StartTask(ctx, d.runHostileClients)()
 	claimStreams := []requestStream{
 		{d.workload.Rate, d.submitClaims},
 		{d.workload.Rate * d.workload.VerdictsPerClaim, d.readRecentVerdict},

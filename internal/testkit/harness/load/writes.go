@@ -38,6 +38,10 @@ func (d *Driver) submitClaims(ctx context.Context, index int, scheduled time.Dur
 }
 
 func (d *Driver) submitClaim(ctx context.Context, index int, scheduled time.Duration) {
+	if interval := d.workload.FalseBurstInterval.Duration; interval > 0 && d.plan.Claims[index].Truth.HasOmission() {
+		scheduled = scheduled.Truncate(interval) + interval
+		_ = wait.Sleep(ctx, scheduled-d.getElapsed()) // The calls below fail if ctx has ended.
+	}
 	if d.plan.IsLeftToSource(index) {
 		d.claimThroughSource(ctx, index, scheduled)
 		return

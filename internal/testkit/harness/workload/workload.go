@@ -79,6 +79,11 @@ type Workload struct {
 	RefuteAtDeadline       bool `json:"refute_at_deadline"`
 	StalledUploadCount     int  `json:"stalled_uploads"`
 	StalledSubscriberCount int  `json:"stalled_subscribers"`
+	// FalseBurstInterval, unless it is 0, delays each false claim until its next multiple.
+	FalseBurstInterval Duration       `json:"false_burst_interval"`
+	Hostile            HostileClients `json:"hostile"`
+	// MemoryLimitBytes, unless it is 0, is a hard limit on the writable memory of each process of the cluster.
+	MemoryLimitBytes int `json:"memory_limit_bytes"`
 	// VerdictBenchmark is the length of a closed-loop phase of verdict reads after all claims have settled.
 	VerdictBenchmark Duration `json:"verdict_benchmark"`
 	// AuditClaimCount bounds the claims that are read back from every replica at the end.
@@ -98,6 +103,18 @@ type SizeClass struct {
 	MaxMembers int     `json:"max_members"`
 	// MemberSetCount bounds the complete member sets that are proven. Further claims reuse them.
 	MemberSetCount int `json:"member_sets"`
+}
+
+// HostileClients run during the load, against each replica of a cluster that the harness started.
+type HostileClients struct {
+	StalledRefutationCount int `json:"stalled_refutations"`
+	// SweepStreamCount is divided between two hosts, one of which has the watchers' address.
+	SweepStreamCount int `json:"sweep_streams"`
+	// These resend the largest claim with new salts, without funds or with a bond of 2.
+	UnfundedSenderCount int `json:"unfunded_senders"`
+	LowBondSenderCount  int `json:"low_bond_senders"`
+	// Nginx adds a client that follows both feeds and sends the largest claim through nginx.
+	Nginx bool `json:"nginx"`
 }
 
 // WatcherFaults gives the number of watcher processes with each fault, which lasts for the whole run.
@@ -159,6 +176,12 @@ func (w *Workload) Validate() error {
 		checkRange("refuters", w.RefuterCount, 0, maxCount),
 		checkRange("stalled_uploads", w.StalledUploadCount, 0, maxCount),
 		checkRange("stalled_subscribers", w.StalledSubscriberCount, 0, maxCount),
+		checkRange("false_burst_interval", w.FalseBurstInterval.Duration, 0, time.Minute),
+		checkRange("hostile.stalled_refutations", w.Hostile.StalledRefutationCount, 0, maxCount),
+		checkRange("hostile.sweep_streams", w.Hostile.SweepStreamCount, 0, maxCount),
+		checkRange("hostile.unfunded_senders", w.Hostile.UnfundedSenderCount, 0, maxCount),
+		checkRange("hostile.low_bond_senders", w.Hostile.LowBondSenderCount, 0, maxCount),
+		checkRange("memory_limit_bytes", w.MemoryLimitBytes, 0, math.MaxInt),
 		checkRange("verdict_benchmark", w.VerdictBenchmark.Duration, 0, 10*time.Minute),
 		checkRange("audit_claims", w.AuditClaimCount, 1, MaxClaimCount),
 		checkRange("the smallest of watcher_faults",
