@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"time"
@@ -50,6 +51,8 @@ type Config struct {
 	Key *ecdsa.PrivateKey
 	// RegistryID, from genesis, is the only registry that accepts the credential signed with Key.
 	RegistryID common.Hash
+	// DialContext, unless nil, opens the connections, for example from a chosen address or through a tunnel.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Interceptors see every attempt.
 	Interceptors []connect.Interceptor
 }
@@ -70,7 +73,7 @@ func New(config Config) (*Client, error) {
 	if len(config.ReplicaURLs) == 0 {
 		return nil, errors.New("no replica URL is configured")
 	}
-	httpClient, err := NewHTTPClient(config.CACertificate)
+	httpClient, err := newHTTPClient(config.CACertificate, config.DialContext)
 	if err != nil {
 		return nil, err
 	}

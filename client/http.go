@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	maxIdleConnectionsPerHost = 1024
+	// Calls past maxConnectionsPerHost wait, so that a backlog cannot exhaust the file descriptors of the process.
+	maxConnectionsPerHost = 2048
 	// idleConnectionTimeout is below the servers' idle timeout, so a request does not race their close.
 	idleConnectionTimeout = time.Minute
 	// maxResponseBytes bounds what an untrusted source can make its caller allocate.
@@ -37,6 +38,12 @@ const (
 // and caCertificate, a PEM certificate that may be empty. It speaks HTTP/1.1, so concurrent requests have
 // separate connections and a refutation never waits behind an upload.
 func NewHTTPClient(caCertificate string) (*http.Client, error) {
+	return newHTTPClient(caCertificate, nil)
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+func newHTTPClient(caCertificate string, dial dialFunc) (*http.Client, error) {
 	if caCertificate != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(caCertificate)) {
 		return nil, errors.New("the CA certificate is not a PEM certificate")
 	}
@@ -49,11 +56,14 @@ func NewHTTPClient(caCertificate string) (*http.Client, error) {
 		roots.AppendCertsFromPEM([]byte(caCertificate))
 		return roots, nil
 	})
-	dialer := &net.Dialer{Timeout: dialTimeout}
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	}
 	return &http.Client{Transport: &http.Transport{
-		DialContext:           dialer.DialContext,
-		DialTLSContext:        (&tlsDialer{loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dial,
-		MaxIdleConnsPerHost:   maxIdleConnectionsPerHost,
+		DialContext:           dial,
+		DialTLSContext:        (&tlsDialer{dialSocket: dial, loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dial,
+		MaxConnsPerHost:       maxConnectionsPerHost,
+		MaxIdleConnsPerHost:   maxConnectionsPerHost,
 		IdleConnTimeout:       idleConnectionTimeout,
 		ExpectContinueTimeout: expectContinueTimeout,
 		DisableCompression:    true,
@@ -62,8 +72,9 @@ func NewHTTPClient(caCertificate string) (*http.Client, error) {
 
 // tlsDialer resumes sessions, and bounds the concurrent handshakes with each address.
 type tlsDialer struct {
-	loadRoots func() (*x509.CertPool, error)
-	sessions  tls.ClientSessionCache
+	dialSocket dialFunc
+	loadRoots  func() (*x509.CertPool, error)
+	sessions   tls.ClientSessionCache
 	// slots maps each address to a *semaphore.Weighted.
 	slots sync.Map
 }
@@ -80,8 +91,17 @@ func (d *tlsDialer) dial(ctx context.Context, network, address string) (net.Conn
 		return nil, err
 	}
 	defer slots.(*semaphore.Weighted).Release(1)
-	dialer := tls.Dialer{Config: &tls.Config{RootCAs: roots, ClientSessionCache: d.sessions}}
-	return dialer.DialContext(ctx, network, address)
+	socket, err := d.dialSocket(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	host, _, _ := net.SplitHostPort(address) // The dial has validated it.
+	connection := tls.Client(socket, &tls.Config{ServerName: host, RootCAs: roots, ClientSessionCache: d.sessions})
+	if err := connection.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return connection, nil
 }
 
 // NewSources returns a client of each source URL.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 
@@ -76,7 +77,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 	refutation := cluster.sealFalseClaim(longWindowMs)
 	cluster.waitForClock(2)
 	for protocol, option := range map[string]connect.ClientOption{"gRPC": connect.WithGRPC(), "JSON": connect.WithProtoJSON()} {
-		replica := cluster.newHTTP2Client(cluster.GetReplica(2), nil, option)
+		replica := newHTTP2Client(cluster.t, cluster.GetReplica(2).ClientURL, new(http.Transport), option)
 		for name, test := range badClaims {
 			t.Run(protocol+"/claim/"+name, func(t *testing.T) {
 				draft := cluster.draftClaim(inlineHistory)

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"slices"
 	"sync/atomic"
@@ -39,7 +40,7 @@ var floods = map[string]func(*testCluster) (clientCount int, send func(context.C
 	},
 	"largest claims in JSON": func(c *testCluster) (int, func(context.Context) error) {
 		request := &bcrv1.SubmitClaimRequest{ProvenMembers: make([]byte, claim.MaxProvenMembersSize)}
-		replica := c.newHTTP2Client(c.GetReplica(1), nil, connect.WithProtoJSON())
+		replica := newHTTP2Client(c.t, c.GetReplica(1).ClientURL, new(http.Transport), connect.WithProtoJSON())
 		return 50, func(ctx context.Context) error { return getError(replica.SubmitClaim(ctx, request)) }
 	},
 	"empty clauses": func(c *testCluster) (int, func(context.Context) error) {

@@ -109,14 +109,19 @@ func (c *testCluster) stop() {
 	}
 }
 
-// newHTTP2Client returns a client that sends each request once to replica, over one HTTP/2 connection.
-func (c *testCluster) newHTTP2Client(
-	replica *devnet.Replica, config *http.HTTP2Config, options ...connect.ClientOption,
-) bcrv1connect.RegistryServiceClient {
-	transport := &http.Transport{Protocols: &http.Protocols{}, HTTP2: config, MaxConnsPerHost: 1}
+// newHTTP2Client returns a client that sends each request once to url, over one HTTP/2 connection of transport.
+func newHTTP2Client(t testing.TB, url string, transport *http.Transport, options ...connect.ClientOption) bcrv1connect.RegistryServiceClient {
+	transport.Protocols, transport.MaxConnsPerHost = &http.Protocols{}, 1
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	c.t.Cleanup(transport.CloseIdleConnections)
-	return bcrv1connect.NewRegistryServiceClient(&http.Client{Transport: transport}, replica.ClientURL, append(options, client.WithDefaults())...)
+	t.Cleanup(transport.CloseIdleConnections)
+	return bcrv1connect.NewRegistryServiceClient(&http.Client{Transport: transport}, url, append(options, client.WithDefaults())...)
+}
+
+func (c *testCluster) newClient(config client.Config) *client.Client {
+	created, err := client.New(config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(created.Close)
+	return created
 }
 
 // splitRoles returns the leader and the other replicas.

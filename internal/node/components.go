@@ -95,6 +95,7 @@ func (n *node) openListener() error {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
 	n.closers = append(n.closers, n.listener)
+	n.probe.dial = n.config.Network.DialContext
 	n.probe.address, n.probe.usesTLS = n.listener.Addr().String(), config.CertificateFile != ""
 	return nil
 }
@@ -127,7 +128,7 @@ func (n *node) openState() (err error) {
 }
 
 func (n *node) openTransport() error {
-	listener, err := net.Listen("tcp", cmp.Or(n.config.PeerListenAddress, n.identity.PeerAddress))
+	listener, err := n.config.Network.Listen(cmp.Or(n.config.PeerListenAddress, n.identity.PeerAddress))
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
@@ -158,7 +159,7 @@ func (n *node) openHeaders() error {
 		return err
 	}
 	n.headers, err = headers.Open(headers.Config{
-		Directory: n.getPath(provision.HeadersDirectory), Source: n.identity.Genesis.Source, Sources: sources,
+		Directory: n.getPath(provision.HeadersDirectory), Source: n.identity.Genesis.Source, Sources: append(sources, n.config.Sources...),
 		Transport: n.transport, Logger: n.config.Logger, Metrics: n.metrics,
 	})
 	if err != nil {

@@ -2,9 +2,11 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // Defaults of the Config fields with the same names.
@@ -40,15 +43,33 @@ type Config struct {
 	InlineBodyBytes   int
 	ElectionTimeout   time.Duration
 
-	FS     vfs.FS
-	Dial   transport.DialFunc
-	Logger *slog.Logger
+	// Sources are used in addition to SourceURLs.
+	Sources []bcrv1connect.SourceServiceClient
+	Network Network
+	FS      vfs.FS
+	Dial    transport.DialFunc
+	Logger  *slog.Logger
 }
+
+// Network opens a replica's two listeners, and the connections with which it probes itself. The default is TCP.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+type tcpNetwork struct{ *net.Dialer }
+
+func (tcpNetwork) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 
 // applyDefaults fills in the zero fields of c and validates it.
 func (c *Config) applyDefaults() error {
 	c.UploadMemoryBytes = cmp.Or(c.UploadMemoryBytes, DefaultUploadMemoryBytes)
 	c.InlineBodyBytes = cmp.Or(c.InlineBodyBytes, DefaultInlineBodyBytes)
+	if c.Network == nil {
+		c.Network = tcpNetwork{new(net.Dialer)}
+	} else {
+		c.Listener.OpenSocket = c.Network.Listen
+	}
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	switch {

@@ -17,12 +17,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/consensus/clock"
+	"github.com/wuyan-lending/bcr/internal/node"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
+// pauseReplicas needs real processes, and so real time. Its tests keep the replicas' disks in memory instead.
 func pauseReplicas(t *testing.T, duration time.Duration, replicas ...*devnet.Replica) {
 	for _, replica := range replicas {
 		require.NoError(t, replica.Pause())
@@ -39,7 +42,7 @@ func TestWindowDoesNotRunWithoutAQuorum(t *testing.T) {
 	for name, pausedCount := range map[string]int{"the leader keeps running": 3, "the leader is paused too": 5} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t)
+			cluster := startCluster(t, "--memory-disk")
 			leader, followers := cluster.splitRoles()
 			sealTime := time.Now()
 			refutation := cluster.sealFalseClaim(windowMs)
@@ -66,7 +69,7 @@ func TestWindowDoesNotRunWithoutAQuorum(t *testing.T) {
 
 func TestResumedLeaderCreditsNoTimeTwice(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
+	cluster := startCluster(t, "--memory-disk")
 	leader, _ := cluster.splitRoles()
 	draft := cluster.draftClaim(emptyHistory)
 	draft.WindowMs = 3000
@@ -79,28 +82,29 @@ func TestResumedLeaderCreditsNoTimeTwice(t *testing.T) {
 }
 
 func TestOverloadIsRefusedExplicitlyAndSparesRefutations(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, "--upload-memory-bytes=1048576")
-	refutation := cluster.sealFalseClaim(longWindowMs)
-	draft := cluster.draftClaim(inlineHistory)
-	var sealedCount, overloadedCount atomic.Uint64
-	stop := repeatInBackground(t, 40, func(int) {
-		request, _ := draft.sign()
-		_, err := cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request)
-		if apierror.ReasonOf(err) == apierror.OutcomeUnknown {
-			_, err = cluster.client.SubmitClaim(t.Context(), request)
-		}
-		if err == nil {
-			sealedCount.Add(1)
-		} else if assert.True(t, apierror.IsRetryable(err), err) && apierror.ReasonOf(err) == apierror.Overloaded {
-			overloadedCount.Add(1)
-		}
+	runOnInjectedTime(t, node.Config{UploadMemoryBytes: 1 << 20}, func(t *testing.T, cluster *memoryCluster) {
+		refutation := cluster.sealFalseClaim(longWindowMs)
+		draft := cluster.draftClaim(inlineHistory)
+		direct := bcrv1connect.NewRegistryServiceClient(cluster.httpClient, cluster.urls[0], client.WithDefaults())
+		var sealedCount, overloadedCount atomic.Uint64
+		stop := repeatInBackground(t, 40, func(int) {
+			request, _ := draft.sign()
+			_, err := direct.SubmitClaim(t.Context(), request)
+			if apierror.ReasonOf(err) == apierror.OutcomeUnknown {
+				_, err = cluster.client.SubmitClaim(t.Context(), request)
+			}
+			if err == nil {
+				sealedCount.Add(1)
+			} else if assert.True(t, apierror.IsRetryable(err), err) && apierror.ReasonOf(err) == apierror.Overloaded {
+				overloadedCount.Add(1)
+			}
+		})
+		cluster.waitUntil(func() bool { return overloadedCount.Load() > 100 && sealedCount.Load() > 50 })
+		cluster.requireRefuted(refutation)
+		cluster.waitForClock(300)
+		stop()
+		require.Equal(t, 1+sealedCount.Load(), cluster.getRegistry().GetClaimCount())
 	})
-	cluster.waitUntil(func() bool { return overloadedCount.Load() > 100 && sealedCount.Load() > 50 })
-	cluster.requireRefuted(refutation)
-	cluster.waitForClock(300)
-	stop()
-	require.Equal(t, 1+sealedCount.Load(), cluster.getRegistry().GetClaimCount())
 }
 
 // listInvalidRefutations returns one variant of valid for each of badRefutations.
@@ -114,37 +118,32 @@ func listInvalidRefutations(valid *bcrv1.RefuteRequest) (requests []*bcrv1.Refut
 }
 
 func TestInvalidRefutationsReachNeitherTheLogNorTheClock(t *testing.T) {
-	t.Parallel()
 	const floodCount = 2000
-	cluster := startCluster(t)
-	refutation := cluster.sealFalseClaim(longWindowMs)
-	invalid := listInvalidRefutations(refutation)
-	flooder := cluster.newHTTP2Client(cluster.GetReplica(1), nil)
-	var refusedCount atomic.Uint64
-	startTime := time.Now()
-	startIndex := cluster.getRegistry().GetCommitIndex()
-	repeatInBackground(t, 100, func(worker int) {
-		_, err := flooder.Refute(t.Context(), invalid[worker%len(invalid)])
-		assert.Error(t, err)
-		refusedCount.Add(1)
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		refutation := cluster.sealFalseClaim(longWindowMs)
+		invalid := listInvalidRefutations(refutation)
+		flooder := cluster.newHTTP2Client(nil)
+		var refusedCount atomic.Uint64
+		startTime := time.Now()
+		startIndex := cluster.getRegistry().GetCommitIndex()
+		repeatInBackground(t, 100, func(worker int) {
+			_, err := flooder.Refute(t.Context(), invalid[worker%len(invalid)])
+			assert.Error(t, err)
+			refusedCount.Add(1)
+		})
+		cluster.waitUntil(func() bool { return refusedCount.Load() > floodCount })
+		cluster.waitForClock(500)
+		entryCount := int(cluster.getRegistry().GetCommitIndex() - startIndex)
+		maxTickCount := int(time.Since(startTime) / clock.TickInterval)
+		require.Less(t, entryCount-maxTickCount, floodCount/len(invalid)/10)
+		// With the flood's payee, its requests for the same event would count as retries of the winning refutation.
+		refutation.Payee = "0x" + strings.Repeat("42", common.AddressLength)
+		cluster.requireRefuted(refutation)
 	})
-	cluster.waitUntil(func() bool { return refusedCount.Load() > floodCount })
-	cluster.waitForClock(500)
-	entryCount := int(cluster.getRegistry().GetCommitIndex() - startIndex)
-	maxTickCount := int(time.Since(startTime) / clock.TickInterval)
-	require.Less(t, entryCount-maxTickCount, floodCount/len(invalid)/10)
-	// With the flood's payee, its requests for the same event would count as retries of the winning refutation.
-	refutation.Payee = "0x" + strings.Repeat("42", common.AddressLength)
-	cluster.requireRefuted(refutation)
 }
 
 // stallUpload sends half of a claim of byteCount bytes, or as much as the replica reads, and then nothing.
-func stallUpload(t testing.TB, replica *devnet.Replica, byteCount int) {
-	connection, err := net.Dial("tcp", strings.TrimPrefix(replica.ClientURL, "http://"))
-	if !assert.NoError(t, err) {
-		return
-	}
-	t.Cleanup(func() { connection.Close() })
+func stallUpload(connection net.Conn, byteCount int) {
 	_ = connection.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
 	fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: replica\r\nContent-Type: application/proto\r\nContent-Length: %d\r\n\r\n",
 		bcrv1connect.RegistryServiceSubmitClaimProcedure, byteCount)
@@ -152,39 +151,39 @@ func stallUpload(t testing.TB, replica *devnet.Replica, byteCount int) {
 }
 
 func TestStalledUploadsDoNotHoldCapacity(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, "--upload-memory-bytes=8388608")
-	for _, replica := range cluster.ListReplicas() {
-		runConcurrently(12, func(int) { stallUpload(t, replica, 1_000_000) })
-	}
-	cluster.sealClaim(cluster.draftClaim(externalHistory))
-	cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
-	cluster.waitUntil(func() bool { return cluster.getMetric(`bcr_admitted_bytes{class="claims"}`) == 0 })
+	runOnInjectedTime(t, node.Config{UploadMemoryBytes: 8 << 20}, func(_ *testing.T, cluster *memoryCluster) {
+		for _, url := range cluster.urls {
+			runConcurrently(12, func(int) { stallUpload(cluster.dialReplica(url), 1_000_000) })
+		}
+		cluster.sealClaim(cluster.draftClaim(externalHistory))
+		cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
+		cluster.waitUntil(func() bool { return cluster.getMetric(`bcr_admitted_bytes{class="claims"}`) == 0 })
+	})
 }
 
 func TestSubscriberThatStopsReadingIsDisconnected(t *testing.T) {
-	t.Parallel()
 	const streamBytes = `bcr_admitted_bytes{class="streams"}`
-	cluster := startCluster(t)
-	subscriber := cluster.newHTTP2Client(cluster.GetReplica(1), &http.HTTP2Config{MaxReceiveBufferPerStream: 100})
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var decisions *connect.ServerStreamForClient[bcrv1.StreamDecisionsResponse]
-	cluster.waitUntil(func() bool { // A stream can be refused, or be disconnected before the metric is read.
-		_, err := subscriber.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{})
-		require.NoError(t, err)
-		decisions, err = subscriber.StreamDecisions(ctx, &bcrv1.StreamDecisionsRequest{})
-		require.NoError(t, err)
-		return decisions.Receive() && cluster.getMetric(streamBytes) > 0
-	})
-	for range 5 {
-		cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
-	}
-	cluster.waitUntil(func() bool { return cluster.getMetric(streamBytes) == 0 })
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		subscriber := cluster.newHTTP2Client(&http.HTTP2Config{MaxReceiveBufferPerStream: 100})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var decisions *connect.ServerStreamForClient[bcrv1.StreamDecisionsResponse]
+		cluster.waitUntil(func() bool { // A stream can be refused, or be disconnected before the metric is read.
+			_, err := subscriber.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{})
+			require.NoError(t, err)
+			decisions, err = subscriber.StreamDecisions(ctx, &bcrv1.StreamDecisionsRequest{})
+			require.NoError(t, err)
+			return decisions.Receive() && cluster.getMetric(streamBytes) > 0
+		})
+		for range 5 {
+			cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
+		}
+		cluster.waitUntil(func() bool { return cluster.getMetric(streamBytes) == 0 })
 
-	defer time.AfterFunc(waitTimeout, cancel).Stop()
-	for decisions.Receive() { // A stream that is still connected resumes, and never ends.
-	}
-	require.NoError(t, ctx.Err(), "the replica released the stream's charge without disconnecting it")
-	require.Error(t, decisions.Err())
+		defer time.AfterFunc(waitTimeout, cancel).Stop()
+		for decisions.Receive() { // A stream that is still connected resumes, and never ends.
+		}
+		require.NoError(t, ctx.Err(), "the replica released the stream's charge without disconnecting it")
+		require.Error(t, decisions.Err())
+	})
 }

@@ -20,13 +20,6 @@ var errReceived = errors.New("a message was received")
 
 func stopAtFirstMessage[Message any](*Message) error { return errReceived }
 
-func (c *testCluster) newClient(config client.Config) *client.Client {
-	created, err := client.New(config)
-	require.NoError(c.t, err)
-	c.t.Cleanup(created.Close)
-	return created
-}
-
 func (c *testCluster) waitForOverload(method string) {
 	c.waitUntil(func() bool {
 		_, page := getPage(c.t, c.GetReplica(1).ClientURL+"/metrics")

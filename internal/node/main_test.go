@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/pflag"
 
 	"github.com/wuyan-lending/bcr/internal/node"
@@ -26,8 +27,12 @@ func TestMain(m *testing.M) {
 	pflag.IntVar(&config.UploadMemoryBytes, "upload-memory-bytes", 0, "")
 	pflag.IntVar(&config.InlineBodyBytes, "inline-body-bytes", 0, "")
 	pflag.DurationVar(&config.ElectionTimeout, "election-timeout", 0, "")
+	usesMemoryDisk := pflag.Bool("memory-disk", false, "")
 	pflag.Parse()
 	config.FS = newFullDiskFS(config.DataDirectory)
+	if *usesMemoryDisk {
+		config.FS = vfs.NewMem()
+	}
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	if err := node.Run(ctx, config); err != nil {
 		log.Fatal(err)

@@ -29,10 +29,14 @@ func getPage(t require.TestingT, url string) (statusCode int, content string) {
 // getMetric reads a series of replica 1.
 func (c *testCluster) getMetric(series string) float64 {
 	_, page := getPage(c.t, c.GetReplica(1).ClientURL+"/metrics")
+	return parseMetric(c.t, page, series)
+}
+
+func parseMetric(t testing.TB, page, series string) float64 {
 	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.+)$`).FindStringSubmatch(page)
-	require.NotNil(c.t, match, "no series %s", series)
+	require.NotNil(t, match, "no series %s", series)
 	value, err := strconv.ParseFloat(match[1], 64)
-	require.NoError(c.t, err)
+	require.NoError(t, err)
 	return value
 }
 

@@ -20,6 +20,7 @@ const (
 // limit, or a process without file descriptors, sheds refutations before any handler can count them.
 type listenerProbe struct {
 	address string
+	dial    func(ctx context.Context, network, address string) (net.Conn, error)
 	usesTLS bool
 	// probeWorkers waits in the queue of refutations.
 	probeWorkers func(context.Context) error
@@ -40,7 +41,9 @@ func (p *listenerProbe) poll(ctx context.Context) {
 
 // connect sends no request. The server closes such a connection once it has accepted it.
 func (p *listenerProbe) connect() error {
-	connection, err := net.DialTimeout("tcp", p.address, probeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	connection, err := p.dial(ctx, "tcp", p.address)
 	if err != nil {
 		return err
 	}
@@ -51,7 +54,7 @@ func (p *listenerProbe) connect() error {
 	if p.usesTLS { // Handshakes have a queue of their own. The probe exchanges no data, so it needs no authentication.
 		return tls.Client(connection, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake()
 	}
-	if err := connection.(*net.TCPConn).CloseWrite(); err != nil {
+	if err := connection.(interface{ CloseWrite() error }).CloseWrite(); err != nil {
 		return err
 	}
 	_, err = io.Copy(io.Discard, connection)

@@ -19,7 +19,7 @@ func TestProbeFailsWhileTheListenerIsAtItsConnectionLimit(t *testing.T) {
 	server.Listener = netutil.LimitListener(server.Listener, 1)
 	server.StartTLS()
 	defer server.Close()
-	probe := &listenerProbe{address: server.Listener.Addr().String()}
+	probe := &listenerProbe{dial: new(net.Dialer).DialContext, address: server.Listener.Addr().String()}
 
 	idle, err := net.Dial("tcp", probe.address)
 	require.NoError(t, err)
@@ -39,7 +39,7 @@ func TestProbeFailsWhileHandshakesAreRefused(t *testing.T) {
 	}}
 	server.StartTLS()
 	defer server.Close()
-	probe := &listenerProbe{address: server.Listener.Addr().String(), usesTLS: true}
+	probe := &listenerProbe{dial: new(net.Dialer).DialContext, address: server.Listener.Addr().String(), usesTLS: true}
 	require.Error(t, probe.connect())
 	isAdmitting.Store(true)
 	require.Eventually(t, func() bool { return probe.connect() == nil }, time.Minute, time.Millisecond)

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -41,7 +42,7 @@ func TestMembersAndAbsenceProofsAreServedByEveryReplica(t *testing.T) {
 	} {
 		draft := cluster.draftClaim(subject)
 		request, claimID := draft.sign()
-		_, err := cluster.newHTTP2Client(cluster.GetReplica(1), nil, protocol).SubmitClaim(t.Context(), request)
+		_, err := newHTTP2Client(cluster.t, cluster.GetReplica(1).ClientURL, new(http.Transport), protocol).SubmitClaim(t.Context(), request)
 		require.NoError(t, err)
 		for i := range cluster.ListReplicas() {
 			replica := cluster.newClientFrom(i)

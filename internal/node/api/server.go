@@ -8,7 +8,10 @@ package api
 import (
 	"context"
 	"sync"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -53,6 +56,7 @@ type Server struct {
 	// proposals maps the key of each coalesced command in flight to a channel that is closed when it ends.
 	proposals sync.Map
 	draining  chan struct{}
+	outcomes  *lru.Cache[common.Hash, sharedOutcome]
 	// handlers is read-locked by each running handler.
 	handlers sync.RWMutex
 }
@@ -69,6 +73,7 @@ func New(config Config) *Server {
 	}
 	server.feeds = feeds.New(feeds.Config{State: config.State, CheckReady: server.CheckReady, RunRead: admission.RunTask})
 	server.verdicts = verdict.NewEvaluator(server.loadMembers)
+	server.outcomes, _ = lru.New[common.Hash, sharedOutcome](maxSharedOutcomes) // Only a size below 1 fails.
 	server.gate = server.newGate()
 	return server
 }
@@ -89,8 +94,10 @@ func (s *Server) Drain() {
 
 // WaitForHandlers returns once no handler uses the replica's stores. Call it after Drain.
 func (s *Server) WaitForHandlers() {
-	s.handlers.Lock()
-	defer s.handlers.Unlock()
+	for !s.handlers.TryLock() { // A goroutine in Lock would stop the injected time of tests.
+		time.Sleep(time.Millisecond)
+	}
+	s.handlers.Unlock()
 }
 
 // CheckReady returns nil if the replica accepts writes and linearizable reads, and otherwise their refusal.

@@ -100,6 +100,17 @@ type unbondedWrite struct {
 	command []byte
 	// admit, unless nil, can refuse a command that would change the state.
 	admit func(ctx context.Context) error
+	// Unless they are nil, shareOutcome gets each result before the writes that wait for it resume, and getSharedRefusal
+	// can then end them without a simulation.
+	shareOutcome     func(error)
+	getSharedRefusal func() error
+}
+
+func (w unbondedWrite) publishResult(result registry.Result, err error) (registry.Result, error) {
+	if w.shareOutcome != nil {
+		w.shareOutcome(err)
+	}
+	return result, err
 }
 
 // submitUnbonded proposes write only if a simulation shows that it changes the state. It proposes one command
@@ -112,9 +123,14 @@ func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (regis
 			case <-ctx.Done(): // simulate returns the refusal.
 			}
 		}
+		if write.getSharedRefusal != nil {
+			if refusal := write.getSharedRefusal(); refusal != nil {
+				return registry.Result{}, refusal
+			}
+		}
 		result, changesState, err := s.simulate(ctx, write)
 		if err != nil || !changesState {
-			return result, err
+			return write.publishResult(result, err)
 		}
 		done := make(chan struct{})
 		if _, isDuplicate := s.proposals.LoadOrStore(write.key, done); !isDuplicate {
@@ -125,7 +141,7 @@ func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (regis
 					return registry.Result{}, err
 				}
 			}
-			return s.propose(ctx, write.priority, write.command)
+			return write.publishResult(s.propose(ctx, write.priority, write.command))
 		}
 	}
 }

@@ -15,27 +15,6 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// Refute implements RegistryService.
-func (s *Server) Refute(ctx context.Context, request *bcrv1.RefuteRequest) (*bcrv1.RefuteResponse, error) {
-	claimID, proof, err := parseOmission(request.GetClaimId(), request.GetProof())
-	if err != nil {
-		return nil, err
-	}
-	payee, err := ledger.ParseAddress("payee", request.GetPayee())
-	if err != nil {
-		return nil, err
-	}
-	result, err := s.submitUnbonded(ctx, unbondedWrite{
-		priority: replica.PriorityRefutation,
-		key:      claimID,
-		command:  registry.EncodeRefutation(claimID, payee, &proof),
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &bcrv1.RefuteResponse{CommitIndex: result.CommitIndex, Settlement: result.Settlement}, nil
-}
-
 // SubmitEvidence implements RegistryService.
 func (s *Server) SubmitEvidence(ctx context.Context, request *bcrv1.SubmitEvidenceRequest) (*bcrv1.SubmitEvidenceResponse, error) {
 	claimID, proof, err := parseOmission(request.GetClaimId(), request.GetProof())

@@ -33,6 +33,8 @@ type Config struct {
 	Address         string
 	CertificateFile string
 	KeyFile         string
+	// OpenSocket, unless nil, replaces TCP.
+	OpenSocket func(address string) (net.Listener, error)
 }
 
 // Listen opens the listener. Without a certificate it accepts only a loopback address.
@@ -47,7 +49,10 @@ func Listen(config Config) (net.Listener, error) {
 	if (config.CertificateFile == "") != (config.KeyFile == "") {
 		return nil, errors.New("--tls-certificate and --tls-key must be set together")
 	}
-	socket, err := listenTCP(address)
+	if config.OpenSocket == nil {
+		config.OpenSocket = listenTCP
+	}
+	socket, err := config.OpenSocket(address.String())
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 const maxUnsentBytes = 128 << 10
 
 // listenTCP opens a socket whose connections inherit maxUnsentBytes.
-func listenTCP(address *net.TCPAddr) (*net.TCPListener, error) {
+func listenTCP(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
 		var optionErr error
 		err := socket.Control(func(descriptor uintptr) {
@@ -23,9 +23,5 @@ func listenTCP(address *net.TCPAddr) (*net.TCPListener, error) {
 		return errors.Join(err, optionErr)
 	}}
 	config.SetMultipathTCP(false) // Older kernels do not support the option on such a socket.
-	listener, err := config.Listen(context.Background(), "tcp", address.String())
-	if err != nil {
-		return nil, err
-	}
-	return listener.(*net.TCPListener), nil
+	return config.Listen(context.Background(), "tcp", address)
 }

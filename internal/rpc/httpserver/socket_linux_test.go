@@ -9,7 +9,7 @@ import (
 )
 
 func TestAcceptedConnectionBoundsItsUnsentBytes(t *testing.T) {
-	listener, err := listenTCP(&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listener, err := listenTCP("127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	dialed, err := net.Dial("tcp", listener.Addr().String())

@@ -56,7 +56,12 @@ func (h Host) StallRefutations(ctx context.Context, replicaURL string, count int
 
 // HoldSweepStreams keeps count subscriptions open on a replica, and reads them, until ctx ends.
 func (h Host) HoldSweepStreams(ctx context.Context, replicaURL string, count int) {
-	transport := &http.Transport{DialContext: h.dial, Protocols: new(http.Protocols)}
+	const streamsPerConnection = 10
+	RepeatConcurrently(ctx, count/streamsPerConnection, 0, func() { h.holdStreamsOnOneConnection(ctx, replicaURL, streamsPerConnection) })
+}
+
+func (h Host) holdStreamsOnOneConnection(ctx context.Context, replicaURL string, count int) {
+	transport := &http.Transport{MaxConnsPerHost: 1, DialContext: h.dial, Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	defer transport.CloseIdleConnections()
 	RepeatConcurrently(ctx, count, reconnectDelay, func() {

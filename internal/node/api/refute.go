@@ -1,0 +1,72 @@
+package api
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// maxSharedOutcomes exceeds the claims that are refuted while their refuters still race.
+const maxSharedOutcomes = 4096
+
+// sharedOutcome answers the refutations of a settled claim without a worker. A settlement never changes.
+type sharedOutcome struct {
+	// winner gets no shared answer, because a resend of the winning refutation succeeds.
+	winner  common.Address
+	refusal error
+}
+
+// Refute implements RegistryService.
+func (s *Server) Refute(ctx context.Context, request *bcrv1.RefuteRequest) (*bcrv1.RefuteResponse, error) {
+	claimID, proof, err := parseOmission(request.GetClaimId(), request.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	payee, err := ledger.ParseAddress("payee", request.GetPayee())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.submitUnbonded(ctx, unbondedWrite{
+		priority: replica.PriorityRefutation,
+		key:      claimID,
+		command:  registry.EncodeRefutation(claimID, payee, &proof),
+		getSharedRefusal: func() error {
+			if outcome, ok := s.outcomes.Peek(claimID); ok && outcome.winner != payee {
+				return outcome.refusal
+			}
+			return nil
+		},
+		shareOutcome: func(err error) {
+			if (err == nil || apierror.ReasonOf(err) == apierror.ClaimSettled) && !s.outcomes.Contains(claimID) {
+				s.shareSettlement(claimID)
+			}
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.RefuteResponse{CommitIndex: result.CommitIndex, Settlement: result.Settlement}, nil
+}
+
+func (s *Server) shareSettlement(claimID common.Hash) {
+	var commitIndex uint64
+	sealed, _ := readLocal(s, func(view *registry.View) (*bcrv1.SealedClaim, error) { // After an error, nothing is shared.
+		sequence, err := view.FindClaim(claimID)
+		if err != nil {
+			return nil, err
+		}
+		commitIndex = view.CommitIndex()
+		return view.GetClaim(sequence)
+	})
+	if settlement := sealed.GetSettlement(); settlement != nil {
+		refusal := apierror.New(apierror.ClaimSettled, "claim %s was settled as %s at commit index %d",
+			claimID, settlement.GetStatus(), settlement.GetCommitIndex())
+		s.outcomes.Add(claimID, sharedOutcome{winner: common.HexToAddress(settlement.GetPayee()), refusal: tagError(refusal, commitIndex)})
+	}
+}
