@@ -150,11 +150,7 @@ func IssueServerCertificate(layout Layout, pathPrefix string, hosts ...string) e
 }
 
 func issueKeyPair(layout Layout, pathPrefix string, issue func(*pki.Authority) (pki.KeyPair, error)) error {
-	authorityPair, err := readKeyPair(layout.join(authorityName))
-	if err != nil {
-		return err
-	}
-	authority, err := pki.LoadAuthority(authorityPair)
+	authority, err := loadAuthority(layout)
 	if err != nil {
 		return err
 	}
