@@ -141,7 +141,7 @@ func (k *keeper) followSeries(ctx context.Context) {
 			if id := series.GetSeriesId(); workers[id] == nil && !series.GetRetired() {
 				workers[id] = k.newWorkers(series)
 				for _, started := range workers[id] {
-					running.Go(func() { started.run(ctx) })
+					running.Go(func() { started.handleSnapshots(ctx) })
 				}
 			}
 			for _, notified := range workers[series.GetSeriesId()] {

@@ -17,8 +17,8 @@ import (
 // standbyInterval is how long a backlog may make no progress before a keeper that lost a race for it attempts it again.
 const standbyInterval = time.Second
 
-// worker claims either the tail or the gaps of one series, so that a long repair does not delay the tail. One goroutine
-// owns it, except for snapshots.
+// worker claims either the tail or the gaps of one series, so that a long repair does not delay the tail. The goroutine
+// of handleSnapshots owns it, and lends minCommitIndex to one seal at a time.
 type worker struct {
 	*keeper
 	seriesID   uint64
@@ -77,34 +77,38 @@ func (w *worker) offerSnapshot(state *snapshot) {
 	w.snapshots <- state
 }
 
-func (w *worker) run(ctx context.Context) {
+func (w *worker) handleSnapshots(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case state := <-w.snapshots:
-			for backoff := newBackoff(); !w.attemptRanges(ctx, state) && backoff.Sleep(ctx) == nil; {
-				state = nil
-			}
+			w.claimUntilDone(ctx, state)
 		}
 	}
 }
 
-// attemptRanges claims the worker's ranges in state, or in a new snapshot if state is nil or stale. It reports whether
-// all of them are claimed.
-func (w *worker) attemptRanges(ctx context.Context, state *snapshot) (isDone bool) {
-	next, err := w.findTask(ctx, state)
-	if err == nil && len(next.ranges) > 0 {
-		err = w.claimRanges(ctx, next)
+// claimUntilDone repeats its attempt, each time with a new snapshot, until the worker's ranges are claimed or ctx ends.
+func (w *worker) claimUntilDone(ctx context.Context, state *snapshot) {
+	for backoff := newBackoff(); ctx.Err() == nil; state = nil {
+		next, err := w.findTask(ctx, state)
+		if err == nil && len(next.ranges) > 0 {
+			err = w.claimRanges(ctx, next)
+		}
+		isDone := err == nil
+		if lost, isLost := errors.AsType[lostRaceError](err); isLost {
+			err = w.confirmLostRace(ctx, lost)
+		} else if errors.Is(err, errBlockSkipped) {
+			err = nil
+		}
+		if w.health.recordResult(ctx, w.component, err); isDone {
+			return
+		}
+		if err == nil {
+			backoff.Reset()
+		}
+		_ = backoff.Sleep(ctx) // The loop condition checks ctx.
 	}
-	isDone = err == nil
-	if lost, isLost := errors.AsType[lostRaceError](err); isLost {
-		err = w.confirmLostRace(ctx, lost)
-	} else if errors.Is(err, errBlockSkipped) {
-		err = nil
-	}
-	w.health.recordResult(ctx, w.component, err)
-	return isDone
 }
 
 // task is the ranges of one series that a worker has to claim.
@@ -114,6 +118,7 @@ type task struct {
 	ranges     []index.HeightRange
 }
 
+// findTask reads a new snapshot if state is nil or stale.
 func (w *worker) findTask(ctx context.Context, state *snapshot) (found task, err error) {
 	if state == nil || state.GetCommitIndex() < w.minCommitIndex {
 		if state, err = w.fetchSnapshot(ctx, nil); err != nil {

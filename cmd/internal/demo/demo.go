@@ -59,7 +59,7 @@ func Run(ctx context.Context, binary string, output io.Writer) (err error) {
 	}
 	defer func() { err = errors.Join(err, d.cluster.Close()) }()
 	for _, step := range []func(context.Context) error{
-		d.connect, d.sealClaims, d.killLeader, d.checkFalseClaim, d.checkTruncatedClaim, d.checkCompleteClaim,
+		d.connectClients, d.sealClaims, d.killLeader, d.checkFalseClaim, d.checkTruncatedClaim, d.checkCompleteClaim,
 		d.checkLaterLiquidation, d.checkLargeClaim, d.checkSupply,
 	} {
 		if err := step(ctx); err != nil {
@@ -73,7 +73,7 @@ func (d *demo) printf(format string, args ...any) {
 	fmt.Fprintf(d.output, "[%5.2f s] %s\n", time.Since(d.startTime).Seconds(), fmt.Sprintf(format, args...))
 }
 
-func (d *demo) connect(ctx context.Context) (err error) {
+func (d *demo) connectClients(ctx context.Context) (err error) {
 	if d.policy, err = policy.GetBuiltin(policy.NeverLiquidated); err != nil {
 		return err
 	}
