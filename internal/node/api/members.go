@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 
+	"connectrpc.com/connect"
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
@@ -38,6 +39,28 @@ func (s *Server) ListMembers(ctx context.Context, request *bcrv1.ListMembersRequ
 		}
 		return response, nil
 	})
+}
+
+// membersPerMessage of the largest events take under 1 MiB.
+const membersPerMessage = 500
+
+// StreamMembers implements RegistryService.
+func (s *Server) StreamMembers(
+	ctx context.Context, request *bcrv1.StreamMembersRequest, stream *connect.ServerStream[bcrv1.StreamMembersResponse],
+) error {
+	body, err := s.loadBody(ctx, request.GetConsistency(), request.GetClaimId())
+	if err != nil {
+		return err
+	}
+	events, err := admission.RunOnWorker(ctx, body.members.Decode)
+	for offset := 0; err == nil && offset < max(1, len(events)); offset += membersPerMessage {
+		response := &bcrv1.StreamMembersResponse{CommitIndex: body.commitIndex, MemberCount: body.MemberCount}
+		for i := offset; i < min(offset+membersPerMessage, len(events)); i++ {
+			response.Members = append(response.Members, events[i].ToProto())
+		}
+		err = stream.Send(response)
+	}
+	return err
 }
 
 // GetBody implements RegistryService.

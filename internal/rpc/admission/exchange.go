@@ -72,7 +72,7 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
-		e.abortStream = func() { cancel(); e.abortWrite() }
+		e.abortStream = func() { cancel(); e.abortRead(); e.abortWrite() }
 		e.memory.setAbort(e.abortStream, false)
 		e.Header().Set("X-Accel-Buffering", "no") // By default nginx forwards a response only in full buffers.
 	} else if len(body) > progressBytes {
@@ -85,6 +85,9 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 	}
 	admitted := request.WithContext(ctx)
 	admitted.Body = io.NopCloser(bytes.NewReader(body))
+	if e.class.isBidirectional {
+		admitted.Body = http.MaxBytesReader(e.ResponseWriter, request.Body, int64(e.class.maxRequestBytes))
+	}
 	next.ServeHTTP(e, admitted)
 	return nil
 }
@@ -108,6 +111,9 @@ func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
 	bufferBytes := roundBufferSize(int(request.ContentLength) + 1)
 	if !e.memory.acquire(e.class.overheadBytes + bufferBytes) {
 		return nil, errFull
+	}
+	if e.class.isBidirectional {
+		return nil, nil
 	}
 	e.buffer = getBuffer(bufferBytes)
 	body, err := e.readBody(request.Body)
@@ -168,7 +174,7 @@ func (e *exchange) finishProcessing() {
 	if e.active != nil {
 		e.active.close()
 	}
-	if e.reservedBytes > 0 {
+	if e.reservedBytes > 0 && e.abortStream == nil { // A stream needs its reservation for its later messages.
 		e.memory.charge(-e.reservedBytes)
 	}
 	e.active, e.reservedBytes = nil, 0

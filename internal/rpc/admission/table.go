@@ -22,6 +22,8 @@ const (
 	MaxMessageBytes = mib
 	// MetricsPath is the procedure of a scrape.
 	MetricsPath = "/metrics"
+	// IntrospectionProcedure stands for the methods of gRPC health and reflection.
+	IntrospectionProcedure = "/grpc"
 
 	// maxConnections counts connections and HTTP/2 streams together.
 	maxConnections = 1 << 14
@@ -47,7 +49,9 @@ type limits struct {
 	// hasLargeResponses makes a unary response over largeBytes take memory and a worker for its encoding. With
 	// queuesDownloads it also waits for its party's link.
 	hasLargeResponses, queuesDownloads bool
-	procedures                         []string
+	// isBidirectional passes the body of a stream to its handler as it arrives.
+	isBidirectional bool
+	procedures      []string
 }
 
 // A procedure that no class lists belongs to one of these.
@@ -75,7 +79,8 @@ var table = []*limits{claims, {
 	name: "bulk_reads", capacityBytes: 256 * mib, overheadBytes: 2 * mib, maxRequestBytes: MaxMessageBytes, hasLargeResponses: true, queuesDownloads: true,
 	procedures: []string{
 		api.RegistryServiceListVerdictClaimsProcedure,
-		api.RegistryServiceListClaimsProcedure, api.RegistryServiceListMembersProcedure, api.RegistryServiceGetBodyProcedure,
+		api.RegistryServiceListClaimsProcedure, api.RegistryServiceListMembersProcedure, api.RegistryServiceStreamMembersProcedure,
+		api.RegistryServiceGetBodyProcedure,
 		api.RegistryServiceGetAbsenceProofProcedure, api.RegistryServiceBatchGetVerdictsProcedure,
 	},
 }, {
@@ -96,6 +101,9 @@ var table = []*limits{claims, {
 }, {
 	name: "scrapes", capacityBytes: 50 * mib, overheadBytes: mib, // The overhead is mostly a gzip compressor.
 	procedures: []string{MetricsPath},
+}, {
+	name: "introspection", capacityBytes: 64 * mib, overheadBytes: 256 * kib, maxRequestBytes: 64 * kib, isBidirectional: true,
+	procedures: []string{IntrospectionProcedure},
 }}
 
 type workerGroup int

@@ -25,7 +25,7 @@ func NewMetrics() *prometheus.Registry {
 	return metrics
 }
 
-// NewMux returns a mux that serves /metrics, /livez and /readyz, and /debug/pprof/ to local tools.
+// NewMux returns a mux that serves /metrics, /livez, /readyz, gRPC health and reflection, and /debug/pprof/ to local tools.
 func NewMux(metrics *prometheus.Registry, checkReady func() error) *http.ServeMux {
 	mux := http.NewServeMux()
 	gate := admission.NewGate(admission.Config{})
@@ -33,10 +33,12 @@ func NewMux(metrics *prometheus.Registry, checkReady func() error) *http.ServeMu
 	mux.Handle("GET /livez", newProbeHandler(func() error { return nil }))
 	// A watcher's check calls other hosts, so concurrent probes share one.
 	var checks singleflight.Group
-	mux.Handle("GET /readyz", newProbeHandler(func() error {
+	checkOnce := func() error {
 		_, err, _ := checks.Do("", func() (any, error) { return nil, checkReady() })
 		return err
-	}))
+	}
+	mux.Handle("GET /readyz", newProbeHandler(checkOnce))
+	serviceDirectory{mux: mux, checkReady: checkOnce}.registerHandlers(gate)
 	mux.Handle("GET /debug/pprof/", requireLocalTool(pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", requireLocalTool(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", requireLocalTool(pprof.Trace))

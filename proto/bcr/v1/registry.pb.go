@@ -1941,6 +1941,120 @@ func (x *ListMembersResponse) GetMemberCount() uint32 {
 	return 0
 }
 
+type StreamMembersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	ClaimId       string                 `protobuf:"bytes,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamMembersRequest) Reset() {
+	*x = StreamMembersRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamMembersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamMembersRequest) ProtoMessage() {}
+
+func (x *StreamMembersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamMembersRequest.ProtoReflect.Descriptor instead.
+func (*StreamMembersRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *StreamMembersRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *StreamMembersRequest) GetClaimId() string {
+	if x != nil {
+		return x.ClaimId
+	}
+	return ""
+}
+
+// A claim without members has one message.
+type StreamMembersResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Members     []*Event               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The number of members in the whole stream.
+	MemberCount   uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamMembersResponse) Reset() {
+	*x = StreamMembersResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamMembersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamMembersResponse) ProtoMessage() {}
+
+func (x *StreamMembersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamMembersResponse.ProtoReflect.Descriptor instead.
+func (*StreamMembersResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *StreamMembersResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *StreamMembersResponse) GetMembers() []*Event {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *StreamMembersResponse) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
 type GetBodyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
@@ -1951,7 +2065,7 @@ type GetBodyRequest struct {
 
 func (x *GetBodyRequest) Reset() {
 	*x = GetBodyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2077,7 @@ func (x *GetBodyRequest) String() string {
 func (*GetBodyRequest) ProtoMessage() {}
 
 func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2090,7 @@ func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBodyRequest.ProtoReflect.Descriptor instead.
 func (*GetBodyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetBodyRequest) GetConsistency() *Consistency {
@@ -2004,7 +2118,7 @@ type GetBodyResponse struct {
 
 func (x *GetBodyResponse) Reset() {
 	*x = GetBodyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2130,7 @@ func (x *GetBodyResponse) String() string {
 func (*GetBodyResponse) ProtoMessage() {}
 
 func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2143,7 @@ func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBodyResponse.ProtoReflect.Descriptor instead.
 func (*GetBodyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetBodyResponse) GetCommitIndex() uint64 {
@@ -2057,7 +2171,7 @@ type GetAbsenceProofRequest struct {
 
 func (x *GetAbsenceProofRequest) Reset() {
 	*x = GetAbsenceProofRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2183,7 @@ func (x *GetAbsenceProofRequest) String() string {
 func (*GetAbsenceProofRequest) ProtoMessage() {}
 
 func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2196,7 @@ func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofRequest.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetAbsenceProofRequest) GetConsistency() *Consistency {
@@ -2118,7 +2232,7 @@ type MemberProof struct {
 
 func (x *MemberProof) Reset() {
 	*x = MemberProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2244,7 @@ func (x *MemberProof) String() string {
 func (*MemberProof) ProtoMessage() {}
 
 func (x *MemberProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2257,7 @@ func (x *MemberProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProof.ProtoReflect.Descriptor instead.
 func (*MemberProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MemberProof) GetIndex() uint32 {
@@ -2179,7 +2293,7 @@ type AbsenceProof struct {
 
 func (x *AbsenceProof) Reset() {
 	*x = AbsenceProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2305,7 @@ func (x *AbsenceProof) String() string {
 func (*AbsenceProof) ProtoMessage() {}
 
 func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2318,7 @@ func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceProof.ProtoReflect.Descriptor instead.
 func (*AbsenceProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AbsenceProof) GetMemberCount() uint32 {
@@ -2239,7 +2353,7 @@ type GetAbsenceProofResponse struct {
 
 func (x *GetAbsenceProofResponse) Reset() {
 	*x = GetAbsenceProofResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2365,7 @@ func (x *GetAbsenceProofResponse) String() string {
 func (*GetAbsenceProofResponse) ProtoMessage() {}
 
 func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2378,7 @@ func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofResponse.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetAbsenceProofResponse) GetCommitIndex() uint64 {
@@ -2298,7 +2412,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2424,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2437,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetBalanceRequest) GetConsistency() *Consistency {
@@ -2352,7 +2466,7 @@ type GetBalanceResponse struct {
 
 func (x *GetBalanceResponse) Reset() {
 	*x = GetBalanceResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2478,7 @@ func (x *GetBalanceResponse) String() string {
 func (*GetBalanceResponse) ProtoMessage() {}
 
 func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2491,7 @@ func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetBalanceResponse) GetCommitIndex() uint64 {
@@ -2410,7 +2524,7 @@ type GetSupplyRequest struct {
 
 func (x *GetSupplyRequest) Reset() {
 	*x = GetSupplyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2536,7 @@ func (x *GetSupplyRequest) String() string {
 func (*GetSupplyRequest) ProtoMessage() {}
 
 func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2549,7 @@ func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyRequest.ProtoReflect.Descriptor instead.
 func (*GetSupplyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetSupplyRequest) GetConsistency() *Consistency {
@@ -2459,7 +2573,7 @@ type GetSupplyResponse struct {
 
 func (x *GetSupplyResponse) Reset() {
 	*x = GetSupplyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2585,7 @@ func (x *GetSupplyResponse) String() string {
 func (*GetSupplyResponse) ProtoMessage() {}
 
 func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2598,7 @@ func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyResponse.ProtoReflect.Descriptor instead.
 func (*GetSupplyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetSupplyResponse) GetCommitIndex() uint64 {
@@ -2535,7 +2649,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2661,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2674,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetVerdictRequest) GetConsistency() *Consistency {
@@ -2601,7 +2715,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2727,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2740,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetVerdictResponse) GetCommitIndex() uint64 {
@@ -2655,7 +2769,7 @@ type BatchGetVerdictsRequest struct {
 
 func (x *BatchGetVerdictsRequest) Reset() {
 	*x = BatchGetVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2781,7 @@ func (x *BatchGetVerdictsRequest) String() string {
 func (*BatchGetVerdictsRequest) ProtoMessage() {}
 
 func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2794,7 @@ func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BatchGetVerdictsRequest) GetConsistency() *Consistency {
@@ -2715,7 +2829,7 @@ type BatchGetVerdictsResponse struct {
 
 func (x *BatchGetVerdictsResponse) Reset() {
 	*x = BatchGetVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2841,7 @@ func (x *BatchGetVerdictsResponse) String() string {
 func (*BatchGetVerdictsResponse) ProtoMessage() {}
 
 func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2854,7 @@ func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BatchGetVerdictsResponse) GetCommitIndex() uint64 {
@@ -2772,7 +2886,7 @@ type ListVerdictClaimsRequest struct {
 
 func (x *ListVerdictClaimsRequest) Reset() {
 	*x = ListVerdictClaimsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2898,7 @@ func (x *ListVerdictClaimsRequest) String() string {
 func (*ListVerdictClaimsRequest) ProtoMessage() {}
 
 func (x *ListVerdictClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2911,7 @@ func (x *ListVerdictClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictClaimsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerdictClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListVerdictClaimsRequest) GetConsistency() *Consistency {
@@ -2849,7 +2963,7 @@ type ListVerdictClaimsResponse struct {
 
 func (x *ListVerdictClaimsResponse) Reset() {
 	*x = ListVerdictClaimsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2975,7 @@ func (x *ListVerdictClaimsResponse) String() string {
 func (*ListVerdictClaimsResponse) ProtoMessage() {}
 
 func (x *ListVerdictClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2988,7 @@ func (x *ListVerdictClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictClaimsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerdictClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListVerdictClaimsResponse) GetCommitIndex() uint64 {
@@ -2918,7 +3032,7 @@ type GetGapsRequest struct {
 
 func (x *GetGapsRequest) Reset() {
 	*x = GetGapsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3044,7 @@ func (x *GetGapsRequest) String() string {
 func (*GetGapsRequest) ProtoMessage() {}
 
 func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3057,7 @@ func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsRequest.ProtoReflect.Descriptor instead.
 func (*GetGapsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetGapsRequest) GetConsistency() *Consistency {
@@ -2986,7 +3100,7 @@ type GetGapsResponse struct {
 
 func (x *GetGapsResponse) Reset() {
 	*x = GetGapsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3112,7 @@ func (x *GetGapsResponse) String() string {
 func (*GetGapsResponse) ProtoMessage() {}
 
 func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3125,7 @@ func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsResponse.ProtoReflect.Descriptor instead.
 func (*GetGapsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetGapsResponse) GetCommitIndex() uint64 {
@@ -3036,7 +3150,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3162,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3175,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 type GetReplicaStatusResponse struct {
@@ -3091,7 +3205,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3217,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3230,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -3226,7 +3340,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3352,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3365,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReplicaReport) GetClientUrl() string {
@@ -3301,7 +3415,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3427,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3440,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
@@ -3355,7 +3469,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3481,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3494,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -3409,7 +3523,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3535,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3548,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -3467,7 +3581,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3593,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3606,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -3534,7 +3648,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3660,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3673,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -3606,7 +3720,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3732,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3745,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -3844,6 +3958,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x13ListMembersResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\amembers\x18\x02 \x03(\v2\r.bcr.v1.EventR\amembers\x12!\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"h\n" +
+	"\x14StreamMembersRequest\x125\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x19\n" +
+	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\"\x86\x01\n" +
+	"\x15StreamMembersResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
+	"\amembers\x18\x02 \x03(\v2\r.bcr.v1.EventR\amembers\x12!\n" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"b\n" +
 	"\x0eGetBodyRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x19\n" +
@@ -3979,7 +4100,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xa7\x0f\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xf7\x0f\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -3996,7 +4117,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\bGetClaim\x12\x17.bcr.v1.GetClaimRequest\x1a\x18.bcr.v1.GetClaimResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"ListClaims\x12\x19.bcr.v1.ListClaimsRequest\x1a\x1a.bcr.v1.ListClaimsResponse\"\x03\x90\x02\x01\x12K\n" +
-	"\vListMembers\x12\x1a.bcr.v1.ListMembersRequest\x1a\x1b.bcr.v1.ListMembersResponse\"\x03\x90\x02\x01\x12?\n" +
+	"\vListMembers\x12\x1a.bcr.v1.ListMembersRequest\x1a\x1b.bcr.v1.ListMembersResponse\"\x03\x90\x02\x01\x12N\n" +
+	"\rStreamMembers\x12\x1c.bcr.v1.StreamMembersRequest\x1a\x1d.bcr.v1.StreamMembersResponse0\x01\x12?\n" +
 	"\aGetBody\x12\x16.bcr.v1.GetBodyRequest\x1a\x17.bcr.v1.GetBodyResponse\"\x03\x90\x02\x01\x12W\n" +
 	"\x0fGetAbsenceProof\x12\x1e.bcr.v1.GetAbsenceProofRequest\x1a\x1f.bcr.v1.GetAbsenceProofResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
@@ -4024,7 +4146,7 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(ReplicaRole)(0),                  // 0: bcr.v1.ReplicaRole
 	(*Consistency)(nil),               // 1: bcr.v1.Consistency
@@ -4057,170 +4179,176 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*ListClaimsResponse)(nil),        // 28: bcr.v1.ListClaimsResponse
 	(*ListMembersRequest)(nil),        // 29: bcr.v1.ListMembersRequest
 	(*ListMembersResponse)(nil),       // 30: bcr.v1.ListMembersResponse
-	(*GetBodyRequest)(nil),            // 31: bcr.v1.GetBodyRequest
-	(*GetBodyResponse)(nil),           // 32: bcr.v1.GetBodyResponse
-	(*GetAbsenceProofRequest)(nil),    // 33: bcr.v1.GetAbsenceProofRequest
-	(*MemberProof)(nil),               // 34: bcr.v1.MemberProof
-	(*AbsenceProof)(nil),              // 35: bcr.v1.AbsenceProof
-	(*GetAbsenceProofResponse)(nil),   // 36: bcr.v1.GetAbsenceProofResponse
-	(*GetBalanceRequest)(nil),         // 37: bcr.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),        // 38: bcr.v1.GetBalanceResponse
-	(*GetSupplyRequest)(nil),          // 39: bcr.v1.GetSupplyRequest
-	(*GetSupplyResponse)(nil),         // 40: bcr.v1.GetSupplyResponse
-	(*GetVerdictRequest)(nil),         // 41: bcr.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),        // 42: bcr.v1.GetVerdictResponse
-	(*BatchGetVerdictsRequest)(nil),   // 43: bcr.v1.BatchGetVerdictsRequest
-	(*BatchGetVerdictsResponse)(nil),  // 44: bcr.v1.BatchGetVerdictsResponse
-	(*ListVerdictClaimsRequest)(nil),  // 45: bcr.v1.ListVerdictClaimsRequest
-	(*ListVerdictClaimsResponse)(nil), // 46: bcr.v1.ListVerdictClaimsResponse
-	(*GetGapsRequest)(nil),            // 47: bcr.v1.GetGapsRequest
-	(*GetGapsResponse)(nil),           // 48: bcr.v1.GetGapsResponse
-	(*GetReplicaStatusRequest)(nil),   // 49: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),  // 50: bcr.v1.GetReplicaStatusResponse
-	(*ReplicaReport)(nil),             // 51: bcr.v1.ReplicaReport
-	(*ClusterStatus)(nil),             // 52: bcr.v1.ClusterStatus
-	(*StreamDecisionsRequest)(nil),    // 53: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),   // 54: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),        // 55: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),               // 56: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),       // 57: bcr.v1.StreamSweepResponse
-	(*Claim)(nil),                     // 58: bcr.v1.Claim
-	(*EventProof)(nil),                // 59: bcr.v1.EventProof
-	(*Settlement)(nil),                // 60: bcr.v1.Settlement
-	(*Transfer)(nil),                  // 61: bcr.v1.Transfer
-	(*Watermark)(nil),                 // 62: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),          // 63: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                  // 64: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),          // 65: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),                // 66: bcr.v1.Checkpoint
-	(*Limits)(nil),                    // 67: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),        // 68: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                    // 69: bcr.v1.Series
-	(*SealedClaim)(nil),               // 70: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                  // 71: bcr.v1.ClaimStatus
-	(*Event)(nil),                     // 72: bcr.v1.Event
-	(*Position)(nil),                  // 73: bcr.v1.Position
-	(*Policy)(nil),                    // 74: bcr.v1.Policy
-	(*Verdict)(nil),                   // 75: bcr.v1.Verdict
-	(*HeightRange)(nil),               // 76: bcr.v1.HeightRange
-	(*Replica)(nil),                   // 77: bcr.v1.Replica
-	(*Cursor)(nil),                    // 78: bcr.v1.Cursor
-	(*Decision)(nil),                  // 79: bcr.v1.Decision
+	(*StreamMembersRequest)(nil),      // 31: bcr.v1.StreamMembersRequest
+	(*StreamMembersResponse)(nil),     // 32: bcr.v1.StreamMembersResponse
+	(*GetBodyRequest)(nil),            // 33: bcr.v1.GetBodyRequest
+	(*GetBodyResponse)(nil),           // 34: bcr.v1.GetBodyResponse
+	(*GetAbsenceProofRequest)(nil),    // 35: bcr.v1.GetAbsenceProofRequest
+	(*MemberProof)(nil),               // 36: bcr.v1.MemberProof
+	(*AbsenceProof)(nil),              // 37: bcr.v1.AbsenceProof
+	(*GetAbsenceProofResponse)(nil),   // 38: bcr.v1.GetAbsenceProofResponse
+	(*GetBalanceRequest)(nil),         // 39: bcr.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),        // 40: bcr.v1.GetBalanceResponse
+	(*GetSupplyRequest)(nil),          // 41: bcr.v1.GetSupplyRequest
+	(*GetSupplyResponse)(nil),         // 42: bcr.v1.GetSupplyResponse
+	(*GetVerdictRequest)(nil),         // 43: bcr.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),        // 44: bcr.v1.GetVerdictResponse
+	(*BatchGetVerdictsRequest)(nil),   // 45: bcr.v1.BatchGetVerdictsRequest
+	(*BatchGetVerdictsResponse)(nil),  // 46: bcr.v1.BatchGetVerdictsResponse
+	(*ListVerdictClaimsRequest)(nil),  // 47: bcr.v1.ListVerdictClaimsRequest
+	(*ListVerdictClaimsResponse)(nil), // 48: bcr.v1.ListVerdictClaimsResponse
+	(*GetGapsRequest)(nil),            // 49: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),           // 50: bcr.v1.GetGapsResponse
+	(*GetReplicaStatusRequest)(nil),   // 51: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),  // 52: bcr.v1.GetReplicaStatusResponse
+	(*ReplicaReport)(nil),             // 53: bcr.v1.ReplicaReport
+	(*ClusterStatus)(nil),             // 54: bcr.v1.ClusterStatus
+	(*StreamDecisionsRequest)(nil),    // 55: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),   // 56: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),        // 57: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),               // 58: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),       // 59: bcr.v1.StreamSweepResponse
+	(*Claim)(nil),                     // 60: bcr.v1.Claim
+	(*EventProof)(nil),                // 61: bcr.v1.EventProof
+	(*Settlement)(nil),                // 62: bcr.v1.Settlement
+	(*Transfer)(nil),                  // 63: bcr.v1.Transfer
+	(*Watermark)(nil),                 // 64: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),          // 65: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                  // 66: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),          // 67: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                // 68: bcr.v1.Checkpoint
+	(*Limits)(nil),                    // 69: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),        // 70: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                    // 71: bcr.v1.Series
+	(*SealedClaim)(nil),               // 72: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                  // 73: bcr.v1.ClaimStatus
+	(*Event)(nil),                     // 74: bcr.v1.Event
+	(*Position)(nil),                  // 75: bcr.v1.Position
+	(*Policy)(nil),                    // 76: bcr.v1.Policy
+	(*Verdict)(nil),                   // 77: bcr.v1.Verdict
+	(*HeightRange)(nil),               // 78: bcr.v1.HeightRange
+	(*Replica)(nil),                   // 79: bcr.v1.Replica
+	(*Cursor)(nil),                    // 80: bcr.v1.Cursor
+	(*Decision)(nil),                  // 81: bcr.v1.Decision
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
-	58, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	59, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	60, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	59, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	61, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	62, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	63, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	63, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	63, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	64, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	60, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	61, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	62, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	61, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	63, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	64, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	65, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	65, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	65, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	66, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	1,  // 10: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	65, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	66, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	67, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	67, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	68, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	69, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	19, // 14: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	68, // 15: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	70, // 15: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	1,  // 16: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	69, // 17: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	66, // 18: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	71, // 17: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	68, // 18: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
 	1,  // 19: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	63, // 20: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	64, // 21: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	65, // 20: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	66, // 21: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
 	1,  // 22: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	70, // 23: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	72, // 23: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
 	1,  // 24: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	71, // 25: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	70, // 26: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	73, // 25: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	72, // 26: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
 	1,  // 27: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	72, // 28: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
-	1,  // 29: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 30: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	73, // 31: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	72, // 32: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
-	34, // 33: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
-	34, // 34: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
-	35, // 35: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
-	1,  // 36: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 37: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 38: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	74, // 39: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	75, // 40: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
-	1,  // 41: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	74, // 42: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	75, // 43: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	1,  // 44: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	74, // 45: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
-	1,  // 46: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	74, // 47: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	76, // 48: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	0,  // 49: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	77, // 50: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	77, // 51: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	50, // 52: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	51, // 53: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
-	20, // 54: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	78, // 55: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	79, // 56: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	56, // 57: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	2,  // 58: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	4,  // 59: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	6,  // 60: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	8,  // 61: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	10, // 62: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	12, // 63: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	14, // 64: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	16, // 65: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	18, // 66: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	21, // 67: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	23, // 68: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	25, // 69: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	27, // 70: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	29, // 71: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	31, // 72: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	33, // 73: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	37, // 74: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	39, // 75: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	41, // 76: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	43, // 77: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	45, // 78: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	47, // 79: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	49, // 80: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	53, // 81: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	55, // 82: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	3,  // 83: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	5,  // 84: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	7,  // 85: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	9,  // 86: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	11, // 87: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	13, // 88: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	15, // 89: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	17, // 90: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	20, // 91: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	22, // 92: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	24, // 93: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	26, // 94: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	28, // 95: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	30, // 96: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	32, // 97: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	36, // 98: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	38, // 99: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	40, // 100: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	42, // 101: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	44, // 102: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	46, // 103: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	48, // 104: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	50, // 105: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	54, // 106: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	57, // 107: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	83, // [83:108] is the sub-list for method output_type
-	58, // [58:83] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	74, // 28: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	1,  // 29: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	74, // 30: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
+	1,  // 31: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 32: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
+	75, // 33: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	74, // 34: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	36, // 35: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
+	36, // 36: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
+	37, // 37: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
+	1,  // 38: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 39: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 40: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
+	76, // 41: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	77, // 42: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	1,  // 43: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
+	76, // 44: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	77, // 45: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	1,  // 46: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	76, // 47: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	1,  // 48: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	76, // 49: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	78, // 50: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	0,  // 51: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	79, // 52: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	79, // 53: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	52, // 54: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	53, // 55: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
+	20, // 56: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
+	80, // 57: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	81, // 58: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	58, // 59: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	2,  // 60: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	4,  // 61: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	6,  // 62: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	8,  // 63: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	10, // 64: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	12, // 65: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	14, // 66: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	16, // 67: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	18, // 68: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	21, // 69: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	23, // 70: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	25, // 71: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	27, // 72: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	29, // 73: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	31, // 74: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	33, // 75: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	35, // 76: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	39, // 77: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	41, // 78: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	43, // 79: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	45, // 80: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	47, // 81: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	49, // 82: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	51, // 83: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	55, // 84: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	57, // 85: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	3,  // 86: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	5,  // 87: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	7,  // 88: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	9,  // 89: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	11, // 90: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	13, // 91: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	15, // 92: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	17, // 93: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	20, // 94: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	22, // 95: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	24, // 96: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	26, // 97: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	28, // 98: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	30, // 99: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	32, // 100: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	34, // 101: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	38, // 102: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	40, // 103: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	42, // 104: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	44, // 105: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	46, // 106: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	48, // 107: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	50, // 108: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	52, // 109: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	56, // 110: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	59, // 111: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	86, // [86:112] is the sub-list for method output_type
+	60, // [60:86] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -4243,7 +4371,7 @@ func file_bcr_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

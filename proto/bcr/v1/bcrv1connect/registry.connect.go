@@ -74,6 +74,9 @@ const (
 	// RegistryServiceListMembersProcedure is the fully-qualified name of the RegistryService's
 	// ListMembers RPC.
 	RegistryServiceListMembersProcedure = "/bcr.v1.RegistryService/ListMembers"
+	// RegistryServiceStreamMembersProcedure is the fully-qualified name of the RegistryService's
+	// StreamMembers RPC.
+	RegistryServiceStreamMembersProcedure = "/bcr.v1.RegistryService/StreamMembers"
 	// RegistryServiceGetBodyProcedure is the fully-qualified name of the RegistryService's GetBody RPC.
 	RegistryServiceGetBodyProcedure = "/bcr.v1.RegistryService/GetBody"
 	// RegistryServiceGetAbsenceProofProcedure is the fully-qualified name of the RegistryService's
@@ -129,6 +132,9 @@ type RegistryServiceClient interface {
 	GetClaim(context.Context, *v1.GetClaimRequest) (*v1.GetClaimResponse, error)
 	ListClaims(context.Context, *v1.ListClaimsRequest) (*v1.ListClaimsResponse, error)
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
+	// StreamMembers sends all members of a claim in messages under 1 MiB. The response of ListMembers can exceed the 4 MiB
+	// that gRPC clients accept by default.
+	StreamMembers(context.Context, *v1.StreamMembersRequest) (*connect.ServerStreamForClient[v1.StreamMembersResponse], error)
 	// GetBody returns all members of a claim as they are stored, in about a tenth of the bytes of ListMembers.
 	GetBody(context.Context, *v1.GetBodyRequest) (*v1.GetBodyResponse, error)
 	GetAbsenceProof(context.Context, *v1.GetAbsenceProofRequest) (*v1.GetAbsenceProofResponse, error)
@@ -250,6 +256,12 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		streamMembers: connect.NewClient[v1.StreamMembersRequest, v1.StreamMembersResponse](
+			httpClient,
+			baseURL+RegistryServiceStreamMembersProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("StreamMembers")),
+			connect.WithClientOptions(opts...),
+		),
 		getBody: connect.NewClient[v1.GetBodyRequest, v1.GetBodyResponse](
 			httpClient,
 			baseURL+RegistryServiceGetBodyProcedure,
@@ -344,6 +356,7 @@ type registryServiceClient struct {
 	getClaim          *connect.Client[v1.GetClaimRequest, v1.GetClaimResponse]
 	listClaims        *connect.Client[v1.ListClaimsRequest, v1.ListClaimsResponse]
 	listMembers       *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
+	streamMembers     *connect.Client[v1.StreamMembersRequest, v1.StreamMembersResponse]
 	getBody           *connect.Client[v1.GetBodyRequest, v1.GetBodyResponse]
 	getAbsenceProof   *connect.Client[v1.GetAbsenceProofRequest, v1.GetAbsenceProofResponse]
 	getBalance        *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
@@ -483,6 +496,11 @@ func (c *registryServiceClient) ListMembers(ctx context.Context, req *v1.ListMem
 	return nil, err
 }
 
+// StreamMembers calls bcr.v1.RegistryService.StreamMembers.
+func (c *registryServiceClient) StreamMembers(ctx context.Context, req *v1.StreamMembersRequest) (*connect.ServerStreamForClient[v1.StreamMembersResponse], error) {
+	return c.streamMembers.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // GetBody calls bcr.v1.RegistryService.GetBody.
 func (c *registryServiceClient) GetBody(ctx context.Context, req *v1.GetBodyRequest) (*v1.GetBodyResponse, error) {
 	response, err := c.getBody.CallUnary(ctx, connect.NewRequest(req))
@@ -596,6 +614,9 @@ type RegistryServiceHandler interface {
 	GetClaim(context.Context, *v1.GetClaimRequest) (*v1.GetClaimResponse, error)
 	ListClaims(context.Context, *v1.ListClaimsRequest) (*v1.ListClaimsResponse, error)
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
+	// StreamMembers sends all members of a claim in messages under 1 MiB. The response of ListMembers can exceed the 4 MiB
+	// that gRPC clients accept by default.
+	StreamMembers(context.Context, *v1.StreamMembersRequest, *connect.ServerStream[v1.StreamMembersResponse]) error
 	// GetBody returns all members of a claim as they are stored, in about a tenth of the bytes of ListMembers.
 	GetBody(context.Context, *v1.GetBodyRequest) (*v1.GetBodyResponse, error)
 	GetAbsenceProof(context.Context, *v1.GetAbsenceProofRequest) (*v1.GetAbsenceProofResponse, error)
@@ -713,6 +734,12 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	registryServiceStreamMembersHandler := connect.NewServerStreamHandlerSimple(
+		RegistryServiceStreamMembersProcedure,
+		svc.StreamMembers,
+		connect.WithSchema(registryServiceMethods.ByName("StreamMembers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	registryServiceGetBodyHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetBodyProcedure,
 		svc.GetBody,
@@ -818,6 +845,8 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceListClaimsHandler.ServeHTTP(w, r)
 		case RegistryServiceListMembersProcedure:
 			registryServiceListMembersHandler.ServeHTTP(w, r)
+		case RegistryServiceStreamMembersProcedure:
+			registryServiceStreamMembersHandler.ServeHTTP(w, r)
 		case RegistryServiceGetBodyProcedure:
 			registryServiceGetBodyHandler.ServeHTTP(w, r)
 		case RegistryServiceGetAbsenceProofProcedure:
@@ -903,6 +932,10 @@ func (UnimplementedRegistryServiceHandler) ListClaims(context.Context, *v1.ListC
 
 func (UnimplementedRegistryServiceHandler) ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.ListMembers is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) StreamMembers(context.Context, *v1.StreamMembersRequest, *connect.ServerStream[v1.StreamMembersResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.StreamMembers is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) GetBody(context.Context, *v1.GetBodyRequest) (*v1.GetBodyResponse, error) {
