@@ -23,6 +23,8 @@ const (
 	// The scrub shares the disk with the Raft log, so a body counts as one read for each scrubReadBytes or part of it.
 	scrubReadsPerSecond = 100
 	scrubReadBytes      = 64 << 10
+	// scrubReadsPerListing covers the claim records that one listing scans, whether or not they have a body.
+	scrubReadsPerListing = 16
 )
 
 var (
@@ -120,7 +122,7 @@ func (s *Syncer) scrubBodies(ctx context.Context) error {
 		return err
 	}
 	var lastFailure error
-	for sequence := uint64(0); sequence < cursor.Sequence && limiter.Wait(ctx) == nil; {
+	for sequence := uint64(0); sequence < cursor.Sequence && limiter.WaitN(ctx, scrubReadsPerListing) == nil; {
 		references, lastSequence, err := s.config.State.ListBodies(sequence)
 		if err != nil || lastSequence <= sequence {
 			return err
