@@ -60,6 +60,6 @@ func newCapacityCommand() *cobra.Command {
 			return errors.Join(printResult(command, flags.isJSON, result, printCapacity), checkViolationCount(result.ViolationCount))
 		},
 	}
-	flags.bind(command)
+	flags.bindFlags(command)
 	return command
 }

@@ -19,7 +19,7 @@ type runFlags struct {
 	isJSON    bool
 }
 
-func (f *runFlags) bind(command *cobra.Command) {
+func (f *runFlags) bindFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.Uint64Var(&f.seed, "seed", 1, "seed of the claims and the faults")
 	flags.DurationVar(&f.overrides.Duration.Duration, "duration", 0, "duration of the load (default: the workload's)")

@@ -41,7 +41,7 @@ func newRunCommand() *cobra.Command {
 			return errors.Join(err, printResult(command, flags.isJSON, report, printReport), checkViolationCount(report.ViolationCount))
 		},
 	}
-	flags.bind(command)
+	flags.bindFlags(command)
 	cliflag.BindForce(command)
 	running := &flags.options.Running
 	command.Flags().StringVar(&flags.options.HistoryPath, "history", "", "`file` for every request and response (default: saved only on a violation)")

@@ -43,7 +43,7 @@ func (h *Harness) openCluster(ctx context.Context, config *workload.Workload, ru
 	target := &cluster{sourceDirectory: h.options.SourceDirectory}
 	var err error
 	if h.options.Running.GenesisPath != "" {
-		err = target.attach(h.options.Running, config)
+		err = target.attachRunningCluster(h.options.Running, config)
 	} else {
 		h.options.Logger.Info("starting the cluster", "replicas", config.ReplicaCount, "watchers", config.WatcherCount, "chain", config.Chain)
 		err = h.startCluster(ctx, target, config, runDirectory, seed)
@@ -72,7 +72,7 @@ func (c *cluster) connectClients() error {
 	return err
 }
 
-func (c *cluster) attach(running RunningCluster, config *workload.Workload) (err error) {
+func (c *cluster) attachRunningCluster(running RunningCluster, config *workload.Workload) (err error) {
 	if config.Faults != nil || config.WatcherFaults.Count() > 0 || config.CoresPerReplica > 0 {
 		return errors.New("a workload for a running cluster cannot have faults, watcher_faults or cores_per_replica")
 	}
@@ -101,7 +101,7 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 	if target.cores, err = affinity.Assign(config.ReplicaCount, config.CoresPerReplica); err != nil {
 		return err
 	}
-	if err := target.watchers.configure(config, target.sourceDirectory); err != nil {
+	if err := target.watchers.configureProcesses(config, target.sourceDirectory); err != nil {
 		return err
 	}
 	if err := h.findBinaries(ctx); err != nil {

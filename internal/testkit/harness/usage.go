@@ -133,7 +133,7 @@ func (m metricValues) getFirst(name string) float64 {
 func (c *cluster) scrapeMetrics(ctx context.Context, process endpoint) metricValues {
 	ctx, cancel := context.WithTimeout(ctx, scrapeInterval)
 	defer cancel()
-	body, err := c.download(ctx, process.url+"/metrics")
+	body, err := c.downloadURL(ctx, process.url+"/metrics")
 	if err != nil {
 		return nil
 	}
@@ -166,7 +166,7 @@ func (c *cluster) saveProfiles(ctx context.Context, outputDirectory, prefix stri
 	}
 	failures := make([]error, len(endpoints))
 	load.RunConcurrently(len(endpoints), func(i int) {
-		profile, err := c.download(ctx, fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", endpoints[i].url, max(1, loadDuration/3/time.Second)))
+		profile, err := c.downloadURL(ctx, fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", endpoints[i].url, max(1, loadDuration/3/time.Second)))
 		if err == nil {
 			err = saveProfile(endpoints[i].name, profile)
 		}
@@ -176,7 +176,7 @@ func (c *cluster) saveProfiles(ctx context.Context, outputDirectory, prefix stri
 	return errors.Join(append(failures, saveProfile(harnessName, ownProfile.Bytes()))...)
 }
 
-func (c *cluster) download(ctx context.Context, url string) ([]byte, error) {
+func (c *cluster) downloadURL(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err

@@ -57,7 +57,7 @@ func countDesignatedWatchers(config *workload.Workload) int {
 	return max(defaultDesignatedCount, config.SweepThreshold)
 }
 
-func (g *watcherGroup) configure(config *workload.Workload, sourceDirectory string) error {
+func (g *watcherGroup) configureProcesses(config *workload.Workload, sourceDirectory string) error {
 	processCount := min(config.WatcherCount, max(cmp.Or(config.WatcherProcessCount, config.WatcherCount), countDesignatedWatchers(config)))
 	healthyCount := processCount - config.WatcherFaults.Count()
 	if healthyCount < 0 {

@@ -41,7 +41,7 @@ func (a *Analysis) checkBalances(result *Result) {
 	remaining := a.Decisions
 	for _, check := range checks {
 		for ; len(remaining) > 0 && remaining[0].CommitIndex <= check.commitIndex; remaining = remaining[1:] {
-			state.apply(&remaining[0], result)
+			state.applyDecision(&remaining[0], result)
 		}
 		check.run(&state)
 	}
@@ -93,35 +93,35 @@ func (b *balances) getAccount(address common.Address) *history.Funds {
 	return b.accounts[address]
 }
 
-func (b *balances) apply(decision *history.Decision, result *Result) {
+func (b *balances) applyDecision(decision *history.Decision, result *Result) {
 	result.require(decision.CommitIndex >= b.commitIndex, "the feed is out of order at %+v", decision)
 	b.commitIndex = decision.CommitIndex
 	switch decision.Kind {
 	case history.GenesisBalance:
 		result.require(len(b.requests) == 0, "the genesis balance %+v follows another decision", decision)
 		b.genesisSupply += decision.Amount
-		b.credit(decision.Account, decision.Amount)
+		b.creditAccount(decision.Account, decision.Amount)
 	case history.AppliedTransfer:
-		b.debit(decision, result)
-		b.credit(decision.Counterparty, decision.Amount)
+		b.debitAccount(decision, result)
+		b.creditAccount(decision.Counterparty, decision.Amount)
 		b.requests[decision.ID] = nil
 	case history.Seal:
-		b.debit(decision, result)
+		b.debitAccount(decision, result)
 		b.getAccount(decision.Account).Escrowed += decision.Amount
 		b.sum.Escrowed += decision.Amount
 		b.requests[decision.ID] = decision
 	case history.Settlement:
-		b.settle(decision, result)
+		b.settleBond(decision, result)
 	case history.Evidence:
 	}
 }
 
-func (b *balances) credit(account common.Address, amount uint64) {
+func (b *balances) creditAccount(account common.Address, amount uint64) {
 	b.getAccount(account).Available += amount
 	b.sum.Available += amount
 }
 
-func (b *balances) debit(decision *history.Decision, result *Result) {
+func (b *balances) debitAccount(decision *history.Decision, result *Result) {
 	_, isRepeated := b.requests[decision.ID]
 	result.require(!isRepeated, "%+v was applied twice", decision)
 	funds := b.getAccount(decision.Account)
@@ -130,7 +130,7 @@ func (b *balances) debit(decision *history.Decision, result *Result) {
 	b.sum.Available -= decision.Amount
 }
 
-func (b *balances) settle(settlement *history.Decision, result *Result) {
+func (b *balances) settleBond(settlement *history.Decision, result *Result) {
 	seal := b.requests[settlement.ID]
 	if !result.require(seal != nil, "%+v settles a claim that is not open", settlement) {
 		return
@@ -145,7 +145,7 @@ func (b *balances) settle(settlement *history.Decision, result *Result) {
 		"%+v does not settle the bond of %+v", settlement, seal)
 	b.getAccount(seal.Account).Escrowed -= bond
 	b.sum.Escrowed -= bond
-	b.credit(seal.Account, settlement.Amount)
-	b.credit(settlement.Counterparty, settlement.PaidAmount)
+	b.creditAccount(seal.Account, settlement.Amount)
+	b.creditAccount(settlement.Counterparty, settlement.PaidAmount)
 	b.sum.Burned += settlement.BurnedAmount
 }

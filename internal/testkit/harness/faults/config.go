@@ -83,7 +83,7 @@ var (
 		Kill:             {inject: (*fault).killReplicas, targets: everyTarget},
 		Pause:            {inject: (*fault).pauseReplicas, targets: everyTarget},
 		CrashLoop:        {inject: (*fault).runCrashLoop, targets: singleTargets},
-		RollingRestart:   {inject: (*fault).restartInTurn, targets: wholeCluster, needsReadyCluster: true},
+		RollingRestart:   {inject: (*fault).restartSequentially, targets: wholeCluster, needsReadyCluster: true},
 		MembershipChange: {inject: (*fault).changeMembership, targets: wholeCluster, needsReadyCluster: true},
 		SourceOutage:     {inject: (*fault).interruptSource, targets: wholeCluster},
 		WatchersCutOff:   {inject: (*fault).pauseWatchers, targets: wholeCluster},

@@ -37,7 +37,7 @@ func (f *fault) changeMembership(ctx context.Context) error {
 		addedIDs = append(addedIDs, added.ID)
 	}
 	if _, err := admin.TransferLeader(ctx, &bcrv1.TransferLeaderRequest{ReplicaId: addedIDs[0]}); err != nil {
-		return fmt.Errorf("transfer leadership to replica %d: %w", addedIDs[0], err)
+		return fmt.Errorf("hand over leadership to replica %d: %w", addedIDs[0], err)
 	}
 	f.record.ReplicaIDs = addedIDs
 	f.hold(ctx)

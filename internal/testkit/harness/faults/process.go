@@ -69,8 +69,8 @@ func (f *fault) runCrashLoop(ctx context.Context) error {
 	}
 }
 
-// restartInTurn ignores the step's duration.
-func (f *fault) restartInTurn(ctx context.Context) error {
+// restartSequentially ignores the step's duration.
+func (f *fault) restartSequentially(ctx context.Context) error {
 	defer f.recordStart()()
 	for _, replica := range f.targets {
 		replica.Stop()

@@ -58,7 +58,7 @@ func Scan(ctx context.Context, blocks ledger.BlockReader, heights HeightRange, q
 				return fmt.Errorf("read block %d: %w", height, err)
 			}
 			for i := range block.Events {
-				matcher.collect(&block.Events[i], partitions[index])
+				matcher.collectMatches(&block.Events[i], partitions[index])
 			}
 		}
 		return nil
@@ -104,8 +104,8 @@ func newMatcher(queries []Query) matcher {
 	return terms
 }
 
-// collect appends the position of event to the list of each subject that it matches, once.
-func (m matcher) collect(event *ledger.Event, results []Result) {
+// collectMatches appends the position of event to the list of each subject that it matches, once.
+func (m matcher) collectMatches(event *ledger.Event, results []Result) {
 	terms := m[event.Contract]
 	for i := range terms {
 		term := &terms[i]

@@ -314,7 +314,7 @@ func (p *Plan) drawTransfers(random *rand.Rand) error {
 	return nil
 }
 
-func (p *Plan) authorize(account common.Address, index int) claim.Authorization {
+func (p *Plan) buildAuthorization(account common.Address, index int) claim.Authorization {
 	salt := p.saltPrefix
 	binary.BigEndian.PutUint64(salt[common.HashLength-8:], uint64(index))
 	return claim.Authorization{

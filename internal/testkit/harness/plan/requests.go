@@ -42,7 +42,7 @@ func (p *Plan) BuildScope(index int) claim.Scope {
 func (p *Plan) buildStatement(index int) claim.Claim {
 	planned := &p.Claims[index]
 	return claim.Claim{
-		Authorization: p.authorize(planned.Account, index),
+		Authorization: p.buildAuthorization(planned.Account, index),
 		Scope:         p.BuildScope(index),
 		Bond:          planned.Bond,
 		WindowMs:      uint64(p.workload.Window.Milliseconds()),
@@ -63,7 +63,7 @@ func (p *Plan) BuildClaimRequest(index int) *bcrv1.SubmitClaimRequest {
 
 func (p *Plan) buildTransfer(index int) claim.Transfer {
 	planned := &p.Transfers[index]
-	return claim.Transfer{Authorization: p.authorize(planned.Sender, index), Recipient: planned.Recipient, Amount: planned.Amount}
+	return claim.Transfer{Authorization: p.buildAuthorization(planned.Sender, index), Recipient: planned.Recipient, Amount: planned.Amount}
 }
 
 // BuildTransferRequest returns the request for the transfer at index.

@@ -22,14 +22,14 @@ func Load(path string) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	workload, err := decode(merged)
+	workload, err := decodeWorkload(merged)
 	if err != nil {
 		return nil, fmt.Errorf("workload %s: %w", path, err)
 	}
 	return workload, nil
 }
 
-func decode(content []byte) (*Workload, error) {
+func decodeWorkload(content []byte) (*Workload, error) {
 	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
 	workload := new(Workload)

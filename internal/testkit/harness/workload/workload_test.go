@@ -65,7 +65,7 @@ func FuzzDecode(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(smoke)
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if decoded, err := decode(content); err == nil {
+		if decoded, err := decodeWorkload(content); err == nil {
 			require.Positive(t, decoded.CountRequests(decoded.Rate))
 		}
 	})
