@@ -73,6 +73,19 @@ func (b *Builder) AddProven(events []ledger.Event, eventCount uint32, multiproof
 	b.proofs = append(b.proofs, multiproof...)
 }
 
+// AddHashed adds members, with their leaves, from the blocks that have trees. multiproofs concatenates those of trees.
+func (b *Builder) AddHashed(members Members, leaves []common.Hash, trees []merkle.PartialTree, multiproofs []byte) {
+	b.Append(&Builder{members: members, proofs: multiproofs, leaves: leaves})
+	for _, tree := range trees {
+		b.eventCounts = binary.BigEndian.AppendUint32(b.eventCounts, tree.LeafCount)
+	}
+}
+
+// Reset empties b and keeps its memory.
+func (b *Builder) Reset() {
+	b.members, b.eventCounts, b.proofs, b.leaves = b.members[:0], b.eventCounts[:0], b.proofs[:0], b.leaves[:0]
+}
+
 func (b *Builder) addMember(event *ledger.Event) {
 	start := len(b.members)
 	b.members = event.AppendPacked(b.members)

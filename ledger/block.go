@@ -99,15 +99,20 @@ func (b *Block) buildHeader(sourceID, eventsRoot common.Hash) Header {
 
 // AppendPacked appends the canonical encoding of b, which must be valid.
 func (b *Block) AppendPacked(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint64(dst, b.Height)
-	dst = append(dst, b.ParentHash[:]...)
-	dst = append(dst, b.Hash[:]...)
-	dst = binary.BigEndian.AppendUint64(dst, b.Timestamp)
-	dst = binary.BigEndian.AppendUint32(dst, uint32(len(b.Events)))
+	dst = b.AppendPrefix(dst)
 	for i := range b.Events {
 		dst = b.Events[i].AppendPacked(dst)
 	}
 	return dst
+}
+
+// AppendPrefix appends the part of the canonical encoding that precedes the packed events.
+func (b *Block) AppendPrefix(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint64(dst, b.Height)
+	dst = append(dst, b.ParentHash[:]...)
+	dst = append(dst, b.Hash[:]...)
+	dst = binary.BigEndian.AppendUint64(dst, b.Timestamp)
+	return binary.BigEndian.AppendUint32(dst, uint32(len(b.Events)))
 }
 
 // Decode reads and validates a packed block. It reuses b.Events, and the events alias packed.

@@ -3,7 +3,6 @@ package merkle
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -117,8 +116,8 @@ func (b *Batch) ComputeRoots() []common.Hash {
 }
 
 func (b *Batch) reservePairs(pairCount int) []common.Hash {
-	b.buffer = slices.Grow(b.buffer[:0], 2*pairCount)
-	return b.buffer[:2*pairCount]
+	b.buffer = resizeSlice(b.buffer, 2*pairCount)
+	return b.buffer
 }
 
 // Reset empties the batch and drops its references to proofs.

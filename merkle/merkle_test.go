@@ -162,3 +162,31 @@ func TestLeafHasherEqualsHashLeafForEverySize(t *testing.T) {
 		require.Equal(t, expected, hasher.Flush(), "first size %d", firstSize)
 	}
 }
+
+func TestGroupProverEqualsWholeTrees(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var prover merkle.GroupProver
+	for _, maxIndexCount := range []int{200, 1, 3} {
+		var trees []merkle.PartialTree
+		var knownLeaves, groupNodes, expectedRoots []common.Hash
+		var expectedProofs []byte
+		for leafCount := 1; leafCount <= 200; leafCount++ {
+			tree, leaves := buildTree(leafCount)
+			var indexes []uint32
+			for _, index := range random.Perm(leafCount)[:1+random.IntN(min(leafCount, maxIndexCount))] {
+				indexes = append(indexes, uint32(index))
+			}
+			slices.Sort(indexes)
+			for leafIndex, leaf := range leaves {
+				if slices.ContainsFunc(indexes, func(index uint32) bool { return int(index)/merkle.GroupSize == leafIndex/merkle.GroupSize }) {
+					knownLeaves = append(knownLeaves, leaf)
+				}
+			}
+			trees, groupNodes = append(trees, merkle.PartialTree{LeafCount: uint32(leafCount), Indexes: indexes}), append(groupNodes, tree.GroupNodes()...)
+			expectedProofs, expectedRoots = tree.AppendMultiproof(expectedProofs, indexes), append(expectedRoots, tree.Root())
+		}
+		proofs, roots := prover.AppendMultiproofs(nil, trees, knownLeaves, groupNodes)
+		require.Equal(t, expectedRoots, roots)
+		require.Equal(t, expectedProofs, proofs)
+	}
+}

@@ -10,17 +10,18 @@ import (
 // Build it is safe for concurrent use.
 type Tree struct {
 	// nodes holds the levels one after another, leaves first.
-	nodes     []common.Hash
-	leafCount int
+	nodes       []common.Hash
+	levelStarts [MaxDepth + 1]int
+	leafCount   int
 }
 
 // Build replaces the tree with one over a copy of leaves, reusing its memory.
 func (t *Tree) Build(leaves []common.Hash) {
 	t.leafCount = len(leaves)
 	t.nodes = append(slices.Grow(t.nodes[:0], 2*len(leaves)+MaxDepth), leaves...)
-	for width := len(leaves); width > 1; width = (width + 1) / 2 {
+	for depth, width := 1, len(leaves); width > 1; depth, width = depth+1, (width+1)/2 {
 		end := len(t.nodes)
-		t.nodes = t.nodes[:end+(width+1)/2]
+		t.nodes, t.levelStarts[depth] = t.nodes[:end+(width+1)/2], end
 		hashLevel(t.nodes[end:], t.nodes[end-width:end])
 	}
 }
@@ -48,16 +49,20 @@ func (t *Tree) AppendMultiproof(dst []byte, indexes []uint32) []byte {
 }
 
 func (t *Tree) visitSiblings(indexes []uint32, visit func(*common.Hash)) {
+	visitSiblings(t.leafCount, indexes, func(depth, index int) { visit(&t.nodes[t.levelStarts[depth]+index]) })
+}
+
+// visitSiblings visits the position of each node of the multiproof of indexes. The leaves have depth 0.
+func visitSiblings(leafCount int, indexes []uint32, visit func(depth, index int)) {
 	known := append(make([]uint32, 0, 16), indexes...)
-	level := t.nodes
-	for width := t.leafCount; width > 1; level, width = level[width:], (width+1)/2 {
+	for depth, width := 0, leafCount; width > 1; depth, width = depth+1, (width+1)/2 {
 		parents := known[:0]
 		for i := 0; i < len(known); i++ {
 			index := known[i]
 			if i+1 < len(known) && known[i+1] == index^1 {
 				i++
 			} else if int(index^1) < width {
-				visit(&level[index^1])
+				visit(depth, int(index^1))
 			}
 			parents = append(parents, index/2)
 		}

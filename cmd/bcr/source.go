@@ -111,7 +111,7 @@ func newSourceImportCommand(dataDirectory *string) *cobra.Command {
 				return err
 			}
 			openChain := func(identity ledger.Source, _ uint64) (source.Chain, error) {
-				return openEVMChain(*dataDirectory, identity, "")
+				return openEVMChain(command.Context(), *dataDirectory, identity, "")
 			}
 			opened, err := source.Open(command.Context(), source.Config{DataDirectory: *dataDirectory, OpenChain: openChain, Logger: slog.Default()})
 			if err != nil {

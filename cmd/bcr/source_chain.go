@@ -123,7 +123,7 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 		case f.flags.Changed("first-height") && f.firstHeight != identity.FirstHeight:
 			return nil, fmt.Errorf("--first-height is %d, but the source starts at height %d", f.firstHeight, identity.FirstHeight)
 		case isEVM:
-			return openEVMChain(config.DataDirectory, identity, rpcURL)
+			return openEVMChain(ctx, config.DataDirectory, identity, rpcURL)
 		case identity.FirstHeight != 0:
 			return nil, fmt.Errorf("a source that starts at height %d needs --rpc-url or bcr source import", identity.FirstHeight)
 		case identity.ChainID > ledger.MainnetChainID:
@@ -134,7 +134,7 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 	return source.Open(ctx, config)
 }
 
-func openEVMChain(dataDirectory string, identity ledger.Source, rpcURL string) (_ source.Chain, err error) {
+func openEVMChain(ctx context.Context, dataDirectory string, identity ledger.Source, rpcURL string) (_ source.Chain, err error) {
 	if _, err := simulated.Load(dataDirectory); !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds a simulated chain", dataDirectory)
 	}
@@ -144,7 +144,7 @@ func openEVMChain(dataDirectory string, identity ledger.Source, rpcURL string) (
 			return nil, err
 		}
 	}
-	return evm.OpenChain(dataDirectory, identity.FirstHeight, endpoint)
+	return evm.OpenChain(ctx, dataDirectory, identity.FirstHeight, endpoint)
 }
 
 func (f *chainFlags) openSimulatedChain(dataDirectory string, attestedCount uint64) (source.Chain, error) {
@@ -153,8 +153,8 @@ func (f *chainFlags) openSimulatedChain(dataDirectory string, attestedCount uint
 	if err := cmp.Or(configErr, extraErr, config.Validate()); err != nil {
 		return nil, err
 	}
-	eventCount := uint64(float64(config.BlockCount)*config.EventsPerBlock) / uint64(max(f.shard.Count, 1))
-	if err := source.CheckFreeDisk(dataDirectory, config.BlockCount, eventCount); err != nil {
+	eventCount := uint64(float64(config.BlockCount) * config.EventsPerBlock)
+	if err := source.CheckFreeDisk(dataDirectory, config.BlockCount, eventCount, f.shard); err != nil {
 		return nil, err
 	}
 	return simulated.Open(dataDirectory, config, extraEvents, attestedCount)

@@ -9,26 +9,35 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/source/groups"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// CheckFreeDisk fails if dataDirectory has too little free disk for the headers and the index of a chain of this size. A
+// CheckFreeDisk fails if dataDirectory has too little free disk to build a chain of this size. A
 // directory whose first build has reached its signature needs none.
-func CheckFreeDisk(dataDirectory string, blockCount, eventCount uint64) error {
+func CheckFreeDisk(dataDirectory string, blockCount, eventCount uint64, shard index.Shard) error {
 	if _, err := os.Stat(filepath.Join(dataDirectory, signedStateFile)); err == nil {
 		return nil
 	}
-	return index.CheckFreeDisk(dataDirectory, blockCount*headerlog.BytesPerHeader+index.EstimateBuildBytes(eventCount))
+	// The group tables are written after the index's last merge has deleted its inputs, which are half of its peak.
+	indexPeakBytes := index.EstimateBuildBytes(eventCount / uint64(max(shard.Count, 1)))
+	peakBytes := max(indexPeakBytes, indexPeakBytes/2+groups.EstimateBytes(blockCount, eventCount))
+	return index.CheckFreeDisk(dataDirectory, blockCount*headerlog.BytesPerHeader+peakBytes)
 }
 
-// Build brings the headers, the index and the checkpoint up to the chain's head. After an interruption it
-// resumes from what is durable. The phases that onProgress sees are "headers" and those of the index. If the
+// Build brings the headers, the index, the group tables and the checkpoint up to the chain's head. After an interruption it
+// resumes from what is durable. The phases that onProgress sees are "headers", those of the index, and "groups". If the
 // threshold of attestors is out of reach, it leaves the checkpoint to Run.
 func (s *Source) Build(ctx context.Context, onProgress func(index.Progress)) (err error) {
 	for isBehind := true; isBehind; {
 		if isBehind, err = s.addBlocks(ctx, onProgress); err != nil {
 			return err
+		}
+		for hasBacklog := true; hasBacklog; {
+			if hasBacklog, err = s.extendGroups(ctx, onProgress); err != nil {
+				return err
+			}
 		}
 	}
 	if err = s.publishCheckpoint(ctx); apierror.ReasonOf(err) == apierror.TooFewAttestors {
@@ -47,8 +56,23 @@ func (s *Source) Run(ctx context.Context, pollInterval time.Duration, onProgress
 	}
 	s.pollChain(ctx, pollInterval, func() (bool, error) {
 		isBehind, err := s.addBlocks(ctx, onProgress)
-		return isBehind, cmp.Or(err, s.publishCheckpoint(ctx))
+		err = cmp.Or(err, s.publishCheckpoint(ctx))
+		hasBacklog, groupsErr := s.extendGroups(ctx, onProgress)
+		return isBehind || hasBacklog, cmp.Or(err, groupsErr)
 	})
+}
+
+// extendGroups adds one batch of group tables, so that a long backlog, as after an upgrade, delays no checkpoint.
+func (s *Source) extendGroups(ctx context.Context, onProgress func(index.Progress)) (hasBacklog bool, err error) {
+	if err := s.Groups.AppendBatch(ctx); err != nil {
+		return false, err
+	}
+	firstHeight := s.Headers.Source().FirstHeight
+	progress := index.Progress{Phase: "groups", Done: s.Groups.NextHeight() - firstHeight, Total: s.Headers.NextHeight() - firstHeight}
+	if progress.Done < progress.Total {
+		onProgress(progress)
+	}
+	return progress.Done < progress.Total, nil
 }
 
 // addBlocks stores the headers of, and indexes, the blocks of one Chain.Sync, also those that precede a failure.

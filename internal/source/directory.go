@@ -29,6 +29,7 @@ const (
 	signedStateFile  = "signed.json"
 	keyDirectory     = "attestors"
 	headersDirectory = "headers"
+	groupsDirectory  = "groups"
 	indexDirectory   = "index"
 )
 

@@ -17,6 +17,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
+	"github.com/wuyan-lending/bcr/internal/source/groups"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/internal/source/unlisted"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -24,7 +25,7 @@ import (
 
 // Chain supplies the final blocks of a source. If it is an io.Closer, the Source closes it.
 type Chain interface {
-	ledger.BlockReader
+	groups.Reader
 	// Sync makes new blocks readable. nextHeight is the lowest unreadable height, also after an error.
 	// isBehind means that another call would add blocks at once.
 	Sync(ctx context.Context) (nextHeight uint64, isBehind bool, err error)
@@ -46,11 +47,12 @@ type Config struct {
 // fields are safe for concurrent use.
 //
 // A block enters the header log, then the index, and is attested last. So whatever a checkpoint covers can
-// be counted and proven.
+// be counted and proven. Groups only makes proofs faster, and may lag.
 type Source struct {
 	signingDirectory
-	Chain Chain
-	Index *index.Writer
+	Chain  Chain
+	Index  *index.Writer
+	Groups *groups.Store
 
 	dataDirectory string
 	// descriptor is the content of DescriptorFile when the source was opened.
@@ -118,6 +120,10 @@ func (s *Source) openComponents(ctx context.Context, config Config) error {
 		return err
 	}
 	s.closers = append(s.closers, s.Index)
+	if s.Groups, err = groups.Open(filepath.Join(config.DataDirectory, groupsDirectory), s.Chain, s.Headers, config.Logger); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.Groups)
 	return s.resolveChainID()
 }
 

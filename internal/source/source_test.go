@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -79,12 +80,13 @@ func TestBuildRecreatesDeletedDerivedData(t *testing.T) {
 	expected := built.GetCheckpoint()
 	require.NoError(t, built.GetAttestors().VerifyCheckpoint(built.Headers.Source().ID, *expected))
 	require.EqualValues(t, 99, expected.Height)
-	for _, name := range []string{"headers", "index"} {
+	for _, name := range []string{"headers", "index", "groups"} {
 		require.NoError(t, built.Close())
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
 		built = sourcetest.Build(t, directory, chain)
 		require.Equal(t, expected, built.GetCheckpoint())
 		require.EqualValues(t, 100, built.Index.NextHeight())
+		require.EqualValues(t, 100, built.Groups.NextHeight())
 	}
 }
 
@@ -142,7 +144,7 @@ func TestRunAttestsUpToFailureAndResumes(t *testing.T) {
 }
 
 func TestCheckFreeDiskRefusesOversizedChain(t *testing.T) {
-	require.ErrorContains(t, source.CheckFreeDisk(t.TempDir(), 1<<40, 1<<50), "free disk")
+	require.ErrorContains(t, source.CheckFreeDisk(t.TempDir(), 1<<40, 1<<50, index.Shard{}), "free disk")
 }
 
 func TestStopDuringAnIndexBuildIsNotAStall(t *testing.T) {

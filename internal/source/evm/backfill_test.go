@@ -147,12 +147,14 @@ func TestBackfillAdaptsToTheEndpoint(t *testing.T) {
 	}
 }
 
+var benchmarkPatterns = []string{"mainnet-17062257", "mainnet-19426586", "mainnet-21773542", "mainnet-22869878"}
+
 // BenchmarkBackfill reads blocks with a mean of 214 receipts and 480 logs from an endpoint that is 50 ms away.
 func BenchmarkBackfill(b *testing.B) {
 	measure := func(name string, blockCount int, lacksRawReceipts bool, backfill func(b *testing.B, url string, blockCount int)) {
 		b.Run(name, func(b *testing.B) {
 			server := &provider{latency: 50 * time.Millisecond, lacksRawReceipts: lacksRawReceipts}
-			url := server.startServing(b, blockCount, "mainnet-17062257", "mainnet-19426586", "mainnet-21773542", "mainnet-22869878")
+			url := server.startServing(b, blockCount, benchmarkPatterns...)
 			for b.Loop() {
 				backfill(b, url, blockCount)
 			}

@@ -25,7 +25,7 @@ const (
 
 // syncOnce opens the chain in directory, syncs it from url and closes it.
 func syncOnce(t *testing.T, directory, url string) (storedCount uint64, err error) {
-	chain, err := OpenChain(directory, runStart, newTestEndpoint(t, url))
+	chain, err := OpenChain(t.Context(), directory, runStart, newTestEndpoint(t, url))
 	require.NoError(t, err)
 	nextHeight, _, err := chain.Sync(t.Context())
 	require.NoError(t, chain.Close())
@@ -52,10 +52,14 @@ func TestSyncStoresOnlyFinalizedBlocksAndResumes(t *testing.T) {
 
 	imported, _, err := ReadFiles(sourcetest.FindBlockFiles(t, runPattern)...)
 	require.NoError(t, err)
-	chain, err := OpenChain(directory, runStart, nil)
+	chain, err := OpenChain(t.Context(), directory, runStart, nil)
 	require.NoError(t, err)
 	defer chain.Close()
-	for _, expected := range imported {
+	requireStoredBlocks(t, chain, imported)
+}
+
+func requireStoredBlocks(t *testing.T, chain *Chain, expectedBlocks []ledger.Block) {
+	for _, expected := range expectedBlocks {
 		var stored ledger.Block
 		require.NoError(t, chain.ReadBlock(expected.Height, &stored))
 		require.Equal(t, expected.AppendPacked(nil), stored.AppendPacked(nil))
@@ -203,7 +207,7 @@ func TestOnlyMainnetBlocksMatchItsSchedule(t *testing.T) {
 func TestAppendBlocksAcceptsOnlyContinuation(t *testing.T) {
 	blocks, _, err := ReadFiles(sourcetest.FindBlockFiles(t, runPattern)...)
 	require.NoError(t, err)
-	chain, err := OpenChain(t.TempDir(), runStart, nil)
+	chain, err := OpenChain(t.Context(), t.TempDir(), runStart, nil)
 	require.NoError(t, err)
 	defer chain.Close()
 
@@ -213,5 +217,5 @@ func TestAppendBlocksAcceptsOnlyContinuation(t *testing.T) {
 		require.NoError(t, chain.AppendBlocks(overlapping))
 	}
 	require.ErrorContains(t, chain.AppendBlocks([]ledger.Block{{Height: runStart}}), "expected the stored hash")
-	require.EqualValues(t, runStart+3, chain.nextHeight)
+	require.EqualValues(t, runStart+3, chain.records.NextHeight())
 }

@@ -71,7 +71,7 @@ func TestLiquidationOnGethIsProvenOnceFinalized(t *testing.T) {
 	backend, url := startGeth(t, common.Address{0xa0}, borrower)
 	backend.Commit()
 	directory := t.TempDir()
-	chain, err := OpenChain(directory, 0, newTestEndpoint(t, url))
+	chain, err := OpenChain(t.Context(), directory, 0, newTestEndpoint(t, url))
 	require.NoError(t, err)
 	built := sourcetest.Build(t, directory, chain)
 	require.Zero(t, built.GetCheckpoint().Height)

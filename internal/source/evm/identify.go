@@ -39,11 +39,11 @@ func (c *Chain) IdentifyChain() (uint64, error) {
 	if c.endpoint != nil && (c.endpoint.chainID != 0 || !c.endpoint.isChainChecked) {
 		return c.endpoint.chainID, nil
 	}
-	if c.nextHeight == c.firstHeight {
+	if c.records.NextHeight() == c.firstHeight {
 		return 0, nil
 	}
 	var block ledger.Block
-	if err := c.ReadBlock(c.nextHeight-1, &block); err != nil {
+	if err := c.ReadBlock(c.records.NextHeight()-1, &block); err != nil {
 		return 0, err
 	}
 	if block.Hash == params.MainnetGenesisHash || matchesMainnetSchedule(block.Height, block.Timestamp) {

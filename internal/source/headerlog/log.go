@@ -7,6 +7,7 @@
 package headerlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,7 +30,8 @@ const (
 	BytesPerHeader = headerSize + checksumSize + 2*(tlog.HashSize+checksumSize)/tileSize + 1
 
 	// headerSize is the size of a block hash, a timestamp and an events root.
-	headerSize = 2*common.HashLength + 8
+	headerSize       = eventsRootOffset + common.HashLength
+	eventsRootOffset = common.HashLength + 8
 )
 
 // state is the content of the state file. A published state is immutable.
@@ -144,11 +146,30 @@ func (l *Log) ReadHeaders(fromHeight, throughHeight uint64) ([]ledger.Header, er
 			ParentHash: parentHash,
 			BlockHash:  common.Hash(payload),
 			Timestamp:  binary.BigEndian.Uint64(payload[common.HashLength:]),
-			EventsRoot: common.Hash(payload[common.HashLength+8:]),
+			EventsRoot: common.Hash(payload[eventsRootOffset:]),
 		})
 		parentHash = common.Hash(payload)
 	}
 	return headers, nil
+}
+
+// CheckEventsRoots returns an error unless the header at each of heights, which the log holds, has that element of roots.
+func (l *Log) CheckEventsRoots(heights []uint64, roots []common.Hash) error {
+	const recordSize = headerSize + checksumSize
+	// All reads precede the comparisons, so that their cache misses overlap.
+	records := make([]byte, len(heights)*recordSize)
+	for i, height := range heights {
+		if err := l.headers.ReadMapped(records[i*recordSize:][:recordSize], int64(height-l.source.FirstHeight)*recordSize); err != nil {
+			return err
+		}
+	}
+	for i, height := range heights {
+		if record := records[i*recordSize:][:recordSize]; common.Hash(record[eventsRootOffset:]) != roots[i] {
+			return cmp.Or[error](l.headers.verifyRecord(int64(height-l.source.FirstHeight), record),
+				apierror.New(apierror.StorageFailure, "block %d differs from its stored header", height))
+		}
+	}
+	return nil
 }
 
 // Append durably adds headers, which must continue the log, each the child of the one before. After an error

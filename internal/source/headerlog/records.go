@@ -2,12 +2,11 @@ package headerlog
 
 import (
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
-	"os"
 	"slices"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/source/recordlog"
 )
 
 const checksumSize = 4
@@ -16,13 +15,13 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // recordFile is an array of fixed-size records, each followed by a checksum of its payload and its index.
 type recordFile struct {
-	*os.File
+	*recordlog.File
 	payloadSize int
 }
 
 // openRecordFile opens or creates a file that must hold count records, and discards any beyond them.
 func openRecordFile(path string, payloadSize int, count int64) (recordFile, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
+	file, err := recordlog.OpenFile(path)
 	if err != nil {
 		return recordFile{}, err
 	}
@@ -54,14 +53,20 @@ func (f recordFile) readPayloads(firstIndex, count int64) ([]byte, error) {
 	}
 	payloads, index := records[:0], firstIndex
 	for record := range slices.Chunk(records, f.payloadSize+checksumSize) {
-		payload := record[:f.payloadSize]
-		if binary.BigEndian.Uint32(record[f.payloadSize:]) != computeChecksum(index, payload) {
-			return nil, apierror.New(apierror.StorageFailure, "record %d of %s is corrupt: checksum mismatch", index, f.Name())
+		if err := f.verifyRecord(index, record); err != nil {
+			return nil, err
 		}
-		payloads = append(payloads, payload...)
+		payloads = append(payloads, record[:f.payloadSize]...)
 		index++
 	}
 	return payloads, nil
+}
+
+func (f recordFile) verifyRecord(index int64, record []byte) error {
+	if binary.BigEndian.Uint32(record[f.payloadSize:]) != computeChecksum(index, record[:f.payloadSize]) {
+		return apierror.New(apierror.StorageFailure, "record %d of %s is corrupt: checksum mismatch", index, f.Name())
+	}
+	return nil
 }
 
 // writePayloads durably stores concatenated payloads as the records from firstIndex.
@@ -74,8 +79,5 @@ func (f recordFile) writePayloads(firstIndex int64, payloads []byte) error {
 		records = binary.BigEndian.AppendUint32(append(records, payload...), computeChecksum(index, payload))
 		index++
 	}
-	if _, err := f.WriteAt(records, f.getOffset(firstIndex)); err != nil {
-		return fmt.Errorf("write records from index %d: %w", firstIndex, err)
-	}
-	return f.Sync()
+	return f.WriteDurably(f.getOffset(firstIndex), records)
 }

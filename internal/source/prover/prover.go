@@ -11,15 +11,16 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/source/groups"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
 const (
 	// blocksPerTask bounds the time for which claim preparation holds a worker to about a millisecond.
-	blocksPerTask = 32
+	blocksPerTask = 128
 	// maxSmallClaimTasks is the most tasks of a claim that does not queue behind large ones.
-	maxSmallClaimTasks = 8
+	maxSmallClaimTasks = 4
 )
 
 // Prover builds proofs. It is safe for concurrent use.
@@ -27,6 +28,7 @@ type Prover struct {
 	Blocks  ledger.BlockReader
 	Headers *headerlog.Log
 	Index   index.Index
+	Groups  *groups.Store
 	// Workers bounds the goroutines that prove members. Omission proofs take no worker, so they never queue
 	// behind a claim.
 	Workers *semaphore.Weighted
@@ -35,6 +37,8 @@ type Prover struct {
 	largeClaimMutex sync.Mutex
 	// blockPool holds *ledger.Block values whose buffers Blocks can reuse.
 	blockPool sync.Pool
+	// claimBuilders and taskBuilders hold *claim.Builder values, of the sizes that a claim and a task need.
+	claimBuilders, taskBuilders sync.Pool
 }
 
 func (p *Prover) takeBlock() *ledger.Block {
@@ -63,28 +67,42 @@ func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim) (cla
 		}
 		statement.ThroughHeight, heights = excess.Height-1, heights[:len(heights)-1]
 	}
-	members, err := p.proveInParallel(ctx, &statement.Scope, heights)
-	if err != nil {
+	if len(heights) == 0 {
+		statement.MemberCount, statement.MembersRoot = 0, claim.EmptyMembersRoot
+		return nil, nil
+	}
+	members := takeBuilder(&p.claimBuilders)
+	defer p.claimBuilders.Put(members)
+	if err := p.proveInParallel(ctx, members, groups.NewQuery(statement.Scope), heights); err != nil {
 		return nil, err
 	}
 	statement.MemberCount, statement.MembersRoot = uint32(members.MemberCount()), members.MembersRoot()
 	return members.ProvenMembers(), nil
 }
 
-func (p *Prover) proveInParallel(ctx context.Context, scope *claim.Scope, heights []index.HeightCount) (*claim.Builder, error) {
-	parts := make([]claim.Builder, (len(heights)+blocksPerTask-1)/blocksPerTask)
-	group := p.startTasks(ctx, len(parts), func(taskIndex int) error {
+func (p *Prover) proveInParallel(ctx context.Context, members *claim.Builder, query *groups.Query, heights []index.HeightCount) error {
+	results := make([]*claim.Builder, (len(heights)+blocksPerTask-1)/blocksPerTask)
+	group := p.startTasks(ctx, len(results), func(taskIndex int) error {
 		remaining := heights[taskIndex*blocksPerTask:]
-		return p.addMembers(&parts[taskIndex], scope, remaining[:min(blocksPerTask, len(remaining))])
+		results[taskIndex] = takeBuilder(&p.taskBuilders)
+		return p.Groups.ProveMembers(results[taskIndex], query, remaining[:min(blocksPerTask, len(remaining))])
 	})
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	var members claim.Builder
-	for i := range parts {
-		members.Append(&parts[i])
+	for _, result := range results {
+		members.Append(result)
+		p.taskBuilders.Put(result)
 	}
-	return &members, nil
+	return nil
+}
+
+func takeBuilder(pool *sync.Pool) *claim.Builder {
+	if builder, ok := pool.Get().(*claim.Builder); ok {
+		builder.Reset()
+		return builder
+	}
+	return new(claim.Builder)
 }
 
 // startTasks waits for one worker at a time. Workers is a FIFO queue, so a small claim shares the workers
@@ -107,27 +125,4 @@ func (p *Prover) startTasks(ctx context.Context, taskCount int, runTask func(tas
 		})
 	}
 	return group
-}
-
-func (p *Prover) addMembers(members *claim.Builder, scope *claim.Scope, heights []index.HeightCount) error {
-	block := p.takeBlock()
-	defer p.blockPool.Put(block)
-	var logIndexes []uint32
-	for _, entry := range heights {
-		if err := p.Blocks.ReadBlock(entry.Height, block); err != nil {
-			return err
-		}
-		logIndexes = logIndexes[:0]
-		for i := range block.Events {
-			if scope.Contains(&block.Events[i]) {
-				logIndexes = append(logIndexes, uint32(i))
-			}
-		}
-		if len(logIndexes) != int(entry.Count) {
-			return apierror.New(apierror.StorageFailure, "block %d has %d events in the scope, but the index counts %d",
-				entry.Height, len(logIndexes), entry.Count)
-		}
-		members.AddBlock(block, logIndexes)
-	}
-	return nil
 }

@@ -52,7 +52,7 @@ func newService(served *source.Source) *service {
 	workers := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))
 	return &service{
 		source: served,
-		prover: &prover.Prover{Blocks: served.Chain, Headers: served.Headers, Index: served.Index, Workers: workers},
+		prover: &prover.Prover{Blocks: served.Chain, Headers: served.Headers, Index: served.Index, Groups: served.Groups, Workers: workers},
 	}
 }
 

@@ -2,12 +2,10 @@ package simulated
 
 import (
 	"os"
-	"runtime"
 	"sort"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index"
@@ -41,8 +39,7 @@ func openBenchmarkProver(b *testing.B) (*Chain, *prover.Prover) {
 	require.NoError(b, err)
 	opened, err := sourcetest.Open(b, directory, chain)
 	require.NoError(b, err)
-	workers := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
-	return chain, &prover.Prover{Blocks: chain, Headers: opened.Headers, Index: opened.Index, Workers: workers}
+	return chain, sourcetest.NewProver(opened)
 }
 
 // BenchmarkProver takes a wallet whose whole history has just over 10,000 payments in the busiest token, so that they

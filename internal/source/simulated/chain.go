@@ -94,18 +94,33 @@ func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
 		c.deriveHash(&block.ParentHash, blockHashDomain, height-1)
 	}
 
-	generator := generator{chain: c, random: newRandom(c.config.Seed, eventsDomain, height)}
-	generatedCount, extraEvents := generator.drawEventCount(), c.extraEventsByHeight[height]
-	block.Events = resizeEvents(block.Events, generatedCount+len(extraEvents))
-	transactionCount := generator.fillEvents(height, block.Events[:generatedCount])
-	for i, extra := range extraEvents {
-		event := &block.Events[generatedCount+i]
-		event.Position = ledger.Position{Height: height, TxIndex: transactionCount + uint32(i), LogIndex: uint32(generatedCount + i)}
+	block.Events = c.generateEvents(block.Events, height, 0, ledger.MaxBlockEvents, cursor{})
+	return nil
+}
+
+// startBlock returns a generator at the first transaction of the block at height, and the number of events before the extra ones.
+func (c *Chain) startBlock(height uint64) (started generator, generatedCount int) {
+	started = generator{chain: c, random: newRandom(c.config.Seed, eventsDomain, height)}
+	generatedCount = started.drawEventCount()
+	return started, generatedCount
+}
+
+// generateEvents returns at most maxCount events from firstLogIndex, which start locates, in the memory of events.
+func (c *Chain) generateEvents(events []ledger.Event, height uint64, firstLogIndex, maxCount int, start cursor) []ledger.Event {
+	generator, generatedCount := c.startBlock(height)
+	generator.random.skipDraws(start.drawCount)
+	extraEvents := c.extraEventsByHeight[height]
+	events = resizeEvents(events, min(maxCount, max(0, generatedCount+len(extraEvents)-firstLogIndex)))
+	generated := events[:min(len(events), max(0, generatedCount-firstLogIndex))]
+	txIndex := generator.fillEvents(generated, ledger.Position{Height: height, TxIndex: start.txIndex, LogIndex: uint32(firstLogIndex)}, int(start.skippedCount))
+	for i := len(generated); i < len(events); i, txIndex = i+1, txIndex+1 {
+		event, extra := &events[i], &extraEvents[firstLogIndex+i-generatedCount]
+		event.Position = ledger.Position{Height: height, TxIndex: txIndex, LogIndex: uint32(firstLogIndex + i)}
 		event.Contract = extra.Contract
 		event.Topics = append(event.Topics[:0], extra.Topics...)
 		event.SetData(extra.Data)
 	}
-	return nil
+	return events
 }
 
 func (c *Chain) deriveAddress(address *common.Address, domain domain, rank int) {

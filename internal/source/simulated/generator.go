@@ -2,6 +2,7 @@ package simulated
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -50,19 +51,24 @@ func (g *generator) drawEventCount() int {
 	return int(float64(scale*g.chain.config.EventsPerBlock) + g.random.drawFraction())
 }
 
-// fillEvents overwrites events with transactions, of which the last may be truncated, and returns their
-// number. Every event has full-size buffers.
-func (g *generator) fillEvents(height uint64, events []ledger.Event) (transactionCount uint32) {
-	for logIndex := 0; logIndex < len(events); transactionCount++ {
+// fillEvents overwrites events, which have full-size buffers, with those from position. The generator is at the start of
+// that transaction, whose first skippedCount events precede position. It returns the index of the next transaction.
+func (g *generator) fillEvents(events []ledger.Event, position ledger.Position, skippedCount int) (nextTxIndex uint32) {
+	for ; len(events) > 0; position.TxIndex++ {
 		g.drawTransaction()
-		for i := range min(len(g.kind.events), len(events)-logIndex) {
-			event := &events[logIndex]
-			event.Position = ledger.Position{Height: height, TxIndex: transactionCount, LogIndex: uint32(logIndex)}
-			g.fillEvent(event, &g.kind.events[i])
-			logIndex++
+		for i := range min(len(g.kind.events), skippedCount+len(events)) {
+			if i < skippedCount {
+				g.random.skipDraws(g.kind.events[i].drawCount)
+				continue
+			}
+			events[0].Position = position
+			g.fillEvent(&events[0], &g.kind.events[i])
+			events = events[1:]
+			position.LogIndex++
 		}
+		skippedCount = 0
 	}
-	return transactionCount
+	return position.TxIndex
 }
 
 func (g *generator) drawTransaction() {
@@ -107,6 +113,19 @@ func (g *generator) fillEvent(event *ledger.Event, layout *layout) {
 		// No reader sees the data after the prefix, so only its hash is drawn.
 		g.random.fillHash(&event.DataRestHash)
 	}
+}
+
+// countDraws returns the number of values that fillEvent draws for l.
+func (l *layout) countDraws() (drawCount uint64) {
+	const drawsPerHash = common.HashLength / 8
+	drawsByRole := map[role]uint64{anyWallet: 1, amount: 1, smallInteger: 1, identifier: drawsPerHash, squareRootPrice: 2}
+	for _, role := range slices.Concat([]role{l.contract}, l.topics, l.data) {
+		drawCount += drawsByRole[role]
+	}
+	if l.restLength > 0 {
+		drawCount += drawsPerHash
+	}
+	return drawCount
 }
 
 func (g *generator) fillTopic0(topic *common.Hash, layout *layout) {

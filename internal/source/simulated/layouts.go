@@ -44,6 +44,8 @@ type layout struct {
 	restLength uint32
 	// isAnonymous means that the event has no topics.
 	isAnonymous bool
+	// drawCount is the result of countDraws. expandKinds sets it.
+	drawCount uint64
 }
 
 func newLayout(contract role, signature string, topics []role, data ...role) layout {
@@ -120,6 +122,9 @@ var ordinaryKinds = []transactionKind{
 func expandKinds(kinds []transactionKind) []*transactionKind {
 	var table []*transactionKind
 	for i := range kinds {
+		for j := range kinds[i].events {
+			kinds[i].events[j].drawCount = kinds[i].events[j].countDraws()
+		}
 		table = append(table, slices.Repeat([]*transactionKind{&kinds[i]}, kinds[i].weight)...)
 	}
 	return table

@@ -40,8 +40,17 @@ func mixBits(value uint64) uint64 {
 	return value ^ value>>31
 }
 
+// Each draw adds stateIncrement to the state. The product of the two constants is 1 modulo 2^64.
+const stateIncrement, inverseStateIncrement = 0x9e3779b97f4a7c15, 0xf1de83e19937733d
+
+func (r *random) skipDraws(drawCount uint64) { *r += random(drawCount * stateIncrement) }
+
+func (r *random) countDrawsSince(earlier random) uint64 {
+	return uint64(*r-earlier) * inverseStateIncrement
+}
+
 func (r *random) drawBits() uint64 {
-	*r += 0x9e3779b97f4a7c15
+	*r += stateIncrement
 	return mixBits(uint64(*r))
 }
 

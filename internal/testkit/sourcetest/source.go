@@ -7,15 +7,20 @@ import (
 	"io/fs"
 	"log/slog"
 	"os/exec"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/internal/source/groups"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
+	"github.com/wuyan-lending/bcr/internal/source/prover"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/merkle"
 )
 
 // Chain makes a ledgertest.Chain with at least one block a source.Chain.
@@ -32,6 +37,19 @@ func NewChain(blockCount int) Chain {
 
 // Sync implements source.Chain.
 func (c Chain) Sync(context.Context) (uint64, bool, error) { return c.Head() + 1, false, nil }
+
+// AppendCursors implements groups.Reader. A group needs no cursor.
+func (c Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, error) {
+	return append(dst, make([]uint64, merkle.CountGroups(len(block.Events)))...), nil
+}
+
+// ReadGroup implements groups.Reader.
+func (c Chain) ReadGroup(height uint64, groupIndex int, _ uint64, group *groups.Group) error {
+	var block ledger.Block
+	err := c.ReadBlock(height, &block)
+	group.Events = block.Events[min(groupIndex*merkle.GroupSize, len(block.Events)):min((groupIndex+1)*merkle.GroupSize, len(block.Events))]
+	return err
+}
 
 // Open opens, or creates at height 0, the source of chain in dataDirectory, and closes it when the test ends.
 func Open(t testing.TB, dataDirectory string, chain source.Chain) (*source.Source, error) {
@@ -77,4 +95,27 @@ func CopyDirectory(t testing.TB, destination, origin string) {
 	t.Helper()
 	output, err := exec.CommandContext(t.Context(), "cp", "-a", origin+"/.", destination).CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+// RequireGroupsEqualBlock checks that the groups at height have exactly the events of that block.
+func RequireGroupsEqualBlock(t testing.TB, chain groups.Reader, height uint64, buffer *groups.Group) {
+	t.Helper()
+	var block ledger.Block
+	require.NoError(t, chain.ReadBlock(height, &block))
+	cursors, err := chain.AppendCursors(nil, &block)
+	require.NoError(t, err)
+	packed := block.AppendPrefix(nil)
+	for groupIndex, cursor := range cursors {
+		require.NoError(t, chain.ReadGroup(height, groupIndex, cursor, buffer))
+		for i := range buffer.Events {
+			packed = buffer.Events[i].AppendPacked(packed)
+		}
+	}
+	require.Equal(t, block.AppendPacked(nil), packed, "height %d", height)
+}
+
+// NewProver returns a prover of opened with a worker for each core.
+func NewProver(opened *source.Source) *prover.Prover {
+	workers := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	return &prover.Prover{Blocks: opened.Chain, Headers: opened.Headers, Index: opened.Index, Groups: opened.Groups, Workers: workers}
 }

@@ -1,0 +1,122 @@
+// Package recordlog stores one variable-length record for each height in append-only files, for random reads.
+package recordlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/statefile"
+)
+
+const offsetSize = 8
+
+// state is the content of the state file. A published state is immutable.
+type state struct {
+	FirstHeight uint64 `json:"first_height"`
+	NextHeight  uint64 `json:"next_height"`
+	DataSize    int64  `json:"data_size"`
+}
+
+// locateOffset returns the position in the offsets file of the offset of the record at height.
+func (s *state) locateOffset(height uint64) int64 { return int64(height-s.FirstHeight) * offsetSize }
+
+// Log has the records of consecutive heights. One goroutine appends while any number read. The state file commits an
+// append, and Open discards what lies beyond it. Records have no checksum, so callers verify what they read.
+type Log struct {
+	// Data is the concatenated records.
+	Data *File
+	// offsets has the offset in Data of each record, and then the size of Data.
+	offsets   *File
+	statePath string
+	state     atomic.Pointer[state]
+}
+
+// Open opens or creates the log in directory, to which the caller has exclusive access.
+func Open(directory string, firstHeight uint64) (_ *Log, err error) {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	log := &Log{statePath: filepath.Join(directory, "state.json")}
+	if log.Data, err = OpenFile(filepath.Join(directory, "data")); err != nil {
+		return nil, err
+	}
+	if log.offsets, err = OpenFile(filepath.Join(directory, "offsets")); err != nil {
+		return nil, errors.Join(err, log.Data.Close())
+	}
+	if err := log.recoverState(firstHeight); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return log, nil
+}
+
+func (l *Log) recoverState(firstHeight uint64) error {
+	dataSize, err := l.Data.getSize()
+	if err != nil {
+		return err
+	}
+	stored := state{FirstHeight: firstHeight, NextHeight: firstHeight}
+	// The state file precedes all data, so that its loss is an error and discards no record.
+	if err = statefile.Load(l.statePath, &stored); errors.Is(err, fs.ErrNotExist) && dataSize == 0 {
+		err = errors.Join(l.offsets.WriteDurably(0, make([]byte, offsetSize)), statefile.Save(l.statePath, stored))
+	}
+	if err != nil {
+		return err
+	}
+	if stored.FirstHeight != firstHeight {
+		return fmt.Errorf("%s has the first height %d; expected %d", l.statePath, stored.FirstHeight, firstHeight)
+	}
+	l.state.Store(&stored)
+	return errors.Join(l.Data.discardAfter(stored.DataSize), l.offsets.discardAfter(stored.locateOffset(stored.NextHeight+1)))
+}
+
+// Close closes the log's files.
+func (l *Log) Close() error { return errors.Join(l.Data.Close(), l.offsets.Close()) }
+
+// NextHeight returns the height of the next record to append.
+func (l *Log) NextHeight() uint64 { return l.state.Load().NextHeight }
+
+// LocateRecord returns the range of the record at height. It lies within Data and has at most maxSize bytes, also
+// if the stored offsets are corrupt.
+func (l *Log) LocateRecord(height uint64, maxSize int) (offset int64, size int, err error) {
+	current := l.state.Load()
+	if height < current.FirstHeight || height >= current.NextHeight {
+		return 0, 0, apierror.New(apierror.StorageFailure, "%s has no record of height %d", l.Data.Name(), height)
+	}
+	var offsets [2 * offsetSize]byte
+	if err := l.offsets.ReadMapped(offsets[:], current.locateOffset(height)); err != nil {
+		return 0, 0, err
+	}
+	start, end := binary.BigEndian.Uint64(offsets[:]), binary.BigEndian.Uint64(offsets[offsetSize:])
+	if start > end || end > uint64(current.DataSize) || end-start > uint64(maxSize) {
+		return 0, 0, apierror.New(apierror.StorageFailure, "%s is corrupt: height %d has the offsets %d to %d", l.offsets.Name(), height, start, end)
+	}
+	return int64(start), int(end - start), nil
+}
+
+// Append durably adds the records from NextHeight. After an error the log is unchanged.
+func (l *Log) Append(records [][]byte) error {
+	if len(records) == 0 {
+		return nil
+	}
+	current := l.state.Load()
+	next, offsets := *current, make([]byte, 0, len(records)*offsetSize)
+	for _, record := range records {
+		next.NextHeight, next.DataSize = next.NextHeight+1, next.DataSize+int64(len(record))
+		offsets = binary.BigEndian.AppendUint64(offsets, uint64(next.DataSize))
+	}
+	err := errors.Join(l.Data.WriteDurably(current.DataSize, records...), l.offsets.WriteDurably(current.locateOffset(current.NextHeight+1), offsets))
+	if err == nil {
+		err = statefile.Save(l.statePath, next)
+	}
+	if err != nil {
+		return fmt.Errorf("store height %d: %w", current.NextHeight, err)
+	}
+	l.state.Store(&next)
+	return nil
+}

@@ -1,0 +1,51 @@
+package simulated
+
+import (
+	"github.com/wuyan-lending/bcr/internal/source/groups"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/merkle"
+)
+
+// cursor locates an event in the pseudorandom stream of its block. The zero value locates the first event.
+type cursor struct {
+	// drawCount is the number of values that the transactions before txIndex draw.
+	drawCount uint64
+	txIndex   uint32
+	// skippedCount is the number of earlier events in the same transaction.
+	skippedCount uint8
+}
+
+func encodeCursor(c cursor) uint64 {
+	return c.drawCount<<32 | uint64(c.txIndex)<<8 | uint64(c.skippedCount)
+}
+
+func decodeCursor(encoded uint64) cursor {
+	return cursor{drawCount: encoded >> 32, txIndex: uint32(encoded) >> 8, skippedCount: uint8(encoded)}
+}
+
+// AppendCursors implements groups.Reader.
+func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, error) {
+	generator, generatedCount := c.startBlock(block.Height)
+	start := generator.random
+	var current cursor
+	for logIndex := range block.Events {
+		if txIndex := block.Events[logIndex].TxIndex; logIndex == 0 || txIndex != current.txIndex {
+			current = cursor{drawCount: generator.random.countDrawsSince(start), txIndex: txIndex}
+			generator.drawTransaction()
+		}
+		if logIndex%merkle.GroupSize == 0 {
+			dst = append(dst, encodeCursor(current))
+		}
+		if logIndex < generatedCount {
+			generator.random.skipDraws(generator.kind.events[current.skippedCount].drawCount)
+			current.skippedCount++
+		}
+	}
+	return dst, nil
+}
+
+// ReadGroup implements groups.Reader.
+func (c *Chain) ReadGroup(height uint64, groupIndex int, encodedCursor uint64, group *groups.Group) error {
+	group.Events = c.generateEvents(group.Events, height, groupIndex*merkle.GroupSize, merkle.GroupSize, decodeCursor(encodedCursor))
+	return nil
+}
