@@ -15,10 +15,8 @@ func newRotateCommand() *cobra.Command {
 	const installGenesis = installOnReplicas + "\nGive genesis.json or ca.crt to every other daemon and client."
 	var layout provision.Layout
 	command := &cobra.Command{Use: "rotate", Short: "Replace the certificates, the certificate authority or the operator token"}
-	command.PersistentFlags().StringVar((*string)(&layout), "dir", "", "cluster `directory` that bcr init wrote (required)")
-	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	addStep := func(name, summary string, rotate func(provision.Layout) ([]string, error), nextStep string) {
-		command.AddCommand(&cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		step := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 			paths, err := rotate(layout)
 			if err != nil {
 				return err
@@ -28,7 +26,10 @@ func newRotateCommand() *cobra.Command {
 			}
 			fmt.Fprintln(command.OutOrStdout(), nextStep)
 			return nil
-		}})
+		}}
+		step.Flags().StringVar((*string)(&layout), "dir", "", "cluster `directory` that bcr init wrote (required)")
+		requireFlags(step, "dir")
+		command.AddCommand(step)
 	}
 	addStep("token", "Replace the operator token", provision.RotateOperatorToken, installOnReplicas)
 	addStep("certificates", "Replace every certificate and its key, using the newest authority", provision.RotateCertificates, installOnReplicas)
