@@ -245,6 +245,7 @@ func (m *seriesModel) checkCoverage() {
 func TestSeriesAgreesWithItsModel(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			m := &seriesModel{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), state: registrytest.New(t), follower: registrytest.New(t),
 				firstHeight: 8, watermarks: make(map[common.Address]uint64),
