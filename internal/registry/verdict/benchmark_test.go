@@ -95,10 +95,12 @@ func BenchmarkStrangersClaims(b *testing.B) {
 func BenchmarkTwoMillionWallets(b *testing.B) {
 	const walletCount = 2_000_000
 	state, required := newBenchmarkRegistry(b, 10_000)
-	sealOneHeightClaims(state, required.Filter, walletCount, func(index uint64, statement *claim.Claim) {
-		statement.Subject, statement.FromHeight, statement.ThroughHeight = new(registrytest.DeriveWallet(int(index))), 0, required.TargetHeight
-	})
-	state.AdvanceClock(registrytest.WindowMs)
+	for firstIndex := 0; firstIndex < walletCount; firstIndex += 500 {
+		sealOneHeightClaims(state, required.Filter, 500, func(index uint64, statement *claim.Claim) {
+			statement.Subject, statement.FromHeight, statement.ThroughHeight = new(registrytest.DeriveWallet(firstIndex+int(index))), 0, required.TargetHeight
+		})
+		state.AdvanceClock(registrytest.WindowMs)
+	}
 	evaluator, random, now := verdict.NewEvaluator(loadInlineMembers), rand.New(rand.NewPCG(1, 2)), time.Now()
 	evaluator.RecordHead(state.View(), now)
 	for name, batchSize := range map[string]int{"single": 1, "batch": 10_000} {
