@@ -10,8 +10,8 @@ function submitClaim(wallet, ...args) {
 
 const falseClaim = submitClaim(onceLiquidatedWallet, "--empty");
 const claimWithMembers = submitClaim(twiceLiquidatedWallet, "--window=1h");
-submitClaim(partlyCoveredWallet, "--first-height=600", "--through-height=900", "--window=1h");
-submitClaim(partlyCoveredWallet, "--first-height=100", "--through-height=399", "--wait");
+const openClaim = submitClaim(partlyCoveredWallet, "--first-height=600", "--through-height=900", "--window=1h");
+const finalClaim = submitClaim(partlyCoveredWallet, "--first-height=100", "--through-height=399", "--wait");
 
 async function searchExplorer(context, query, options) {
   const page = await openPage(context, options);
@@ -31,7 +31,7 @@ test("the overview shows replicas, watchers, claims and a running clock", async 
   await page.goto(registryUrl);
   assert.equal((await readSection(page, "Replicas")).match(/LEADER|FOLLOWER/g).length, 5);
   assert.match(await readSection(page, "Designated watchers"), /2 of these 3/);
-  assert.equal((await readSection(page, "Claims")).match(/never-liquidated/g).length, 4);
+  assert.ok((await readSection(page, "Claims")).match(/never-liquidated/g).length > 4, "the series adds to the 4 claims");
   const clock = page.locator(".figures dd").first();
   await clock.filter({ hasNotText: await clock.innerText() }).waitFor();
 });
@@ -39,11 +39,15 @@ test("the overview shows replicas, watchers, claims and a running clock", async 
 test("a wallet shows its covered ranges and gaps", async (context) => {
   const page = await searchExplorer(context, partlyCoveredWallet);
   assert.match(await readSection(page, "Verdict"), /UNKNOWN/);
-  for (const title of ["Gap: 0 to 99", "Claim 4: 100 to 399", "Gap: 400 to 599", "Claim 3: 600 to 900"]) {
+  const claimTitles = [`Claim ${finalClaim.sequence}: 100 to 399`, `Claim ${openClaim.sequence}: 600 to 900`];
+  for (const title of ["Gap: 0 to 99", "Gap: 400 to 599", ...claimTitles]) {
     await page.getByTitle(title).waitFor();
   }
   await page.getByLabel("First height").fill("100");
   await page.getByRole("button", { name: "Apply" }).click();
+  await page.getByTitle("Gap: 0 to 99").waitFor({ state: "detached" });
+  assert.match(await readSection(page, "Verdict"), /UNKNOWN.*400 to 599/s);
+  submitClaim(partlyCoveredWallet, "--first-height=100");
   await page.getByText("CLEAN", { exact: true }).waitFor();
 });
 
