@@ -52,6 +52,8 @@ func (a *Analysis) checkCurrentVerdict(result *Result, wallet *walletRecord, rea
 		isJustified = read.FinalEnd > read.Policy.FromHeight && read.RequiredEnd > 0 && read.SweptEnd >= read.RequiredEnd
 	case read.Kind == pending:
 		isJustified = isClaimed && !wallet.isCovered(read, read.RequiredEnd, acceptNoClaim)
+	case read.VerdictReason == bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED && read.UsesReplicaClock:
+		isJustified = read.Kind == unknown // A replica whose wall clock is ahead has a target above the required height.
 	case read.VerdictReason == bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED || read.VerdictReason == bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED:
 		isJustified = read.Kind == unknown && !isClaimed
 	default:

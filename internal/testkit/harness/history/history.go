@@ -264,6 +264,8 @@ type VerdictRead struct {
 	// MaxLag is 0 if the policy asks about the past. Otherwise Policy.ThroughHeight is unused.
 	MaxLag  time.Duration `json:"max_lag,omitzero"`
 	IsStale bool          `json:"is_stale,omitzero"`
+	// UsesReplicaClock is set if the policy does not carry the lender's time.
+	UsesReplicaClock bool `json:"uses_replica_clock,omitzero"`
 
 	Kind          bcrv1.VerdictKind   `json:"kind,omitzero"`
 	VerdictReason bcrv1.VerdictReason `json:"verdict_reason,omitzero"`

@@ -25,12 +25,12 @@ const (
 )
 
 // readBook makes one request for default verdicts, without retries. It takes the replicas in turn, available or not,
-// with every combination of consistency, batching and lag.
+// with every combination of consistency, clock, lag and batching.
 func (d *Driver) readBook(ctx context.Context, sequenceNumber int, scheduled time.Duration) {
 	target, variant := d.replicas[sequenceNumber%len(d.replicas)], sequenceNumber/len(d.replicas)
 	drawQuestion := func() history.VerdictRead {
 		question := plan.NewDefaultRead(d.plan.Book.DrawWallet(d.headHeight.Load()))
-		question.IsStale = variant%2 == 1
+		question.IsStale, question.UsesReplicaClock = variant%2 == 1, variant%7 < 3
 		if variant%3 == 2 {
 			question.MaxLag = shortMaxLag
 		}

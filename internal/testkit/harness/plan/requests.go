@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -137,11 +138,8 @@ func (p *Plan) BuildWalletRead(rank int) history.VerdictRead {
 
 // BuildPolicy returns the policy of a verdict read.
 func (p *Plan) BuildPolicy(read *history.VerdictRead) *bcrv1.Policy {
-	if read.MaxLag == history.PromisedMaxLag {
-		return &bcrv1.Policy{Builtin: policy.NeverLiquidated}
-	}
 	if read.MaxLag > 0 {
-		return &bcrv1.Policy{Builtin: policy.NeverLiquidated, MaxLagMs: uint64(read.MaxLag.Milliseconds())}
+		return buildCurrentPolicy(read)
 	}
 	built := &bcrv1.Policy{
 		FirstHeight: read.Policy.FromHeight,
@@ -152,6 +150,18 @@ func (p *Plan) BuildPolicy(read *history.VerdictRead) *bcrv1.Policy {
 		built.Builtin = policy.NeverLiquidated
 	} else {
 		built.Filter = p.corpus.filters[read.Policy.FilterIndex].ToEncodedProto()
+	}
+	return built
+}
+
+// buildCurrentPolicy leaves every default to the replica.
+func buildCurrentPolicy(read *history.VerdictRead) *bcrv1.Policy {
+	built := &bcrv1.Policy{Builtin: policy.NeverLiquidated}
+	if read.MaxLag != history.PromisedMaxLag {
+		built.MaxLagMs = uint64(read.MaxLag.Milliseconds())
+	}
+	if !read.UsesReplicaClock {
+		built.NowTimestamp = uint64(time.Now().Unix())
 	}
 	return built
 }
