@@ -15,7 +15,7 @@ import (
 
 // buildSparseClaim returns a claim with one member in each block of 50 to 150 token transfers, and the
 // events root of each height.
-func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, claim.ProvenMembers, []common.Hash) {
+func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, *claim.Builder, []common.Hash) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var builder claim.Builder
 	var roots []common.Hash
@@ -34,22 +34,24 @@ func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, claim.Proven
 		Scope:       claim.Scope{ThroughHeight: uint64(memberCount), Subject: &wallet, Filter: newFilter(b, topicTerm)},
 		MemberCount: uint32(memberCount),
 		MembersRoot: builder.MembersRoot(),
-	}, builder.ProvenMembers(), roots
+	}, &builder, roots
 }
 
 func BenchmarkVerifyMembers(b *testing.B) {
 	for _, memberCount := range []int{1, 10, 100, claim.MaxMembers} {
-		statement, proven, roots := buildSparseClaim(b, memberCount)
+		statement, builder, roots := buildSparseClaim(b, memberCount)
 		lookup := claim.RootLookup(func(height uint64) (common.Hash, error) { return roots[height], nil })
-		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
-			for b.Loop() {
-				if _, err := statement.VerifyMembers(proven, lookup); err != nil {
-					b.Fatal(err)
+		for form, proven := range map[string]claim.ProvenMembers{"packed": builder.ProvenMembers(), "compressed": builder.CompressedMembers()} {
+			b.Run(fmt.Sprintf("%d/%s", memberCount, form), func(b *testing.B) {
+				for b.Loop() {
+					if _, err := statement.VerifyMembers(proven, lookup); err != nil {
+						b.Fatal(err)
+					}
 				}
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*memberCount), "ns/member")
-			b.ReportMetric(float64(len(proven))/float64(memberCount), "bytes/member")
-		})
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*memberCount), "ns/member")
+				b.ReportMetric(float64(len(proven))/float64(memberCount), "bytes/member")
+			})
+		}
 	}
 }
 

@@ -10,37 +10,6 @@ import (
 	"github.com/wuyan-lending/bcr/merkle"
 )
 
-const (
-	// countSize is the size of a member count or an event count in ProvenMembers.
-	countSize = 4
-	// maxEventPathLength is the height of the events tree of a block with ledger.MaxBlockEvents events.
-	maxEventPathLength = 20
-
-	// MaxProvenMembersSize is the size of the largest valid ProvenMembers.
-	MaxProvenMembersSize = countSize + MaxMembersSize + MaxMembers*(countSize+maxEventPathLength*common.HashLength)
-)
-
-// ProvenMembers is the members of a claim with their proofs: the member count, the Members, the event
-// count of each block with a member, and each such block's multiproof. It is empty for a claim without members.
-type ProvenMembers []byte
-
-// GetMembersSize returns the size of the Members in p. It stops at a malformed member, and verifies nothing.
-func (p ProvenMembers) GetMembersSize() int {
-	if len(p) < countSize {
-		return 0
-	}
-	var event ledger.Event
-	unread := p[countSize:]
-	for range binary.BigEndian.Uint32(p) {
-		rest, err := event.Decode(unread)
-		if err != nil {
-			break
-		}
-		unread = rest
-	}
-	return len(p) - countSize - len(unread)
-}
-
 // Builder assembles ProvenMembers from blocks in ascending order. It checks nothing; Claim.VerifyMembers
 // does. The zero value is empty, and a Builder belongs to one goroutine.
 type Builder struct {
@@ -106,10 +75,19 @@ func (b *Builder) MemberCount() int { return len(b.leaves) }
 // MembersRoot computes the root over the members added.
 func (b *Builder) MembersRoot() common.Hash { return merkle.ComputeRoot(slices.Clone(b.leaves)) }
 
-// ProvenMembers encodes the members added.
+// ProvenMembers encodes the members added, in the packed form.
 func (b *Builder) ProvenMembers() ProvenMembers {
 	if len(b.leaves) == 0 {
 		return nil
 	}
 	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(b.leaves))), b.members, b.eventCounts, b.proofs)
+}
+
+// CompressedMembers is ProvenMembers in the compressed form, which v0.2.0 does not accept.
+func (b *Builder) CompressedMembers() ProvenMembers {
+	if len(b.leaves) == 0 {
+		return nil
+	}
+	body := CompressMembers(b.members)
+	return slices.Concat(binary.BigEndian.AppendUint32(nil, compressedFlag|uint32(len(body))), body, b.eventCounts, b.proofs)
 }

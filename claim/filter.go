@@ -150,6 +150,11 @@ func (f *Filter) matchEvent(event *ledger.Event, subject *common.Address) (group
 	if len(event.Topics) == 0 {
 		return 0, 0, false
 	}
+	if subject != nil { // This test is cheaper than the lookup, and rejects more events.
+		if slots = MatchSubject(event, *subject); slots == 0 {
+			return 0, 0, false
+		}
+	}
 	groupIndex, found := f.groupIndexes[groupKey{event.Contract, event.Topics[0]}]
 	if !found {
 		return 0, 0, false
@@ -157,6 +162,5 @@ func (f *Filter) matchEvent(event *ledger.Event, subject *common.Address) (group
 	if subject == nil {
 		return groupIndex, NoSlot.Mask(), true
 	}
-	slots = MatchSubject(event, *subject)
 	return groupIndex, slots, slots&f.groups[groupIndex].Slots != 0
 }

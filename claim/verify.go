@@ -22,9 +22,11 @@ type RootLookup func(height uint64) (common.Hash, error)
 // BatchRootLookup sets roots[i] to the attested events root at heights[i].
 type BatchRootLookup func(heights []uint64, roots []common.Hash) error
 
-// VerifiedMembers is what a registry keeps of ProvenMembers. Members and LastMatches alias the input.
+// VerifiedMembers is what a registry keeps of ProvenMembers. Members and LastMatches may alias the input.
 type VerifiedMembers struct {
-	Members   Members
+	Members Members
+	// Body is the result of CompressMembers, or nil for a claim without members.
+	Body      []byte
 	Positions Positions
 	// LastMatches has, in ascending order, each member that is the last one with its contract, its topic 0
 	// and the subject in some slot. That slot need not be in the claim's filter, because a lender's filter
@@ -57,26 +59,32 @@ func (c *Claim) VerifyMembersInBatches(proven ProvenMembers, lookup BatchRootLoo
 	verifier := memberVerifiers.Get().(*memberVerifier)
 	defer memberVerifiers.Put(verifier)
 	defer verifier.batch.Reset()
-	members, err := verifier.readMembers(&c.Scope, int(c.MemberCount), proven[countSize:])
+	readForm := verifier.readPacked
+	if proven.IsCompressed() {
+		readForm = verifier.readCompressed
+	}
+	result, proofs, err := readForm(c, proven)
 	if err != nil {
 		return VerifiedMembers{}, err
 	}
-	if err := verifier.verifyProofs(proven[countSize+len(members):], lookup); err != nil {
+	if err := verifier.verifyProofs(proofs, lookup); err != nil {
 		return VerifiedMembers{}, err
 	}
 	if err := c.checkMembersRoot(merkle.ComputeRoot(verifier.leaves)); err != nil {
 		return VerifiedMembers{}, err
 	}
-	return VerifiedMembers{
-		Members:     members,
-		Positions:   EncodePositions(verifier.positions),
-		LastMatches: verifier.decodeLastMatches(members),
-	}, nil
+	if result.Body == nil {
+		result.Body = CompressMembers(result.Members)
+	}
+	result.Positions, result.LastMatches = EncodePositions(verifier.positions), verifier.decodeLastMatches(result.Members)
+	return result, nil
 }
 
 func (c *Claim) checkProvenCount(proven ProvenMembers) error {
 	var memberCount uint32
-	if len(proven) >= countSize {
+	if proven.IsCompressed() {
+		memberCount = c.MemberCount // readCompressed counts the members.
+	} else if len(proven) >= countSize {
 		memberCount = binary.BigEndian.Uint32(proven)
 	}
 	if err := checkMemberCount(max(memberCount, c.MemberCount)); err != nil {

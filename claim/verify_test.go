@@ -1,6 +1,7 @@
 package claim_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -143,7 +144,53 @@ func TestZeroRootOrMissingHeaderProvesNothing(t *testing.T) {
 
 func TestProvenMembersHaveOneEncodingAndFailuresLeaveNoState(t *testing.T) {
 	chain, statement := newHistory(t, 3)
-	proven := chain.ProveMembers(statement)
+	requireOneEncoding(t, chain, statement, chain.ProveMembers(statement))
+	requireOneEncoding(t, chain, statement, compressProven(chain.ProveMembers(statement), claim.CompressMembers))
+}
+
+// compressProven converts the packed form to the compressed one, with the body that encodeBody returns.
+func compressProven(packed claim.ProvenMembers, encodeBody func(members []byte) []byte) claim.ProvenMembers {
+	end := 4 + packed.GetMembersSize()
+	body := encodeBody(packed[4:end])
+	return slices.Concat(binary.BigEndian.AppendUint32(nil, 1<<24|uint32(len(body))), body, packed[end:])
+}
+
+func TestBothFormsHaveTheSameMembersAndSize(t *testing.T) {
+	chain, statement := newHistory(t, 30)
+	packed := chain.ProveMembers(statement)
+	compressed := compressProven(packed, claim.CompressMembers)
+	expected, err := statement.VerifyMembers(packed, chain.LookupRoot)
+	require.NoError(t, err)
+	actual, err := statement.VerifyMembers(compressed, chain.LookupRoot)
+	require.NoError(t, err)
+	require.Len(t, expected.Members, compressed.GetMembersSize())
+	clear(compressed)
+	require.Equal(t, expected, actual)
+}
+
+func TestCompressedFormRejectsEveryOtherBody(t *testing.T) {
+	chain, statement := newHistory(t, 3)
+	packed := chain.ProveMembers(statement)
+	for expectedError, encodeBody := range map[string]func([]byte) []byte{
+		"not canonical": func(members []byte) []byte { // The first height has a redundant continuation byte.
+			body, offset := claim.CompressMembers(members), len(binary.AppendUvarint([]byte{claim.BodyFormat}, uint64(len(members))))
+			return slices.Concat(body[:offset], []byte{body[offset] | 0x80, 0}, body[offset+1:])
+		},
+		"more members": func(members []byte) []byte { return claim.CompressMembers(slices.Concat(members, []byte{0})) },
+		"truncated":    func(members []byte) []byte { return claim.CompressMembers(members[:len(members)-1]) },
+		"malformed":    func([]byte) []byte { return binary.AppendUvarint([]byte{claim.BodyFormat}, claim.MaxMembersSize) },
+	} {
+		proven := compressProven(packed, encodeBody)
+		require.LessOrEqual(t, proven.GetMembersSize(), len(packed))
+		_, err := statement.VerifyMembers(proven, chain.LookupRoot)
+		require.ErrorContains(t, err, expectedError)
+	}
+	statement.MemberCount, statement.MembersRoot = 0, claim.EmptyMembersRoot
+	_, err := statement.VerifyMembers(compressProven(make([]byte, 4), claim.CompressMembers), chain.LookupRoot)
+	require.ErrorContains(t, err, "trailing bytes")
+}
+
+func requireOneEncoding(t *testing.T, chain *ledgertest.Chain, statement *claim.Claim, proven claim.ProvenMembers) {
 	variants := []claim.ProvenMembers{slices.Concat(proven, []byte{0}), slices.Concat(proven, make([]byte, 32)), slices.Concat([]byte{0}, proven)}
 	for offset := range proven {
 		variants = append(variants, proven[:offset])
@@ -176,10 +223,13 @@ func TestAppendedBuildersEqualOneBuilder(t *testing.T) {
 func FuzzVerifyMembers(f *testing.F) {
 	chain, statement := newHistory(f, 3)
 	expected := chain.ProveMembers(statement)
+	compressed := compressProven(expected, claim.CompressMembers)
 	f.Add([]byte(expected))
+	f.Add([]byte(compressed))
 	f.Fuzz(func(t *testing.T, proven []byte) {
+		require.LessOrEqual(t, claim.ProvenMembers(proven).GetMembersSize(), 32*len(proven))
 		if _, err := statement.VerifyMembers(proven, chain.LookupRoot); err == nil {
-			require.EqualValues(t, expected, proven)
+			require.Contains(t, [][]byte{expected, compressed}, proven)
 		}
 	})
 }

@@ -143,7 +143,7 @@ func (a *Account) claimRanges(
 // prepareClaim sets the statement's member count and root, and lowers its ThroughHeight if the source splits
 // the range.
 func prepareClaim(ctx context.Context, source bcrv1connect.SourceServiceClient, statement *claim.Claim) (provenMembers []byte, err error) {
-	response, err := source.PrepareClaim(ctx, &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto()})
+	response, err := source.PrepareClaim(ctx, &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto(), CompressMembers: true, OmitTypedData: true})
 	if err != nil {
 		return nil, err
 	}

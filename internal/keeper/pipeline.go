@@ -146,7 +146,7 @@ func (k *keeper) proveMembers(ctx context.Context, state *snapshot, next draft) 
 	if next.MembersRoot = claim.EmptyMembersRoot; next.MemberCount == 0 {
 		return provenClaim{draft: next}, nil
 	}
-	request := &bcrv1.PrepareClaimRequest{Claim: next.ToEncodedProto()}
+	request := &bcrv1.PrepareClaimRequest{Claim: next.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
 	prepareClaim := func(ctx context.Context, source bcrv1connect.SourceServiceClient) (provenClaim, error) {
 		response, err := source.PrepareClaim(ctx, request)
 		if err != nil {

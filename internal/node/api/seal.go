@@ -7,7 +7,6 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -171,12 +170,19 @@ func (s *Server) verifyMembers(ctx context.Context, seal *registry.Seal, proven 
 		seal.Members, err = seal.Claim.VerifyMembersInBatches(proven, headers.GetEventsRoots)
 		return nil, err
 	}
-	err = admission.RunSizedTask(ctx, len(proven), func() (err error) {
+	decompressedBytes := 0
+	if proven.IsCompressed() {
+		decompressedBytes = proven.GetMembersSize()
+		if err := admission.ReserveMemory(ctx, decompressedBytes); err != nil {
+			return nil, err
+		}
+	}
+	err = admission.RunSizedTask(ctx, len(proven)+decompressedBytes, func() (err error) {
 		if seal.Members, err = seal.Claim.VerifyMembersInBatches(proven, headers.GetEventsRoots); err != nil {
 			return err
 		}
 		s.metrics.verifiedMembers.Add(float64(seal.Claim.MemberCount))
-		body = bodystore.Compress(seal.Members.Members)
+		body = seal.Members.Body
 		return nil
 	})
 	return body, err

@@ -209,7 +209,7 @@ func (r *restoration) restoreBodies(ctx context.Context, stream io.Reader, view 
 func (r *restoration) readBody(stream io.Reader) ([]byte, error) {
 	if r.version == packedFormatVersion {
 		members, err := readSection(stream, claim.MaxMembersSize)
-		return bodystore.Compress(members), err
+		return claim.CompressMembers(members), err
 	}
 	return readSection(stream, bodystore.MaxBodyBytes)
 }

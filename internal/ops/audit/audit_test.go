@@ -97,7 +97,7 @@ func (m *mockCluster) GetClaim(_ context.Context, request *bcrv1.GetClaimRequest
 func (m *mockCluster) GetBody(_ context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
 	sequence, _ := m.view.FindClaim(common.HexToHash(request.GetClaimId()))
 	body, err := m.view.GetBody(sequence)
-	return applyTamper(m, &bcrv1.GetBodyResponse{Body: bodystore.Compress(body.Inline)}, err)
+	return applyTamper(m, &bcrv1.GetBodyResponse{Body: claim.CompressMembers(body.Inline)}, err)
 }
 
 func (m *mockCluster) StreamDecisions(_ context.Context, request *bcrv1.StreamDecisionsRequest, stream *connect.ServerStream[bcrv1.StreamDecisionsResponse]) error {
@@ -223,7 +223,7 @@ func TestEachDefectIsReported(t *testing.T) {
 		"its members_root": editResponse(func(r *bcrv1.GetBodyResponse) {
 			members, _ := bodystore.Decompress(r.GetBody())
 			members, _ = new(ledger.Event).Decode(members)
-			r.Body = bodystore.Compress(members)
+			r.Body = claim.CompressMembers(members)
 		}),
 		"is unreadable":         editResponse(func(r *bcrv1.GetBodyResponse) { r.Body = r.Body[:len(r.Body)-1] }),
 		"positions of claim":    editResponse(func(r *bcrv1.GetClaimResponse) { r.Positions = nil }),

@@ -51,11 +51,16 @@ func RunSizedTask(ctx context.Context, byteCount int, task func() error) error {
 // ReserveResponse charges the request for responseBytes of the response that it is building, which exists both as Go values
 // and encoded. An error is a refusal.
 func ReserveResponse(ctx context.Context, responseBytes int) error {
+	return ReserveMemory(ctx, 2*responseBytes)
+}
+
+// ReserveMemory charges the request for byteCount until it has its response. An error is a refusal.
+func ReserveMemory(ctx context.Context, byteCount int) error {
 	e := getExchange(ctx)
-	if !e.memory.extend(2 * responseBytes) {
+	if !e.memory.extend(byteCount) {
 		return errFull
 	}
-	e.reservedBytes += 2 * responseBytes
+	e.reservedBytes += byteCount
 	return nil
 }
 

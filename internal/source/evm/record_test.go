@@ -78,7 +78,7 @@ func BenchmarkProver(b *testing.B) {
 	require.NoError(b, err)
 	statement := claim.Claim{Scope: claim.Scope{SourceID: measured.Headers.Source().ID, ThroughHeight: claim.MaxMembers - 1, Subject: &wallet, Filter: filter}}
 	for b.Loop() {
-		_, err := measured.CompleteClaim(b.Context(), &statement)
+		_, err := measured.CompleteClaim(b.Context(), &statement, true)
 		require.NoError(b, err)
 		require.EqualValues(b, claim.MaxMembers, statement.MemberCount)
 	}

@@ -50,7 +50,7 @@ func (p *Prover) takeBlock() *ledger.Block {
 
 // CompleteClaim finds and proves the events in the scope of statement, and sets its MemberCount and
 // MembersRoot. If there are more than claim.MaxMembers, it lowers ThroughHeight as little as it must.
-func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim) (claim.ProvenMembers, error) {
+func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim, isCompressed bool) (claim.ProvenMembers, error) {
 	heights, err := p.Index.ListHeights(ctx, statement.Scope, index.Limit{EventCount: claim.MaxMembers + 1})
 	if err != nil {
 		return nil, err
@@ -77,6 +77,9 @@ func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim) (cla
 		return nil, err
 	}
 	statement.MemberCount, statement.MembersRoot = uint32(members.MemberCount()), members.MembersRoot()
+	if isCompressed {
+		return members.CompressedMembers(), nil
+	}
 	return members.ProvenMembers(), nil
 }
 

@@ -28,16 +28,15 @@ func (s *service) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimR
 	if err := statement.CheckAttested(log.Source(), log.NextHeight()-1); err != nil {
 		return nil, err
 	}
-	provenMembers, err := s.prover.CompleteClaim(ctx, &statement)
+	provenMembers, err := s.prover.CompleteClaim(ctx, &statement, request.GetCompressMembers())
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.PrepareClaimResponse{
-		Claim:         statement.ToEncodedProto(),
-		ClaimId:       statement.ID().Hex(),
-		ProvenMembers: provenMembers,
-		TypedDataJson: statement.TypedDataJSON(),
-	}, nil
+	response := &bcrv1.PrepareClaimResponse{Claim: statement.ToEncodedProto(), ProvenMembers: provenMembers}
+	if !request.GetOmitTypedData() {
+		response.ClaimId, response.TypedDataJson = statement.ID().Hex(), statement.TypedDataJSON()
+	}
+	return response, nil
 }
 
 // parseDraft fills in the fields that request may omit, and returns its claim without members.

@@ -111,6 +111,20 @@ func TestPrepareClaimStopsAtBlockWithTooManyMembers(t *testing.T) {
 	require.Equal(t, apierror.TooManyMembers, apierror.ReasonOf(err))
 }
 
+func TestPrepareClaimCompressesAndOmitsTypedDataOnlyOnRequest(t *testing.T) {
+	fixture := newFixture(t, []ledger.Event{topicMatch, unrelated, dataMatch})
+	for _, isRequested := range []bool{false, true} {
+		request := fixture.newPrepareRequest(0)
+		request.CompressMembers = isRequested
+		fixture.prepareVerified(t, request)
+		request.OmitTypedData = isRequested
+		response, err := fixture.PrepareClaim(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, isRequested, claim.ProvenMembers(response.GetProvenMembers()).IsCompressed())
+		require.Equal(t, isRequested, response.GetTypedDataJson() == "")
+	}
+}
+
 func TestPrepareClaimFillsOmittedFields(t *testing.T) {
 	fixture := newFixture(t, []ledger.Event{topicMatch})
 	request := fixture.newPrepareRequest(0)

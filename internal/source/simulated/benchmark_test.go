@@ -60,8 +60,9 @@ func BenchmarkProver(b *testing.B) {
 	b.Run("10000 members", func(b *testing.B) {
 		for b.Loop() {
 			statement := claim.Claim{Scope: scope}
-			_, err := measured.CompleteClaim(b.Context(), &statement)
+			proven, err := measured.CompleteClaim(b.Context(), &statement, true)
 			require.NoError(b, err)
+			b.ReportMetric(float64(len(proven))/float64(statement.MemberCount), "bytes/member")
 			b.ReportMetric(float64(statement.MemberCount), "members")
 			b.ReportMetric(float64(statement.ThroughHeight), "through-height")
 		}

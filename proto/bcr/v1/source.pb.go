@@ -336,7 +336,11 @@ type PrepareClaimRequest struct {
 	// empty authorization.salt a random one.
 	Claim *Claim `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The name of a built-in filter, in place of claim.scope.filter.
-	Builtin       string `protobuf:"bytes,2,opt,name=builtin,proto3" json:"builtin,omitempty"`
+	Builtin string `protobuf:"bytes,2,opt,name=builtin,proto3" json:"builtin,omitempty"`
+	// Returns proven_members in the compressed form, which is about 40% smaller.
+	CompressMembers bool `protobuf:"varint,3,opt,name=compress_members,json=compressMembers,proto3" json:"compress_members,omitempty"`
+	// Leaves claim_id and typed_data_json empty, for a caller that computes the digest itself.
+	OmitTypedData bool `protobuf:"varint,4,opt,name=omit_typed_data,json=omitTypedData,proto3" json:"omit_typed_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +387,20 @@ func (x *PrepareClaimRequest) GetBuiltin() string {
 		return x.Builtin
 	}
 	return ""
+}
+
+func (x *PrepareClaimRequest) GetCompressMembers() bool {
+	if x != nil {
+		return x.CompressMembers
+	}
+	return false
+}
+
+func (x *PrepareClaimRequest) GetOmitTypedData() bool {
+	if x != nil {
+		return x.OmitTypedData
+	}
+	return false
 }
 
 type PrepareClaimResponse struct {
@@ -756,10 +774,12 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"fromHeight\x12%\n" +
 	"\x0ethrough_height\x18\x02 \x01(\x04R\rthroughHeight\"+\n" +
 	"\x11GetBlocksResponse\x12\x16\n" +
-	"\x06blocks\x18\x01 \x03(\fR\x06blocks\"T\n" +
+	"\x06blocks\x18\x01 \x03(\fR\x06blocks\"\xa7\x01\n" +
 	"\x13PrepareClaimRequest\x12#\n" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x18\n" +
-	"\abuiltin\x18\x02 \x01(\tR\abuiltin\"\xa5\x01\n" +
+	"\abuiltin\x18\x02 \x01(\tR\abuiltin\x12)\n" +
+	"\x10compress_members\x18\x03 \x01(\bR\x0fcompressMembers\x12&\n" +
+	"\x0fomit_typed_data\x18\x04 \x01(\bR\romitTypedData\"\xa5\x01\n" +
 	"\x14PrepareClaimResponse\x12#\n" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12%\n" +

@@ -41,7 +41,7 @@ func requireDecompressed(t *testing.T, expectedMembers, body []byte) {
 
 func TestCompressStoresRepeatedFieldsOnce(t *testing.T) {
 	members := packTransfers(claim.MaxMembers)
-	body := Compress(members)
+	body := claim.CompressMembers(members)
 	requireDecompressed(t, members, body)
 	require.Less(t, len(body), len(members)/4)
 }
@@ -62,7 +62,7 @@ func TestIncompressibleMembersFitMaxBodyBytes(t *testing.T) {
 		members = append(members, packed...)
 	}
 	require.Len(t, members, claim.MaxMembersSize)
-	body := Compress(members)
+	body := claim.CompressMembers(members)
 	requireDecompressed(t, members, body)
 	require.LessOrEqual(t, len(body), MaxBodyBytes)
 }
@@ -80,30 +80,33 @@ func TestDecompressReadsEncoding2Fixture(t *testing.T) {
 	body, err := os.ReadFile("testdata/encoding-2.body")
 	require.NoError(t, err)
 	require.NoError(t, Verify(body, common.HexToHash("0xc299578449b5dec8986f9f7d2b6cea33118147bb9c30a7914103e116052bb52d")))
+	members, err := Decompress(body)
+	require.NoError(t, err)
+	require.Equal(t, body, claim.CompressMembers(members), "the canonical body is a wire format")
 }
 
 func TestDecompressRejectsOversizedContent(t *testing.T) {
-	_, err := Decompress(Compress(make([]byte, claim.MaxMembersSize+1)))
+	_, err := Decompress(claim.CompressMembers(make([]byte, claim.MaxMembersSize+1)))
 	require.Error(t, err)
 }
 
 func TestDecompressRejectsWrongLength(t *testing.T) {
-	body := Compress(packTransfers(10))
+	body := claim.CompressMembers(packTransfers(10))
 	for length := 1; length < len(body); length++ {
 		_, err := Decompress(body[:length])
-		require.ErrorIs(t, err, errMalformedBody, "length %d", length)
+		require.ErrorContains(t, err, "malformed", "length %d", length)
 	}
 	_, err := Decompress(append(body, 0))
-	require.ErrorIs(t, err, errMalformedBody)
+	require.ErrorContains(t, err, "malformed")
 }
 
 func FuzzDecompress(f *testing.F) {
 	f.Add(packTransfers(10))
-	f.Add(Compress(packTransfers(10)))
+	f.Add(claim.CompressMembers(packTransfers(10)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		members, _ := Decompress(input)
 		require.LessOrEqual(t, len(members), claim.MaxMembersSize)
-		requireDecompressed(t, input, Compress(input))
+		requireDecompressed(t, input, claim.CompressMembers(input))
 	})
 }
 
@@ -111,7 +114,7 @@ func BenchmarkCompress(b *testing.B) {
 	members := packTransfers(claim.MaxMembers)
 	var body []byte
 	for b.Loop() {
-		body = Compress(members)
+		body = claim.CompressMembers(members)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*claim.MaxMembers), "ns/member")
 	b.ReportMetric(float64(len(body))/claim.MaxMembers, "bytes/member")

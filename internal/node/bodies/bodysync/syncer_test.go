@@ -93,7 +93,7 @@ func (c *testCluster) sealClaim(holders ...uint64) (Reference, []byte) {
 	require.NoError(c.t, err)
 	reference := Reference{ClaimID: event.LeafHash(), MembersRoot: root}
 	for _, holder := range holders {
-		_, err := c.replicas[holder].Replicate(c.t.Context(), reference.ClaimID, bodystore.Compress(members), []uint64{holder})
+		_, err := c.replicas[holder].Replicate(c.t.Context(), reference.ClaimID, claim.CompressMembers(members), []uint64{holder})
 		require.NoError(c.t, err)
 	}
 	c.state.mutex.Lock()
@@ -173,7 +173,7 @@ func TestGetBodyReadsThroughWithFullDisk(t *testing.T) {
 	cluster.replicas[1].isDiskFull.Store(true)
 	body, err := cluster.replicas[1].GetBody(t.Context(), reference)
 	require.NoError(t, err)
-	require.Equal(t, bodystore.Compress(expected), body)
+	require.Equal(t, claim.CompressMembers(expected), body)
 }
 
 func TestGetBodyRejectsPeerBodyWithAnotherRoot(t *testing.T) {

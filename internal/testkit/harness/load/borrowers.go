@@ -65,7 +65,7 @@ func (d *Driver) claimThroughSource(ctx context.Context, index int, scheduled ti
 // source as much as a complete one.
 func (d *Driver) prepareAtSource(ctx context.Context, index int, scheduled time.Duration, statement *bcrv1.Claim) {
 	d.retrySourceCall(ctx, index, scheduled, func() error {
-		_, err := d.source.PrepareClaim(ctx, &bcrv1.PrepareClaimRequest{Claim: statement})
+		_, err := d.source.PrepareClaim(ctx, &bcrv1.PrepareClaimRequest{Claim: statement, CompressMembers: true, OmitTypedData: true})
 		return err
 	})
 }

@@ -1,4 +1,4 @@
-package bodystore
+package claim
 
 import (
 	"bytes"
@@ -8,17 +8,18 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
 // A body encodes packed members field by field, which needs no search for matches. journal/body-compression.md
 // compares it with general compressors, and docs/formats.md specifies it.
 const (
-	bodyFormat = 2
-	repeatTag  = common.HashLength + 1
-	copyTag    = 0x80
-	copyBytes  = 3
+	// BodyFormat is the first byte of a body.
+	BodyFormat = 2
+
+	repeatTag = common.HashLength + 1
+	copyTag   = 0x80
+	copyBytes = 3
 
 	positionBytes = 16
 	// maxEventGrowthBytes bounds by how much an encoded event exceeds the packed one: 4 for the varints, and 14 tags.
@@ -27,10 +28,10 @@ const (
 	maxDictionaryBits   = 13
 )
 
-// MaxBodyBytes is the size limit of a compressed body.
-const MaxBodyBytes = maxBodyHeaderBytes + claim.MaxMembersSize + claim.MaxMembers*maxEventGrowthBytes
+// MaxBodySize is the size limit of a compressed body.
+const MaxBodySize = maxBodyHeaderBytes + MaxMembersSize + MaxMembers*maxEventGrowthBytes
 
-// compressor holds the state of one call of Compress.
+// compressor holds the state of one call of CompressMembers.
 type compressor struct {
 	members, body []byte
 	// dictionary maps the top dictionaryBits of a field's hash to the offset of its last occurrence, or 0.
@@ -40,13 +41,14 @@ type compressor struct {
 
 var compressors = sync.Pool{New: func() any { return new(compressor) }}
 
-// Compress returns the body of at most claim.MaxMembersSize bytes of packed members, in a new buffer.
-func Compress(members []byte) []byte {
+// CompressMembers returns the canonical body of at most MaxMembersSize bytes of packed members, in a new buffer. Its
+// output is a wire format: VerifyMembers accepts no other body.
+func CompressMembers(members []byte) []byte {
 	c, _ := compressors.Get().(*compressor)
 	defer compressors.Put(c)
 	c.members, c.dictionaryBits = members, min(bits.Len(uint(len(members)/common.HashLength)), maxDictionaryBits)
 	clear(c.dictionary[:1<<c.dictionaryBits])
-	c.body = binary.AppendUvarint(append(c.body[:0], bodyFormat), uint64(len(members)))
+	c.body = binary.AppendUvarint(append(c.body[:0], BodyFormat), uint64(len(members)))
 	var previousHeight uint64
 	start, previousSize := 0, 0
 	for len(members)-start >= ledger.MinPackedEventSize {

@@ -1,0 +1,82 @@
+package claim
+
+import (
+	"encoding/binary"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// decompressor is the inverse of compressor.
+type decompressor struct {
+	unread, members []byte
+	isMalformed     bool
+}
+
+// readHeader returns the size of the packed members, or 0 if no body of this size can hold them.
+func (d *decompressor) readHeader() int {
+	format, membersSize := d.readVarint(), d.readVarint()
+	// A byte of a body encodes at most one word.
+	if format != BodyFormat || membersSize > uint64(min(MaxMembersSize, common.HashLength*len(d.unread))) {
+		d.isMalformed = true
+		return 0
+	}
+	return int(membersSize)
+}
+
+// DecompressBody returns the packed members in a body, which need not be canonical. It fails if they exceed MaxMembersSize.
+func DecompressBody(body []byte) ([]byte, error) {
+	d := decompressor{unread: body}
+	d.members = make([]byte, d.readHeader())
+	var height uint64
+	start, previousSize := 0, 0
+	for !d.isMalformed && len(d.members)-start >= ledger.MinPackedEventSize {
+		event := d.members[start:]
+		height += d.readVarint()
+		binary.BigEndian.PutUint64(event, height)
+		binary.BigEndian.PutUint32(event[8:], uint32(d.readVarint()))
+		binary.BigEndian.PutUint32(event[12:], uint32(d.readVarint()))
+		d.readField(start+positionBytes, start+ledger.MinPackedEventSize, previousSize)
+		size := getEventSize(event)
+		for offset := ledger.MinPackedEventSize; offset < size; offset += common.HashLength {
+			d.readField(start+offset, start+min(offset+common.HashLength, size), previousSize)
+		}
+		start, previousSize = start+size, size
+	}
+	if d.isMalformed || len(d.unread) != len(d.members)-start {
+		return nil, apierror.New(apierror.InvalidArgument, "the body is malformed")
+	}
+	copy(d.members[start:], d.unread)
+	return d.members, nil
+}
+
+func (d *decompressor) readVarint() uint64 {
+	value, size := binary.Uvarint(d.unread)
+	d.unread, d.isMalformed = d.unread[max(size, 0):], d.isMalformed || size <= 0
+	return value
+}
+
+// readField fills members[start:end], which is zero. previousSize is the size of the previous event, or 0.
+func (d *decompressor) readField(start, end, previousSize int) {
+	if len(d.unread) == 0 {
+		d.isMalformed = true
+		return
+	}
+	field := d.members[start:end]
+	switch tag := int(d.unread[0]); {
+	case tag <= len(field) && tag < len(d.unread):
+		copy(field[len(field)-tag:], d.unread[1:])
+		d.unread = d.unread[1+tag:]
+	case tag == repeatTag:
+		copy(field, d.members[start-previousSize:])
+		d.unread = d.unread[1:]
+	case tag >= copyTag && len(d.unread) >= copyBytes:
+		earlier := (tag-copyTag)<<16 | int(binary.BigEndian.Uint16(d.unread[1:]))
+		copiedBytes := copy(field, d.members[min(earlier, start):start])
+		d.unread, d.isMalformed = d.unread[copyBytes:], d.isMalformed || copiedBytes < len(field)
+	default:
+		d.isMalformed = true
+	}
+}
