@@ -30,6 +30,7 @@ type exchange struct {
 	class   *class
 	party   party
 	address string
+	ctx     context.Context
 
 	memory  *lease
 	buffer  *[]byte
@@ -83,6 +84,7 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 	if request.Method == http.MethodGet {
 		e.Header().Set("Cache-Control", "no-store") // A cached read would not be linearizable.
 	}
+	e.ctx = ctx
 	admitted := request.WithContext(ctx)
 	admitted.Body = io.NopCloser(bytes.NewReader(body))
 	if e.class.isBidirectional {
@@ -185,6 +187,12 @@ func (e *exchange) Write(data []byte) (written int, err error) {
 	if len(data) > progressBytes {
 		e.memory.charge(len(data))
 		defer e.memory.charge(-len(data))
+		// Each subscriber multiplies what is written to the registry.
+		if e.class.limits == defaultStream && !e.party.isDesignated {
+			if err := e.gate.feedBytes.waitForTokens(e.ctx, e.address, len(data)); err != nil {
+				return 0, err
+			}
+		}
 	}
 	e.finishProcessing()
 	defer e.memory.setAbort(e.abortStream, false)

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -43,6 +44,7 @@ type Gate struct {
 	config      Config
 	classes     map[*limits]*class
 	workers     [workerGroupCount]*scheduler
+	feedBytes   pacer
 	credentials *lru.TwoQueueCache[string, credential.Credential]
 }
 
@@ -57,7 +59,10 @@ type class struct {
 // NewGate returns a Gate without handlers.
 func NewGate(config Config) *Gate {
 	credentials, _ := lru.New2Q[string, credential.Credential](maxCacheEntries) // Only a size below 1 fails.
-	return &Gate{config: config, classes: map[*limits]*class{}, workers: newWorkers(), credentials: credentials}
+	return &Gate{
+		config: config, classes: map[*limits]*class{}, workers: newWorkers(), credentials: credentials,
+		feedBytes: newPacer(feedBytesPerProcessor*runtime.GOMAXPROCS(0), maxTransitBytes),
+	}
 }
 
 // WrapService takes the results of a generated NewServiceHandler, and returns the arguments of http.ServeMux.Handle.

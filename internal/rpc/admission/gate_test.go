@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -139,6 +141,28 @@ func TestWorkerProbeFailsOnlyIfANewHostWouldWait(t *testing.T) {
 type discardedResponse struct{ http.ResponseWriter }
 
 func (discardedResponse) Write(data []byte) (int, error) { return len(data), nil }
+
+func (discardedResponse) Header() http.Header { return http.Header{} }
+
+func TestHostsShareTheBandwidthOfFeedsEqually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		message, sentBytes := make([]byte, mib), map[string]*atomic.Int64{"many:1": {}, "few:1": {}}
+		handler := NewGate(Config{}).WrapProcedure("", true, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			for _, err := writer.Write(message); err == nil; _, err = writer.Write(message) {
+				sentBytes[request.RemoteAddr].Add(mib)
+			}
+		}))
+		for address, streamCount := range map[string]int{"many:1": 100, "few:1": 2} {
+			for range streamCount {
+				go handler.ServeHTTP(discardedResponse{}, newRequest(t.Context(), address))
+			}
+		}
+		time.Sleep(2 * time.Second)
+		for _, byteCount := range sentBytes {
+			require.InEpsilon(t, feedBytesPerProcessor*runtime.GOMAXPROCS(0), byteCount.Load(), 0.15)
+		}
+	})
+}
 
 // BenchmarkAdmitClaim measures all that a Gate adds to a small claim.
 func BenchmarkAdmitClaim(b *testing.B) {

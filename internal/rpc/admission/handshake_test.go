@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 )
 
 const testHandshakeRate = 100
@@ -45,7 +44,7 @@ func startHandshakeFlood(admitHandshake func(*tls.ClientHelloInfo) (*tls.Config,
 func TestHandshakesPastTheRateAreRefusedAfterTheMaximumDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
-		countAdmitted := startHandshakeFlood(limitHandshakes(rate.NewLimiter(testHandshakeRate, 1)))
+		countAdmitted := startHandshakeFlood(limitHandshakes(newPacer(testHandshakeRate, 1)))
 		require.InDelta(t, testHandshakeRate*queueTimeout.Seconds(), countAdmitted(), 1)
 		require.LessOrEqual(t, time.Since(start), queueTimeout)
 	})
@@ -53,7 +52,7 @@ func TestHandshakesPastTheRateAreRefusedAfterTheMaximumDelay(t *testing.T) {
 
 func TestHandshakeOfAnotherHostPassesAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		admitHandshake, start := limitHandshakes(rate.NewLimiter(testHandshakeRate, 1)), time.Now()
+		admitHandshake, start := limitHandshakes(newPacer(testHandshakeRate, 1)), time.Now()
 		defer startHandshakeFlood(admitHandshake)()
 		_, err := admitHandshake(&tls.ClientHelloInfo{Conn: fakeConnection{hostNumber: 3}})
 		require.NoError(t, err)

@@ -8,8 +8,6 @@ import (
 	"runtime"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // listener admits connections to a resource. A host at its limit replaces its own oldest connection, because the new one
@@ -25,7 +23,7 @@ func NewListener(socket net.Listener, config *tls.Config) net.Listener {
 	if config == nil {
 		return bounded
 	}
-	config.GetConfigForClient = limitHandshakes(rate.NewLimiter(rate.Limit(handshakesPerProcessor*runtime.GOMAXPROCS(0)), shareCount))
+	config.GetConfigForClient = limitHandshakes(newPacer(handshakesPerProcessor*runtime.GOMAXPROCS(0), shareCount))
 	return tls.NewListener(bounded, config)
 }
 
@@ -140,12 +138,10 @@ func limitStreams(next http.Handler) http.Handler {
 
 // limitHandshakes returns a tls.Config.GetConfigForClient, which runs before any cryptography. Without it, clients that
 // reconnect after a failure starve consensus: see journal/connections.md.
-func limitHandshakes(tokens *rate.Limiter) func(*tls.ClientHelloInfo) (*tls.Config, error) {
-	queue := newScheduler(1)
+func limitHandshakes(handshakes pacer) func(*tls.ClientHelloInfo) (*tls.Config, error) {
 	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), queueTimeout)
 		defer cancel()
-		address := hello.Conn.RemoteAddr().String()
-		return runTask(ctx, queue, getHost(address), address, func() (*tls.Config, error) { return nil, tokens.Wait(ctx) })
+		return nil, handshakes.waitForTokens(ctx, hello.Conn.RemoteAddr().String(), 1)
 	}
 }

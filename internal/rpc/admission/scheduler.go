@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wuyan-lending/bcr/apierror"
 )
 
@@ -83,6 +85,24 @@ func (s *scheduler) dequeueWaiter() (next waiter, ok bool) {
 		return next, false
 	}
 	return s.waiting.pop(), true
+}
+
+// pacer divides a rate between parties: the one worker of its queue waits for the next tokens.
+type pacer struct {
+	queue  *scheduler
+	tokens *rate.Limiter
+}
+
+func newPacer(perSecond, burst int) pacer {
+	return pacer{queue: newScheduler(1), tokens: rate.NewLimiter(rate.Limit(perSecond), burst)}
+}
+
+func (p pacer) waitForTokens(ctx context.Context, address string, tokenCount int) error {
+	if err := p.queue.acquireWorker(ctx, getHost(address), address); err != nil {
+		return err
+	}
+	defer p.queue.releaseWorker()
+	return p.tokens.WaitN(ctx, min(tokenCount, p.tokens.Burst()))
 }
 
 // fairQueue is a tree of queues. A leaf is first in, first out; an inner node is round-robin between its children, none
