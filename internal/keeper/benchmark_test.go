@@ -32,7 +32,7 @@ func BenchmarkSeriesFromHeightZero(b *testing.B) {
 	require.NoError(b, err)
 	registry := devnettest.NewClient(b, cluster)
 	definition := provision.ListDefaultSeries(cluster.Genesis.Source, cluster.Genesis.Limits)[0]
-	definition.FirstHeight = new(uint64)
+	definition.FirstHeight, definition.WindowMs = new(uint64), claim.DefaultLimits().MinWindowMs
 	for b.Loop() {
 		definition.Bond++
 		definition.Name = fmt.Sprint("book-", definition.Bond)

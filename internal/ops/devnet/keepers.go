@@ -88,6 +88,7 @@ func (c *Cluster) fundAccounts(ctx context.Context, registry *client.Client, rec
 }
 
 // WaitForSeries waits until every active series is swept, without a gap, through the source's current checkpoint.
+// A series with a window of at most 1 s must also be final through it.
 // It reads the first replica, and returns at once if the cluster has no keeper.
 func (c *Cluster) WaitForSeries(ctx context.Context) error {
 	if len(c.Keepers) == 0 {
@@ -100,9 +101,13 @@ func (c *Cluster) WaitForSeries(ctx context.Context) error {
 	return pollUntilSuccess(ctx, ctx.Err, func(ctx context.Context) error {
 		listed, err := c.ListReplicas()[0].Client.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
 		for _, series := range listed.GetSeries() {
-			isSwept := series.SweptHeight != nil && series.GetSweptHeight() >= checkpoint.GetHeight() && len(series.GetGaps()) == 0
-			if !isSwept && !series.GetRetired() {
-				return fmt.Errorf("series %s is not swept through height %d", series.GetDefinition().GetName(), checkpoint.GetHeight())
+			height := series.SweptHeight
+			if series.GetDefinition().GetWindowMs() <= defaultMinWindowMs {
+				height = series.FinalHeight
+			}
+			isCurrent := height != nil && *height >= checkpoint.GetHeight() && len(series.GetGaps()) == 0
+			if !isCurrent && !series.GetRetired() {
+				return fmt.Errorf("series %s has not reached height %d", series.GetDefinition().GetName(), checkpoint.GetHeight())
 			}
 		}
 		return err
