@@ -28,9 +28,15 @@ func (b *candidateBatch) add(lookup *recordLookup, reference rangeReference) {
 // probeFilter adds the range of each of the probed keys [firstKey, endKey) of plan that passes the key filter of lookup.
 func (b *candidateBatch) probeFilter(reader *segmentReader, lookup *recordLookup, plan *queryPlan, firstKey, endKey int) {
 	filter, shift := reader.data[lookup.filterStart/8:], lookup.filterStart%8
+	isLarge := 64*lookup.filterWordCount > pageBits
+	if !isLarge {
+		reader.trackBits(lookup.filterStart, 64*lookup.filterWordCount)
+	}
 	for i := firstKey; i < endKey; i++ {
 		position := 64 * selectFilterWord(plan.keyHashes[i], lookup.filterWordCount)
-		reader.trackBits(lookup.filterStart+position, 64)
+		if isLarge {
+			reader.trackBits(lookup.filterStart+position, 64)
+		}
 		if plan.keyMasks[i]&^(filter.loadBits(position)>>shift|filter.loadBits(position+8)<<(8-shift)) == 0 {
 			b.add(lookup, plan.probedRanges[i])
 		}

@@ -67,10 +67,6 @@ func (r *segmentReader) verifyReadPages() error {
 	}
 	nowMs, maxAgeMs := uint64(time.Since(processStartTime).Milliseconds()), uint64(r.maxVerificationAge.Milliseconds())
 	for i := 0; i < len(pages) && r.err == nil; i++ {
-		if maxAgeMs == 0 {
-			r.err = r.verifyPage(pages[i])
-			continue
-		}
 		record := &r.verificationRecords[pages[i]%maxVerificationRecords]
 		current := (pages[i]/maxVerificationRecords+1)<<verificationTimeWidth | truncateBits(nowMs, verificationTimeWidth)
 		if current-record.Load() < maxAgeMs {

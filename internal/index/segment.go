@@ -67,7 +67,7 @@ type segment struct {
 	keyWidth      uint64
 	partitionBits uint64
 
-	// verificationRecords is a direct-mapped table of the latest verifications by readers with a maxVerificationAge.
+	// verificationRecords is a direct-mapped table of the latest verification of each page.
 	verificationRecords []atomic.Uint64
 	isCorrupt           atomic.Bool
 	planCache           *cache.Cache[common.Hash, *queryPlan]

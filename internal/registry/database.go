@@ -16,14 +16,16 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/cache"
 	"github.com/wuyan-lending/bcr/internal/base/failstop"
 )
 
 const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
-	DefaultCacheBytes = 384 << 20
-	maxMemTableBytes  = 32 << 20
-	lookupCacheSize   = 1024
+	DefaultCacheBytes    = 384 << 20
+	maxMemTableBytes     = 32 << 20
+	maxCachedFilterTerms = 1 << 16
+	lookupCacheSize      = 1024
 )
 
 // database is one open Pebble instance. The Store and each View hold a reference, and the last release closes it.
@@ -48,7 +50,7 @@ type database struct {
 	writerCache *writerCache
 	writeBuffer *writeBuffer
 	// Filter ids, sequences and checkpoints are permanent, so all views share these caches.
-	filtersByID     *lru.Cache[uint64, *claim.Filter]
+	filtersByID     *cache.Cache[uint64, *claim.Filter]
 	sequencesByID   *lru.Cache[common.Hash, uint64]
 	filterIDsByHash *lru.Cache[common.Hash, uint64]
 	checkpointsByID *lru.Cache[checkpointID, cachedCheckpoint]
@@ -57,8 +59,8 @@ type database struct {
 // openDatabase opens or creates the database in directory, with one reference.
 func openDatabase(config Config, directory string) (*database, error) {
 	d := &database{directory: directory, logger: config.Logger, closed: make(chan struct{}), spanTracker: newSpanTracker()}
-	d.filtersByID, _ = lru.New[uint64, *claim.Filter](lookupCacheSize) // Fails only for a size below 1.
-	d.filterIDsByHash, _ = lru.New[common.Hash, uint64](lookupCacheSize)
+	d.filtersByID = cache.New[uint64, *claim.Filter](maxCachedFilterTerms)
+	d.filterIDsByHash, _ = lru.New[common.Hash, uint64](lookupCacheSize) // Fails only for a size below 1.
 	d.sequencesByID, _ = lru.New[common.Hash, uint64](lookupCacheSize)
 	d.checkpointsByID, _ = lru.New[checkpointID, cachedCheckpoint](lookupCacheSize)
 	d.options = d.buildOptions(config)

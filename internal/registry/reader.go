@@ -172,7 +172,7 @@ func (r *reader) GetFilter(filterID uint64) (*claim.Filter, error) {
 	if err != nil {
 		return nil, r.database.failCorrupt("filter %d: %v", filterID, err)
 	}
-	r.database.filtersByID.Add(filterID, filter)
+	r.database.filtersByID.Add(filterID, filter, len(filter.Terms()))
 	return filter, nil
 }
 

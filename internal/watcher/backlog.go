@@ -8,8 +8,8 @@ import (
 // A claim weighs claimWeight, and filterByteWeight for each byte of its encoded filter.
 const (
 	claimWeight, filterByteWeight = 512, 4
-	// With open claims of maxOpenWeight unresolved, which take about 32 MiB, the watcher stops reading the feed.
-	maxOpenWeight = 128 << 20
+	// With open claims of maxOpenWeight unresolved, which take at most 16 MiB, the watcher stops reading the feed.
+	maxOpenWeight = 64 << 20
 	// With settled claims of maxSettledWeight unresolved, it keeps only the range of the sequences of further ones.
 	maxSettledWeight = 8 << 20
 )
@@ -56,14 +56,6 @@ func newBacklog(start cursor) *backlog {
 }
 
 func (b *backlog) addTask(added *task) {
-	added.claimCount, added.deadlineClockMs = len(added.claims), math.MaxUint64
-	for i := range added.claims {
-		added.weight += claimWeight + filterByteWeight*len(added.claims[i].encodedFilter)
-		added.deadlineClockMs = min(added.deadlineClockMs, added.claims[i].DeadlineClockMs)
-	}
-	if len(added.claims) > 0 {
-		added.firstSequence, added.firstCommitIndex = added.claims[0].Sequence, added.claims[0].CommitIndex
-	}
 	b.tasks[added] = struct{}{}
 	if added.kind == settledWork {
 		b.settledWeight += added.weight

@@ -107,7 +107,7 @@ func (c *coordinator) publishWatermark() {
 }
 
 func (c *coordinator) receiveMessage(message feedMessage) {
-	if firstSequence := message.GetNextSequence() - uint64(len(message.claims)); c.received != 0 && !c.sweeper.isSeries {
+	if firstSequence := message.GetNextSequence() - uint64(len(message.filters)); c.received != 0 && !c.sweeper.isSeries {
 		c.deferred.include(sequenceRange{c.received, firstSequence})
 	}
 	c.registryEpoch, c.received = message.GetRegistryEpoch(), message.GetNextSequence()
@@ -121,12 +121,8 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 			c.refuted[sequence] = true
 		}
 	}
-	assignedIndex := len(message.claims) - int(message.GetAssignedCount())
-	if assignedIndex < len(message.claims) {
-		c.scheduleTask(c.sweeper.newCountTask(assignedCount, append(takeClaimBuffer(), message.claims[assignedIndex:]...)))
-	}
-	if assignedIndex > 0 {
-		c.scheduleTask(c.sweeper.newCountTask(backupCount, message.claims[:assignedIndex]))
+	for _, count := range message.tasks {
+		c.scheduleTask(count)
 	}
 }
 

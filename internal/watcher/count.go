@@ -5,17 +5,18 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index"
 )
 
 // statusReadDelay is how long an index may lack a claim's heights before the watcher reads the claim's status and warns.
 const statusReadDelay = 500 * time.Millisecond
 
-// maxBackupVerificationAge covers the time in which a claim reaches all watchers of a process, so that its backups verify
-// each page about once. A watcher that is assigned the claim, or has a key, verifies each page after it has read it.
-const maxBackupVerificationAge = 200 * time.Millisecond
+// feedSpread covers the time in which a claim reaches all watchers of a process. Backups without a key rely on page
+// checksums that were verified from that long before they received the claim, so together they verify a page about once.
+// A watcher that is assigned the claim, or has a key, verifies each page after it has read it.
+const feedSpread = 200 * time.Millisecond
 
-// newCountTask takes ownership of claims.
 func (s *sweeper) newCountTask(kind taskKind, claims []sealedClaim) *task {
 	return s.newTask(kind, (*sweeper).countClaims, claims)
 }
@@ -24,7 +25,6 @@ func (s *sweeper) newCountTask(kind taskKind, claims []sealedClaim) *task {
 func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome) {
 	unchecked, failures := s.findDisputes(ctx, batch, &result)
 	s.countCheckedClaims(len(batch.claims) - len(unchecked))
-	releaseClaimBuffer(batch.claims)
 	if len(unchecked) == 0 {
 		return result
 	}
@@ -72,13 +72,8 @@ func (s *sweeper) newRepeatedCountTask(previous *task, claims []sealedClaim) *ta
 
 // findDisputes adds the claims with a surplus to result, and returns those that it could not check.
 func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome) (unchecked []sealedClaim, failures []checkResult) {
-	isKeylessBackup := batch.kind == backupCount && s.Key == nil
-	if slots := s.Indexes.backgroundSlots; slots != nil && (isKeylessBackup || batch.kind == settledWork) && !s.isSeries {
-		slots <- struct{}{}
-		defer func() { <-slots }()
-	}
-	if isKeylessBackup && !s.isSeries {
-		ctx = index.WithSharedVerification(ctx, maxBackupVerificationAge)
+	if batch.kind == settledWork {
+		defer s.Indexes.acquireBackgroundSlot()()
 	}
 	checker := s.Indexes.takeChecker(s.Genesis.Source.ID, s.Key != nil)
 	defer checker.release()
@@ -109,4 +104,17 @@ func (w *Watcher) markIndexFaulty(faulty *namedIndex, sealed sealedClaim) {
 		w.Logger.Error("the index lacks proven events and no longer passes claims; rebuild it and restart",
 			"index", faulty.name, "sequence", sealed.Sequence, "from_height", sealed.FromHeight, "through_height", sealed.ThroughHeight)
 	}
+}
+
+func (s *sweeper) countPackedClaims(ctx context.Context, packed *task, message feedMessage) outcome {
+	if s.Key == nil && !s.isSeries {
+		defer s.Indexes.acquireBackgroundSlot()()
+		ctx = index.WithSharedVerification(ctx, time.Since(packed.creationTime)+feedSpread)
+	}
+	buffer := claimBufferPool.Get().(*claimBuffer)
+	defer claimBufferPool.Put(buffer)
+	buffer.records, _ = claim.DecodeSweepRecords(buffer.records[:0], message.GetRecords()) // decodeMessage has succeeded.
+	buffer.claims = message.appendClaims(buffer.claims[:0], buffer.records[:packed.claimCount], 0)
+	packed.claims = buffer.claims
+	return s.countClaims(ctx, packed)
 }

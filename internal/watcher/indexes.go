@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,14 @@ func (s *IndexSet) Add(name string, added index.Index) {
 	} else if len(s.indexes) == 1 {
 		s.backgroundSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	}
+}
+
+func (s *IndexSet) acquireBackgroundSlot() (release func()) {
+	if s.backgroundSlots == nil {
+		return func() {}
+	}
+	s.backgroundSlots <- struct{}{}
+	return func() { <-s.backgroundSlots }
 }
 
 // CheckTrusted returns an error if an index has proven faulty, or has a corrupt page.
@@ -174,4 +183,9 @@ func (c *checker) countEvents(ctx context.Context, source *namedIndex) {
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) && len(c.indexes) > 1 && !source.isPaused.Swap(true) {
 		time.AfterFunc(timedOutIndexPause, func() { source.isPaused.Store(false) })
 	}
+}
+
+// resizeBuffer returns length elements with unspecified values, in the memory of buffer if they fit.
+func resizeBuffer[Element any](buffer []Element, length int) []Element {
+	return slices.Grow(buffer[:0], length)[:length]
 }

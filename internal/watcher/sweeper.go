@@ -54,5 +54,9 @@ func (s *sweeper) newTask(kind taskKind, run func(*sweeper, context.Context, *ta
 	} else if s.isSeries && !kind.isRefutation() { // An index often gets a block just after its series claim is sealed.
 		backoff.Max = maxSeriesCountDelay
 	}
-	return &task{kind: kind, run: run, claims: claims, creationTime: time.Now(), backoff: backoff}
+	created := &task{kind: kind, run: run, claims: claims, creationTime: time.Now(), backoff: backoff}
+	for i := range claims {
+		created.includeRecord(&claims[i].SweepRecord, claims[i].encodedFilter)
+	}
+	return created
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -42,11 +43,20 @@ type task struct {
 	creationTime, startTime time.Time
 	backoff                 wait.Backoff
 
-	// The backlog sets the remaining fields.
+	// These describe the claims, so that the coordinator need not read them.
 	firstSequence, firstCommitIndex, deadlineClockMs uint64
 	claimCount, weight                               int
 	// queueEntry is in the heap that the task waits in, and watermarkEntry in the heap of tasks on open claims.
 	queueEntry, watermarkEntry heapEntry
+}
+
+// includeRecord adds a claim to the description of the task's claims.
+func (t *task) includeRecord(record *claim.SweepRecord, encodedFilter []byte) {
+	if t.claimCount++; t.claimCount == 1 {
+		t.firstSequence, t.firstCommitIndex, t.deadlineClockMs = record.Sequence, record.CommitIndex, record.DeadlineClockMs
+	}
+	t.deadlineClockMs = min(t.deadlineClockMs, record.DeadlineClockMs)
+	t.weight += claimWeight + filterByteWeight*len(encodedFilter)
 }
 
 // outcome is the result of running a task. The claims of a count that it does not list are resolved.

@@ -1,0 +1,133 @@
+package watcher
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	// statusUnknown is that of a claim that does not hold the watermark, and whose settlement the watcher has not read.
+	statusUnknown = bcrv1.ClaimStatus_CLAIM_STATUS_UNSPECIFIED
+	statusOpen    = bcrv1.ClaimStatus_CLAIM_STATUS_OPEN
+	statusRefuted = bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
+	statusVoid    = bcrv1.ClaimStatus_CLAIM_STATUS_VOID
+)
+
+// From minSharedFilterBytes on, the watchers of a process keep the encoding in the cache of claim.DecodeFilter, not a copy each.
+const minSharedFilterBytes = 1024
+
+// sealedClaim is a sweep record with what the watcher knows about its claim.
+type sealedClaim struct {
+	claim.SweepRecord
+	// encodedFilter is decoded only for a count or a proof, because a decoded filter can be 400 times as large.
+	encodedFilter []byte
+	// unfreezeEpoch is the lowest attestor epoch of an index that can show the claim complete.
+	unfreezeEpoch uint64
+	// surplus is the excess of an index's count over the member count.
+	surplus uint64
+	status  bcrv1.ClaimStatus
+	// isAssigned reports that the replica sent the claim to this watcher first.
+	isAssigned bool
+}
+
+func (c *sealedClaim) isSettled() bool { return c.status != statusOpen && c.status != statusUnknown }
+
+// getScope returns a scope that points into c.
+func (c *sealedClaim) getScope(sourceID common.Hash, filter *claim.Filter) claim.Scope {
+	scope := claim.Scope{SourceID: sourceID, FromHeight: c.FromHeight, ThroughHeight: c.ThroughHeight, Filter: filter}
+	if c.HasSubject {
+		scope.Subject = &c.Subject
+	}
+	return scope
+}
+
+// claimBuffer holds the decoded claims of one message.
+type claimBuffer struct {
+	records []claim.SweepRecord
+	claims  []sealedClaim
+}
+
+// claimBufferPool keeps the buffers per processor instead of per watcher, so that they stay in the CPU cache.
+var claimBufferPool = sync.Pool{New: func() any { return new(claimBuffer) }}
+
+// feedMessage is a response of the sweep feed, with the filter of each record and the tasks that count its claims.
+type feedMessage struct {
+	*bcrv1.StreamSweepResponse
+	filters []*bcrv1.SweepFilter
+	tasks   []*task
+}
+
+// appendClaims appends the claims of the message's records from firstIndex on.
+func (m *feedMessage) appendClaims(claims []sealedClaim, records []claim.SweepRecord, firstIndex int) []sealedClaim {
+	for i := firstIndex; i < len(records); i++ {
+		claims = append(claims, sealedClaim{
+			SweepRecord: records[i], encodedFilter: m.filters[i].GetEncoded(), unfreezeEpoch: m.GetUnfreezeEpoch(),
+			status: statusOpen, isAssigned: i >= len(m.filters)-int(m.GetAssignedCount()),
+		})
+	}
+	return claims
+}
+
+// filterTable has the filter definitions of one subscription, by id.
+type filterTable map[uint64]*bcrv1.SweepFilter
+
+// decodeMessage applies the definitions of response to t, and decodes its records into buffer.
+func (t filterTable) decodeMessage(response *bcrv1.StreamSweepResponse, buffer *claimBuffer) (message feedMessage, err error) {
+	if response.GetResetsFilters() {
+		clear(t)
+	}
+	for _, definition := range response.GetFilters() {
+		if t[definition.GetFilterId()] = definition; len(definition.GetEncoded()) >= minSharedFilterBytes {
+			filter, err := claim.DecodeFilter(definition.GetEncoded())
+			if err != nil {
+				return message, err
+			}
+			definition.Encoded = filter.Encode()
+		}
+	}
+	if buffer.records, err = claim.DecodeSweepRecords(buffer.records[:0], response.GetRecords()); err != nil {
+		return message, err
+	}
+	if int(response.GetAssignedCount()) > len(buffer.records) {
+		return message, fmt.Errorf("assigned_count %d exceeds the record count %d", response.GetAssignedCount(), len(buffer.records))
+	}
+	message = feedMessage{StreamSweepResponse: response, filters: make([]*bcrv1.SweepFilter, len(buffer.records))}
+	for i := range buffer.records {
+		record := &buffer.records[i]
+		if message.filters[i] = t[record.FilterID]; message.filters[i] == nil {
+			return message, fmt.Errorf("claim %d has the undefined filter_id %d", record.Sequence, record.FilterID)
+		}
+	}
+	return message, nil
+}
+
+// prepareMessage returns response with a task for its assigned claims and one for the others, unless they would be
+// empty. The others can wait in a long backlog, so they stay packed until they are counted.
+func (s *sweeper) prepareMessage(response *bcrv1.StreamSweepResponse, filters filterTable) (feedMessage, error) {
+	buffer := claimBufferPool.Get().(*claimBuffer)
+	defer claimBufferPool.Put(buffer)
+	message, err := filters.decodeMessage(response, buffer)
+	if err != nil {
+		return message, fmt.Errorf("decode the sweep feed: %w", err)
+	}
+	unassignedCount := len(buffer.records) - int(response.GetAssignedCount())
+	if unassignedCount > 0 {
+		packed := s.newTask(backupCount, func(s *sweeper, ctx context.Context, packed *task) outcome {
+			return s.countPackedClaims(ctx, packed, message)
+		}, nil)
+		for i := range unassignedCount {
+			packed.includeRecord(&buffer.records[i], message.filters[i].GetEncoded())
+		}
+		message.tasks = append(message.tasks, packed)
+	}
+	if assigned := message.appendClaims(nil, buffer.records, unassignedCount); len(assigned) > 0 {
+		message.tasks = append(message.tasks, s.newCountTask(assignedCount, assigned))
+	}
+	return message, nil
+}
