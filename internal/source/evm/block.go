@@ -61,15 +61,8 @@ func (h *verifiedHeader) buildBlock(receipts rawReceipts) (block ledger.Block, e
 	}
 	block = ledger.Block{Height: h.height, Hash: h.hash, ParentHash: h.parentHash, Timestamp: h.timestamp}
 	for txIndex, encoded := range receipts {
-		logs, err := decodeLogs(encoded)
-		if err != nil {
+		if err := appendEvents(&block, uint32(txIndex), encoded); err != nil {
 			return block, fmt.Errorf("receipt %d of block %d has an unknown layout, so upgrade bcr: %w", txIndex, h.height, err)
-		}
-		for _, log := range logs {
-			position := ledger.Position{Height: h.height, TxIndex: uint32(txIndex), LogIndex: uint32(len(block.Events))}
-			event := ledger.Event{Position: position, Contract: log.Address, Topics: log.Topics}
-			event.SetData(log.Data)
-			block.Events = append(block.Events, event)
 		}
 	}
 	return block, block.Validate()

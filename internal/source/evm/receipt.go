@@ -2,11 +2,14 @@ package evm
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 // depositType is the transaction type of an OP Stack deposit.
@@ -74,18 +77,55 @@ func encodeReceipts(receipts []receipt) rawReceipts {
 	return encoded
 }
 
-// decodeLogs returns the logs of a receipt of any type that begins with the four standard fields.
-func decodeLogs(encoded []byte) ([]receiptLog, error) {
+// rlpReader splits RLP values without reflection or copying. After malformed input, err is set and every result is empty.
+type rlpReader struct{ err error }
+
+// readValue removes the first value from unread with rlp.SplitList or rlp.SplitString, and returns its content.
+func (r *rlpReader) readValue(unread *[]byte, split func([]byte) (content, rest []byte, err error)) (content []byte) {
+	if r.err == nil {
+		content, *unread, r.err = split(*unread)
+	}
+	if r.err != nil {
+		content, *unread = nil, nil
+	}
+	return content
+}
+
+// readFixed fills value from a string of exactly its size.
+func (r *rlpReader) readFixed(unread *[]byte, value []byte) {
+	content := r.readValue(unread, rlp.SplitString)
+	if copy(value, content); r.err == nil && len(content) != len(value) {
+		r.err = fmt.Errorf("a field has %d bytes; expected %d", len(content), len(value))
+	}
+}
+
+// appendEvents adds to block the logs of a receipt of any type that begins with the four standard fields.
+func appendEvents(block *ledger.Block, txIndex uint32, encoded []byte) error {
 	const maxType = 0x7f // EIP-2718
 	if len(encoded) > 0 && encoded[0] <= maxType {
 		encoded = encoded[1:]
 	}
-	var fields struct {
-		Status, CumulativeGasUsed rlp.RawValue
-		Bloom                     types.Bloom
-		Logs                      []receiptLog
-		Rest                      []rlp.RawValue `rlp:"tail"`
+	var reader rlpReader
+	var bloom types.Bloom
+	fields := reader.readValue(&encoded, rlp.SplitList)
+	reader.readValue(&fields, rlp.SplitString) // The status or the state root.
+	reader.readValue(&fields, rlp.SplitString) // The cumulative gas.
+	reader.readFixed(&fields, bloom[:])
+	trailingBytes := len(encoded)
+	for logs := reader.readValue(&fields, rlp.SplitList); len(logs) > 0; {
+		log := reader.readValue(&logs, rlp.SplitList)
+		event := ledger.Event{Position: ledger.Position{Height: block.Height, TxIndex: txIndex, LogIndex: uint32(len(block.Events))}}
+		reader.readFixed(&log, event.Contract[:])
+		topics := reader.readValue(&log, rlp.SplitList)
+		event.Topics = make([]common.Hash, len(topics)/(1+common.HashLength))
+		for i := range event.Topics {
+			reader.readFixed(&topics, event.Topics[i][:])
+		}
+		event.SetData(reader.readValue(&log, rlp.SplitString))
+		block.Events, trailingBytes = append(block.Events, event), trailingBytes+len(topics)+len(log)
 	}
-	err := rlp.DecodeBytes(encoded, &fields)
-	return fields.Logs, err
+	if reader.err == nil && trailingBytes > 0 {
+		return fmt.Errorf("the receipt or its logs have %d trailing bytes", trailingBytes)
+	}
+	return reader.err
 }

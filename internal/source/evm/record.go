@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -31,6 +32,7 @@ const (
 var (
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 	errCorruptFrame = errors.New("a frame has a wrong size or checksum")
+	packedBuffers   = sync.Pool{New: func() any { return new([]byte) }}
 )
 
 func encodeRecord(block *ledger.Block) []byte {
@@ -100,13 +102,15 @@ func (c *Chain) visitFrames(height uint64, visit func(offset int, frame []byte) 
 
 // ReadBlock implements ledger.BlockReader.
 func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
-	var packed []byte
+	packed := packedBuffers.Get().(*[]byte)
+	defer packedBuffers.Put(packed)
+	*packed = (*packed)[:0]
 	err := c.visitFrames(height, func(_ int, frame []byte) (err error) {
-		packed, err = appendFrameContent(packed, height, frame)
+		*packed, err = appendFrameContent(*packed, height, frame)
 		return err
 	})
 	if err == nil {
-		err = block.Decode(packed)
+		err = block.Decode(slices.Clone(*packed))
 	}
 	return wrapReadError(height, err)
 }
