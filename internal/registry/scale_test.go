@@ -34,7 +34,7 @@ import (
 )
 
 var (
-	scaleDirectory     = flag.String("scale-directory", "", "where BenchmarkFullRegistry keeps its state for later runs")
+	scaleDirectory     = flag.String("scale-directory", "", "where one cluster benchmark keeps its state for later runs")
 	scaleRetainedCount = flag.Int("scale-retained", 18_000_000, "settled claims in BenchmarkFullRegistry")
 	scaleOpenCount     = flag.Int("scale-open", 2_000_000, "open claims in BenchmarkFullRegistry")
 )

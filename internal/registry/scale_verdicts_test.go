@@ -1,9 +1,11 @@
 package registry_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
@@ -35,7 +38,11 @@ const (
 // BenchmarkCurrentVerdicts reads verdicts with a tail from five replicas whose state was built without them: a long
 // series, one claim on each wallet for the heights below it, and a stranger's one-height claims on one wallet.
 func BenchmarkCurrentVerdicts(b *testing.B) {
-	config := devnet.Config{Directory: b.TempDir()}
+	config := devnet.Config{Directory: cmp.Or(*scaleDirectory, b.TempDir())}
+	// Start would wait for the headers of an earlier run's state.
+	for id := range uint64(5) {
+		require.NoError(b, os.RemoveAll(provision.GetDataDirectory(provision.Layout(config.Directory).ReplicaDirectory(id+1))))
+	}
 	full := &fullRegistry{Cluster: devnettest.Start(b, config), b: b}
 	checkpoint := full.waitForSource()
 	full.Source.Stop()
@@ -43,7 +50,13 @@ func BenchmarkCurrentVerdicts(b *testing.B) {
 		replica.Kill()
 	}
 	master := filepath.Join(config.Directory, "master")
-	required := full.buildSeriesState(master, checkpoint)
+	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
+	require.NoError(b, err)
+	builtin.Filter, err = claim.NewFilter(append(slices.Clone(builtin.Filter.Terms()), registrytest.Liquidation))
+	require.NoError(b, err)
+	if _, err := os.Stat(master); err != nil {
+		full.buildSeriesState(master, checkpoint, builtin.Filter)
+	}
 	full.installState(master)
 	for _, replica := range full.ListReplicas() {
 		require.NoError(b, replica.Start())
@@ -56,6 +69,9 @@ func BenchmarkCurrentVerdicts(b *testing.B) {
 		})
 	}
 
+	head, err := full.GetReplica(1).Client.GetClaim(b.Context(), &bcrv1.GetClaimRequest{Sequence: *scaleSeriesCount + 1})
+	require.NoError(b, err)
+	required := builtin.ToProtoAtTime(time.Unix(int64(head.GetClaim().GetThroughTimestamp()), 0))
 	wallets := make([]string, scaleWalletCount)
 	for i := range wallets {
 		wallets[i] = ledger.FormatAddress(registrytest.DeriveWallet(i))
@@ -69,10 +85,9 @@ func BenchmarkCurrentVerdicts(b *testing.B) {
 	http.DefaultClient.CloseIdleConnections()
 }
 
-// buildSeriesState returns the default policy for the filter of the series, at the time of its last block.
-func (f *fullRegistry) buildSeriesState(directory string, checkpoint ledger.SignedCheckpoint) *bcrv1.Policy {
+func (f *fullRegistry) buildSeriesState(directory string, checkpoint ledger.SignedCheckpoint, filter *claim.Filter) {
 	state, template := f.beginState(directory, checkpoint)
-	template.Filter = state.NewFilter(append(slices.Clone(template.Filter.Terms()), registrytest.Liquidation)...)
+	template.Filter = filter
 	state.MustApply(registry.EncodeAddSeries(claim.SeriesDefinition{Name: "book", Filter: template.Filter, Bond: bond, WindowMs: windowMs}))
 	f.sealClaims(state, template, 1, func(statement *claim.Claim) { statement.Subject, statement.FromHeight = nil, checkpoint.Height })
 	state.AdvanceClock(windowMs)
@@ -81,12 +96,15 @@ func (f *fullRegistry) buildSeriesState(directory string, checkpoint ledger.Sign
 	}
 	state.GrowSeries(*scaleSeriesCount)
 	var index int
-	f.sealClaims(state, template, scaleWalletCount, func(statement *claim.Claim) {
-		if statement.Subject = new(registrytest.DeriveWallet(index)); index%liquidationInterval == 0 {
-			statement.MemberCount = 1
-		}
-		index++
-	})
+	for index < scaleWalletCount {
+		f.sealClaims(state, template, 2000, func(statement *claim.Claim) {
+			if statement.Subject = new(registrytest.DeriveWallet(index)); index%liquidationInterval == 0 {
+				statement.MemberCount = 1
+			}
+			index++
+		})
+		state.AdvanceClock(windowMs)
+	}
 	template.Subject, template.Bond, index = new(registrytest.DeriveWallet(1)), 2, 0
 	f.sealClaims(state, template, strangerClaimCount, func(statement *claim.Claim) {
 		statement.FromHeight, statement.ThroughHeight = uint64(index), uint64(index)
@@ -94,8 +112,6 @@ func (f *fullRegistry) buildSeriesState(directory string, checkpoint ledger.Sign
 	})
 	state.AdvanceClock(windowMs)
 	f.closeState(state, directory)
-	headTime := time.Unix(int64(state.Chain.Header(checkpoint.Height).Timestamp+*scaleSeriesCount), 0)
-	return policy.Policy{Filter: template.Filter, MaxAge: policy.DefaultMaxAge}.ToProtoAtTime(headTime)
 }
 
 // measureBook times five readings of the verdicts on wallets, of which eventCount have an event and the others are clean.
