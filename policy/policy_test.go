@@ -120,7 +120,7 @@ func TestTailSettingsAreSentWithTheLendersClock(t *testing.T) {
 	require.True(t, lenderPolicy.ToReport().GetMaxLagOff())
 }
 
-func TestResolveFilterNeedsExactlyOneOfNameAndFilter(t *testing.T) {
+func TestResolveChainFilterNeedsExactlyOneOfNameAndFilter(t *testing.T) {
 	expected := getBuiltin(t, "spark").Filter
 	byName, err := policy.ResolveChainFilter(1, 0, "spark", nil)
 	require.NoError(t, err)

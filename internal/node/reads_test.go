@@ -108,7 +108,55 @@ func TestVerdictOmitsFullGapTermsOnlyOnRequest(t *testing.T) {
 	}
 }
 
-// The state of a paused replica looks stable, so on resuming it evaluates the queued request before it catches up.
+// sealFinalRenewals covers the wallet of emptyHistory through the head with two final claims, and returns their ids and a
+// request with a tail. The blocks of the test chain are old.
+func (c *testCluster) sealFinalRenewals() (claimIDs []string, _ *bcrv1.GetVerdictRequest) {
+	for _, heights := range [][2]uint64{{0, 0}, {1, c.getRegistry().GetCheckpoint().GetHeight()}} {
+		draft := c.draftClaim(emptyHistory)
+		draft.FromHeight, draft.ThroughHeight, draft.WindowMs = heights[0], heights[1], minWindowMs
+		claimIDs = append(claimIDs, c.sealClaim(draft).GetClaimId())
+	}
+	c.waitUntil(func() bool { return c.getRegistry().GetOpenClaimCount() == 0 })
+	return claimIDs, &bcrv1.GetVerdictRequest{
+		Wallet: emptyHistory.wallet.Hex(), Policy: &bcrv1.Policy{Filter: testFilter.ToProto(), NowTimestamp: 1},
+	}
+}
+
+func TestWeakVerdictsExpireOnAReplicaWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	_, request := cluster.sealFinalRenewals()
+	getReason := func(maxLagMs uint64, consistency *bcrv1.Consistency) bcrv1.VerdictReason {
+		request.Policy.MaxLagMs, request.Consistency = maxLagMs, consistency
+		response, err := cluster.GetReplica(1).Client.GetVerdict(t.Context(), request)
+		require.NoError(t, err)
+		return response.GetVerdict().GetReason()
+	}
+	const unconfirmed = bcrv1.VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED
+	require.NotEqual(t, unconfirmed, getReason(1000, nil))
+	for _, replica := range cluster.ListReplicas()[2:] {
+		replica.Kill()
+	}
+	time.Sleep(200 * time.Millisecond)
+	for _, consistency := range []*bcrv1.Consistency{{Level: &bcrv1.Consistency_Stale{Stale: true}}, {Level: &bcrv1.Consistency_MinCommitIndex{}}} {
+		require.NotEqual(t, unconfirmed, getReason(3_600_000, consistency))
+		require.Equal(t, unconfirmed, getReason(200, consistency))
+	}
+}
+
+func TestClaimsOfAVerdictAreListedInPages(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	claimIDs, request := cluster.sealFinalRenewals()
+	for offset, expectedNextOffset := range []uint64{1, 0} {
+		page, err := cluster.client.ListVerdictClaims(t.Context(),
+			&bcrv1.ListVerdictClaimsRequest{Wallet: request.GetWallet(), Policy: request.GetPolicy(), Offset: uint64(offset), PageSize: 1})
+		require.NoError(t, err)
+		require.Equal(t, claimIDs[offset:offset+1], page.GetClaimIds())
+		require.Equal(t, []uint64{2, expectedNextOffset}, []uint64{page.GetClaimCount(), page.GetNextOffset()})
+	}
+}
+
 func TestVerdictOfAResumedReplicaReflectsWhatItMissed(t *testing.T) {
 	t.Parallel()
 	cluster, request := startCluster(t), newVerdictRequest(emptyHistory)

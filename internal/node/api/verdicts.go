@@ -3,11 +3,13 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -23,6 +25,8 @@ const (
 	maxBatchWallets = 10_000
 	// walletsPerTask divides a batch, so that other clients get the worker in between.
 	walletsPerTask     = 64
+	busyRetryInterval  = 10 * time.Millisecond
+	maxTasksPerBatch   = 4
 	maxClaimIDsPerPage = 10_000
 	// headConfirmationInterval is how much of max_lag a verdict can lose on a replica without other linearizable verdicts.
 	headConfirmationInterval = 250 * time.Millisecond
@@ -58,6 +62,16 @@ func (s *Server) confirmHeads(ctx context.Context) {
 	}
 }
 
+// runEvaluation runs evaluate on a worker until the evaluator is not busy. It holds no worker in between.
+func runEvaluation[T any](ctx context.Context, evaluate func() (T, error)) (T, error) {
+	for {
+		if result, err := admission.RunOnWorker(ctx, evaluate); !errors.Is(err, verdict.ErrBusy) {
+			return result, err
+		}
+		_ = wait.Sleep(ctx, busyRetryInterval) // RunOnWorker refuses once ctx has ended.
+	}
+}
+
 // GetVerdict implements RegistryService.
 func (s *Server) GetVerdict(ctx context.Context, request *bcrv1.GetVerdictRequest) (*bcrv1.GetVerdictResponse, error) {
 	wallet, policy, err := s.parseWalletQuery(request.GetWallet(), request.GetPolicy())
@@ -67,7 +81,7 @@ func (s *Server) GetVerdict(ctx context.Context, request *bcrv1.GetVerdictReques
 	policy.OmitFullGapTerms = request.GetOmitFullGapTerms()
 	return readVerdicts(ctx, s, request.GetConsistency(), func(view *registry.View, getTime func() time.Time) (*bcrv1.GetVerdictResponse, error) {
 		now := getTime()
-		verdicts, err := admission.RunOnWorker(ctx, func() ([]*bcrv1.Verdict, error) {
+		verdicts, err := runEvaluation(ctx, func() ([]*bcrv1.Verdict, error) {
 			return s.verdicts.Evaluate(ctx, view, policy, now, wallet)
 		})
 		if err != nil {
@@ -88,7 +102,7 @@ func (s *Server) ListVerdictClaims(ctx context.Context, request *bcrv1.ListVerdi
 		return nil, apierror.New(apierror.LimitExceeded, "page_size %d exceeds the limit of %d", page.Size, maxClaimIDsPerPage)
 	}
 	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.ListVerdictClaimsResponse, error) {
-		coverage, err := admission.RunOnWorker(ctx, func() (*bcrv1.Coverage, error) {
+		coverage, err := runEvaluation(ctx, func() (*bcrv1.Coverage, error) {
 			return s.verdicts.ListClaims(ctx, view, policy, wallet, page)
 		})
 		if err != nil {
@@ -113,7 +127,7 @@ func (s *Server) GetGaps(ctx context.Context, request *bcrv1.GetGapsRequest) (*b
 		return nil, err
 	}
 	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetGapsResponse, error) {
-		ranges, err := admission.RunOnWorker(ctx, func() ([]*bcrv1.HeightRange, error) {
+		ranges, err := runEvaluation(ctx, func() ([]*bcrv1.HeightRange, error) {
 			return s.verdicts.GetGaps(view, policy, wallet, account)
 		})
 		return &bcrv1.GetGapsResponse{CommitIndex: view.CommitIndex(), Ranges: ranges}, err
@@ -145,27 +159,42 @@ func (s *Server) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVe
 	}
 	policy.OmitFullGapTerms = true
 	return readVerdicts(ctx, s, request.GetConsistency(), func(view *registry.View, getTime func() time.Time) (*bcrv1.BatchGetVerdictsResponse, error) {
-		response := &bcrv1.BatchGetVerdictsResponse{CommitIndex: view.CommitIndex(), Verdicts: make([]*bcrv1.Verdict, 0, len(wallets))}
-		responseBytes := 0
-		for chunk := range slices.Chunk(wallets, walletsPerTask) {
-			verdicts, err := admission.RunOnWorker(ctx, func() ([]*bcrv1.Verdict, error) {
-				return s.verdicts.Evaluate(ctx, view, policy, getTime(), chunk...)
+		verdicts, err := evaluateBatch(ctx, wallets, func(chunk []common.Address) ([]*bcrv1.Verdict, error) {
+			return s.verdicts.Evaluate(ctx, view, policy, getTime(), chunk...)
+		})
+		return &bcrv1.BatchGetVerdictsResponse{CommitIndex: view.CommitIndex(), Verdicts: verdicts}, err
+	})
+}
+
+// evaluateBatch runs evaluateChunk on workers for each chunk of wallets, and reserves memory for the verdicts.
+func evaluateBatch(ctx context.Context, wallets []common.Address, evaluateChunk func([]common.Address) ([]*bcrv1.Verdict, error)) ([]*bcrv1.Verdict, error) {
+	verdicts := make([]*bcrv1.Verdict, len(wallets))
+	var (
+		// mutex guards responseBytes and the request's reservation.
+		mutex         sync.Mutex
+		responseBytes int
+	)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxTasksPerBatch)
+	for start := 0; start < len(wallets); start += walletsPerTask {
+		group.Go(func() error {
+			chunk, err := runEvaluation(ctx, func() ([]*bcrv1.Verdict, error) {
+				return evaluateChunk(wallets[start:min(start+walletsPerTask, len(wallets))])
 			})
 			if err != nil {
-				return nil, err
+				return err
 			}
-			response.Verdicts = append(response.Verdicts, verdicts...)
-			chunkBytes := proto.Size(&bcrv1.BatchGetVerdictsResponse{Verdicts: verdicts})
+			copy(verdicts[start:], chunk)
+			chunkBytes := proto.Size(&bcrv1.BatchGetVerdictsResponse{Verdicts: chunk})
+			mutex.Lock()
+			defer mutex.Unlock()
 			if responseBytes += chunkBytes; responseBytes > maxResponseBytes {
-				return nil, apierror.New(apierror.LimitExceeded,
-					"the first %d verdicts exceed the limit of %d bytes a response: send fewer wallets", len(response.Verdicts), maxResponseBytes)
+				return apierror.New(apierror.LimitExceeded, "%d verdicts exceed the limit of %d bytes a response: send fewer wallets", len(wallets), maxResponseBytes)
 			}
-			if err := admission.ReserveResponse(ctx, chunkBytes); err != nil {
-				return nil, err
-			}
-		}
-		return response, nil
-	})
+			return admission.ReserveResponse(ctx, chunkBytes)
+		})
+	}
+	return verdicts, group.Wait()
 }
 
 func parseWallets(texts []string) (wallets []common.Address, err error) {

@@ -1,9 +1,12 @@
 package verdict
 
 import (
+	"errors"
 	"math"
 	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,13 +19,15 @@ const (
 	// maxUncachedKeys is the number of spans up to which a wallet is read from the state for each verdict.
 	maxUncachedKeys = 12
 	maxCacheBytes   = 256 << 20
-	// maxConcurrentScans bounds the memory of the unfinished summaries of wallets with over maxSmallScanKeys spans.
-	maxConcurrentScans = 2
-	maxSmallScanKeys   = 4096
+	// maxSmallScanKeys is the number of spans above which a scan needs summaryCache.largeScan.
+	maxSmallScanKeys = 4096
 	// An entry keeps a version that is at least versionRetention old, for the readers whose view is not the newest.
 	versionRetention = 2 * time.Second
 	maxVersionCount  = 3
 )
+
+// ErrBusy means that a wallet with many claims must be read while another such read is in progress. Retry shortly.
+var ErrBusy = errors.New("another large scan of spans is in progress")
 
 type summaryKey struct {
 	wallet common.Address
@@ -37,7 +42,8 @@ type summaryVersion struct {
 }
 
 type summaryEntry struct {
-	// mutex guards versions, and makes concurrent readers wait for one scan.
+	needsLargeScan atomic.Bool
+	// mutex guards versions.
 	mutex sync.Mutex
 	// versions ascends by commit index.
 	versions []summaryVersion
@@ -48,7 +54,8 @@ type summaryEntry struct {
 // summaryCache holds the summaries of wallets with many claims, so that a verdict reads only the spans that changed
 // since the previous one. It affects the cost of a verdict, never its content. See journal/bounded-verdicts.md.
 type summaryCache struct {
-	scanSlots chan struct{}
+	// largeScan bounds the workers and the memory that scans occupy.
+	largeScan sync.Mutex
 
 	mutex     sync.Mutex
 	entries   *simplelru.LRU[summaryKey, *summaryEntry]
@@ -56,7 +63,7 @@ type summaryCache struct {
 }
 
 func newSummaryCache() *summaryCache {
-	cache := &summaryCache{scanSlots: make(chan struct{}, maxConcurrentScans)}
+	cache := new(summaryCache)
 	// NewLRU fails only for a size below 1.
 	cache.entries, _ = simplelru.NewLRU(registry.MaxTrackedWallets, func(_ summaryKey, evicted *summaryEntry) { cache.byteCount -= evicted.byteCount })
 	return cache
@@ -87,9 +94,15 @@ func (c *summaryCache) resizeEntry(key summaryKey, entry *summaryEntry, byteCoun
 	}
 }
 
-// insertVersion inserts added at index, and returns the size of the remaining versions, which share most of their memory.
-func (e *summaryEntry) insertVersion(index int, added summaryVersion) (byteCount int) {
-	if e.versions = slices.Insert(e.versions, index, added); len(e.versions) > maxVersionCount {
+// countVersionsThrough returns the number of versions at or before commitIndex.
+func (e *summaryEntry) countVersionsThrough(commitIndex uint64) int {
+	return sort.Search(len(e.versions), func(i int) bool { return e.versions[i].cursor.CommitIndex > commitIndex })
+}
+
+// insertVersion returns the size of the remaining versions, which share most of their memory.
+func (e *summaryEntry) insertVersion(current *summary, cursor registry.SpanCursor) (byteCount int) {
+	added := summaryVersion{summary: current, cursor: cursor, createdAt: time.Now()}
+	if e.versions = slices.Insert(e.versions, e.countVersionsThrough(cursor.CommitIndex), added); len(e.versions) > maxVersionCount {
 		removedIndex := len(e.versions) - 2
 		if added.createdAt.Sub(e.versions[1].createdAt) >= versionRetention {
 			removedIndex = 0
@@ -112,39 +125,53 @@ func (e *evaluation) loadSummary(wallet common.Address) (*summary, error) {
 		}
 		entry = e.summaries.findEntry(key, true)
 	}
+	current, cursor, err := e.updateEntry(key, entry)
+	if current != nil || err != nil {
+		return current, err
+	}
+	if current, err = e.rescanSummary(wallet, entry); err != nil {
+		return nil, err
+	}
+	entry.mutex.Lock()
+	defer entry.mutex.Unlock()
+	e.summaries.resizeEntry(key, entry, entry.insertVersion(current, cursor))
+	return current, nil
+}
+
+// updateEntry derives the summary at e.view from an earlier version in entry. It returns nil if it needs a scan.
+func (e *evaluation) updateEntry(key summaryKey, entry *summaryEntry) (*summary, registry.SpanCursor, error) {
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
 	var base summaryVersion
-	index := 0
-	for ; index < len(entry.versions) && entry.versions[index].cursor.CommitIndex <= e.view.CommitIndex(); index++ {
-		base = entry.versions[index]
+	if count := entry.countVersionsThrough(e.view.CommitIndex()); count > 0 {
+		if base = entry.versions[count-1]; base.cursor.CommitIndex == e.view.CommitIndex() {
+			return base.summary, base.cursor, nil
+		}
 	}
-	if base.summary != nil && base.cursor.CommitIndex == e.view.CommitIndex() {
-		return base.summary, nil
+	cursor, changes, isContinuous := e.view.TrackSpans(key.wallet, base.cursor)
+	if !isContinuous {
+		return nil, cursor, nil
 	}
-	cursor, changes, isContinuous := e.view.TrackSpans(wallet, base.cursor)
-	var current *summary
-	var err error
-	if isContinuous {
-		current, err = e.updateSummary(base.summary, changes)
+	current, err := e.updateSummary(base.summary, changes)
+	if current != nil {
+		e.summaries.resizeEntry(key, entry, entry.insertVersion(current, cursor))
 	}
-	if current == nil && err == nil {
-		current, err = e.rescanSummary(wallet)
-	}
-	if err == nil {
-		e.summaries.resizeEntry(key, entry, entry.insertVersion(index, summaryVersion{summary: current, cursor: cursor, createdAt: time.Now()}))
-	}
-	return current, err
+	return current, cursor, err
 }
 
 // rescanSummary reads every span of wallet.
-func (e *evaluation) rescanSummary(wallet common.Address) (*summary, error) {
-	e.reader.SelectWallet(wallet)
-	if small, err := e.scanSummary(maxSmallScanKeys); small != nil || err != nil {
-		return small, err
+func (e *evaluation) rescanSummary(wallet common.Address, entry *summaryEntry) (*summary, error) {
+	if !entry.needsLargeScan.Load() {
+		e.reader.SelectWallet(wallet)
+		if small, err := e.scanSummary(maxSmallScanKeys); small != nil || err != nil {
+			return small, err
+		}
+		entry.needsLargeScan.Store(true)
 	}
-	e.summaries.scanSlots <- struct{}{}
-	defer func() { <-e.summaries.scanSlots }()
+	if !e.summaries.largeScan.TryLock() {
+		return nil, ErrBusy
+	}
+	defer e.summaries.largeScan.Unlock()
 	e.reader.SelectWallet(wallet)
 	return e.scanSummary(math.MaxInt)
 }
