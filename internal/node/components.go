@@ -132,9 +132,10 @@ func (n *node) openTransport() error {
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
+	fingerprint := registry.ComputeFingerprint(n.identity.Genesis)
 	n.transport = transport.New(transport.Config{
-		RulesVersion: statemachine.RulesVersion,
-		Identity:     n.identity.Identity, Listener: listener, Address: n.identity.PeerAddress, Dial: n.config.Dial,
+		RulesVersion: statemachine.RulesVersion, Fingerprint: []byte(fingerprint), CheckFingerprint: fingerprint.CheckPeer,
+		Identity: n.identity.Identity, Listener: listener, Address: n.identity.PeerAddress, Dial: n.config.Dial,
 		Logger: n.config.Logger, Metrics: n.metrics,
 	})
 	return nil

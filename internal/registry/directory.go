@@ -15,9 +15,11 @@ const (
 	// formatVersion is the version of the keys, the values and the snapshot stream.
 	formatVersion = 1
 
-	generationPrefix = "generation-"
-	generationFormat = generationPrefix + "%d-format-%d"
-	markerName       = "current"
+	generationPrefix  = "generation-"
+	generationFormat  = generationPrefix + "%d-format-%d"
+	currentMarkerName = "current"
+	// genesisMarkerName holds the Fingerprint of the initial state.
+	genesisMarkerName = "genesis"
 	// quarantineName holds a corrupt generation until a snapshot replaces it, in case no peer has a good copy.
 	quarantineName = "quarantine"
 	lockName       = "LOCK"
@@ -55,7 +57,7 @@ func (d stateDirectory) create() error {
 
 // readCurrent returns the current generation, or 0 if there is none.
 func (d stateDirectory) readCurrent() (uint64, error) {
-	name, err := atomicfs.ReadMarker(d.fs, d.path, markerName)
+	name, err := d.readMarker(currentMarkerName)
 	if err != nil || name == "" {
 		return 0, err
 	}
@@ -66,23 +68,28 @@ func (d stateDirectory) readCurrent() (uint64, error) {
 	return generation, nil
 }
 
-// setCurrent durably makes generation the current one.
-func (d stateDirectory) setCurrent(generation uint64) (err error) {
+// readMarker returns the value of the marker with name, or "" if there is none.
+func (d stateDirectory) readMarker(name string) (string, error) {
+	return atomicfs.ReadMarker(d.fs, d.path, name)
+}
+
+// moveMarker atomically and durably sets the marker with name to value.
+func (d stateDirectory) moveMarker(name, value string) (err error) {
 	if err := filesystem.SyncDirectory(d.fs.OpenDir, d.path); err != nil {
 		return err
 	}
-	marker, _, err := atomicfs.LocateMarker(d.fs, d.path, markerName)
+	marker, _, err := atomicfs.LocateMarker(d.fs, d.path, name)
 	if err != nil {
 		return err
 	}
 	defer func() {
-		// Move panics if the directory sync fails. Either generation is then a valid state.
+		// Move panics if the directory sync fails. Either value is then valid.
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("sync %s: %v", d.path, cause)
 		}
 		err = errors.Join(err, marker.Close())
 	}()
-	return marker.Move(formatGeneration(generation))
+	return marker.Move(value)
 }
 
 // removeGenerationsExcept removes what interrupted restores left behind.

@@ -30,7 +30,7 @@ import (
 type Config struct {
 	FS        vfs.FS
 	Directory string
-	// Genesis is the state of an empty directory. A state of another registry is refused.
+	// Genesis is the state of an empty directory. A state that another genesis created is refused.
 	Genesis *genesis.Genesis
 	// CacheBytes bounds the block cache and the memtables together. 0 selects DefaultCacheBytes.
 	CacheBytes int64
@@ -76,7 +76,7 @@ func Open(config Config) (*Store, error) {
 	if s.lock, err = config.FS.Lock(config.FS.PathJoin(config.Directory, lockName)); err != nil {
 		return nil, fmt.Errorf("lock state directory %s, which another process may be using: %w", config.Directory, err)
 	}
-	if err = s.openCurrent(nil); err == nil {
+	if err = s.openWithGenesis(); err == nil {
 		err = s.registerMetrics()
 	}
 	if err != nil {
@@ -172,7 +172,7 @@ func (s *Store) createGeneration(fill func(*database) error) error {
 		s.retireDatabase(db)
 		return err
 	}
-	if err := s.directory.setCurrent(s.lastGeneration); err != nil {
+	if err := s.directory.moveMarker(currentMarkerName, formatGeneration(s.lastGeneration)); err != nil {
 		// The marker may name either generation, so both stay on disk and only Reopen can continue.
 		s.retireDatabase(db)
 		if s.database != nil {

@@ -31,6 +31,8 @@ const (
 	frameResponse
 	// frameFailure replaces a response. Its payload is an apierror.Error in JSON.
 	frameFailure
+	// frameFingerprint precedes the opening frame. Its payload is Config.Fingerprint.
+	frameFingerprint
 )
 
 // frame is the unit of a lane connection. Its encoding is big-endian:

@@ -105,7 +105,7 @@ func (t *Transport) serveConnection(plain net.Conn) error {
 	if err != nil {
 		return err
 	}
-	opening, err := readFrame(socket)
+	opening, err := t.readOpening(socket)
 	switch {
 	case err != nil:
 		return err
@@ -117,6 +117,22 @@ func (t *Transport) serveConnection(plain net.Conn) error {
 	default:
 		return fmt.Errorf("replica %d opened a connection with a frame of kind %d", from, opening.kind)
 	}
+}
+
+// readOpening returns the opening frame, or sends the refusal of the fingerprint that precedes it.
+func (t *Transport) readOpening(socket *secureSocket) (frame, error) {
+	fingerprint, err := readFrame(socket)
+	if err != nil {
+		return frame{}, err
+	}
+	opening, err := readFrame(socket)
+	if err != nil || t.config.CheckFingerprint == nil {
+		return opening, err
+	}
+	if refusal := t.config.CheckFingerprint(fingerprint.payload); refusal != nil {
+		return frame{}, errors.Join(refusal, writeFrame(socket, encodeResult(0, nil, refusal)))
+	}
+	return opening, nil
 }
 
 func (t *Transport) serveStream(from uint64, method string, socket *secureSocket) error {

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 	"github.com/wuyan-lending/bcr/internal/rpc/pki"
 )
@@ -51,6 +52,10 @@ type Config struct {
 	// RulesVersion is that of the state machine. Peers of different versions do not connect, so a replica never
 	// receives an entry that it would apply differently.
 	RulesVersion uint32
+	// Fingerprint is sent on each outbound connection. An error of the peer's CheckFingerprint, which is optional,
+	// refuses the connection.
+	Fingerprint      []byte
+	CheckFingerprint func(peerFingerprint []byte) error
 	// Dial, Logger and Metrics are optional.
 	Dial    DialFunc
 	Logger  *slog.Logger
@@ -176,14 +181,14 @@ func (t *Transport) connect(ctx context.Context, peerID uint64, address string, 
 	clientTLS := t.config.Identity.NewClientConfig(peerID)
 	clientTLS.NextProtos = []string{t.config.getProtocolName()}
 	socket, err := completeHandshake(ctx, plain, tls.Client, clientTLS)
+	if err == nil {
+		err = t.exchangeOpening(socket, opening)
+	}
 	if isMisconfiguration(err) {
 		t.warnings.Do(func() {
-			t.config.Logger.Warn("the peer has an invalid certificate or runs an incompatible release",
+			t.config.Logger.Warn("the peer has another genesis file, has an invalid certificate or runs an incompatible release",
 				"peer_id", peerID, "address", address, "protocol", t.config.getProtocolName(), "error", err)
 		})
-	}
-	if err == nil {
-		err = exchangeOpening(socket, opening)
 	}
 	if err != nil {
 		plain.Close()
@@ -192,14 +197,17 @@ func (t *Transport) connect(ctx context.Context, peerID uint64, address string, 
 	return socket, nil
 }
 
-// isMisconfiguration reports whether a handshake failed on the peer's certificate or with a TLS alert from the peer.
+// isMisconfiguration reports whether a connection failed on the peer's certificate, on its TLS alert, or on the fingerprint.
 func isMisconfiguration(err error) bool {
 	_, isRejected := errors.AsType[*tls.CertificateVerificationError](err)
 	operation, ok := errors.AsType[*net.OpError](err)
-	return isRejected || ok && operation.Op == "remote error"
+	return isRejected || ok && operation.Op == "remote error" || apierror.ReasonOf(err) == apierror.WrongRegistry
 }
 
-func exchangeOpening(socket *secureSocket, opening frame) error {
+func (t *Transport) exchangeOpening(socket *secureSocket, opening frame) error {
+	if err := writeFrame(socket, frame{kind: frameFingerprint, payload: t.config.Fingerprint}); err != nil {
+		return err
+	}
 	if err := writeFrame(socket, opening); err != nil {
 		return err
 	}

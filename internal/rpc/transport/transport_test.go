@@ -71,6 +71,24 @@ func TestPeerWithOtherRulesIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "no application protocol")
 }
 
+func TestPeerWithRefusedFingerprintCannotConnect(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	clientConfig, serverConfig := transporttest.NewConfig(t, authority, 1), transporttest.NewConfig(t, authority, 2)
+	clientConfig.Fingerprint = []byte("edited")
+	serverConfig.CheckFingerprint = func(fingerprint []byte) error {
+		return apierror.New(apierror.WrongRegistry, "genesis is %s", fingerprint)
+	}
+	transporttest.Start(t, serverConfig).HandleCall("echo", echoRequest)
+	client := transporttest.Start(t, clientConfig)
+	client.SetPeers(map[uint64]string{2: serverConfig.Address})
+
+	_, err = client.OpenStream(t.Context(), 2, "snapshot")
+	require.ErrorContains(t, err, "genesis is edited")
+	_, err = client.Call(t.Context(), 2, lanes.Forward, "echo", nil)
+	require.ErrorIs(t, err, transport.ErrNotSent)
+}
+
 func TestMessagesArriveInOrder(t *testing.T) {
 	const messageCount = 10_000
 	pair, received := newPair(t, nil), make(chan [2]uint64, messageCount)

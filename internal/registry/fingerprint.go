@@ -1,0 +1,138 @@
+package registry
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+)
+
+// Fingerprint identifies the fields of a genesis file on which all replicas must agree, as name=value pairs with commas
+// between them. It leaves out the fields that a rotation or a restore changes. It is stored, so its hashes are a format.
+type Fingerprint string
+
+// ComputeFingerprint returns the fingerprint that peers compare. It has the chain id only once the file has one, because
+// an upgrade adds it to one replica at a time.
+func ComputeFingerprint(initial *genesis.Genesis) Fingerprint {
+	fingerprint := hashInitialState(initial)
+	if initial.Source.ChainID != 0 {
+		fingerprint += Fingerprint(fmt.Sprintf(",source.chain_id=%d", initial.Source.ChainID))
+	}
+	return fingerprint
+}
+
+// hashInitialState returns the fingerprint of the fields that writeGenesis stores.
+func hashInitialState(initial *genesis.Genesis) Fingerprint {
+	source := initial.Source.ToProto(initial.Attestors)
+	source.ChainId = 0
+	var balances, series []byte
+	for _, account := range slices.SortedFunc(maps.Keys(initial.Balances), common.Address.Cmp) {
+		balances = appendNumbers(append(balances, account[:]...), initial.Balances[account])
+	}
+	for _, definition := range initial.Series {
+		series = protowire.AppendBytes(series, appendMessage(nil, definition.ToProto()))
+	}
+	return Fingerprint(fmt.Sprintf("registry_id=%.8x,source=%.8x,balances=%.8x,limits=%.8x,sweep=%.8x,series=%.8x,designated_accounts=%.8x",
+		sha256.Sum256(initial.RegistryID[:]), sha256.Sum256(appendMessage(nil, source)), sha256.Sum256(balances),
+		sha256.Sum256(appendMessage(nil, initial.Limits.ToProto())), sha256.Sum256(appendMessage(nil, initial.Sweep.ToProto())),
+		sha256.Sum256(series), sha256.Sum256(appendMessage(nil, initial.DesignatedAccounts.ToProto()))))
+}
+
+// listDifferences returns the names of the fields that both fingerprints have, with different values.
+func (f Fingerprint) listDifferences(other Fingerprint) (names []string) {
+	for field := range strings.SplitSeq(string(f), ",") {
+		name, _, _ := strings.Cut(field, "=")
+		for otherField := range strings.SplitSeq(string(other), ",") {
+			if strings.HasPrefix(otherField, name+"=") && otherField != field {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+// CheckPeer returns an error unless a peer with peerFingerprint may exchange log entries with this replica.
+func (f Fingerprint) CheckPeer(peerFingerprint []byte) error {
+	if names := f.listDifferences(Fingerprint(peerFingerprint)); len(names) > 0 {
+		return apierror.New(apierror.WrongRegistry, "the genesis files of the two replicas differ in %s", strings.Join(names, ", "))
+	}
+	return nil
+}
+
+// checkGenesis returns an error unless the configured genesis has the fingerprint original.
+func (s *Store) checkGenesis(original Fingerprint) error {
+	if names := original.listDifferences(hashInitialState(s.config.Genesis)); len(names) > 0 {
+		return apierror.New(apierror.WrongRegistry, "the genesis file differs in %s from the one that created the state in %s: "+
+			"restore the file, and change a running registry with the operator's commands", strings.Join(names, ", "), s.directory.path)
+	}
+	return nil
+}
+
+// openWithGenesis opens the current generation, unless another genesis created it. The fingerprint is kept outside the
+// generations, so that it also guards the replay that replaces a corrupt one.
+func (s *Store) openWithGenesis() error {
+	stored, err := s.directory.readMarker(genesisMarkerName)
+	if err != nil {
+		return err
+	}
+	current, err := s.directory.readCurrent()
+	switch {
+	case err != nil:
+	case stored != "":
+		err = s.checkGenesis(Fingerprint(stored))
+	case current == 0:
+		err = s.storeFingerprint()
+	default:
+		return s.openWithoutFingerprint()
+	}
+	if err != nil {
+		return err
+	}
+	return s.openCurrent(nil)
+}
+
+func (s *Store) storeFingerprint() error {
+	return s.directory.moveMarker(genesisMarkerName, string(hashInitialState(s.config.Genesis)))
+}
+
+// openWithoutFingerprint opens a state of v0.2.0 or earlier, and compares the genesis with what that state retains of
+// its own. That excludes the limits and the sweep quorum, which commands overwrite.
+func (s *Store) openWithoutFingerprint() error {
+	original := *s.config.Genesis
+	original.Series, original.DesignatedAccounts = nil, claim.DesignatedAccounts{}
+	if err := s.checkGenesis(hashInitialState(&original)); err != nil {
+		return err
+	}
+	if err := s.openCurrent(nil); err != nil {
+		return err
+	}
+	view := s.latest.Load()
+	original.Source, original.Balances = view.settings.source, make(map[common.Address]uint64)
+	if view.settings.attestors.Epoch <= original.Attestors.Epoch {
+		original.Attestors = view.settings.attestors
+	}
+	var record registrypb.FeedRecord
+	err := view.scanRange(feedTable.makeKey(0), feedTable.makeKey(1), func(key, value []byte) (bool, error) {
+		err := view.decodeValue(key, value, &record)
+		for _, balance := range record.GetGenesisBalances() {
+			original.Balances[common.HexToAddress(balance.GetAccount())] = balance.GetAmount()
+		}
+		return true, err
+	})
+	if err == nil {
+		err = s.checkGenesis(hashInitialState(&original))
+	}
+	if err != nil {
+		return err
+	}
+	return s.storeFingerprint()
+}
