@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuyan-lending/bcr/internal/index/encode"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -55,8 +57,8 @@ func (f progressFunc) report(progress Progress) {
 // Extend indexes every missing height up to throughHeight: a short backlog by Append, which never waits for a merge,
 // and a long one by Build.
 func (w *Writer) Extend(ctx context.Context, throughHeight uint64, scan ScanFunc, onProgress func(Progress)) error {
-	gaps := w.getMappedCoverage().listGaps(HeightRange{w.config.Source.FirstHeight, throughHeight})
-	if len(gaps) == 1 && gaps[0].countHeights() <= maxAppendedBlocks {
+	gaps := w.getMappedCoverage().listGaps(HeightRange{From: w.config.Source.FirstHeight, Through: throughHeight})
+	if len(gaps) == 1 && gaps[0].CountHeights() <= maxAppendedBlocks {
 		return scan(ctx, gaps[0].From, gaps[0].Through, w.Append)
 	}
 	return w.Build(ctx, throughHeight, scan, onProgress)
@@ -68,12 +70,12 @@ func (w *Writer) Build(ctx context.Context, throughHeight uint64, scan ScanFunc,
 	w.appendMutex.Lock()
 	defer w.appendMutex.Unlock()
 	workerCount := runtime.GOMAXPROCS(0)
-	scanner := batchScanner{writer: w, scan: scan, onProgress: onProgress, builders: make([]runBuilder, workerCount)}
-	heights := HeightRange{w.config.Source.FirstHeight, throughHeight}
-	scanner.progress = Progress{PhaseScan, heights.countHeights(), heights.countHeights()}
+	scanner := batchScanner{writer: w, scan: scan, onProgress: onProgress, builders: make([]encode.RunBuilder, workerCount)}
+	heights := HeightRange{From: w.config.Source.FirstHeight, Through: throughHeight}
+	scanner.progress = Progress{PhaseScan, heights.CountHeights(), heights.CountHeights()}
 	gaps := w.getMappedCoverage().listGaps(heights)
 	for _, gap := range gaps {
-		scanner.progress.Done -= gap.countHeights()
+		scanner.progress.Done -= gap.CountHeights()
 	}
 	if scanner.progress.Total-scanner.progress.Done >= defaultTuning.scanHeights {
 		// An idle process would keep gigabytes of the build's garbage for minutes.
@@ -99,13 +101,13 @@ type batchScanner struct {
 	scan       ScanFunc
 	onProgress progressFunc
 	// builders has one element for each worker.
-	builders    []runBuilder
+	builders    []encode.RunBuilder
 	rangeLength uint64
 
 	// mutex guards the fields below while workers run.
 	mutex      sync.Mutex
 	unassigned HeightRange
-	runs       []*segment
+	runs       []*segment.Segment
 	runsSize   uint64
 	progress   Progress
 }
@@ -113,11 +115,11 @@ type batchScanner struct {
 // fillGap scans one batch while it writes the previous one, which has serial phases and waits for the disk.
 func (s *batchScanner) fillGap(ctx context.Context, gap HeightRange) error {
 	s.unassigned = gap
-	s.rangeLength = min(max(gap.countHeights()/uint64(len(s.builders))+1, minScanHeights), s.writer.tuning.scanHeights)
+	s.rangeLength = min(max(gap.CountHeights()/uint64(len(s.builders))+1, minScanHeights), s.writer.tuning.scanHeights)
 	if s.rangeLength == defaultTuning.scanHeights {
 		defer debug.SetGCPercent(debug.SetGCPercent(buildGCPercent))
 	}
-	batches := make(chan []*segment)
+	batches := make(chan []*segment.Segment)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.writeBatches(ctx, batches) })
 	group.Go(func() error {
@@ -138,7 +140,7 @@ func (s *batchScanner) fillGap(ctx context.Context, gap HeightRange) error {
 	return group.Wait()
 }
 
-func (s *batchScanner) writeBatches(ctx context.Context, batches <-chan []*segment) error {
+func (s *batchScanner) writeBatches(ctx context.Context, batches <-chan []*segment.Segment) error {
 	for runs := range batches {
 		if _, err := s.writer.commitRuns(ctx, runs); err != nil {
 			return err
@@ -151,7 +153,7 @@ func (s *batchScanner) writeBatches(ctx context.Context, batches <-chan []*segme
 }
 
 // scanBatch returns the runs of a non-empty prefix of s.unassigned, in order.
-func (s *batchScanner) scanBatch(ctx context.Context) ([]*segment, error) {
+func (s *batchScanner) scanBatch(ctx context.Context) ([]*segment.Segment, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range s.builders {
 		group.Go(func() error {
@@ -166,7 +168,7 @@ func (s *batchScanner) scanBatch(ctx context.Context) ([]*segment, error) {
 	err := group.Wait()
 	runs := s.runs
 	s.runs, s.runsSize = nil, 0
-	slices.SortFunc(runs, func(left, right *segment) int { return cmp.Compare(left.Summary.From, right.Summary.From) })
+	slices.SortFunc(runs, func(left, right *segment.Segment) int { return cmp.Compare(left.Summary.From, right.Summary.From) })
 	return runs, err
 }
 
@@ -177,42 +179,42 @@ func (s *batchScanner) assignRange() (heights HeightRange, ok bool) {
 	if s.unassigned.From > s.unassigned.Through || s.runsSize >= s.writer.tuning.batchBytes {
 		return HeightRange{}, false
 	}
-	heights = HeightRange{s.unassigned.From, min(s.unassigned.From+s.rangeLength-1, s.unassigned.Through)}
+	heights = HeightRange{From: s.unassigned.From, Through: min(s.unassigned.From+s.rangeLength-1, s.unassigned.Through)}
 	s.unassigned.From = heights.Through + 1
 	return heights, true
 }
 
-func (s *batchScanner) scanRange(ctx context.Context, builder *runBuilder, heights HeightRange) error {
+func (s *batchScanner) scanRange(ctx context.Context, builder *encode.RunBuilder, heights HeightRange) error {
 	config := &s.writer.config
-	builder.begin(config.Source.ID, config.Shard, heights.From)
+	builder.Begin(config.Source.ID, config.Shard, heights.From)
 	err := s.scan(ctx, heights.From, heights.Through, func(block *ledger.Block) error {
-		if builder.summary.PostingCount >= s.writer.tuning.runPostings {
+		if builder.Summary.PostingCount >= s.writer.tuning.runPostings {
 			if err := s.finishRun(builder); err != nil {
 				return err
 			}
-			builder.begin(config.Source.ID, config.Shard, builder.nextHeight)
+			builder.Begin(config.Source.ID, config.Shard, builder.NextHeight)
 		}
-		return cmp.Or(builder.addBlock(block), ctx.Err())
+		return cmp.Or(builder.AddBlock(block), ctx.Err())
 	})
 	if err != nil {
 		return err
 	}
-	if builder.nextHeight != heights.Through+1 {
-		return fmt.Errorf("the scan of %s ended before block %d", heights, builder.nextHeight)
+	if builder.NextHeight != heights.Through+1 {
+		return fmt.Errorf("the scan of %s ended before block %d", heights, builder.NextHeight)
 	}
 	return s.finishRun(builder)
 }
 
-func (s *batchScanner) finishRun(builder *runBuilder) error {
-	run, err := builder.finish()
+func (s *batchScanner) finishRun(builder *encode.RunBuilder) error {
+	run, err := builder.Finish()
 	if err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.runs = append(s.runs, run)
-	s.runsSize += uint64(len(run.data))
-	s.progress.Done += run.heightCount
+	s.runsSize += uint64(len(run.Data))
+	s.progress.Done += run.HeightCount
 	s.onProgress.report(s.progress)
 	return nil
 }

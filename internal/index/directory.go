@@ -7,13 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 )
 
 // The file names are a directory's only manifest. A segment appears by an atomic rename, and supersedes the segments
@@ -28,23 +27,6 @@ const (
 	peakBytesPerEvent = 13
 )
 
-var segmentNamePattern = regexp.MustCompile(`^(\d{15})-(\d{15})\.(?:segment|tail)$`)
-
-func formatSegmentName(heights HeightRange, extension string) string {
-	return fmt.Sprintf("%015d-%015d%s", heights.From, heights.Through, extension)
-}
-
-func parseSegmentName(name string) (heights HeightRange, ok bool) {
-	match := segmentNamePattern.FindStringSubmatch(name)
-	if match == nil {
-		return HeightRange{}, false
-	}
-	// The pattern admits only numbers that parse.
-	heights.From, _ = strconv.ParseUint(match[1], 10, 64)
-	heights.Through, _ = strconv.ParseUint(match[2], 10, 64)
-	return heights, heights.From <= heights.Through
-}
-
 func isTail(name string) bool { return filepath.Ext(name) == tailExtension }
 
 // listSegmentFiles returns the names of the current segments, in ascending order, and those of the superseded ones.
@@ -55,7 +37,7 @@ func listSegmentFiles(directory string) (current, superseded []string, err error
 	}
 	var files []SegmentInfo
 	for _, entry := range entries {
-		if heights, ok := parseSegmentName(entry.Name()); ok {
+		if heights, ok := segment.ParseName(entry.Name()); ok {
 			files = append(files, SegmentInfo{HeightRange: heights, Name: entry.Name()})
 		}
 	}

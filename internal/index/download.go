@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 )
 
 // maxDownloadAttempts bounds how often a download starts over because the peer replaced a listed segment.
@@ -40,7 +41,7 @@ func (r *Reader) OpenSegmentFile(name string) (*os.File, error) {
 
 // checkSegmentName keeps a name from another host from reaching any other file.
 func checkSegmentName(name string) error {
-	if _, ok := parseSegmentName(name); !ok {
+	if _, ok := segment.ParseName(name); !ok {
 		return apierror.New(apierror.InvalidArgument, "%.80q is not the name of an index segment", name)
 	}
 	return nil
@@ -121,7 +122,7 @@ func (d *download) compareDirectory() (missing []SegmentInfo, obsolete []string,
 	localNames := slices.Concat(current, superseded)
 	missing = slices.Clone(d.coverage.Segments)
 	for _, name := range localNames {
-		checkErr := d.checkSegment(openSegment(d.directory, name))
+		checkErr := d.checkSegment(segment.Open(d.directory, name))
 		if reason := apierror.ReasonOf(checkErr); reason == apierror.WrongSource || reason == apierror.FailedPrecondition {
 			return nil, nil, fmt.Errorf("%s holds another index: %w", d.directory, checkErr)
 		}
@@ -145,16 +146,16 @@ func (d *download) copySegment(ctx context.Context, info SegmentInfo) error {
 		if err := d.peer.CopySegment(ctx, info, io.MultiWriter(file, d)); err != nil {
 			return err
 		}
-		return d.checkSegment(mapSegment(file, info.Name))
+		return d.checkSegment(segment.Map(file, info.Name))
 	})
 }
 
 // checkSegment takes the results of opening a segment, verifies it against the peer's identity, and closes it.
-func (d *download) checkSegment(opened *segment, openErr error) error {
+func (d *download) checkSegment(opened *segment.Segment, openErr error) error {
 	if openErr != nil {
 		return openErr
 	}
-	return cmp.Or(opened.checkIdentity(d.coverage.SourceID, d.coverage.Shard), opened.verifyChecksums(), opened.close())
+	return cmp.Or(opened.CheckIdentity(d.coverage.SourceID, d.coverage.Shard), opened.VerifyChecksums(), opened.Close())
 }
 
 // Write counts downloaded bytes.

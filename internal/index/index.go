@@ -7,17 +7,19 @@
 // claim.NoSlot. The lists that a scope selects are disjoint, so their counts add. Addresses and keys are stored in full,
 // so counts are exact.
 //
+// This package reads and extends a directory. Package segment lays out one file, search queries it, and encode writes it.
 // docs/index.md describes the file format.
 package index
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index/search"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 )
 
 // MaxListedEvents is the largest Limit.EventCount.
@@ -34,13 +36,16 @@ type Index interface {
 	ListHeights(ctx context.Context, scope claim.Scope, limit Limit) ([]HeightCount, error)
 }
 
-// CountResult is the number of events in a scope, or the reason why it is unknown.
-type CountResult struct {
-	Count uint64
-	// AttestorEpoch is that of the index at the time of the count.
-	AttestorEpoch uint64
-	Err           error
-}
+type (
+	// CountResult is the number of events in a scope, or the reason why it is unknown.
+	CountResult = search.CountResult
+	// HeightRange is an inclusive range of heights.
+	HeightRange = segment.HeightRange
+	// SegmentInfo describes one segment file.
+	SegmentInfo = segment.Info
+	// Shard is one part of an index.
+	Shard = segment.Shard
+)
 
 // HeightCount is the number of a scope's events in one block.
 type HeightCount struct {
@@ -54,17 +59,6 @@ type Limit struct {
 	EventCount uint32
 	Latest     bool
 }
-
-// HeightRange is an inclusive range of heights.
-type HeightRange struct {
-	From    uint64
-	Through uint64
-}
-
-// String formats the range for error messages.
-func (r HeightRange) String() string { return fmt.Sprintf("heights %d to %d", r.From, r.Through) }
-
-func (r HeightRange) countHeights() uint64 { return r.Through - r.From + 1 }
 
 // Coverage describes the segments of one directory.
 type Coverage struct {
@@ -80,7 +74,7 @@ type Coverage struct {
 func (c Coverage) listGaps(heights HeightRange) (gaps []HeightRange) {
 	for _, info := range c.Segments {
 		if heights.From < info.From && heights.From <= heights.Through {
-			gaps = append(gaps, HeightRange{heights.From, min(info.From-1, heights.Through)})
+			gaps = append(gaps, HeightRange{From: heights.From, Through: min(info.From-1, heights.Through)})
 		}
 		heights.From = max(heights.From, info.Through+1)
 	}
@@ -92,14 +86,6 @@ func (c Coverage) listGaps(heights HeightRange) (gaps []HeightRange) {
 
 func newGapError(gap HeightRange) error {
 	return apierror.New(apierror.RangeNotCovered, "the index lacks %s", gap)
-}
-
-// SegmentInfo describes one segment file.
-type SegmentInfo struct {
-	HeightRange
-	Name       string
-	Size       uint64
-	EventCount uint64
 }
 
 // CountScope returns the number of events in one scope.

@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"github.com/wuyan-lending/bcr/internal/index/encode"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 )
 
 const migrationPollInterval = 50 * time.Millisecond
@@ -40,18 +43,18 @@ func migrateDirectory(ctx context.Context, directory string, logger *slog.Logger
 func listFormat2Segments(directory string) []string {
 	names, _, _ := listSegmentFiles(directory)
 	return slices.DeleteFunc(names, func(name string) bool {
-		opened, err := openSegment(directory, name)
-		return err != nil || opened.close() != nil || opened.Version != format2Version
+		opened, err := segment.Open(directory, name)
+		return err != nil || opened.Close() != nil || opened.Version != segment.Format2Version
 	})
 }
 
 // migrateSegments replaces each segment of format 2 atomically. The caller is the writer of directory.
 func migrateSegments(ctx context.Context, directory string, logger *slog.Logger) error {
 	for _, name := range listFormat2Segments(directory) {
-		logger.Info("migrating an index segment", "directory", directory, "name", name, "format_version", formatVersion)
-		input, err := openSegment(directory, name)
+		logger.Info("migrating an index segment", "directory", directory, "name", name, "format_version", segment.FormatVersion)
+		input, err := segment.Open(directory, name)
 		if err == nil {
-			err = errors.Join(migrateSegment(ctx, directory, input), input.close())
+			err = errors.Join(migrateSegment(ctx, directory, input), input.Close())
 		}
 		if err != nil {
 			return fmt.Errorf("migrate index segment %s from format version 2: %w", name, err)
@@ -60,26 +63,26 @@ func migrateSegments(ctx context.Context, directory string, logger *slog.Logger)
 	return nil
 }
 
-func migrateSegment(ctx context.Context, directory string, input *segment) error {
+func migrateSegment(ctx context.Context, directory string, input *segment.Segment) error {
 	// A segment of 3B events grows by 1%, and a small one by up to about 13%.
-	if err := checkFreeBytes(directory, uint64(len(input.data))*5/4); err != nil {
+	if err := checkFreeBytes(directory, uint64(len(input.Data))*5/4); err != nil {
 		return err
 	}
-	merged, err := newFormat2Merger(ctx, input)
+	merged, err := encode.NewFormat2Merger(ctx, input)
 	if err != nil {
 		return err
 	}
-	return publishSegment(directory, input.name, func(output *os.File) error {
-		return merged.writeSegment(ctx, output, runtime.GOMAXPROCS(0), nil)
+	return publishSegment(directory, input.Name, func(output *os.File) error {
+		return merged.WriteSegment(ctx, output, runtime.GOMAXPROCS(0), nil)
 	})
 }
 
-// openMigratedSegment is openSegment for queries and merges, which read only the current format.
-func openMigratedSegment(directory, name string) (*segment, error) {
-	opened, err := openSegment(directory, name)
-	if err == nil && opened.Version != formatVersion {
+// openMigratedSegment is Open for queries and merges, which read only the current format.
+func openMigratedSegment(directory, name string) (*segment.Segment, error) {
+	opened, err := segment.Open(directory, name)
+	if err == nil && opened.Version != segment.FormatVersion {
 		err = fmt.Errorf("index segment %s has format version %d; opening the directory again migrates it", name, opened.Version)
-		return nil, errors.Join(err, opened.close())
+		return nil, errors.Join(err, opened.Close())
 	}
 	return opened, err
 }

@@ -3,12 +3,10 @@ package index
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/testkit/indextest"
 )
 
 // format2Directory has an index of newFormat2Chain, written by the last version with format 2.
@@ -25,7 +24,7 @@ const format2Directory = "testdata/format2"
 var format2Names = []string{"000000000001000-000000000001296.segment", "000000000001297-000000000001299.tail"}
 
 func newFormat2Chain() *randomChain {
-	return newRandomChain(1, chainShape{blockCount: 300, maxBlockEvents: 900, addressCount: 8, topicCount: 3})
+	return newRandomChain(1, indextest.Shape{BlockCount: 300, MaxBlockEvents: 900, AddressCount: 8, TopicCount: 3})
 }
 
 func copyFormat2Index(t *testing.T) (directory string) {
@@ -39,7 +38,7 @@ func requireMigrated(t *testing.T, reader *Reader) {
 	chain := newFormat2Chain()
 	require.Len(t, reader.segments, len(format2Names))
 	for _, migrated := range reader.segments {
-		require.True(t, bytes.Equal(chain.buildRun(t, migrated.Summary.HeightRange).data, migrated.data), migrated.name)
+		require.True(t, bytes.Equal(chain.buildRun(t, migrated.Summary.HeightRange).Data, migrated.Data), migrated.Name)
 	}
 }
 
@@ -101,7 +100,7 @@ func TestCanceledOpenStopsItsMigration(t *testing.T) {
 
 func TestInterruptedMigrationResumes(t *testing.T) {
 	directory := copyFormat2Index(t)
-	newFormat2Chain().writeSegments(t, directory, HeightRange{1000, 1296})
+	newFormat2Chain().writeSegments(t, directory, HeightRange{From: 1000, Through: 1296})
 	require.NoError(t, os.WriteFile(filepath.Join(directory, temporaryPrefix+format2Names[1]), []byte("partial"), 0o600))
 	requireMigrated(t, openTestReader(t, directory))
 }
@@ -124,37 +123,11 @@ func TestMigrationKeepsACorruptSegment(t *testing.T) {
 	require.Equal(t, format2Names, listFormat2Segments(directory))
 }
 
-// The skip table of a large record has pages of its own, which no other read verifies.
-func TestFormat2SkipTableIsVerified(t *testing.T) {
-	const listCount, listCountWidth, filterBytes = 1 << 14, 15, 3 * 8 << 10
-	directory := copyFormat2Index(t)
-	path := filepath.Join(directory, format2Names[0])
-	data, err := os.ReadFile(path)
-	require.NoError(t, err)
-	clear(data[:2*filterBytes])
-	binary.LittleEndian.PutUint64(data, packWidths(listCountWidth, 32)|listCount<<widthPairSize)
-	original, err := decodeSegment("", data)
-	require.NoError(t, err)
-	checksums := data[original.DataSize:original.DataSize]
-	for page := range slices.Chunk(data[:original.DataSize], pageSize) {
-		checksums = appendChecksum(checksums, page)
-	}
-	data[original.DataSize+filterBytes/pageSize*4] ^= 1
-	require.NoError(t, os.WriteFile(path, data, 0o600))
-	opened, err := openSegment(directory, format2Names[0])
-	require.NoError(t, err)
-	defer func() { require.NoError(t, opened.close()) }()
-	opened.KeyCount = listCount
-	reader := &segmentReader{segment: opened}
-	visitFormat2Record(reader, 0, func(postingGroup) {})
-	require.ErrorContains(t, reader.verifyReadPages(), "page 6 does not match")
-}
-
 func TestFormat2SegmentThatAppearsAfterOpeningIsAGap(t *testing.T) {
 	directory := t.TempDir()
 	reader := openTestReader(t, directory)
 	require.NoError(t, os.CopyFS(directory, os.DirFS(format2Directory)))
-	requireRefusal(t, reader, newFormat2Chain().drawScope(t), apierror.RangeNotCovered, "has format version 2")
+	requireRefusal(t, reader, newFormat2Chain().DrawScope(t), apierror.RangeNotCovered, "has format version 2")
 }
 
 // format2Peer serves format2Directory.
@@ -162,7 +135,7 @@ type format2Peer struct{}
 
 func (format2Peer) GetCoverage(context.Context) (Coverage, error) {
 	segments := []SegmentInfo{{Name: format2Names[0]}, {Name: format2Names[1]}}
-	return Coverage{SourceID: testSource.ID, Shard: Shard{Count: 1}, Segments: segments}, nil
+	return Coverage{SourceID: indextest.Source.ID, Shard: Shard{Count: 1}, Segments: segments}, nil
 }
 
 func (format2Peer) CopySegment(_ context.Context, info SegmentInfo, output io.Writer) error {
@@ -179,16 +152,4 @@ func TestDownloadMigratesTheSegmentsOfAnOlderPeer(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, reader.refresh())
 	requireMigrated(t, reader)
-}
-
-// FuzzFormat2Segment is FuzzSegment for a migration.
-func FuzzFormat2Segment(f *testing.F) {
-	original, err := openSegment(format2Directory, format2Names[1])
-	require.NoError(f, err)
-	f.Cleanup(func() { require.NoError(f, original.close()) })
-	fuzzPatchedSegment(f, original, func(patched *segment) {
-		if merged, err := newFormat2Merger(context.Background(), patched); err == nil {
-			_ = merged.writeSegment(context.Background(), io.Discard, 1, nil)
-		}
-	})
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index/search"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -36,7 +38,7 @@ type Reader struct {
 	refreshMutex sync.Mutex
 	// mutex is held for reading throughout a query, so that no segment is unmapped under it.
 	mutex         sync.RWMutex
-	segments      []*segment
+	segments      []*search.Target
 	spans         []segmentSpan
 	attestorEpoch uint64
 	// openErr is why some files are missing from segments.
@@ -95,13 +97,13 @@ func (r *Reader) refresh() error {
 
 // openSegments reuses the open segments, unless they are corrupt or of another attestor epoch: their files may
 // have been rebuilt under the same names.
-func (r *Reader) openSegments(names []string, epoch uint64) (segments []*segment, openErr error) {
+func (r *Reader) openSegments(names []string, epoch uint64) (segments []*search.Target, openErr error) {
 	for _, name := range names {
-		isReusable := func(opened *segment) bool { return opened.name == name && !opened.isCorrupt.Load() }
+		isReusable := func(opened *search.Target) bool { return opened.Name == name && !opened.IsCorrupt.Load() }
 		if i := slices.IndexFunc(r.segments, isReusable); i >= 0 && epoch == r.attestorEpoch {
 			segments = append(segments, r.segments[i])
 		} else if opened, err := openMigratedSegment(r.directory, name); err == nil {
-			segments = append(segments, opened)
+			segments = append(segments, search.NewTarget(opened))
 		} else {
 			openErr = errors.Join(openErr, err)
 		}
@@ -109,7 +111,7 @@ func (r *Reader) openSegments(names []string, epoch uint64) (segments []*segment
 	return segments, openErr
 }
 
-func (r *Reader) replaceSegments(segments []*segment, epoch uint64, openErr error) error {
+func (r *Reader) replaceSegments(segments []*search.Target, epoch uint64, openErr error) error {
 	previous := r.segments
 	if slices.Equal(segments, previous) && epoch == r.attestorEpoch && openErr == nil && r.openErr == nil {
 		return nil
@@ -117,7 +119,7 @@ func (r *Reader) replaceSegments(segments []*segment, epoch uint64, openErr erro
 	r.mutex.Lock()
 	r.segments, r.spans, r.attestorEpoch, r.openErr = segments, joinSegments(segments), epoch, openErr
 	r.mutex.Unlock()
-	return closeSegments(slices.DeleteFunc(previous, func(opened *segment) bool {
+	return segment.CloseAll(slices.DeleteFunc(previous, func(opened *search.Target) bool {
 		return slices.Contains(segments, opened)
 	}))
 }
@@ -136,7 +138,7 @@ func (r *Reader) getMappedCoverage() (coverage Coverage) {
 	coverage.AttestorEpoch = r.attestorEpoch
 	for _, opened := range r.segments {
 		coverage.SourceID, coverage.Shard = opened.Summary.SourceID, opened.Summary.Shard
-		coverage.Segments = append(coverage.Segments, opened.getInfo())
+		coverage.Segments = append(coverage.Segments, opened.GetInfo())
 	}
 	return coverage
 }
@@ -161,7 +163,7 @@ func (r *Reader) CountEvents(ctx context.Context, scopes []claim.Scope, results 
 	defer r.mutex.RUnlock()
 	maxVerificationAge, _ := ctx.Value(verificationAgeKey{}).(time.Duration)
 	for start := 0; start < len(scopes); {
-		end := start + computeStageLength(scopes[start:])
+		end := start + search.ComputeStageLength(scopes[start:])
 		r.countStage(scopes[start:end], results[start:], maxVerificationAge)
 		start = end
 	}
@@ -193,9 +195,9 @@ func (r *Reader) countStage(scopes []claim.Scope, results []CountResult, maxVeri
 			results[i] = CountResult{Err: err}
 		}
 	}
-	search := takeSearcher(maxVerificationAge)
-	defer searcherPool.Put(search)
-	search.addCounts(scopes, results, r.segments...)
+	finder := search.TakeSearcher(maxVerificationAge)
+	defer finder.Release()
+	finder.AddCounts(scopes, results, r.segments...)
 }
 
 func (r *Reader) countScope(scope claim.Scope) (uint64, error) {
@@ -209,7 +211,7 @@ func (r *Reader) checkCovered(scope *claim.Scope) error {
 	if err := scope.Validate(); err != nil {
 		return err
 	}
-	missing := HeightRange{scope.FromHeight, scope.ThroughHeight}
+	missing := HeightRange{From: scope.FromHeight, Through: scope.ThroughHeight}
 	for _, span := range r.spans {
 		if span.Through < missing.From {
 			continue
@@ -262,14 +264,14 @@ func (r *Reader) ListHeights(_ context.Context, scope claim.Scope, limit Limit) 
 func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint64, err error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	search := takeSearcher(0)
-	defer searcherPool.Put(search)
+	finder := search.TakeSearcher(0)
+	defer finder.Release()
 	if scope, err = r.narrowScope(scope, limit); err != nil {
 		return nil, err
 	}
 	for _, target := range r.segments {
 		if err == nil {
-			heights, err = search.appendHeights(heights, target, &scope, int(limit.EventCount)+ledger.MaxBlockEvents)
+			heights, err = finder.AppendHeights(heights, target, &scope, int(limit.EventCount)+ledger.MaxBlockEvents)
 		}
 	}
 	return heights, err

@@ -9,15 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 )
-
-// Shard is one of Count parts of an index. Subjects are divided among the shards by hash, and shard 0 also has the
-// lists for scopes without a subject. Every scope thus belongs to one shard, and no shard returns a partial count.
-// The zero value is the whole index.
-type Shard struct {
-	Index uint32
-	Count uint32
-}
 
 // ParseShard parses "INDEX/COUNT".
 func ParseShard(text string) (Shard, error) {
@@ -27,22 +20,6 @@ func ParseShard(text string) (Shard, error) {
 		return Shard{}, fmt.Errorf("shard %q is not INDEX/COUNT with 0 <= INDEX < COUNT", text)
 	}
 	return shard, nil
-}
-
-// String returns "INDEX/COUNT".
-func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Count, 1)) }
-
-// contains reports whether the shard has the scopes of subject, which is nil for scopes without one.
-func (s Shard) contains(subject *common.Address) bool {
-	return selectShard(subject, s.Count) == s.Index
-}
-
-// selectShard uses the low bits of the hash, because the high bits select the partition and the slot.
-func selectShard(subject *common.Address, shardCount uint32) uint32 {
-	if subject == nil || shardCount <= 1 {
-		return 0
-	}
-	return uint32(hashAddress(subject)) % shardCount
 }
 
 // ShardSet is an Index that sends each query to the shard that has its scope.
@@ -60,7 +37,7 @@ func SampleShardSubjects(whole Index) []common.Address {
 		subjects = make([]common.Address, len(set.shards))
 	}
 	for i := range subjects {
-		for candidate := uint64(1); selectShard(&subjects[i], uint32(len(subjects))) != uint32(i); candidate++ {
+		for candidate := uint64(1); segment.SelectShard(&subjects[i], uint32(len(subjects))) != uint32(i); candidate++ {
 			binary.BigEndian.PutUint64(subjects[i][:], candidate)
 		}
 	}
@@ -71,7 +48,7 @@ func SampleShardSubjects(whole Index) []common.Address {
 func (s *ShardSet) CountEvents(ctx context.Context, scopes []claim.Scope, results []CountResult) {
 	scopeIndexes := make(map[uint32][]int)
 	for i := range scopes {
-		shardIndex := selectShard(scopes[i].Subject, uint32(len(s.shards)))
+		shardIndex := segment.SelectShard(scopes[i].Subject, uint32(len(s.shards)))
 		scopeIndexes[shardIndex] = append(scopeIndexes[shardIndex], i)
 	}
 	var group sync.WaitGroup
@@ -93,5 +70,5 @@ func (s *ShardSet) CountEvents(ctx context.Context, scopes []claim.Scope, result
 
 // ListHeights implements Index.
 func (s *ShardSet) ListHeights(ctx context.Context, scope claim.Scope, limit Limit) ([]HeightCount, error) {
-	return s.shards[selectShard(scope.Subject, uint32(len(s.shards)))].ListHeights(ctx, scope, limit)
+	return s.shards[segment.SelectShard(scope.Subject, uint32(len(s.shards)))].ListHeights(ctx, scope, limit)
 }

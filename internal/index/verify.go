@@ -10,6 +10,7 @@ import (
 	"runtime"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -23,21 +24,21 @@ func (r *Reader) Verify(ctx context.Context, source ledger.Source, scan ScanFunc
 		return Coverage{}, cmp.Or(r.openErr, fmt.Errorf("%s has no index segments", r.directory))
 	}
 	head := coverage.Segments[len(coverage.Segments)-1].Through
-	if gaps := coverage.listGaps(HeightRange{source.FirstHeight, head}); len(gaps) > 0 {
+	if gaps := coverage.listGaps(HeightRange{From: source.FirstHeight, Through: head}); len(gaps) > 0 {
 		return Coverage{}, newGapError(gaps[0])
 	}
 	for _, original := range r.segments {
-		if err := original.checkIdentity(source.ID, coverage.Shard); err != nil {
+		if err := original.CheckIdentity(source.ID, coverage.Shard); err != nil {
 			return Coverage{}, err
 		}
-		if err := verifySegment(ctx, r.directory, original, scan, onProgress); err != nil {
+		if err := verifySegment(ctx, r.directory, original.Segment, scan, onProgress); err != nil {
 			return Coverage{}, err
 		}
 	}
 	return coverage, nil
 }
 
-func verifySegment(ctx context.Context, directory string, original *segment, scan ScanFunc, onProgress progressFunc) (err error) {
+func verifySegment(ctx context.Context, directory string, original *segment.Segment, scan ScanFunc, onProgress progressFunc) (err error) {
 	summary := &original.Summary
 	if err := checkFreeBytes(directory, EstimateBuildBytes(summary.EventCount/uint64(summary.Shard.Count))); err != nil {
 		return err
@@ -62,7 +63,7 @@ func verifySegment(ctx context.Context, directory string, original *segment, sca
 		}
 	}
 	rebuilt := writer.segments[0]
-	if bytes.Equal(rebuilt.data, original.data) {
+	if bytes.Equal(rebuilt.Data, original.Data) {
 		return nil
 	}
 	var detail string
@@ -70,5 +71,5 @@ func verifySegment(ctx context.Context, directory string, original *segment, sca
 		detail = fmt.Sprintf(": it has %d postings, expected %d", summary.PostingCount, expectedCount)
 	}
 	return apierror.New(apierror.StorageFailure, "index segment %s differs from the attested blocks of %s%s",
-		original.name, summary.HeightRange, detail)
+		original.Name, summary.HeightRange, detail)
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/index/encode"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -59,7 +61,7 @@ type Writer struct {
 
 	// appendMutex is held while heights are added. It guards builder and the tail.
 	appendMutex sync.Mutex
-	builder     runBuilder
+	builder     encode.RunBuilder
 	// mergeMutex is held while segment files are merged. It is acquired after appendMutex.
 	mergeMutex sync.Mutex
 
@@ -86,7 +88,7 @@ func OpenWriter(ctx context.Context, config WriterConfig) (*Writer, error) {
 	}
 	err = reader.openErr
 	for _, opened := range reader.segments {
-		err = cmp.Or(err, opened.checkIdentity(config.Source.ID, config.Shard))
+		err = cmp.Or(err, opened.CheckIdentity(config.Source.ID, config.Shard))
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open index %s: %w", config.Directory, err), reader.Close(), lock.Close())
@@ -117,12 +119,12 @@ func removeIncompleteFiles(directory string, logger *slog.Logger) error {
 	names, _ := fs.Glob(os.DirFS(directory), temporaryPrefix+"[0-9]*")
 	tailNames, _ := fs.Glob(os.DirFS(directory), "*"+tailExtension)
 	for _, name := range tailNames {
-		if _, ok := parseSegmentName(name); !ok {
+		if _, ok := segment.ParseName(name); !ok {
 			continue
 		}
-		tail, err := openSegment(directory, name)
+		tail, err := segment.Open(directory, name)
 		if err == nil {
-			err = errors.Join(tail.verifyChecksums(), tail.close())
+			err = errors.Join(tail.VerifyChecksums(), tail.Close())
 		}
 		if err != nil {
 			logger.Warn("discarding an unreadable index tail", "error", err)
@@ -146,7 +148,7 @@ func (w *Writer) Close() error {
 
 // NextHeight returns the lowest height of the source that the index lacks.
 func (w *Writer) NextHeight() uint64 {
-	return w.getMappedCoverage().listGaps(HeightRange{w.config.Source.FirstHeight, math.MaxUint64})[0].From
+	return w.getMappedCoverage().listGaps(HeightRange{From: w.config.Source.FirstHeight, Through: math.MaxUint64})[0].From
 }
 
 // Append indexes the block at NextHeight, which the caller has verified. Every Reader of the directory covers the
@@ -154,15 +156,15 @@ func (w *Writer) NextHeight() uint64 {
 func (w *Writer) Append(block *ledger.Block) error {
 	w.appendMutex.Lock()
 	defer w.appendMutex.Unlock()
-	w.builder.begin(w.config.Source.ID, w.config.Shard, w.NextHeight())
-	if err := w.builder.addBlock(block); err != nil {
+	w.builder.Begin(w.config.Source.ID, w.config.Shard, w.NextHeight())
+	if err := w.builder.AddBlock(block); err != nil {
 		return err
 	}
-	run, err := w.builder.finish()
+	run, err := w.builder.Finish()
 	if err != nil {
 		return err
 	}
-	name, err := w.commitRuns(context.Background(), []*segment{run})
+	name, err := w.commitRuns(context.Background(), []*segment.Segment{run})
 	if err == nil && !isTail(name) {
 		select {
 		case w.mergeRequests <- struct{}{}:
@@ -173,7 +175,7 @@ func (w *Writer) Append(block *ledger.Block) error {
 }
 
 // commitRuns writes consecutive runs, and the tail before them if there is one, as one file, and returns its name.
-func (w *Writer) commitRuns(ctx context.Context, runs []*segment) (name string, err error) {
+func (w *Writer) commitRuns(ctx context.Context, runs []*segment.Segment) (name string, err error) {
 	var tails []SegmentInfo
 	for _, info := range w.getMappedCoverage().Segments {
 		if isTail(info.Name) && info.Through+1 == runs[0].Summary.From {
@@ -186,7 +188,7 @@ func (w *Writer) commitRuns(ctx context.Context, runs []*segment) (name string, 
 // mergeTask names the inputs of a merge: files and then runs, all adjacent.
 type mergeTask struct {
 	files       []SegmentInfo
-	runs        []*segment
+	runs        []*segment.Segment
 	workerCount int
 	onProgress  progressFunc
 }
@@ -194,8 +196,8 @@ type mergeTask struct {
 // writeMerged replaces the task's files with the merged one, and returns its name.
 func (w *Writer) writeMerged(ctx context.Context, task mergeTask) (name string, err error) {
 	// The merge has its own mappings, so that it can release their pages without slowing queries.
-	var inputs []*segment
-	defer func() { err = errors.Join(err, closeSegments(inputs)) }()
+	var inputs []*segment.Segment
+	defer func() { err = errors.Join(err, segment.CloseAll(inputs)) }()
 	var inputNames []string
 	for _, info := range task.files {
 		input, err := openMigratedSegment(w.directory, info.Name)
@@ -205,17 +207,19 @@ func (w *Writer) writeMerged(ctx context.Context, task mergeTask) (name string, 
 		inputs, inputNames = append(inputs, input), append(inputNames, info.Name)
 	}
 	inputs = append(inputs, task.runs...)
-	merged, err := newMerger(currentFormat{}, inputs)
+	merged, err := encode.NewMerger(inputs)
 	if err != nil {
 		return "", err
 	}
-	extension, summary := segmentExtension, &merged.summary
-	if len(task.runs) > 0 && summary.PostingCount < w.tuning.tailPostings && summary.countHeights() < w.tuning.tailHeights {
+	extension, summary := segmentExtension, &merged.Summary
+	if len(task.runs) > 0 && summary.PostingCount < w.tuning.tailPostings && summary.CountHeights() < w.tuning.tailHeights {
 		extension = tailExtension
 	}
-	name = formatSegmentName(summary.HeightRange, extension)
+	name = segment.FormatName(summary.HeightRange, extension)
 	err = publishSegment(w.directory, name, func(output *os.File) error {
-		return merged.writeSegment(ctx, output, task.workerCount, task.onProgress)
+		return merged.WriteSegment(ctx, output, task.workerCount, func(writtenCount, partitionCount uint64) {
+			task.onProgress.report(Progress{PhaseMerge, writtenCount, partitionCount})
+		})
 	})
 	if err != nil {
 		return "", err

@@ -1,0 +1,196 @@
+package encode
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// dictionary gives dense ids to values, in order of first occurrence.
+type dictionary[T comparable] struct {
+	ids    map[T]uint32
+	values []T
+}
+
+func (d *dictionary[T]) intern(value *T) uint32 {
+	id, ok := d.ids[*value]
+	if !ok {
+		if d.ids == nil {
+			d.ids = make(map[T]uint32)
+		}
+		id = uint32(len(d.values))
+		d.ids[*value] = id
+		d.values = append(d.values, *value)
+	}
+	return id
+}
+
+func (d *dictionary[T]) reset() {
+	clear(d.ids)
+	d.values = d.values[:0]
+}
+
+// bucketBits is the number of hash bits by which a run's postings are scattered as they arrive. A bucket then fits the
+// processor's cache while it is sorted. No run has enough postings for more partitions than buckets.
+const bucketBits = 8
+
+type posting struct {
+	owner        common.Address
+	keyID        uint32
+	heightOffset uint32
+}
+
+// RunBuilder turns consecutive blocks into a run: a segment on the heap. It belongs to one goroutine, and reuses its
+// buffers from run to run.
+type RunBuilder struct {
+	Summary    segment.Summary
+	NextHeight uint64
+	keys       dictionary[segment.ListKey]
+	// buckets hold postings in height order, with the ids of keys.
+	buckets [1 << bucketBits][]posting
+
+	matches   []claim.Match
+	addresses dictionary[common.Address]
+	ownerIDs  []uint32
+	owners    []owned[uint32]
+	sorter    ownerSorter[uint32]
+	grouped   []keyedValue
+	output    bytes.Buffer
+}
+
+// Begin starts an empty run at a height.
+func (b *RunBuilder) Begin(sourceID common.Hash, shard segment.Shard, from uint64) {
+	b.Summary = segment.Summary{SourceID: sourceID, Shard: shard, HeightRange: segment.HeightRange{From: from}}
+	b.NextHeight = from
+	b.keys.reset()
+	for i := range b.buckets {
+		b.buckets[i] = b.buckets[i][:0]
+	}
+}
+
+// AddBlock adds the events of the block at b.NextHeight.
+func (b *RunBuilder) AddBlock(block *ledger.Block) error {
+	if block.Height != b.NextHeight {
+		return fmt.Errorf("the index got block %d, expected block %d", block.Height, b.NextHeight)
+	}
+	for i := range block.Events {
+		b.addEvent(&block.Events[i])
+	}
+	b.Summary.Through = block.Height
+	b.Summary.EventCount += uint64(len(block.Events))
+	b.NextHeight++
+	return nil
+}
+
+func (b *RunBuilder) addEvent(event *ledger.Event) {
+	if len(event.Topics) == 0 {
+		return
+	}
+	key := segment.NewListKey(&event.Topics[0], &event.Contract)
+	if b.Summary.Shard.Contains(nil) {
+		key.SetSlots(claim.NoSlot.Mask())
+		b.addPosting(new(key.DeriveOwner()), &key)
+	}
+	b.matches = claim.AppendMatches(b.matches[:0], event)
+	for i := range b.matches {
+		if match := &b.matches[i]; b.Summary.Shard.Contains(&match.Subject) {
+			key.SetSlots(match.Slots)
+			b.addPosting(&match.Subject, &key)
+		}
+	}
+}
+
+func (b *RunBuilder) addPosting(owner *common.Address, key *segment.ListKey) {
+	bucket := &b.buckets[segment.SelectPartition(segment.HashAddress(owner), bucketBits)]
+	*bucket = append(*bucket, posting{*owner, b.keys.intern(key), uint32(b.NextHeight - b.Summary.From)})
+	b.Summary.PostingCount++
+}
+
+// Finish encodes the run, which must have at least one block.
+func (b *RunBuilder) Finish() (*segment.Segment, error) {
+	keys, sortedKeyIDs := b.sortKeys()
+	b.output.Reset()
+	output := segmentEncoder{output: &b.output}
+	encoder := newPartitionEncoder(len(keys), &b.Summary)
+	for buckets := range slices.Chunk(b.buckets[:], len(b.buckets)>>encoder.partitionBits) {
+		for _, postings := range buckets {
+			if err := b.encodeBucket(encoder, postings, sortedKeyIDs); err != nil {
+				return nil, err
+			}
+		}
+		if err := output.addPartition(encoder.finishPartition()); err != nil {
+			return nil, err
+		}
+	}
+	if err := output.finish(keys, &b.Summary); err != nil {
+		return nil, err
+	}
+	return segment.Decode("of "+b.Summary.String(), bytes.Clone(b.output.Bytes()))
+}
+
+// sortKeys returns the key table, and the id in it of each key of the dictionary.
+func (b *RunBuilder) sortKeys() (table []segment.TableKey, sortedKeyIDs []uint32) {
+	keys := b.keys.values
+	order := make([]uint32, len(keys))
+	for i := range order {
+		order[i] = uint32(i)
+	}
+	slices.SortFunc(order, func(left, right uint32) int { return keys[left].Compare(&keys[right]) })
+	postingCounts := make([]uint32, len(keys))
+	for i := range b.buckets {
+		for j := range b.buckets[i] {
+			postingCounts[b.buckets[i][j].keyID]++
+		}
+	}
+	table, sortedKeyIDs = make([]segment.TableKey, len(keys)), make([]uint32, len(keys))
+	for keyIndex, dictionaryID := range order {
+		table[keyIndex] = segment.TableKey{ListKey: &keys[dictionaryID], PostingCount: uint64(postingCounts[dictionaryID])}
+	}
+	assignKeyIDs(table)
+	for keyIndex, dictionaryID := range order {
+		sortedKeyIDs[dictionaryID] = table[keyIndex].KeyID
+	}
+	return table, sortedKeyIDs
+}
+
+func (b *RunBuilder) encodeBucket(encoder *partitionEncoder, postings []posting, sortedKeyIDs []uint32) error {
+	starts := b.groupByOwner(postings, sortedKeyIDs)
+	b.owners = b.owners[:0]
+	for ownerID := range b.addresses.values {
+		b.owners = append(b.owners, owned[uint32]{segment.NewHashedAddress(&b.addresses.values[ownerID]), uint32(ownerID)})
+	}
+	for _, record := range b.sorter.sortStably(b.owners, bucketBits) {
+		if err := encoder.addRecord(record.owner, b.grouped[starts[record.value]:starts[record.value+1]]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// groupByOwner fills b.addresses, and b.grouped by a counting sort. The owner with id i has the postings from
+// starts[i] to starts[i+1].
+func (b *RunBuilder) groupByOwner(postings []posting, sortedKeyIDs []uint32) (starts []uint32) {
+	b.addresses.reset()
+	b.ownerIDs = b.ownerIDs[:0]
+	for i := range postings {
+		b.ownerIDs = append(b.ownerIDs, b.addresses.intern(&postings[i].owner))
+	}
+	starts = make([]uint32, len(b.addresses.values)+1)
+	ends := starts[1:]
+	for _, ownerID := range b.ownerIDs {
+		ends[ownerID]++
+	}
+	convertCountsToStarts(ends)
+	b.grouped = slices.Grow(b.grouped[:0], len(postings))[:len(postings)]
+	for i, ownerID := range b.ownerIDs {
+		b.grouped[ends[ownerID]] = newKeyedValue(sortedKeyIDs[postings[i].keyID], postings[i].heightOffset)
+		ends[ownerID]++
+	}
+	return starts
+}

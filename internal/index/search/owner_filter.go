@@ -1,0 +1,66 @@
+package search
+
+import (
+	"math"
+
+	"github.com/wuyan-lending/bcr/internal/index/segment"
+)
+
+const (
+	// maxOwnerFilterPostings selects the segments whose owner filter takes milliseconds to build and fits the cache.
+	maxOwnerFilterPostings = 1 << 20
+	// ownersPerFilterWord gives each address 16 bits, for about 1% false positives.
+	ownersPerFilterWord = 4
+)
+
+// ownerFilter is a Bloom filter, in memory, of the addresses that have a record in a small segment. Most subjects have
+// no event in the latest blocks, and a hash table at a load factor of 8/9 is slow to show that. The nil filter passes
+// every address.
+type ownerFilter []uint64
+
+// buildOwnerFilter returns nil for a large or corrupt segment.
+func (t *Target) buildOwnerFilter() ownerFilter {
+	if t.Summary.PostingCount > maxOwnerFilterPostings {
+		return nil
+	}
+	reader := segment.Reader{Segment: t.Segment}
+	var hashes []uint64
+	for partitionIndex := uint64(0); partitionIndex < 1<<t.PartitionBits && reader.Err == nil; partitionIndex++ {
+		table := reader.ReadPartition(partitionIndex)
+		for slotIndex := uint64(0); slotIndex < table.SlotCount && reader.Err == nil; slotIndex++ {
+			if current := reader.ReadSlot(table, slotIndex); !current.IsEmpty() {
+				hashes = append(hashes, segment.HashAddress(current.GetAddress()))
+			}
+		}
+	}
+	if reader.VerifyReadPages() != nil {
+		return nil
+	}
+	filter := make(ownerFilter, len(hashes)/ownersPerFilterWord+1)
+	for _, hash := range hashes {
+		filter[segment.SelectFilterWord(hash, uint64(len(filter)))] |= computeOwnerMask(hash)
+	}
+	return filter
+}
+
+func computeOwnerMask(hash uint64) uint64 {
+	return 1<<(hash>>20%64) | 1<<(hash>>26%64) | 1<<(hash>>32%64)
+}
+
+// probeOwners sets bit i of its result if the owner of queries[i] may have a record.
+func (f ownerFilter) probeOwners(queries []query) (passed uint64) {
+	if f == nil {
+		return math.MaxUint64
+	}
+	// The loads have a loop of their own, so that more of their cache misses overlap.
+	var words [maxStageScopes]uint64
+	for i := range queries {
+		words[i] = f[segment.SelectFilterWord(queries[i].ownerHash, uint64(len(f)))]
+	}
+	for i := range queries {
+		if computeOwnerMask(queries[i].ownerHash)&^words[i] == 0 {
+			passed |= 1 << (i % 64)
+		}
+	}
+	return passed
+}
