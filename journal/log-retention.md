@@ -39,6 +39,9 @@ needs 34 Mbit/s; and body copies, on one connection to each peer, could take mos
 With priority, the source's log is compacted past the stream only if the link cannot carry the writes, so the diagnosis is exact.
 Fetches now start at 1 MiB and follow the link, and bulk body copies wait while the leader's appends end below its commit index.
 
+On separate machines of 8 cores, with 5.6M claims (2.2 GiB), 100 Mbit/s and 4,000 claims a second, one run: one copy, and the replica
+served after 429 s. The spool reached about 750 MiB and took a minute to apply. The process peaked at 1.2 GiB resident.
+
 ## A snapshot that does not fit
 
 The old state stays until the new one is complete, so a disk over half full of state failed with `ENOSPC` at the end of every copy.

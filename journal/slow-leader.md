@@ -22,4 +22,14 @@ quorum check, 500 ms after its election and 100 ms before the first reply. That 
 | v0.2.0 | 38% | 0 | 406 ms | 811 ms |
 | After | 93% | 4, for 3 slow leaders | 9 ms | 516 ms |
 
+On five replicas with a virtual machine of 8 cores each, 30 watchers and claims of up to 300 members, one run each:
+
+| Fault | New leader after | Slowest refutation |
+|---|---|---|
+| The leader's link at 20 Mbit/s, three times, at 4,000 claims a second | Under 2 s each | 779 ms |
+| 200 ms, then 300 ms on the leader, then 200 ms on all for 20 s, at 1,000 claims a second | 2 s or less; no election while all were slow | 1,764 ms |
+| None, with 21,000 claims a second offered for over 4 minutes | No election | Not measured |
+
+In two of those five handovers the chosen follower lost the vote, and an ordinary election followed.
+
 Not measured: over a wide-area link, TCP slow start lengthens the follower's trial, so a saturated leader may need several offers.
