@@ -1,5 +1,7 @@
 # How a verdict finds a wallet's claims
 
+[bounded-verdicts.md](bounded-verdicts.md) replaced the evaluation described here. The keys are unchanged.
+
 ## Problem
 
 Under Zipf load the busiest wallet gets about 600 claims and 600 verdict reads a second. Reading all of a wallet's claims

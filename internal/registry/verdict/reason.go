@@ -26,7 +26,7 @@ var explanations = [...]struct {
 	},
 	bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED: {
 		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN,
-		"the latest blocks need a series with the policy's terms (bcr series add) and a running keeper (bcr keeper), or a new claim on the wallet",
+		"claim the gaps (bcr claim submit). New blocks stay covered only by a series with these terms and a keeper (bcr series list)",
 	},
 	bcrv1.VerdictReason_VERDICT_REASON_HISTORY_OPEN: {
 		bcrv1.VerdictKind_VERDICT_KIND_PENDING, "wait until the open claims are final",

@@ -1,0 +1,55 @@
+# Bounded verdicts
+
+## Problem
+
+A verdict read and named every claim of its chain. 365 renewals took it from 3.7 µs and 120 bytes to 237 µs and 25 kB, and
+250,000 one-height claims by a stranger to 17 MB. A stranger chooses heights, filters, bonds and windows freely, and must never
+turn a CLEAN into something else or lower `burn_if_refuted`.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Merge spans of equal filter, bond and window in the state | Not built. A stranger who varies any of the three merges nothing. It also adds a random read at each seal and finalization, a migration, and splits inside apply. |
+| A budget of keys for each verdict | Not built. In any order (bond, height, filter id) a stranger can sort ahead of the owner and turn CLEAN into UNKNOWN. By age, a stranger who comes first blocks the wallet permanently. |
+| Refuse a wallet's claims past a limit | Not built: a stranger fills the limit. |
+| Cache whole verdicts | Not built: the series changes them every second. |
+| Merge in memory, for each policy filter and window, and follow the state's changes | Chosen. Exact for every pattern, with no stored key, read in apply or migration. The price is one linear scan after a cache miss. |
+
+An *envelope* maps each height to the covering claim with the highest bond, so it serves every `min_bond`, and the burn is a
+binary search over that minimum. It depends only on the set of claims, so replicas with different caches name the same claims.
+
+Claims that cover only some of a policy's terms need one envelope for each class of terms, which a stranger could multiply to
+gigabytes. Only the oldest 262,144 / terms of them count. A new claim never displaces one, and a claim with all the terms always counts.
+
+## Steps
+
+`go test ./internal/registry/verdict -run '^$' -bench 'Renewals|Strangers' -cpu 4 -v`, single runs on 32 shared cores at a load of
+15 to 100. The wallet has 250,000 claims.
+
+| Step | Repeated verdict | With a new claim before each | First verdict |
+|---|---|---|---|
+| One array with skew-binary jump links (8618aa0) | at most 40 µs | about 45 ms | 110 to 820 ms |
+| Blocks of 512 segments, shared between versions | 7 to 25 µs | 0.05 to 0.2 ms, seal included | the same |
+| A goroutine summarizes the wallet of 1 in 512 span changes | the same | the same | 0.8 to 1.8 ms |
+
+With 250,000 different filters a repeated verdict takes 0.4 to 0.7 ms. One claim takes 5.9 µs and 366 renewals 7.8 µs, or 0.5 ms
+on a miss. A wallet of 12 claims is not cached and takes 16 µs. A wallet of one claim among 2M spends about 12% of its time on
+envelopes, and 80% in the seek.
+
+The scan remains after a restart, an eviction, an unfreeze or the loss of a claim, and for a new policy. A stranger can force it
+by refuting their own claim. Only one large scan runs at a time, and requests wait for it without a worker.
+
+## Failures and wrong guesses
+
+- I guessed 5 ms for copying the array on each change; it took 45.
+- The first block shortcuts could end in a segment that the next block supersedes. The model test has too few claims for a second
+  block and missed it; `TestEnvelopeOfManyBlocksMatchesAnArrayOfHeights` found it.
+- The model's independent steps gave 1 unswept tail in 5,240 verdicts. A composite step raised that to 1 in 60.
+- Each class of terms first ended its gaps at its own height under a timestamp target. The black-box checker caught that.
+- A checkpoint has no timestamp, and a replica's headers can lag. The head's age is therefore that of the last swept block.
+
+## The head
+
+Requiring the latest head would make every wallet PENDING from each checkpoint until its sweep. A replica therefore keeps the heads
+that its linearizable reads saw, makes one such read every 250 ms, and requires the oldest head within `max_lag`.
