@@ -52,6 +52,7 @@ type Report struct {
 	DetectionLatency         Latency `json:"detection_latency_ms"`
 	VerdictLatency           Latency `json:"verdict_latency_ms"`
 	RefutationLatency        Latency `json:"refutation_latency_ms,omitzero"`
+	LateRefutationLatency    Latency `json:"late_refutation_latency_ms,omitzero"`
 	InvalidRefutationLatency Latency `json:"invalid_refutation_latency_ms,omitzero"`
 	NoQuorumRefusalLatency   Latency `json:"no_quorum_refusal_latency_ms,omitzero"`
 	NoQuorumWait             Latency `json:"no_quorum_wait_ms,omitzero"`
@@ -220,6 +221,7 @@ func (r *Report) addWrites(analysis *checker.Analysis) {
 	r.OverloadRefusalLatency = SummarizeLatency(errorLatencies[apierror.Overloaded])
 	r.NoQuorumWait = summarizeNoQuorumWaits(analysis, r.Faults)
 	r.RefutationLatency = summarizeWrites(analysis.RefutationWrites, (*history.Call).IsSuccess)
+	r.LateRefutationLatency = summarizeWrites(analysis.RefutationWrites, func(call *history.Call) bool { return call.Reason == apierror.ClaimSettled })
 	r.InvalidRefutationLatency = summarizeWrites(analysis.InvalidRefutationWrites, (*history.Call).IsRefusal)
 }
 

@@ -4,9 +4,7 @@ package hostile
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -51,27 +49,5 @@ func (h Host) StallRefutations(ctx context.Context, replicaURL string, count int
 		fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: replica\r\nConnection: close\r\nContent-Type: application/proto\r\n"+
 			"Content-Length: 65536\r\n\r\n", bcrv1connect.RegistryServiceRefuteProcedure)
 		_, _ = connection.Read(make([]byte, 1))
-	})
-}
-
-// HoldSweepStreams keeps count subscriptions open on a replica, and reads them, until ctx ends.
-func (h Host) HoldSweepStreams(ctx context.Context, replicaURL string, count int) {
-	const streamsPerConnection = 10
-	RepeatConcurrently(ctx, count/streamsPerConnection, 0, func() { h.holdStreamsOnOneConnection(ctx, replicaURL, streamsPerConnection) })
-}
-
-func (h Host) holdStreamsOnOneConnection(ctx context.Context, replicaURL string, count int) {
-	transport := &http.Transport{MaxConnsPerHost: 1, DialContext: h.dial, Protocols: new(http.Protocols)}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	defer transport.CloseIdleConnections()
-	RepeatConcurrently(ctx, count, reconnectDelay, func() {
-		const emptyEnvelope = "\x00\x00\x00\x00\x00"
-		url := replicaURL + bcrv1connect.RegistryServiceStreamSweepProcedure
-		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(emptyEnvelope)) // The URL is from genesis.
-		request.Header.Set("Content-Type", "application/connect+proto")
-		if response, err := transport.RoundTrip(request); err == nil {
-			_, _ = io.Copy(io.Discard, response.Body)
-			response.Body.Close()
-		}
 	})
 }
