@@ -23,7 +23,7 @@ import (
 const (
 	// warmScopeCount is high enough that the data of one pass over the scopes does not fit the processor's caches.
 	warmScopeCount = 1 << 19
-	batchLength    = 16
+	batchLength    = 256
 )
 
 // scopeGenerator draws the scopes of claims on the source in the directory BCR_BENCH_SOURCE.
@@ -286,8 +286,8 @@ func (g *scopeGenerator) drawScopes(count int, drawScope func(*scopeGenerator) c
 }
 
 // checkScopes counts scopes in batches on one goroutine, as a watcher does.
-func checkScopes(b *testing.B, reader *index.Reader, scopes []claim.Scope) {
-	ctx, results := b.Context(), make([]index.CountResult, batchLength)
+func checkScopes(b *testing.B, reader *index.Reader, scopes []claim.Scope, maxVerificationAge time.Duration) {
+	ctx, results := index.WithSharedVerification(b.Context(), maxVerificationAge), make([]index.CountResult, batchLength)
 	for batch := range slices.Chunk(scopes, batchLength) {
 		reader.CountEvents(ctx, batch, results)
 		for _, result := range results {
@@ -321,8 +321,8 @@ func BenchmarkWarmCheck(b *testing.B) {
 		b.Run(class.name, func(b *testing.B) {
 			generator := newScopeGenerator(b)
 			scopes := generator.drawScopes(class.scopeCount, class.drawScope)
-			checkScopes(b, generator.reader, scopes)
-			measureChecks(b, len(scopes), func() { checkScopes(b, generator.reader, scopes) })
+			checkScopes(b, generator.reader, scopes, 0)
+			measureChecks(b, len(scopes), func() { checkScopes(b, generator.reader, scopes, 0) })
 		})
 	}
 }
@@ -338,18 +338,18 @@ func BenchmarkNewFilter(b *testing.B) {
 	}
 }
 
-// BenchmarkFirstCheck includes the page faults and page checksums of a new process, with the files in the page cache.
+// BenchmarkFirstCheck includes the page faults of a new process, with the files in the page cache.
 func BenchmarkFirstCheck(b *testing.B) {
 	generator := newScopeGenerator(b)
 	scopes := generator.drawScopes(warmScopeCount, (*scopeGenerator).drawStandardScope)
-	checkScopes(b, generator.reader, scopes)
+	checkScopes(b, generator.reader, scopes, 0)
 	measureChecks(b, len(scopes), func() { checkWithNewReader(b, generator.directory, scopes) })
 }
 
 func checkWithNewReader(b *testing.B, directory string, scopes []claim.Scope) {
 	reader, err := index.OpenReader(b.Context(), directory)
 	require.NoError(b, err)
-	checkScopes(b, reader, scopes)
+	checkScopes(b, reader, scopes, 0)
 	require.NoError(b, reader.Close())
 }
 
@@ -378,4 +378,19 @@ func BenchmarkTailLatency(b *testing.B) {
 	for unit, percentile := range map[string]int{"p50-ms": 50, "p99-ms": 99, "max-ms": 100} {
 		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, unit)
 	}
+}
+
+// BenchmarkSharedCheck counts each message several times, as the backup watchers of one process do.
+func BenchmarkSharedCheck(b *testing.B) {
+	const watcherCount, messageLength = 50, 1024
+	generator := newScopeGenerator(b)
+	scopes := generator.drawScopes(16*messageLength, (*scopeGenerator).drawStandardScope)
+	checkScopes(b, generator.reader, scopes, 0)
+	measureChecks(b, watcherCount*len(scopes), func() {
+		for message := range slices.Chunk(scopes, messageLength) {
+			for range watcherCount {
+				checkScopes(b, generator.reader, message, 200*time.Millisecond)
+			}
+		}
+	})
 }

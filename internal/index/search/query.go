@@ -73,7 +73,7 @@ var searcherPool = sync.Pool{New: func() any { return new(Searcher) }}
 // TakeSearcher returns a pooled searcher. The caller must call Release.
 func TakeSearcher(maxVerificationAge time.Duration) *Searcher {
 	taken := searcherPool.Get().(*Searcher)
-	taken.MaxVerificationAge = maxVerificationAge
+	taken.TrustVerifications(maxVerificationAge)
 	return taken
 }
 
@@ -138,7 +138,7 @@ func (s *Searcher) prepareQueries(scopes []claim.Scope) {
 }
 
 func (s *Searcher) begin(target *segment.Segment) {
-	s.Segment, s.Err, s.ReadPages = target, nil, s.ReadPages[:0]
+	s.Reset(target)
 	s.plans, s.lookups, s.selections = s.plans[:0], s.lookups[:0], s.selections[:0]
 }
 

@@ -12,9 +12,13 @@ const (
 	maxVerificationRecords = 1 << 16
 	// A verification record has a time in milliseconds in its low verificationTimeWidth bits, and above them a tag of its page.
 	verificationTimeWidth = 44
+	// startClockMs is the time at which the process started. An empty record is long before it.
+	startClockMs = 1 << (verificationTimeWidth - 2)
 )
 
 var processStartTime = time.Now()
+
+func readClockMs() uint64 { return uint64(startClockMs + time.Since(processStartTime).Milliseconds()) }
 
 // Reader reads a segment's data. It belongs to one goroutine.
 //
@@ -24,26 +28,50 @@ var processStartTime = time.Now()
 type Reader struct {
 	*Segment
 	Err error
-	// MaxVerificationAge, unless 0, lets a page count as verified for that long after another reader verified it.
-	MaxVerificationAge time.Duration
-	// ReadPages has the pages that await verification, with few repetitions: recentIndexes has, for each page number
-	// modulo its length, the index at which ReadPages may have that page.
-	ReadPages     []uint64
+	// trustedFromMs, unless 0, is the time from which a verification by any reader spares this one its own.
+	trustedFromMs uint64
+	// readPages has the pages that await verification, with few repetitions: recentIndexes has, for each page number
+	// modulo its length, the index at which readPages may have that page.
+	readPages     []uint64
 	recentIndexes [256]uint32
 	isUntracked   bool
 }
 
-// TrackBits fails unless size bits at a bit position are in the data, and adds their pages to r.ReadPages.
+// TrackBits fails unless size bits at a bit position are in the data, and adds their pages to r.readPages.
 func (r *Reader) TrackBits(position, size uint64) {
 	if position >= r.DataSize*8 || size > r.DataSize*8-position {
 		r.Fail("an offset is past the end of the data")
-		return
+	} else if position%PageBits+size > PageBits || !r.isTrusted(position/PageBits) {
+		r.trackPages(position/PageBits, CountPages((position+size+7)/8))
 	}
-	for page := position / PageBits; page*PageBits < position+size && !r.isUntracked; page++ {
-		if index := &r.recentIndexes[uint8(page)]; int(*index) >= len(r.ReadPages) || r.ReadPages[*index] != page {
-			*index, r.ReadPages = uint32(len(r.ReadPages)), append(r.ReadPages, page)
+}
+
+func (r *Reader) trackPages(page, endPage uint64) {
+	for ; page < endPage && !r.isUntracked; page++ {
+		if index := &r.recentIndexes[uint8(page)]; int(*index) >= len(r.readPages) || r.readPages[*index] != page {
+			*index, r.readPages = uint32(len(r.readPages)), append(r.readPages, page)
 		}
 	}
+}
+
+// Reset makes r a reader of target that has read nothing.
+func (r *Reader) Reset(target *Segment) { r.Segment, r.Err, r.readPages = target, nil, r.readPages[:0] }
+
+// TrustVerifications lets a page count as verified if any reader has verified it since maxAge ago. 0 ends that.
+func (r *Reader) TrustVerifications(maxAge time.Duration) {
+	if r.trustedFromMs = 0; maxAge > 0 {
+		r.trustedFromMs = readClockMs() - uint64(maxAge.Milliseconds())
+	}
+}
+
+// isTrusted subtracts whole records: one of another page, or an older one, differs by more than any age.
+func (r *Reader) isTrusted(page uint64) bool {
+	return r.trustedFromMs != 0 &&
+		r.verificationRecords[page%maxVerificationRecords].Load()-encodeVerification(page, r.trustedFromMs) < startClockMs
+}
+
+func encodeVerification(page, timeMs uint64) uint64 {
+	return page/maxVerificationRecords<<verificationTimeWidth + timeMs
 }
 
 // SearchTable is sort.Search over a sorted table of the segment. The two entries around the result determine it, so
@@ -60,22 +88,16 @@ func (r *Reader) SearchTable(length uint64, isAtOrAfter func(index uint64) bool)
 
 // VerifyReadPages returns nil if the reads so far have succeeded, and their pages match their checksums.
 func (r *Reader) VerifyReadPages() error {
-	pages := r.ReadPages
-	r.ReadPages = pages[:0]
-	if len(pages) == 0 {
-		return r.Err
-	}
-	nowMs, maxAgeMs := uint64(time.Since(processStartTime).Milliseconds()), uint64(r.MaxVerificationAge.Milliseconds())
-	for i := 0; i < len(pages) && r.Err == nil; i++ {
-		record := &r.verificationRecords[pages[i]%maxVerificationRecords]
-		current := (pages[i]/maxVerificationRecords+1)<<verificationTimeWidth | TruncateBits(nowMs, verificationTimeWidth)
-		if current-record.Load() < maxAgeMs {
+	for _, page := range r.readPages {
+		if r.Err != nil || r.isTrusted(page) {
 			continue
 		}
-		if r.Err = r.verifyPage(pages[i]); r.Err == nil {
-			record.Store(current)
+		startMs := readClockMs()
+		if r.Err = r.verifyPage(page); r.Err == nil {
+			r.verificationRecords[page%maxVerificationRecords].Store(encodeVerification(page, startMs))
 		}
 	}
+	r.readPages = r.readPages[:0]
 	return r.Err
 }
 
