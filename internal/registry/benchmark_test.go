@@ -1,30 +1,50 @@
 package registry_test
 
 import (
-	"fmt"
+	"cmp"
+	"flag"
 	"math"
 	"math/rand/v2"
-	"syscall"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
 
-// BenchmarkSealAndFinalize measures one claim from seal to finalization, on disk, with 2M wallets, 10,000 accounts and
-// 100,000 claims open. ns/op is the time in Apply. cpu-ns/op adds flushes, compactions and building the entries.
+var retainedCount = flag.Int("retained", 0, "claims that BenchmarkSealAndFinalize applies before it measures")
+
+// BenchmarkSealAndFinalize measures the CPU time that one of five replicas spends on its state for a claim of the standard
+// mix, on disk, with 150,000 claims open. ns/op is the sum of the other times.
 func BenchmarkSealAndFinalize(b *testing.B) {
-	for _, batchSize := range []int{10, 200} {
-		b.Run(fmt.Sprintf("empty/batch=%d", batchSize), func(b *testing.B) {
-			measureApply(b, batchSize, func(*rand.Rand) uint32 { return 0 })
-		})
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	load := newStandardLoad(b)
+	for load.claimCount < *retainedCount {
+		load.applyBatch()
 	}
-	b.Run("standard/batch=40", func(b *testing.B) { measureApply(b, 40, drawStandardMemberCount) })
+	*load = standardLoad{b: b, state: load.state, random: load.random}
+	initialBackgroundTime := getBackgroundTime(b)
+	for i := 0; b.Loop(); i++ {
+		if i == load.claimCount {
+			load.readState(load.applyBatch())
+		}
+	}
+	backgroundTime := getBackgroundTime(b) - initialBackgroundTime
+	for unit, duration := range map[string]time.Duration{
+		"seal-ns/op": load.sealTime, "tick-ns/op": load.tickTime, "background-ns/op": backgroundTime, "check-ns/op": load.checkTime, "verdict-ns/op": load.verdictTime,
+		"ns/op": load.sealTime + load.tickTime + backgroundTime + load.checkTime + load.verdictTime,
+	} {
+		b.ReportMetric(float64(duration)/float64(load.claimCount), unit)
+	}
+	b.ReportMetric(load.longestTick.Seconds()*1000, "ms/longest-tick")
+	b.ReportMetric(float64(load.state.Store.GetSizeBytes())/float64(load.state.View().ClaimCount()), "disk-bytes/claim")
 }
 
 // drawStandardMemberCount follows the mix of workloads/standard.json.
@@ -41,41 +61,84 @@ func drawStandardMemberCount(random *rand.Rand) uint32 {
 	}
 }
 
-func measureApply(b *testing.B, batchSize int, drawMemberCount func(*rand.Rand) uint32) {
-	const walletCount, accountCount, claimsPerTick = 2_000_000, 10_000, 1000
-	state := newRegistry(b, func(config *registry.Config) {
-		config.FS, config.Directory, config.CacheBytes = vfs.Default, b.TempDir(), registry.DefaultCacheBytes
-		for i := range accountCount {
-			config.Genesis.Balances[registrytest.DeriveWallet(i)] = supply
-		}
-	})
-	template, random := state.NewClaim(0, 9), rand.New(rand.NewPCG(1, 2))
-	var applyTime, tickTime, longestTick time.Duration
-	initialCPUTime := getCPUTime(b)
-	for sealedCount := 0; sealedCount < b.N; sealedCount += batchSize {
-		entries := state.BuildSealEntries(template, batchSize, func(statement *claim.Claim) {
-			statement.Account = registrytest.DeriveWallet(random.IntN(accountCount))
-			statement.Subject = new(registrytest.DeriveWallet(random.IntN(walletCount)))
-			statement.MemberCount = drawMemberCount(random)
-		})
-		start := time.Now()
-		results := state.Replay(entries)
-		applyTime += time.Since(start)
-		require.Nil(b, results[0].Err)
-		for credit := windowMs / 100; sealedCount%claimsPerTick == 0 && (credit > 0 || state.Store.HasBacklog()); credit = 0 {
-			start = time.Now()
-			state.Tick(credit)
-			tickTime, longestTick = tickTime+time.Since(start), max(longestTick, time.Since(start))
-		}
-	}
-	b.ReportMetric(float64(applyTime+tickTime)/float64(b.N), "ns/op")
-	b.ReportMetric(float64(getCPUTime(b)-initialCPUTime)/float64(b.N), "cpu-ns/op")
-	b.ReportMetric(float64(tickTime)/float64(b.N), "ns/finalization")
-	b.ReportMetric(longestTick.Seconds()*1000, "ms/longest-tick")
+const (
+	loadAccountCount, loadReplicaCount = 256, 5
+	claimsPerBatch, claimsPerTick      = 20, 500
+	ticksPerWindow                     = 300
+)
+
+// standardLoad drives a state, and sums the CPU time of its own thread.
+type standardLoad struct {
+	b          *testing.B
+	state      *registrytest.Registry
+	random     *rand.Rand
+	claimCount int
+
+	sealTime, tickTime, checkTime, verdictTime, longestTick time.Duration
 }
 
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+func newStandardLoad(b *testing.B) *standardLoad {
+	return &standardLoad{b: b, random: rand.New(rand.NewPCG(1, 2)), state: newRegistry(b, func(config *registry.Config) {
+		config.FS, config.Directory, config.CacheBytes = vfs.Default, b.TempDir(), registry.DefaultCacheBytes
+		for i := range loadAccountCount {
+			config.Genesis.Balances[registrytest.DeriveWallet(^i)] = supply
+		}
+	})}
+}
+
+// applyBatch seals a batch of claims, ticks if that is due, and returns the claims.
+func (l *standardLoad) applyBatch() (claims []*claim.Claim) {
+	entries := l.state.BuildSealEntries(l.state.NewClaim(0, 9), claimsPerBatch, func(statement *claim.Claim) {
+		statement.Account = registrytest.DeriveWallet(^l.random.IntN(loadAccountCount))
+		// The fifth power gives a Zipf exponent of 0.8.
+		statement.Subject = new(registrytest.DeriveWallet(int(scaleWalletCount * math.Pow(l.random.Float64(), 5))))
+		statement.MemberCount, statement.WindowMs = drawStandardMemberCount(l.random), ticksPerWindow*100
+		claims = append(claims, statement)
+	})
+	l.sealTime += l.measureCall(func() { require.Nil(l.b, l.state.Replay(entries)[0].Err) })
+	l.claimCount += claimsPerBatch
+	for creditMs := uint64(100); l.claimCount%claimsPerTick == 0 && (creditMs > 0 || l.state.Store.HasBacklog()); creditMs = 0 {
+		duration := l.measureCall(func() { l.state.Tick(creditMs) })
+		l.tickTime, l.longestTick = l.tickTime+duration, max(l.longestTick, duration)
+	}
+	return claims
+}
+
+// readState makes one replica's share of the reads for claims: those before a seal is proposed, and those of a verdict.
+func (l *standardLoad) readState(claims []*claim.Claim) {
+	view, query := l.state.View(), registry.NewEventQuery(claims[0].Filter)
+	for _, statement := range claims[:len(claims)/loadReplicaCount] {
+		l.checkTime += l.measureCall(func() {
+			_, _, err := view.GetStoredResult(statement.Salt)
+			require.NoError(l.b, cmp.Or(err, view.CheckFunds(statement.Account, statement.Bond)))
+		})
+		l.verdictTime += l.measureCall(func() {
+			reader, err := view.NewWalletReader()
+			require.NoError(l.b, err)
+			defer reader.Close()
+			reader.SelectWallet(*statement.Subject)
+			proven, _, err := reader.FindEvent(query, 0)
+			if proven == nil && err == nil {
+				_, err = reader.ScanSpans(12, func(registry.Span) (bool, error) { return true, nil })
+			}
+			require.NoError(l.b, err)
+		})
+	}
+}
+
+func (l *standardLoad) measureCall(call func()) time.Duration {
+	start := readCPUClock(l.b, unix.CLOCK_THREAD_CPUTIME_ID)
+	call()
+	return readCPUClock(l.b, unix.CLOCK_THREAD_CPUTIME_ID) - start
+}
+
+// getBackgroundTime returns the CPU time of the other threads: flushes, compactions and garbage collection.
+func getBackgroundTime(b *testing.B) time.Duration {
+	return readCPUClock(b, unix.CLOCK_PROCESS_CPUTIME_ID) - readCPUClock(b, unix.CLOCK_THREAD_CPUTIME_ID)
+}
+
+func readCPUClock(b *testing.B, clockID int32) time.Duration {
+	var reading unix.Timespec
+	require.NoError(b, unix.ClockGettime(clockID, &reading))
+	return time.Duration(reading.Nano())
 }
