@@ -65,14 +65,16 @@ const (
 	loadAccountCount, loadReplicaCount = 256, 5
 	claimsPerBatch, claimsPerTick      = 20, 500
 	ticksPerWindow                     = 300
+	// syncIntervalBytes is that of package replica.
+	syncIntervalBytes = 32 << 20
 )
 
 // standardLoad drives a state, and sums the CPU time of its own thread.
 type standardLoad struct {
-	b          *testing.B
-	state      *registrytest.Registry
-	random     *rand.Rand
-	claimCount int
+	b                         *testing.B
+	state                     *registrytest.Registry
+	random                    *rand.Rand
+	claimCount, unsyncedBytes int
 
 	sealTime, tickTime, checkTime, verdictTime, longestTick time.Duration
 }
@@ -97,6 +99,12 @@ func (l *standardLoad) applyBatch() (claims []*claim.Claim) {
 	})
 	l.sealTime += l.measureCall(func() { require.Nil(l.b, l.state.Replay(entries)[0].Err) })
 	l.claimCount += claimsPerBatch
+	for _, entry := range entries {
+		if l.unsyncedBytes += len(entry.Command); l.unsyncedBytes >= syncIntervalBytes {
+			require.NoError(l.b, l.state.Store.Sync())
+			l.unsyncedBytes = 0
+		}
+	}
 	for creditMs := uint64(100); l.claimCount%claimsPerTick == 0 && (creditMs > 0 || l.state.Store.HasBacklog()); creditMs = 0 {
 		duration := l.measureCall(func() { l.state.Tick(creditMs) })
 		l.tickTime, l.longestTick = l.tickTime+duration, max(l.longestTick, duration)

@@ -60,7 +60,7 @@ func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension)
 			return err
 		}
 	}
-	t.putMessage(checkpointTable.makeKey(signed.AttestorEpoch, signed.Height), signed.ToProto())
+	t.putBytes(checkpointTable.makeKey(signed.AttestorEpoch, signed.Height), t.encodeCheckpoint(signed))
 	edited := t.editSettings()
 	edited.checkpoint, edited.awaitsCheckpoint = &signed.Checkpoint, false
 	for _, series := range t.series {
@@ -106,21 +106,8 @@ func (r *reader) loadCheckpoint(attestorEpoch, height uint64) (ledger.Checkpoint
 	if err != nil {
 		return ledger.Checkpoint{}, err
 	}
-	checkpoint, err := ledger.CheckpointFromProto(signed.GetCheckpoint())
-	if err != nil {
-		return ledger.Checkpoint{}, r.database.failCorrupt("checkpoint at height %d: %v", height, err)
-	}
-	r.database.checkpointsByID.Add(id, cachedCheckpoint{checkpoint, r.counters.CommitIndex})
-	return checkpoint, nil
-}
-
-func (r *reader) loadSignedCheckpoint(attestorEpoch, height uint64) (*bcrv1.SignedCheckpoint, error) {
-	signed := new(bcrv1.SignedCheckpoint)
-	found, err := r.getMessage(checkpointTable.makeKey(attestorEpoch, height), signed)
-	if err == nil && !found {
-		err = r.newRefusal(apierror.NotFound, "no checkpoint of attestor epoch %d is committed at height %d", attestorEpoch, height)
-	}
-	return signed, err
+	r.database.checkpointsByID.Add(id, cachedCheckpoint{signed.Checkpoint, r.counters.CommitIndex})
+	return signed.Checkpoint, nil
 }
 
 // GetCheckpoint returns a committed checkpoint with its attestations, and every rotation.
@@ -129,7 +116,7 @@ func (v *View) GetCheckpoint(attestorEpoch, height uint64) (*bcrv1.GetCheckpoint
 	if err != nil {
 		return nil, err
 	}
-	response := &bcrv1.GetCheckpointResponse{CommitIndex: v.CommitIndex(), Checkpoint: signed}
+	response := &bcrv1.GetCheckpointResponse{CommitIndex: v.CommitIndex(), Checkpoint: signed.ToProto()}
 	err = v.scanRange(rotationTable.makeKey(), rotationTable.makeUpperBound(), func(key, value []byte) (bool, error) {
 		rotation := new(bcrv1.Rotation)
 		response.Rotations = append(response.Rotations, rotation)

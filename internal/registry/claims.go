@@ -24,6 +24,8 @@ type storedClaim struct {
 	record   *registrypb.Claim
 	// settlement is nil while the claim is open.
 	settlement *registrypb.Settlement
+	// settledWith is the claims that share the stored settlement.
+	settledWith sequenceRange
 }
 
 func (c storedClaim) getStatus() bcrv1.ClaimStatus {
@@ -124,12 +126,13 @@ func (l *claimLoader) loadClaim(sequence uint64) (storedClaim, error) {
 	if err != nil {
 		return storedClaim{}, err
 	}
-	loaded := storedClaim{sequence: sequence, record: record, settlement: new(registrypb.Settlement)}
-	isSettled, err := l.settlements.getMessage(sequence, loaded.settlement)
-	if !isSettled {
-		loaded.settlement = nil
+	encoded, settledWith, err := findSettlement(&l.settlements, sequence)
+	loaded := storedClaim{sequence: sequence, record: record, settledWith: settledWith}
+	if encoded == nil || err != nil {
+		return loaded, err
 	}
-	return loaded, err
+	loaded.settlement = new(registrypb.Settlement)
+	return loaded, l.decodeValue(settledWith.makeSettlementKey(), encoded, loaded.settlement)
 }
 
 // loadDeadline returns the end of the window of stored, or 0 if no tick has started the window.

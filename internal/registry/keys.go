@@ -18,18 +18,18 @@ const (
 	balanceTable     table = 'a' // account -> Balance
 	inlineBodyTable  table = 'b' // sequence -> body
 	claimTable       table = 'c' // sequence -> Claim
-	deadlineTable    table = 'd' // due clock, sequence -> deadline
+	deadlineTable    table = 'd' // due clock, first sequence -> deadline, last sequence unless it is the first
 	eventTable       table = 'e' // commit index, chunk unless it is 0 -> ProvenEvents
 	feedTable        table = 'f' // commit index, last ordinal -> FeedRecord
 	filterTable      table = 'g' // filter id -> encoded filter
 	filterIDTable    table = 'h' // filter hash -> filter id
-	checkpointTable  table = 'k' // attestor epoch, height -> SignedCheckpoint
+	checkpointTable  table = 'k' // attestor epoch, height -> see encodeCheckpoint
 	evidenceTable    table = 'l' // sequence, height, log index -> ()
 	seriesClaimTable table = 'n' // series id, through height -> sequence as a varint, for each claim in a Run
 	backfillTable    table = 'o' // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
 	positionsTable   table = 'p' // sequence -> claim.Positions
 	rotationTable    table = 'r' // attestor epoch -> Rotation
-	settlementTable  table = 's' // sequence -> Settlement
+	settlementTable  table = 's' // last sequence, first sequence unless it is the last -> Settlement
 	windowStartTable table = 't' // last sequence whose window a tick started -> start clock
 	outcomeTable     table = 'v' // claim or transfer id -> Outcome
 	walletTable      table = 'w' // address, walletSection, ...
@@ -41,9 +41,9 @@ type walletSection byte
 
 const (
 	matchSection walletSection = iota + 1 // see makeMatchKey
-	finalSection                          // see makeSpanKey
+	spanSection                           // see makeSpanKey
 	claimSection                          // sequence -> ()
-	openSection                           // see makeSpanKey
+	openSection                           // spans of the open claims that rules versions 0 and 1 sealed
 )
 
 const (

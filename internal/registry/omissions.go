@@ -35,7 +35,7 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 		return Result{}, err
 	}
 	settlement := &registrypb.Settlement{Status: statusRefuted, DeadlineClockMs: deadline, Payee: omission.GetPayee(), Omission: proof.ToProto()}
-	if err := t.settleClaim(target, settlement); err != nil {
+	if err := t.settleClaims(settlement, target); err != nil {
 		return Result{}, err
 	}
 	if err := t.recordOmission(target, &proof.Event); err != nil {
@@ -85,6 +85,7 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	if target.settlement == nil {
 		return apierror.New(apierror.FailedPrecondition, "claim %s is open: submit the omission as a refutation", getID(target.record))
 	}
+	t.separateSettlement(target)
 	if t.rulesVersion >= 2 && target.settlement.GetOmission() == nil { // Earlier rules kept no proof.
 		target.settlement.Omission = proof.ToProto()
 		t.putMessage(settlementTable.makeKey(target.sequence), target.settlement)
@@ -93,7 +94,7 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 		return err
 	}
 	if target.isCoverage() {
-		t.deleteSpan(finalSection, target)
+		t.deleteSpan(target, StageFinal)
 	}
 	if err := t.recordOmission(target, &proof.Event); err != nil {
 		return err

@@ -12,7 +12,8 @@ import (
 //
 //  1. Start. The first tick after the seal starts the window. One key covers all the claims of that tick.
 //  2. Queue. Once the sweep quorum has passed the seal, the claim enters deadlineTable. Watermarks pass claims in
-//     seal order, so the queued claims are a prefix, and a claim that awaits the sweep costs no work.
+//     seal order, so the queued claims are a prefix, and a claim that awaits the sweep costs no work. Consecutive
+//     claims with one deadline share a key.
 //  3. Finalize. Claims leave deadlineTable as the clock reaches them. A refuted claim is dropped only then.
 //
 // Series claims have their own watermark, and their runs take the place of deadlineTable. See series_claims.go.
@@ -40,6 +41,33 @@ func (p queuePosition) isBefore(other queuePosition) bool {
 	return cmp.Or(cmp.Compare(p.DueMs, other.DueMs), cmp.Compare(p.Sequence, other.Sequence)) < 0
 }
 
+// queueEntry is the claims from Sequence through lastSequence, whose windows end at deadline.
+type queueEntry struct {
+	queuePosition
+	lastSequence uint64
+	deadline     uint64
+}
+
+func decodeQueueEntry(key, value []byte) queueEntry {
+	position := queuePosition{DueMs: readNumber(key[1:], 0), Sequence: readNumber(key[1:], 1)}
+	entry := queueEntry{queuePosition: position, lastSequence: position.Sequence, deadline: readNumber(value, 0)}
+	if len(value) > numberSize {
+		entry.lastSequence = readNumber(value, 1)
+	}
+	return entry
+}
+
+func (t *transaction) putQueueEntry(entry queueEntry) {
+	value := appendNumbers(nil, entry.deadline)
+	if entry.lastSequence != entry.Sequence {
+		value = appendNumbers(value, entry.lastSequence)
+	}
+	t.putBytes(entry.makeKey(), value)
+	if entry.isBefore(t.counters.QueueHead) {
+		t.counters.QueueHead = entry.queuePosition
+	}
+}
+
 func (t *transaction) applyTick(tick *statemachine.Tick) error {
 	t.counters.HasBacklog = false
 	if t.settings.frozen {
@@ -55,8 +83,12 @@ func (t *transaction) applyTick(tick *statemachine.Tick) error {
 	if t.counters.VoidedCount < t.counters.VoidLimit {
 		return t.voidRevokedClaims()
 	}
-	if err := t.queueSweptClaims(); err != nil {
+	swept, err := t.takeSweptClaims()
+	if err != nil {
 		return err
+	}
+	for _, entry := range swept {
+		t.putQueueEntry(entry)
 	}
 	maxCount := min(baseSettledPerTick+startingCount, maxSettledPerTick)
 	if t.rulesVersion == 0 {
@@ -86,18 +118,19 @@ func (c *counters) advanceClock(tick *statemachine.Tick) {
 	c.ClockMs += tick.CreditMs - withheld
 }
 
-func (t *transaction) queueSweptClaims() error {
+// takeSweptClaims advances QueuedCount over the claims that the sweep quorum has passed, and returns their entries.
+func (t *transaction) takeSweptClaims() (entries []queueEntry, _ error) {
 	loader := t.newClaimLoader()
 	defer loader.close()
 	sweptIndex := t.settings.getSweptIndex(false)
 	t.counters.QueuedCount = max(t.counters.QueuedCount, t.counters.SettledCount)
 	for range maxQueuedPerTick {
 		if t.counters.QueuedCount >= t.counters.StartedCount {
-			return nil
+			return entries, nil
 		}
 		next, err := loader.loadClaim(t.counters.QueuedCount + 1)
 		if err != nil || next.record.GetSealIndex() > sweptIndex {
-			return err
+			return entries, err
 		}
 		t.counters.QueuedCount++
 		if next.settlement != nil || next.isInSeries() {
@@ -105,47 +138,83 @@ func (t *transaction) queueSweptClaims() error {
 		}
 		deadline, err := loader.loadDeadline(next)
 		if err != nil {
-			return err
+			return nil, err
+		}
+		if last := len(entries) - 1; t.rulesVersion >= 2 && last >= 0 && entries[last].deadline == deadline && entries[last].lastSequence+1 == next.sequence {
+			entries[last].lastSequence++
+			continue
 		}
 		// An overdue claim is keyed by the present, so that the head never moves back over tombstones.
 		position := queuePosition{DueMs: max(deadline, t.counters.ClockMs), Sequence: next.sequence}
-		t.putBytes(position.makeKey(), appendNumbers(nil, deadline))
-		if position.isBefore(t.counters.QueueHead) {
-			t.counters.QueueHead = position
-		}
+		entries = append(entries, queueEntry{queuePosition: position, lastSequence: next.sequence, deadline: deadline})
 	}
 	t.counters.HasBacklog = true
-	return nil
+	return entries, nil
 }
 
-// finalizeDueClaims dequeues up to maxCount claims, and returns the sequences of those that became final.
-func (t *transaction) finalizeDueClaims(maxCount uint64) ([]uint64, error) {
+// takeDueClaims removes up to maxCount due claims from the queue.
+func (t *transaction) takeDueClaims(maxCount uint64) (entries []queueEntry, err error) {
 	head := t.counters.QueueHead
 	if head.DueMs > t.counters.ClockMs {
 		return nil, nil
 	}
-	loader := t.newClaimLoader()
-	defer loader.close()
 	t.counters.QueueHead = emptyQueueHead
-	var finalized []uint64
-	var dequeuedCount uint64
-	err := t.scanRange(head.makeKey(), deadlineTable.makeUpperBound(), func(key, value []byte) (bool, error) {
-		position := queuePosition{DueMs: readNumber(key[1:], 0), Sequence: readNumber(key[1:], 1)}
-		if isDue := position.DueMs <= t.counters.ClockMs; !isDue || dequeuedCount == maxCount {
-			t.counters.QueueHead = position
-			t.counters.HasBacklog = t.counters.HasBacklog || isDue
+	err = t.scanRange(head.makeKey(), deadlineTable.makeUpperBound(), func(key, value []byte) (bool, error) {
+		entry := decodeQueueEntry(key, value)
+		if entry.DueMs > t.counters.ClockMs || maxCount == 0 {
+			t.counters.QueueHead = entry.queuePosition
 			return false, nil
 		}
-		dequeuedCount++
 		t.deleteKey(key)
-		due, err := loader.loadClaim(position.Sequence)
-		if err != nil || due.settlement != nil {
-			return true, err
+		remainder := entry
+		remainder.Sequence += maxCount
+		hasRemainder := remainder.Sequence <= entry.lastSequence
+		if hasRemainder {
+			t.putQueueEntry(remainder)
+			entry.lastSequence = remainder.Sequence - 1
 		}
-		finalized = append(finalized, due.sequence)
-		return true, t.settleClaim(due, &registrypb.Settlement{Status: statusFinal, DeadlineClockMs: readNumber(value, 0)})
+		entries, maxCount = append(entries, entry), maxCount-(entry.lastSequence+1-entry.Sequence)
+		return !hasRemainder, nil
 	})
-	return finalized, err
+	t.counters.HasBacklog = t.counters.HasBacklog || t.counters.QueueHead.DueMs <= t.counters.ClockMs
+	return entries, err
+}
+
+// finalizeDueClaims dequeues up to maxCount claims, and returns the sequences of those that became final.
+func (t *transaction) finalizeDueClaims(maxCount uint64) (finalized []uint64, _ error) {
+	entries, err := t.takeDueClaims(maxCount)
+	if err != nil {
+		return nil, err
+	}
+	loader := t.newClaimLoader()
+	defer loader.close()
+	for _, entry := range entries {
+		for sequence := entry.Sequence; sequence <= entry.lastSequence; sequence++ {
+			open, err := loader.loadOpenPrefix(sequenceRange{sequence, entry.lastSequence})
+			if err == nil {
+				err = t.settleClaims(&registrypb.Settlement{Status: statusFinal, DeadlineClockMs: entry.deadline}, open...)
+			}
+			if err != nil {
+				return nil, err
+			}
+			for range open {
+				finalized, sequence = append(finalized, sequence), sequence+1
+			}
+		}
+	}
+	return finalized, nil
+}
+
+// loadOpenPrefix returns the claims of candidates that precede the first settled one.
+func (l *claimLoader) loadOpenPrefix(candidates sequenceRange) (open []storedClaim, _ error) {
+	for sequence := candidates.first; sequence <= candidates.last; sequence++ {
+		next, err := l.loadClaim(sequence)
+		if err != nil || next.settlement != nil {
+			return open, err
+		}
+		open = append(open, next)
+	}
+	return open, nil
 }
 
 // skipSettledClaims advances SettledCount towards the oldest open claim.
@@ -154,15 +223,15 @@ func (t *transaction) skipSettledClaims() error {
 		return nil
 	}
 	limit := t.counters.SettledCount + maxSkippedPerTick
-	lower, upper := settlementTable.makeKey(t.counters.SettledCount+1), settlementTable.makeKey(limit+1)
-	err := t.scanRange(lower, upper, func(key, _ []byte) (bool, error) {
-		isNext := readNumber(key[1:], 0) == t.counters.SettledCount+1
+	err := t.scanRange(settlementTable.makeKey(t.counters.SettledCount+1), settlementTable.makeUpperBound(), func(key, _ []byte) (bool, error) {
+		settled := decodeSettlementKey(key)
+		isNext := settled.first == t.counters.SettledCount+1
 		if isNext {
-			t.counters.SettledCount++
+			t.counters.SettledCount = settled.last
 		}
-		return isNext, nil
+		return isNext && settled.last < limit, nil
 	})
-	t.counters.HasBacklog = t.counters.HasBacklog || t.counters.SettledCount == limit
+	t.counters.HasBacklog = t.counters.HasBacklog || t.counters.SettledCount >= limit
 	return err
 }
 
@@ -192,7 +261,7 @@ func (t *transaction) voidRevokedClaims() error {
 		if err != nil {
 			return err
 		}
-		if err := t.settleClaim(next, &registrypb.Settlement{Status: statusVoid, DeadlineClockMs: deadline}); err != nil {
+		if err := t.settleClaims(&registrypb.Settlement{Status: statusVoid, DeadlineClockMs: deadline}, next); err != nil {
 			return err
 		}
 		voided = append(voided, next.sequence)

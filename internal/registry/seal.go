@@ -120,6 +120,7 @@ func (t *transaction) writeClaim(seal *registrypb.Seal) uint64 {
 	t.counters.OpenClaimCount++
 	sealed := storedClaim{sequence: t.counters.ClaimCount, record: seal.GetClaim()}
 	sealed.record.SealIndex, sealed.record.SealClockMs = t.counters.CommitIndex, t.counters.ClockMs
+	sealed.record.HasFixedSpan = t.rulesVersion >= 2 && getSubject(sealed.record) != nil
 	t.putMessage(claimTable.makeKey(sealed.sequence), sealed.record)
 	if len(seal.GetPositions()) > 0 {
 		t.putBytes(positionsTable.makeKey(sealed.sequence), seal.GetPositions())
@@ -128,7 +129,7 @@ func (t *transaction) writeClaim(seal *registrypb.Seal) uint64 {
 		t.putBytes(inlineBodyTable.makeKey(sealed.sequence), seal.GetInlineBody())
 	}
 	t.indexAddresses(sealed)
-	t.putSpan(openSection, sealed)
+	t.putSpan(sealed, StageOpen)
 	if sealed.isInSeries() {
 		t.addSeriesClaim(sealed)
 	}

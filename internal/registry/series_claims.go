@@ -62,7 +62,7 @@ func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 			return nil, err
 		}
 		for _, next := range due {
-			if err := t.settleClaim(next, next.settlement); err != nil {
+			if err := t.settleClaims(next.settlement, next); err != nil {
 				return nil, err
 			}
 			finalized = append(finalized, next.sequence)

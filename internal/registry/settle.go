@@ -7,20 +7,57 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
-// settleClaim is the only way out of the open status. It completes and stores settlement, and moves the bond.
-// The caller has seen in this transaction that open has no settlement, and adds the feed record.
-func (t *transaction) settleClaim(open storedClaim, settlement *registrypb.Settlement) error {
+// sequenceRange is the claims from first through last. Consecutive claims that become final in one tick with one deadline
+// share a key of settlementTable.
+type sequenceRange struct{ first, last uint64 }
+
+func (r sequenceRange) makeSettlementKey() []byte {
+	if r.first == r.last {
+		return settlementTable.makeKey(r.last)
+	}
+	return settlementTable.makeKey(r.last, r.first)
+}
+
+func decodeSettlementKey(key []byte) sequenceRange {
+	return sequenceRange{first: readNumber(key[len(key)-numberSize:], 0), last: readNumber(key[1:], 0)}
+}
+
+// findSettlement returns the encoded settlement of the claim with sequence and the claims that share it, or nil if the
+// claim is open. settlements is a cursor of settlementTable.
+func findSettlement(settlements *tableCursor, sequence uint64) ([]byte, sequenceRange, error) {
+	key, value, err := settlements.seek(settlementTable.makeKey(sequence))
+	if key == nil || decodeSettlementKey(key).first > sequence {
+		return nil, sequenceRange{}, err
+	}
+	return value, decodeSettlementKey(key), err
+}
+
+// settleClaims is the only way out of the open status. It completes and stores settlement, and moves the bonds. The
+// claims are consecutive. The caller has seen in this transaction that they have no settlement, and adds the feed record.
+func (t *transaction) settleClaims(settlement *registrypb.Settlement, claims ...storedClaim) error {
+	if len(claims) == 0 {
+		return nil
+	}
 	settlement.CommitIndex, settlement.ClockMs = t.counters.CommitIndex, t.counters.ClockMs
-	t.putMessage(settlementTable.makeKey(open.sequence), settlement)
-	if t.counters.OpenClaimCount--; t.counters.OpenClaimCount == 0 {
+	t.putMessage(sequenceRange{claims[0].sequence, claims[len(claims)-1].sequence}.makeSettlementKey(), settlement)
+	if t.counters.OpenClaimCount -= uint64(len(claims)); t.counters.OpenClaimCount == 0 {
 		t.counters.SettledCount = t.counters.ClaimCount
 	}
-	account, bond := getAccount(open.record), open.record.GetBond()
-	if settlement.GetStatus() == statusFinal {
-		t.finalizeSpan(open)
-	} else {
-		t.deleteSpan(openSection, open)
+	for _, open := range claims {
+		if settlement.GetStatus() == statusFinal {
+			t.finalizeSpan(open)
+		} else {
+			t.deleteSpan(open, StageOpen)
+		}
+		if err := t.releaseBond(open.record, settlement); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (t *transaction) releaseBond(record *registrypb.Claim, settlement *registrypb.Settlement) error {
+	account, bond := getAccount(record), record.GetBond()
 	if settlement.GetStatus() != statusRefuted {
 		return t.updateBalance(account, funds{escrowed: bond}, funds{available: bond})
 	}
@@ -30,4 +67,18 @@ func (t *transaction) settleClaim(open storedClaim, settlement *registrypb.Settl
 	paid, burned := claim.SplitBond(bond)
 	t.counters.Burned += burned
 	return t.updateBalance(common.BytesToAddress(settlement.GetPayee()), funds{}, funds{available: paid})
+}
+
+// separateSettlement gives settled a key of its own, so that its settlement can change.
+func (t *transaction) separateSettlement(settled storedClaim) {
+	shared, sequence := settled.settledWith, settled.sequence
+	if shared.first == shared.last {
+		return
+	}
+	t.deleteKey(shared.makeSettlementKey())
+	for _, subrange := range []sequenceRange{{shared.first, sequence - 1}, {sequence, sequence}, {sequence + 1, shared.last}} {
+		if subrange.first <= subrange.last {
+			t.putMessage(subrange.makeSettlementKey(), settled.settlement)
+		}
+	}
 }

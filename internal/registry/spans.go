@@ -11,7 +11,9 @@ import (
 //	key:   filter id, ^through height, from height, sequence
 //	value: bond, window, through timestamp, attestor epoch, checkpoint height, claim id
 //
-// It is in openSection while the claim is open, and in finalSection from finalization until late evidence.
+// The seal writes it to spanSection, and it is deleted when the claim is refuted, void or disproved by late evidence. So
+// the claim of a span is final exactly if it is settled. A claim without has_fixed_span has its span in openSection
+// until it is final.
 const (
 	spanKeySize   = walletHeaderSize + 4*numberSize
 	spanIDOffset  = 5 * numberSize
@@ -41,42 +43,43 @@ func newSpan(stored storedClaim, stage Stage) Span {
 	}
 }
 
-func (s walletSection) getStage() Stage {
-	if s == finalSection {
-		return StageFinal
+func makeSpanKey(subject common.Address, stored storedClaim, stage Stage) []byte {
+	record, section := stored.record, spanSection
+	if stage == StageOpen && !record.GetHasFixedSpan() {
+		section = openSection
 	}
-	return StageOpen
-}
-
-func makeSpanKey(section walletSection, subject common.Address, stored storedClaim) []byte {
-	record := stored.record
 	return section.appendKey(make([]byte, 0, spanKeySize), subject,
 		record.GetFilterId(), ^record.GetThroughHeight(), record.GetFromHeight(), stored.sequence)
 }
 
-func (t *transaction) putSpan(section walletSection, stored storedClaim) {
+func (t *transaction) putSpan(stored storedClaim, stage Stage) {
 	record := stored.record
 	if subject := getSubject(record); subject != nil {
 		t.encodeBuffer = append(appendNumbers(t.encodeBuffer[:0], record.GetBond(), record.GetWindowMs(),
 			record.GetThroughTimestamp(), record.GetAttestorEpoch(), record.GetCheckpointHeight()), record.GetId()...)
-		t.putBytes(makeSpanKey(section, *subject, stored), t.encodeBuffer)
-		t.recordSpanChange(*subject, SpanChange{Span: newSpan(stored, section.getStage())})
+		t.putBytes(makeSpanKey(*subject, stored, stage), t.encodeBuffer)
+		t.recordSpanChange(*subject, SpanChange{Span: newSpan(stored, stage)})
 	}
 }
 
-// finalizeSpan moves the span of an open claim to finalSection.
 func (t *transaction) finalizeSpan(open storedClaim) {
-	if subject := getSubject(open.record); subject != nil {
-		t.deleteUniqueKey(makeSpanKey(openSection, *subject, open))
-		t.putSpan(finalSection, open)
+	subject := getSubject(open.record)
+	if subject == nil {
+		return
+	}
+	if t.maxFinalSequence = max(t.maxFinalSequence, open.sequence); open.record.GetHasFixedSpan() {
+		t.recordSpanChange(*subject, SpanChange{Span: newSpan(open, StageFinal)})
+	} else {
+		t.deleteUniqueKey(makeSpanKey(*subject, open, StageOpen))
+		t.putSpan(open, StageFinal)
 	}
 }
 
 // deleteSpan ends the coverage of a claim.
-func (t *transaction) deleteSpan(section walletSection, stored storedClaim) {
+func (t *transaction) deleteSpan(stored storedClaim, stage Stage) {
 	if subject := getSubject(stored.record); subject != nil {
-		t.deleteUniqueKey(makeSpanKey(section, *subject, stored))
-		t.recordSpanChange(*subject, SpanChange{Span: newSpan(stored, section.getStage()), IsRemoval: true})
+		t.deleteUniqueKey(makeSpanKey(*subject, stored, stage))
+		t.recordSpanChange(*subject, SpanChange{Span: newSpan(stored, stage), IsRemoval: true})
 	}
 }
 
@@ -93,7 +96,7 @@ type SpanVisitor func(span Span) (needsMore bool, err error)
 // ScanSpans visits the wallet's final claims without late evidence, and its open claims, unless their checkpoint is
 // revoked. It stops before the end if it would read more than maxKeyCount keys.
 func (w *WalletReader) ScanSpans(maxKeyCount int, visit SpanVisitor) (isComplete bool, _ error) {
-	for _, section := range [...]walletSection{finalSection, openSection} {
+	for _, section := range [...]walletSection{spanSection, openSection} {
 		for w.target = section.appendKey(w.target[:0], w.wallet); ; maxKeyCount-- {
 			key, value, err := w.advanceToTarget(section, spanKeySize, spanValueSize)
 			if key == nil && err == nil {
@@ -114,6 +117,10 @@ func (w *WalletReader) ScanSpans(maxKeyCount int, visit SpanVisitor) (isComplete
 func (w *WalletReader) visitSpan(section walletSection, key, value []byte, visit SpanVisitor) (err error) {
 	needsMore := true
 	if !w.view.settings.isRevoked(readNumber(value, 3), readNumber(value, 4)) {
+		var stage Stage
+		if stage, err = w.findStage(readNumber(key, 3)); err != nil {
+			return err
+		}
 		needsMore, err = visit(Span{
 			ClaimID:          common.Hash(value[spanIDOffset:]),
 			FilterID:         readNumber(key, 0),
@@ -123,7 +130,7 @@ func (w *WalletReader) visitSpan(section walletSection, key, value []byte, visit
 			Bond:             readNumber(value, 0),
 			WindowMs:         readNumber(value, 1),
 			ThroughTimestamp: readNumber(value, 2),
-			Stage:            section.getStage(),
+			Stage:            stage,
 		})
 	}
 	if needsMore {
@@ -132,6 +139,20 @@ func (w *WalletReader) visitSpan(section walletSection, key, value []byte, visit
 		w.skipPrefix(numberSize)
 	}
 	return err
+}
+
+// findStage returns the stage of the claim with sequence, which has a span. It reads a settlement only after a restart, or
+// if the claim was sealed after one that is still open and before one that is final.
+func (w *WalletReader) findStage(sequence uint64) (Stage, error) {
+	if sequence > w.view.maxFinalSequence {
+		return StageOpen, nil
+	}
+	if sequence > w.view.counters.SettledCount {
+		if settlement, _, err := findSettlement(&w.settlements, sequence); settlement == nil || err != nil {
+			return StageOpen, err
+		}
+	}
+	return StageFinal, nil
 }
 
 // ListOpenSpans returns the spans of the open claims that account has bonded on wallet. It intersects the claims of the

@@ -22,6 +22,8 @@ type state struct {
 	settings *settings
 	// series[i] has the id i+1. It is shared likewise. See transaction.editSeries.
 	series []*registrypb.Series
+	// No span with a higher sequence than maxFinalSequence is final. The bound is not stored, and differs between replicas.
+	maxFinalSequence uint64
 }
 
 // counters is the part of the state that most entries change. It is stored with encoding/binary, so the order
@@ -162,6 +164,7 @@ func loadState(db *database, initial *genesis.Genesis) (state, error) {
 		return state{}, db.failCorrupt("counters or applied index are truncated")
 	}
 	loaded.applied = statemachine.Applied{Index: readNumber(applied, 0), Metadata: append([]byte(nil), applied[numberSize:]...)}
+	loaded.maxFinalSequence = loaded.counters.ClaimCount
 	var err error
 	if loaded.settings, err = settingsFromProto(&stored); err != nil {
 		return state{}, db.failCorrupt("settings: %v", err)

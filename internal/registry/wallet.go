@@ -22,9 +22,9 @@ type WalletReader struct {
 	iterator *pebble.Iterator
 	wallet   common.Address
 	// isPositioned reports whether the iterator has sought into wallet.
-	isPositioned bool
-	target       []byte
-	filters      tableCursor
+	isPositioned         bool
+	target               []byte
+	filters, settlements tableCursor
 }
 
 // NewWalletReader returns a reader of v.
@@ -38,8 +38,10 @@ func (v *View) NewWalletReader() (*WalletReader, error) {
 	if err != nil {
 		return nil, v.database.fail(err)
 	}
-	filters := tableCursor{reader: &v.reader, table: filterTable}
-	return &WalletReader{view: v, iterator: iterator, target: make([]byte, 0, matchKeySize), filters: filters}, nil
+	return &WalletReader{
+		view: v, iterator: iterator, target: make([]byte, 0, matchKeySize),
+		filters: tableCursor{reader: &v.reader, table: filterTable}, settlements: tableCursor{reader: &v.reader, table: settlementTable},
+	}, nil
 }
 
 // Close releases the reader. Errors have been returned by the reads.
@@ -64,6 +66,7 @@ func (v *View) discardIdleReaders() {
 
 func (w *WalletReader) closeIterators() {
 	w.filters.close()
+	w.settlements.close()
 	_ = w.iterator.Close()
 }
 

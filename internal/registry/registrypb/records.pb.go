@@ -250,7 +250,9 @@ type Claim struct {
 	MembersRoot     []byte `protobuf:"bytes,18,opt,name=members_root,json=membersRoot,proto3" json:"members_root,omitempty"`
 	HasExternalBody bool   `protobuf:"varint,19,opt,name=has_external_body,json=hasExternalBody,proto3" json:"has_external_body,omitempty"`
 	// Apply sets it for an all-wallet claim.
-	SeriesId      uint64 `protobuf:"varint,20,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	SeriesId uint64 `protobuf:"varint,20,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	// Apply sets it from rules version 2 on. See internal/registry/spans.go.
+	HasFixedSpan  bool `protobuf:"varint,21,opt,name=has_fixed_span,json=hasFixedSpan,proto3" json:"has_fixed_span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *Claim) GetSeriesId() uint64 {
 		return x.SeriesId
 	}
 	return 0
+}
+
+func (x *Claim) GetHasFixedSpan() bool {
+	if x != nil {
+		return x.HasFixedSpan
+	}
+	return false
 }
 
 // Series is the definition and the coverage of a series. Its size does not depend on its claim count.
@@ -1011,7 +1020,7 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"Revocation\x12%\n" +
 	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12(\n" +
 	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\x12)\n" +
-	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\"\x97\x05\n" +
+	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\"\xbd\x05\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\fR\aaccount\x12%\n" +
@@ -1035,7 +1044,8 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\fmember_count\x18\x11 \x01(\rR\vmemberCount\x12!\n" +
 	"\fmembers_root\x18\x12 \x01(\fR\vmembersRoot\x12*\n" +
 	"\x11has_external_body\x18\x13 \x01(\bR\x0fhasExternalBody\x12\x1b\n" +
-	"\tseries_id\x18\x14 \x01(\x04R\bseriesId\"\xd7\x02\n" +
+	"\tseries_id\x18\x14 \x01(\x04R\bseriesId\x12$\n" +
+	"\x0ehas_fixed_span\x18\x15 \x01(\bR\fhasFixedSpan\"\xd7\x02\n" +
 	"\x06Series\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
