@@ -17,7 +17,7 @@ func (b sealedBodies) GetAppliedIndex() uint64 {
 		return 0
 	}
 	defer view.Release()
-	return view.CommitIndex()
+	return uint64(view.CommitIndex())
 }
 
 func (b sealedBodies) IsSealed(claimID common.Hash) (bool, error) {
@@ -30,15 +30,15 @@ func (b sealedBodies) IsSealed(claimID common.Hash) (bool, error) {
 	return result.Sequence != 0, err
 }
 
-func (b sealedBodies) ListBodies(afterSequence uint64) (references []bodysync.Reference, lastSequence uint64, err error) {
+func (b sealedBodies) ListBodies(afterSequence uint64) (references []bodysync.Reference, _ uint64, _ error) {
 	view, err := b.state.View()
 	if err != nil {
 		return nil, afterSequence, err
 	}
 	defer view.Release()
-	bodies, lastSequence, err := view.ListExternalBodies(afterSequence)
+	bodies, lastSequence, err := view.ListExternalBodies(registry.Sequence(afterSequence))
 	for _, body := range bodies {
 		references = append(references, bodysync.Reference{ClaimID: body.ClaimID, MembersRoot: body.MembersRoot})
 	}
-	return references, lastSequence, err
+	return references, uint64(lastSequence), err
 }

@@ -50,7 +50,7 @@ func (t *transaction) updateBalance(account common.Address, debit, credit funds)
 		return err
 	}
 	if balance.escrowed < debit.escrowed {
-		return t.database.failCorrupt("account %s has %d in escrow, less than its bond of %d", account, balance.escrowed, debit.escrowed)
+		return t.database.recordCorruption("account %s has %d in escrow, less than its bond of %d", account, balance.escrowed, debit.escrowed)
 	}
 	balance.available += credit.available - debit.available
 	balance.escrowed += credit.escrowed - debit.escrowed
@@ -72,7 +72,7 @@ func (t *transaction) applyTransfer(message *bcrv1.Transfer) (Result, error) {
 		return Result{}, apierror.New(apierror.InvalidArgument, "transfer.amount must be at least 1")
 	}
 	id := transfer.ID()
-	return t.applyOnce(id, 0, true, func() (uint64, error) { return 0, t.moveFunds(id, &transfer) })
+	return t.applyOnce(id, 0, true, func() (Sequence, error) { return 0, t.moveFunds(id, &transfer) })
 }
 
 func (t *transaction) moveFunds(id common.Hash, transfer *claim.Transfer) error {
@@ -98,7 +98,7 @@ func (v *View) GetBalance(account common.Address) (*bcrv1.GetBalanceResponse, er
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.GetBalanceResponse{CommitIndex: v.CommitIndex(), Available: balance.available, Escrowed: balance.escrowed}, nil
+	return &bcrv1.GetBalanceResponse{CommitIndex: uint64(v.CommitIndex()), Available: balance.available, Escrowed: balance.escrowed}, nil
 }
 
 // CheckFunds returns the refusal that taking amount from account would get, if any.
@@ -113,7 +113,7 @@ func (v *View) CheckFunds(account common.Address, amount uint64) error {
 // GetSupply returns the sums of all balances.
 func (v *View) GetSupply() *bcrv1.GetSupplyResponse {
 	return &bcrv1.GetSupplyResponse{
-		CommitIndex: v.CommitIndex(),
+		CommitIndex: uint64(v.CommitIndex()),
 		Total:       v.counters.Available + v.counters.Escrowed + v.counters.Burned,
 		Available:   v.counters.Available,
 		Escrowed:    v.counters.Escrowed,

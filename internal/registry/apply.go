@@ -19,9 +19,9 @@ type Result struct {
 	Err *apierror.Error
 	// CommitIndex is the index at which the command was evaluated. For the retry of a claim, a transfer or a
 	// refutation, that is the index of the first attempt.
-	CommitIndex uint64
+	CommitIndex CommitIndex
 	// Sequence is set for a seal.
-	Sequence uint64
+	Sequence Sequence
 	// Settlement is set for a refutation.
 	Settlement *bcrv1.Settlement
 	// Frozen is set for a checkpoint if the registry is frozen.
@@ -67,7 +67,7 @@ func (s *Store) Apply(entries []statemachine.Entry, applied statemachine.Applied
 // applyBatch applies entries in one atomic write, advances current and fills results.
 func (s *Store) applyBatch(current *state, entries []statemachine.Entry, results []any) error {
 	txn := beginTransaction(s.database, *current)
-	defer txn.close()
+	defer txn.releaseBuffer()
 	for i := range entries {
 		result, err := txn.applyEntry(&entries[i])
 		if err != nil {
@@ -77,7 +77,7 @@ func (s *Store) applyBatch(current *state, entries []statemachine.Entry, results
 	}
 	txn.counters.CommitIndex = max(txn.counters.CommitIndex, txn.applied.Index)
 	*current = txn.state
-	return txn.commit()
+	return txn.commitWrites()
 }
 
 // Simulate evaluates command against v without writing, and reports whether applying it would change the state.
@@ -114,7 +114,7 @@ func (t *transaction) finishResult(result Result, err error) (Result, error) {
 	}
 	if err != nil {
 		result = Result{Err: apierror.From(err)}
-		result.Err.CommitIndex = t.counters.CommitIndex
+		result.Err.CommitIndex = uint64(t.counters.CommitIndex)
 	}
 	if result.CommitIndex == 0 {
 		result.CommitIndex = t.counters.CommitIndex

@@ -44,7 +44,7 @@ func BenchmarkSealAndFinalize(b *testing.B) {
 		b.ReportMetric(float64(duration)/float64(load.claimCount), unit)
 	}
 	b.ReportMetric(load.longestTick.Seconds()*1000, "ms/longest-tick")
-	b.ReportMetric(float64(load.state.Store.GetSizeBytes())/float64(load.state.View().ClaimCount()), "disk-bytes/claim")
+	b.ReportMetric(float64(load.state.Store.GetSizeBytes())/float64(load.state.View().LastSequence()), "disk-bytes/claim")
 }
 
 // drawStandardMemberCount follows the mix of workloads/standard.json.

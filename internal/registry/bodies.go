@@ -29,25 +29,25 @@ func describeBody(record *registrypb.Claim) Body {
 }
 
 // GetBody returns the body of the claim with sequence.
-func (v *View) GetBody(sequence uint64) (Body, error) {
+func (v *View) GetBody(sequence Sequence) (Body, error) {
 	loader := v.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	record, err := loader.loadRecord(sequence)
 	if err != nil {
 		return Body{}, err
 	}
 	body := describeBody(record)
 	if body.MemberCount > 0 && !body.External {
-		body.Inline, err = v.getBytes(inlineBodyTable.makeKey(sequence))
+		body.Inline, err = v.getBytes(inlineBodyTable.makeKey(uint64(sequence)))
 	}
 	return body, err
 }
 
 // ListExternalBodies examines a bounded number of claims after afterSequence. It returns their external bodies
 // and the last sequence examined, which is afterSequence if there are no more claims.
-func (v *View) ListExternalBodies(afterSequence uint64) (bodies []Body, lastSequence uint64, err error) {
+func (v *View) ListExternalBodies(afterSequence Sequence) (bodies []Body, lastSequence Sequence, err error) {
 	lastSequence = afterSequence
-	err = v.scanRecords(afterSequence+1, maxBodyScanCount, func(sequence uint64, record *registrypb.Claim) {
+	err = v.scanRecords(afterSequence+1, maxBodyScanCount, func(sequence Sequence, record *registrypb.Claim) {
 		if lastSequence = sequence; record.GetHasExternalBody() {
 			bodies = append(bodies, describeBody(record))
 		}
@@ -57,9 +57,9 @@ func (v *View) ListExternalBodies(afterSequence uint64) (bodies []Body, lastSequ
 
 // HasRevokedCheckpoint reports whether an unfreeze has revoked the checkpoint under which the members of the claim
 // with sequence were verified.
-func (v *View) HasRevokedCheckpoint(sequence uint64) (bool, error) {
+func (v *View) HasRevokedCheckpoint(sequence Sequence) (bool, error) {
 	loader := v.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	record, err := loader.loadRecord(sequence)
 	return err == nil && v.settings.hasRevokedCheckpoint(record), err
 }

@@ -19,12 +19,12 @@ type writerCache struct {
 
 // outcomeGeneration is a set of ids, truncated to 8 bytes, that got their outcome after afterIndex.
 type outcomeGeneration struct {
-	afterIndex uint64
+	afterIndex CommitIndex
 	ids        map[uint64]bool
 }
 
 // newWriterCache returns an empty cache for the state at commitIndex.
-func newWriterCache(commitIndex uint64) *writerCache {
+func newWriterCache(commitIndex CommitIndex) *writerCache {
 	return &writerCache{
 		balances: make(map[common.Address]funds),
 		previous: outcomeGeneration{afterIndex: commitIndex},
@@ -40,7 +40,7 @@ func (c *writerCache) putBalance(account common.Address, balance funds) {
 }
 
 // addOutcome records that id got its outcome at commitIndex.
-func (c *writerCache) addOutcome(id common.Hash, commitIndex uint64) {
+func (c *writerCache) addOutcome(id common.Hash, commitIndex CommitIndex) {
 	c.current.ids[readNumber(id[:], 0)] = true
 	if len(c.current.ids) >= outcomeGenerationSize {
 		c.previous, c.current = c.current, outcomeGeneration{afterIndex: commitIndex, ids: make(map[uint64]bool, outcomeGenerationSize)}
@@ -48,7 +48,7 @@ func (c *writerCache) addOutcome(id common.Hash, commitIndex uint64) {
 }
 
 // isOutcomeAbsent reports whether id, which had no outcome at absentAtIndex, certainly still has none.
-func (c *writerCache) isOutcomeAbsent(id common.Hash, absentAtIndex uint64) bool {
+func (c *writerCache) isOutcomeAbsent(id common.Hash, absentAtIndex CommitIndex) bool {
 	truncated := readNumber(id[:], 0)
 	return absentAtIndex >= c.previous.afterIndex && !c.current.ids[truncated] && !c.previous.ids[truncated]
 }

@@ -12,10 +12,10 @@ func TestCacheNeverReportsAStoredOutcomeAbsent(t *testing.T) {
 	const lastIndex = 3*outcomeGenerationSize + 10
 	cache := newWriterCache(0)
 	for index := uint64(1); index <= lastIndex; index++ {
-		require.True(t, cache.isOutcomeAbsent(makeID(index), index-min(index, outcomeGenerationSize)))
-		cache.addOutcome(makeID(index), index)
+		require.True(t, cache.isOutcomeAbsent(makeID(index), CommitIndex(index-min(index, outcomeGenerationSize))))
+		cache.addOutcome(makeID(index), CommitIndex(index))
 	}
 	for index := uint64(1); index <= lastIndex; index++ {
-		require.False(t, cache.isOutcomeAbsent(makeID(index), index-1))
+		require.False(t, cache.isOutcomeAbsent(makeID(index), CommitIndex(index-1)))
 	}
 }

@@ -67,7 +67,7 @@ func (r *reader) loadSignedCheckpoint(attestorEpoch, height uint64) (signed ledg
 		return signed, r.newRefusal(apierror.NotFound, "no checkpoint of attestor epoch %d is committed at height %d", attestorEpoch, height)
 	}
 	if signed, err = decodeCheckpoint(r.settings.source.ID, checkpointID{attestorEpoch, height}, value); err != nil {
-		return signed, r.database.failCorrupt("checkpoint at height %d: %v", height, err)
+		return signed, r.database.recordCorruption("checkpoint at height %d: %v", height, err)
 	}
 	return signed, nil
 }

@@ -17,7 +17,7 @@ type checkpointID struct{ attestorEpoch, height uint64 }
 // cachedCheckpoint is a checkpoint that every state from commitIndex on contains.
 type cachedCheckpoint struct {
 	checkpoint  ledger.Checkpoint
-	commitIndex uint64
+	commitIndex CommitIndex
 }
 
 // verifyCheckpoint decodes message and checks that the current attestor set signed it.
@@ -116,7 +116,7 @@ func (v *View) GetCheckpoint(attestorEpoch, height uint64) (*bcrv1.GetCheckpoint
 	if err != nil {
 		return nil, err
 	}
-	response := &bcrv1.GetCheckpointResponse{CommitIndex: v.CommitIndex(), Checkpoint: signed.ToProto()}
+	response := &bcrv1.GetCheckpointResponse{CommitIndex: uint64(v.CommitIndex()), Checkpoint: signed.ToProto()}
 	err = v.scanRange(rotationTable.makeKey(), rotationTable.makeUpperBound(), func(key, value []byte) (bool, error) {
 		rotation := new(bcrv1.Rotation)
 		response.Rotations = append(response.Rotations, rotation)

@@ -26,7 +26,7 @@ func (l *claimLoader) describeSeal(stored storedClaim, encode func(*claim.Claim)
 	_, burned := claim.SplitBond(record.GetBond())
 	return &bcrv1.SealedClaim{
 		ClaimId:  getID(record).Hex(),
-		Sequence: stored.sequence,
+		Sequence: uint64(stored.sequence),
 		Claim: encode(&claim.Claim{
 			Authorization: getAuthorization(record, l.settings.registryID),
 			Scope:         getScope(record, l.settings.source.ID, filter),
@@ -51,10 +51,12 @@ func (l *claimLoader) describeClaim(stored storedClaim) (*bcrv1.SealedClaim, err
 	if err != nil {
 		return nil, err
 	}
-	if described.DeadlineClockMs, err = l.loadDeadline(stored); err != nil {
+	deadline, err := l.loadDeadline(stored)
+	if err != nil {
 		return nil, err
 	}
-	switch deadline := described.GetDeadlineClockMs(); {
+	described.DeadlineClockMs = uint64(deadline)
+	switch {
 	case stored.settlement != nil:
 		described.Status = stored.getStatus()
 		described.RemainingWindowMs = 0
@@ -64,7 +66,7 @@ func (l *claimLoader) describeClaim(stored storedClaim) (*bcrv1.SealedClaim, err
 			described.LateEvidence = stored.settlement.GetOmission()
 		}
 	case deadline > l.counters.ClockMs:
-		described.RemainingWindowMs = min(deadline-l.counters.ClockMs, stored.record.GetWindowMs())
+		described.RemainingWindowMs = min(uint64(deadline-l.counters.ClockMs), stored.record.GetWindowMs())
 	case deadline != 0:
 		described.RemainingWindowMs = 0
 		described.LaggingWatchers = l.settings.listLaggingWatchers(stored)
@@ -93,9 +95,9 @@ func describeSettlement(stored storedClaim) *bcrv1.Settlement {
 }
 
 // GetClaim returns the claim with sequence.
-func (v *View) GetClaim(sequence uint64) (*bcrv1.SealedClaim, error) {
+func (v *View) GetClaim(sequence Sequence) (*bcrv1.SealedClaim, error) {
 	loader := v.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	stored, err := loader.loadClaim(sequence)
 	if err != nil {
 		return nil, err

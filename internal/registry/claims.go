@@ -20,7 +20,7 @@ const (
 
 // storedClaim is a sealed claim and its settlement.
 type storedClaim struct {
-	sequence uint64
+	sequence Sequence
 	record   *registrypb.Claim
 	// settlement is nil while the claim is open.
 	settlement *registrypb.Settlement
@@ -38,6 +38,8 @@ func (c storedClaim) getStatus() bcrv1.ClaimStatus {
 func (c storedClaim) isInSeries() bool { return c.record.GetSeriesId() != 0 }
 
 func getID(record *registrypb.Claim) common.Hash { return common.BytesToHash(record.GetId()) }
+
+func getSealIndex(record *registrypb.Claim) CommitIndex { return CommitIndex(record.GetSealIndex()) }
 
 func getAccount(record *registrypb.Claim) common.Address {
 	return common.BytesToAddress(record.GetAccount())
@@ -78,9 +80,9 @@ func getScope(record *registrypb.Claim, sourceID common.Hash, filter *claim.Filt
 	}
 }
 
-// addSaturating returns clockMs + durationMs, or the largest value on overflow.
-func addSaturating(clockMs, durationMs uint64) uint64 {
-	return clockMs + min(durationMs, math.MaxUint64-clockMs)
+// addSaturating returns value + increment, or the largest value on overflow.
+func addSaturating[T ~uint64](value T, increment uint64) T {
+	return value + min(T(increment), math.MaxUint64-value)
 }
 
 // claimLoader reads claims, fastest in ascending order. In a transaction it may not see writes that follow its
@@ -102,26 +104,26 @@ func (r *reader) newClaimLoader() *claimLoader {
 	}
 }
 
-func (l *claimLoader) close() {
-	l.records.close()
-	l.settlements.close()
-	l.windowStarts.close()
-	l.seriesClaims.close()
+func (l *claimLoader) closeCursors() {
+	l.records.closeIterator()
+	l.settlements.closeIterator()
+	l.windowStarts.closeIterator()
+	l.seriesClaims.closeIterator()
 }
 
-func (l *claimLoader) loadRecord(sequence uint64) (*registrypb.Claim, error) {
-	if sequence == 0 || sequence > l.counters.ClaimCount {
-		return nil, l.newRefusal(apierror.NotFound, "no claim has sequence %d; the claim count is %d", sequence, l.counters.ClaimCount)
+func (l *claimLoader) loadRecord(sequence Sequence) (*registrypb.Claim, error) {
+	if sequence == 0 || sequence > l.counters.LastSequence {
+		return nil, l.newRefusal(apierror.NotFound, "no claim has sequence %d; the claim count is %d", sequence, l.counters.LastSequence)
 	}
 	record := new(registrypb.Claim)
-	found, err := l.records.getMessage(sequence, record)
+	found, err := l.records.getMessage(uint64(sequence), record)
 	if err == nil && !found {
-		err = l.database.failCorrupt("claim %d is missing", sequence)
+		err = l.database.recordCorruption("claim %d is missing", sequence)
 	}
 	return record, err
 }
 
-func (l *claimLoader) loadClaim(sequence uint64) (storedClaim, error) {
+func (l *claimLoader) loadClaim(sequence Sequence) (storedClaim, error) {
 	record, err := l.loadRecord(sequence)
 	if err != nil {
 		return storedClaim{}, err
@@ -136,37 +138,37 @@ func (l *claimLoader) loadClaim(sequence uint64) (storedClaim, error) {
 }
 
 // loadDeadline returns the end of the window of stored, or 0 if no tick has started the window.
-func (l *claimLoader) loadDeadline(stored storedClaim) (uint64, error) {
-	if stored.settlement != nil || stored.sequence > l.counters.StartedCount {
-		return stored.settlement.GetDeadlineClockMs(), nil
+func (l *claimLoader) loadDeadline(stored storedClaim) (ClockReading, error) {
+	if stored.settlement != nil || stored.sequence > l.counters.StartedThrough {
+		return ClockReading(stored.settlement.GetDeadlineClockMs()), nil
 	}
-	_, value, err := l.windowStarts.seek(windowStartTable.makeKey(stored.sequence))
+	_, value, err := l.windowStarts.seekKey(windowStartTable.makeKey(uint64(stored.sequence)))
 	if err != nil {
 		return 0, err
 	}
 	if len(value) != numberSize {
-		return 0, l.database.failCorrupt("window start of claim %d is missing", stored.sequence)
+		return 0, l.database.recordCorruption("window start of claim %d is missing", stored.sequence)
 	}
-	return addSaturating(max(readNumber(value, 0), l.counters.EpochStartMs), stored.record.GetWindowMs()), nil
+	return addSaturating(max(ClockReading(readNumber(value, 0)), l.counters.EpochStartMs), stored.record.GetWindowMs()), nil
 }
 
 // scanRecords calls visit for up to maxCount claims from fromSequence. record is valid only during the call.
-func (r *reader) scanRecords(fromSequence uint64, maxCount int, visit func(sequence uint64, record *registrypb.Claim)) error {
-	if fromSequence > r.counters.ClaimCount || maxCount <= 0 {
+func (r *reader) scanRecords(fromSequence Sequence, maxCount int, visit func(sequence Sequence, record *registrypb.Claim)) error {
+	if fromSequence > r.counters.LastSequence || maxCount <= 0 {
 		return nil
 	}
 	var record registrypb.Claim
-	return r.scanRange(claimTable.makeKey(fromSequence), claimTable.makeUpperBound(), func(key, value []byte) (bool, error) {
+	return r.scanRange(claimTable.makeKey(uint64(fromSequence)), claimTable.makeUpperBound(), func(key, value []byte) (bool, error) {
 		if err := r.decodeValue(key, value, &record); err != nil {
 			return false, err
 		}
-		visit(readNumber(key[1:], 0), &record)
+		visit(Sequence(readNumber(key[1:], 0)), &record)
 		maxCount--
 		return maxCount > 0, nil
 	})
 }
 
 // GetPositions returns the member positions of the claim with sequence.
-func (r *reader) GetPositions(sequence uint64) (claim.Positions, error) {
-	return r.getBytes(positionsTable.makeKey(sequence))
+func (r *reader) GetPositions(sequence Sequence) (claim.Positions, error) {
+	return r.getBytes(positionsTable.makeKey(uint64(sequence)))
 }

@@ -25,12 +25,13 @@ type Seal struct {
 	FilterKnown bool
 	// AbsentAtIndex is the commit index of a view in which ID has no stored result. A recent one saves every
 	// replica a lookup on disk; 0 is always valid.
-	AbsentAtIndex uint64
+	AbsentAtIndex CommitIndex
 	// InlineBody is stored as it is. It is empty if the claim has no members or its body is external.
 	InlineBody []byte
 	// A seal with an external body is stale unless its entry has an index of at most KeepUntilIndex, and the Term
 	// and ConfigurationIndex under which the body writes began.
-	KeepUntilIndex, Term, ConfigurationIndex uint64
+	KeepUntilIndex, ConfigurationIndex CommitIndex
+	Term                               uint64
 }
 
 // listEvents returns the members that the match index gets.
@@ -81,10 +82,10 @@ func EncodeSeal(seal *Seal) []byte {
 		FilterHash:         statement.Filter.Hash().Bytes(),
 		Positions:          seal.Members.Positions,
 		InlineBody:         seal.InlineBody,
-		AbsentAtIndex:      seal.AbsentAtIndex,
-		KeepUntilIndex:     seal.KeepUntilIndex,
+		AbsentAtIndex:      uint64(seal.AbsentAtIndex),
+		KeepUntilIndex:     uint64(seal.KeepUntilIndex),
 		Term:               seal.Term,
-		ConfigurationIndex: seal.ConfigurationIndex,
+		ConfigurationIndex: uint64(seal.ConfigurationIndex),
 	}
 	if !seal.FilterKnown {
 		message.Filter = statement.Filter.Encode()

@@ -51,7 +51,7 @@ type database struct {
 	writeBuffer *writeBuffer
 	// Filter ids, sequences and checkpoints are permanent, so all views share these caches.
 	filtersByID     *cache.Cache[uint64, *claim.Filter]
-	sequencesByID   *lru.Cache[common.Hash, uint64]
+	sequencesByID   *lru.Cache[common.Hash, Sequence]
 	filterIDsByHash *lru.Cache[common.Hash, uint64]
 	checkpointsByID *lru.Cache[checkpointID, cachedCheckpoint]
 }
@@ -61,7 +61,7 @@ func openDatabase(config Config, directory string) (*database, error) {
 	d := &database{directory: directory, logger: config.Logger, closed: make(chan struct{}), spanTracker: newSpanTracker()}
 	d.filtersByID = cache.New[uint64, *claim.Filter](maxCachedFilterTerms)
 	d.filterIDsByHash, _ = lru.New[common.Hash, uint64](lookupCacheSize) // Fails only for a size below 1.
-	d.sequencesByID, _ = lru.New[common.Hash, uint64](lookupCacheSize)
+	d.sequencesByID, _ = lru.New[common.Hash, Sequence](lookupCacheSize)
 	d.checkpointsByID, _ = lru.New[checkpointID, cachedCheckpoint](lookupCacheSize)
 	d.options = d.buildOptions(config)
 	var err error
@@ -69,7 +69,7 @@ func openDatabase(config Config, directory string) (*database, error) {
 		return nil, fmt.Errorf("open %s: %w", directory, cmp.Or(d.checkHealth(), err))
 	}
 	if err := d.checkHealth(); err != nil {
-		d.close()
+		d.closePebble()
 		return nil, err
 	}
 	d.references.Store(1)
@@ -111,8 +111,8 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	return options
 }
 
-// fail records cause unless it is nil, and returns it as a StorageFailure.
-func (d *database) fail(cause error) error {
+// recordFailure records cause unless it is nil, and returns it as a StorageFailure.
+func (d *database) recordFailure(cause error) error {
 	if cause == nil {
 		return nil
 	}
@@ -120,9 +120,9 @@ func (d *database) fail(cause error) error {
 	return d.checkHealth()
 }
 
-// failCorrupt records that stored data violates the format.
-func (d *database) failCorrupt(format string, args ...any) error {
-	return d.fail(fmt.Errorf("%w: %s", failstop.ErrCorrupt, fmt.Sprintf(format, args...)))
+// recordCorruption records that stored data violates the format.
+func (d *database) recordCorruption(format string, args ...any) error {
+	return d.recordFailure(fmt.Errorf("%w: %s", failstop.ErrCorrupt, fmt.Sprintf(format, args...)))
 }
 
 // checkHealth returns a StorageFailure if the database has failed.
@@ -133,21 +133,21 @@ func (d *database) checkHealth() error {
 	return fmt.Errorf("%w: %w", apierror.New(apierror.StorageFailure, "state storage failed"), d.guard.Err())
 }
 
-// flush makes every committed batch durable.
-func (d *database) flush() error {
+// flushMemTables makes every committed batch durable.
+func (d *database) flushMemTables() error {
 	if err := d.checkHealth(); err != nil {
 		return err
 	}
-	return d.fail(d.guard.WaitForFlush(d.pebble.AsyncFlush()))
+	return d.recordFailure(d.guard.WaitForFlush(d.pebble.AsyncFlush()))
 }
 
-func (d *database) release() {
+func (d *database) releaseReference() {
 	if d.references.Add(-1) == 0 {
-		go d.close() // Closing waits for compactions, and the caller may be serving a request.
+		go d.closePebble() // Closing waits for compactions, and the caller may be serving a request.
 	}
 }
 
-func (d *database) close() {
+func (d *database) closePebble() {
 	defer close(d.closed)
 	err := d.pebble.Close()
 	if d.obsolete.Load() {

@@ -40,8 +40,8 @@ func (d stateDirectory) getGenerationPath(generation uint64) string {
 	return d.fs.PathJoin(d.path, formatGeneration(generation))
 }
 
-// create makes the directory and its missing parents durable.
-func (d stateDirectory) create() error {
+// createPath makes the directory and its missing parents durable.
+func (d stateDirectory) createPath() error {
 	if _, err := d.fs.Stat(d.path); err == nil {
 		return nil
 	}
@@ -49,7 +49,7 @@ func (d stateDirectory) create() error {
 	if parent.path == d.path {
 		return nil
 	}
-	if err := errors.Join(parent.create(), d.fs.MkdirAll(d.path, 0o700)); err != nil {
+	if err := errors.Join(parent.createPath(), d.fs.MkdirAll(d.path, 0o700)); err != nil {
 		return err
 	}
 	return filesystem.SyncDirectory(d.fs.OpenDir, parent.path)
@@ -103,8 +103,8 @@ func (d stateDirectory) removeGenerationsExcept(current uint64) error {
 	return err
 }
 
-// quarantine moves generation aside. An earlier quarantine is kept instead: no snapshot has replaced that state.
-func (d stateDirectory) quarantine(generation uint64) error {
+// quarantineGeneration moves generation aside. An earlier quarantine is kept instead: no snapshot has replaced that state.
+func (d stateDirectory) quarantineGeneration(generation uint64) error {
 	source, target := d.getGenerationPath(generation), d.fs.PathJoin(d.path, quarantineName)
 	if _, err := d.fs.Stat(target); err == nil {
 		return d.fs.RemoveAll(source)

@@ -23,7 +23,7 @@ const (
 func (s *Store) writeGenesis(db *database) error {
 	initial := s.config.Genesis
 	txn := beginTransaction(db, state{counters: counters{QueueHead: emptyQueueHead}, settings: &settings{}})
-	defer txn.close()
+	defer txn.releaseBuffer()
 	*txn.editSettings() = settings{
 		registryID: initial.RegistryID,
 		epoch:      firstEpoch,
@@ -53,10 +53,10 @@ func (s *Store) writeGenesis(db *database) error {
 		decisionCount += uint64(len(chunk))
 		txn.putMessage(feedTable.makeKey(0, decisionCount-1), &record)
 	}
-	if err := txn.commit(); err != nil {
+	if err := txn.commitWrites(); err != nil {
 		return err
 	}
-	return db.flush()
+	return db.flushMemTables()
 }
 
 // BeginEpoch durably turns a state that was restored from a backup into the first state of a new cluster. The
@@ -64,7 +64,7 @@ func (s *Store) writeGenesis(db *database) error {
 // epoch begins frozen.
 func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	txn := beginTransaction(s.database, s.latest.Load().state)
-	defer txn.close()
+	defer txn.releaseBuffer()
 	if epoch <= txn.settings.epoch {
 		return fmt.Errorf("registry epoch %d is not above the backup's epoch %d", epoch, txn.settings.epoch)
 	}
@@ -75,9 +75,9 @@ func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	txn.applied = statemachine.Applied{Index: txn.counters.CommitIndex}
 	txn.counters.EpochStartMs = txn.counters.ClockMs
 	txn.resetQueue()
-	if err := txn.commit(); err != nil {
+	if err := txn.commitWrites(); err != nil {
 		return err
 	}
 	s.publishView(newView(s.database, txn.state))
-	return s.database.flush()
+	return s.database.flushMemTables()
 }

@@ -26,14 +26,14 @@ func countDecisions(record *registrypb.FeedRecord) int {
 // appendFeed stores the decisions of the current entry, if there are any. An entry calls it at most once.
 func (t *transaction) appendFeed(record *registrypb.FeedRecord) {
 	if count := countDecisions(record); count > 0 {
-		record.ClockMs = t.counters.ClockMs
-		t.putMessage(feedTable.makeKey(t.counters.CommitIndex, uint64(count-1)), record)
+		record.ClockMs = uint64(t.counters.ClockMs)
+		t.putMessage(feedTable.makeKey(uint64(t.counters.CommitIndex), uint64(count-1)), record)
 	}
 }
 
 // ReadDecisions returns a page of the decisions from a cursor (nil: genesis) through a commit index (0: that of
 // v), and the cursor of the next page. The page's CommitIndex is the last index that is complete.
-func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex uint64) (*bcrv1.StreamDecisionsResponse, *bcrv1.Cursor, error) {
+func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex CommitIndex) (*bcrv1.StreamDecisionsResponse, *bcrv1.Cursor, error) {
 	isGenesis := from.GetRegistryEpoch() == 0 && from.GetCommitIndex() == 0 && from.GetOrdinal() == 0
 	if !isGenesis && from.GetRegistryEpoch() != v.Epoch() {
 		return nil, nil, v.newRefusal(apierror.WrongEpoch, "cursor has registry epoch %d, but the current epoch is %d", from.GetRegistryEpoch(), v.Epoch())
@@ -46,13 +46,13 @@ func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex uint64) (*bc
 		feed:        tableCursor{reader: &v.reader, table: feedTable},
 		next:        &bcrv1.Cursor{RegistryEpoch: v.Epoch(), CommitIndex: from.GetCommitIndex(), Ordinal: from.GetOrdinal()},
 	}
-	defer page.close()
-	defer page.feed.close()
+	defer page.closeCursors()
+	defer page.feed.closeIterator()
 	completeIndex, err := page.appendDecisions(throughCommitIndex)
 	if err != nil {
 		return nil, nil, err
 	}
-	return &bcrv1.StreamDecisionsResponse{CommitIndex: completeIndex, Decisions: page.decisions}, page.next, nil
+	return &bcrv1.StreamDecisionsResponse{CommitIndex: uint64(completeIndex), Decisions: page.decisions}, page.next, nil
 }
 
 // feedPage merges the two sources of decisions by commit index: claimTable for seals, and feedTable for the rest.
@@ -66,31 +66,31 @@ type feedPage struct {
 }
 
 // appendDecisions appends decisions through throughIndex until the page is full, and returns the last complete commit index.
-func (p *feedPage) appendDecisions(throughIndex uint64) (uint64, error) {
-	if p.next.GetCommitIndex() > throughIndex {
+func (p *feedPage) appendDecisions(throughIndex CommitIndex) (CommitIndex, error) {
+	if CommitIndex(p.next.GetCommitIndex()) > throughIndex {
 		return throughIndex, nil
 	}
-	sequence, err := p.findFirstSeal(p.next.GetCommitIndex() + min(uint64(p.next.GetOrdinal()), 1))
+	sequence, err := p.findFirstSeal(CommitIndex(p.next.GetCommitIndex() + min(uint64(p.next.GetOrdinal()), 1)))
 	if err != nil {
 		return 0, err
 	}
 	for len(p.decisions) < minDecisionsPerPage && p.filterBytes < maxPageFilterBytes {
 		seal := &registrypb.Claim{SealIndex: math.MaxUint64}
-		if sequence <= p.counters.ClaimCount {
+		if sequence <= p.counters.LastSequence {
 			if seal, err = p.loadRecord(sequence); err != nil {
 				return 0, err
 			}
 		}
-		key, value, err := p.feed.seek(feedTable.makeKey(p.next.GetCommitIndex(), uint64(p.next.GetOrdinal())))
+		key, value, err := p.feed.seekKey(feedTable.makeKey(p.next.GetCommitIndex(), uint64(p.next.GetOrdinal())))
 		switch {
 		case err != nil:
-		case key != nil && readNumber(key[1:], 0) <= min(seal.GetSealIndex(), throughIndex):
+		case key != nil && CommitIndex(readNumber(key[1:], 0)) <= min(getSealIndex(seal), throughIndex):
 			err = p.appendRecord(key, value)
-		case seal.GetSealIndex() <= throughIndex:
+		case getSealIndex(seal) <= throughIndex:
 			err = p.appendSeal(storedClaim{sequence: sequence, record: seal})
 			sequence++
 		default:
-			p.next.CommitIndex, p.next.Ordinal = throughIndex+1, 0
+			p.next.CommitIndex, p.next.Ordinal = uint64(throughIndex+1), 0
 			return throughIndex, nil
 		}
 		if err != nil {
@@ -98,41 +98,41 @@ func (p *feedPage) appendDecisions(throughIndex uint64) (uint64, error) {
 		}
 	}
 	// Only genesis has several records, and its commit index 0 also stands for "nothing is complete".
-	return p.next.GetCommitIndex(), nil
+	return CommitIndex(p.next.GetCommitIndex()), nil
 }
 
-// findFirstSeal returns the sequence of the first claim sealed at or after commitIndex, or ClaimCount+1.
-func (l *claimLoader) findFirstSeal(commitIndex uint64) (uint64, error) {
+// findFirstSeal returns the sequence of the first claim sealed at or after commitIndex, or LastSequence+1.
+func (l *claimLoader) findFirstSeal(commitIndex CommitIndex) (Sequence, error) {
 	// Each seal takes a commit index of its own, so a recent index leaves few candidates.
 	laterEntryCount := l.counters.CommitIndex + 1 - min(commitIndex, l.counters.CommitIndex+1)
-	candidateCount := min(laterEntryCount, l.counters.ClaimCount)
-	first := l.counters.ClaimCount - candidateCount + 1
+	candidateCount := min(Sequence(laterEntryCount), l.counters.LastSequence)
+	first := l.counters.LastSequence - candidateCount + 1
 	var searchErr error
 	offset := sort.Search(int(candidateCount), func(i int) bool {
-		record, err := l.loadRecord(first + uint64(i))
+		record, err := l.loadRecord(first + Sequence(i))
 		if err != nil {
 			searchErr = err
 		}
-		return record.GetSealIndex() >= commitIndex
+		return getSealIndex(record) >= commitIndex
 	})
-	return first + uint64(offset), searchErr
+	return first + Sequence(offset), searchErr
 }
 
 // appendDecision appends a decision without a kind, and moves the cursor past it.
-func (p *feedPage) appendDecision(commitIndex uint64, ordinal uint32, clockMs uint64) *bcrv1.Decision {
+func (p *feedPage) appendDecision(commitIndex CommitIndex, ordinal uint32, clockMs ClockReading) *bcrv1.Decision {
 	decision := &bcrv1.Decision{
-		Cursor:  &bcrv1.Cursor{RegistryEpoch: p.settings.epoch, CommitIndex: commitIndex, Ordinal: ordinal},
-		ClockMs: clockMs,
+		Cursor:  &bcrv1.Cursor{RegistryEpoch: p.settings.epoch, CommitIndex: uint64(commitIndex), Ordinal: ordinal},
+		ClockMs: uint64(clockMs),
 	}
 	p.decisions = append(p.decisions, decision)
-	p.next.CommitIndex, p.next.Ordinal = commitIndex, ordinal+1
+	p.next.CommitIndex, p.next.Ordinal = uint64(commitIndex), ordinal+1
 	return decision
 }
 
 func (p *feedPage) appendSeal(sealed storedClaim) error {
 	described, err := p.describeSeal(sealed, (*claim.Claim).ToEncodedProto)
 	p.filterBytes += len(described.GetClaim().GetScope().GetFilter().GetEncoded())
-	p.appendDecision(sealed.record.GetSealIndex(), 0, sealed.record.GetSealClockMs()).Kind = &bcrv1.Decision_Seal{Seal: described}
+	p.appendDecision(getSealIndex(sealed.record), 0, ClockReading(sealed.record.GetSealClockMs())).Kind = &bcrv1.Decision_Seal{Seal: described}
 	return err
 }
 
@@ -144,7 +144,7 @@ func (p *feedPage) appendRecord(key, value []byte) error {
 	}
 	count := countDecisions(&record)
 	if count == 0 {
-		return p.database.failCorrupt("feed record %x is empty", key)
+		return p.database.recordCorruption("feed record %x is empty", key)
 	}
 	commitIndex, firstOrdinal := readNumber(key[1:], 0), uint32(readNumber(key[1:], 1))+1-uint32(count)
 	for i := range count {
@@ -152,7 +152,7 @@ func (p *feedPage) appendRecord(key, value []byte) error {
 		if commitIndex == p.next.GetCommitIndex() && ordinal < p.next.GetOrdinal() {
 			continue
 		}
-		decision := p.appendDecision(commitIndex, ordinal, record.GetClockMs())
+		decision := p.appendDecision(CommitIndex(commitIndex), ordinal, ClockReading(record.GetClockMs()))
 		switch {
 		case record.GetTransfer() != nil:
 			decision.Kind = &bcrv1.Decision_Transfer{Transfer: record.GetTransfer()}
@@ -161,7 +161,7 @@ func (p *feedPage) appendRecord(key, value []byte) error {
 		case len(record.GetGenesisBalances()) > 0:
 			decision.Kind = &bcrv1.Decision_GenesisBalance{GenesisBalance: record.GetGenesisBalances()[i]}
 		default:
-			settled, err := p.loadClaim(record.GetSettledSequences()[i])
+			settled, err := p.loadClaim(Sequence(record.GetSettledSequences()[i]))
 			if err != nil {
 				return err
 			}

@@ -48,8 +48,8 @@ func TestFeedStopsAtTheRequestedCommitIndex(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.GetDecisions(), 2)
 	require.Equal(t, statusOpen, page.GetDecisions()[1].GetSeal().GetStatus())
-	require.Equal(t, throughIndex, page.GetCommitIndex())
-	require.Equal(t, throughIndex+1, next.GetCommitIndex())
+	require.Equal(t, throughIndex, registry.CommitIndex(page.GetCommitIndex()))
+	require.Equal(t, throughIndex+1, registry.CommitIndex(next.GetCommitIndex()))
 }
 
 func TestSweepFeedListsSealsAndRefutations(t *testing.T) {
@@ -64,13 +64,13 @@ func TestSweepFeedListsSealsAndRefutations(t *testing.T) {
 	records, err := state.View().AppendSweepRecords(nil, 2, 10)
 	require.NoError(t, err)
 	require.Equal(t, []claim.SweepRecord{{
-		Sequence: 2, CommitIndex: sealIndex, FilterID: 1, FromHeight: 3, ThroughHeight: 20,
+		Sequence: 2, CommitIndex: uint64(sealIndex), FilterID: 1, FromHeight: 3, ThroughHeight: 20,
 		DeadlineClockMs: 40 + windowMs, MemberCount: 1, HasSubject: true, Subject: borrower,
 	}}, records)
 	for bounds, expected := range map[[2]uint64][]uint64{
-		{refutedIndex - 1, refutedIndex}: {2}, {refutedIndex, state.View().CommitIndex()}: nil, {0, refutedIndex - 1}: nil,
+		{uint64(refutedIndex - 1), uint64(refutedIndex)}: {2}, {uint64(refutedIndex), uint64(state.View().CommitIndex())}: nil, {0, uint64(refutedIndex - 1)}: nil,
 	} {
-		sequences, err := state.View().ListRefutedSequences(bounds[0], bounds[1])
+		sequences, err := state.View().ListRefutedSequences(registry.CommitIndex(bounds[0]), registry.CommitIndex(bounds[1]))
 		require.NoError(t, err)
 		require.Equal(t, expected, sequences)
 	}

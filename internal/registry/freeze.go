@@ -70,7 +70,7 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 	if err := t.revokeSeriesClaims(revocation.GetLastGoodHeight()); err != nil {
 		return err
 	}
-	t.counters.VoidedCount, t.counters.VoidLimit = t.counters.SettledCount, t.counters.ClaimCount
+	t.counters.VoidedThrough, t.counters.VoidLimit = t.counters.SettledThrough, t.counters.LastSequence
 	t.counters.IsResuming = true
 	return t.voidRevokedClaims()
 }
@@ -79,7 +79,7 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 func (r *reader) findLatestValidCheckpoint() (*ledger.Checkpoint, error) {
 	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: checkpointTable.makeKey(), UpperBound: checkpointTable.makeUpperBound()})
 	if err != nil {
-		return nil, r.database.fail(err)
+		return nil, r.database.recordFailure(err)
 	}
 	defer iterator.Close()
 	for valid := iterator.Last(); valid; valid = iterator.Prev() {
@@ -89,5 +89,5 @@ func (r *reader) findLatestValidCheckpoint() (*ledger.Checkpoint, error) {
 			return &checkpoint, err
 		}
 	}
-	return nil, r.database.fail(iterator.Error())
+	return nil, r.database.recordFailure(iterator.Error())
 }

@@ -22,7 +22,7 @@ type ClaimQuery struct {
 	Subject, Account *common.Address
 	Status           bcrv1.ClaimStatus
 	SeriesID         uint64
-	FromSequence     uint64
+	FromSequence     Sequence
 	// PageSize is at most MaxPageSize; 0 selects 100.
 	PageSize uint32
 }
@@ -39,9 +39,9 @@ func (q ClaimQuery) matchesClaim(stored storedClaim) bool {
 func (t *transaction) indexAddresses(sealed storedClaim) {
 	var buffer [walletHeaderSize + numberSize]byte
 	account := getAccount(sealed.record)
-	t.putBytes(claimSection.appendKey(buffer[:0], account, sealed.sequence), nil)
+	t.putBytes(claimSection.appendKey(buffer[:0], account, uint64(sealed.sequence)), nil)
 	if subject := getSubject(sealed.record); subject != nil && *subject != account {
-		t.putBytes(claimSection.appendKey(buffer[:0], *subject, sealed.sequence), nil)
+		t.putBytes(claimSection.appendKey(buffer[:0], *subject, uint64(sealed.sequence)), nil)
 	}
 }
 
@@ -52,16 +52,16 @@ func (v *View) ListClaims(query ClaimQuery) (*bcrv1.ListClaimsResponse, error) {
 	}
 	pageSize := int(cmp.Or(query.PageSize, defaultPageSize))
 	// The keys of both ranges end in a sequence.
-	lower, upper := claimTable.makeKey(query.FromSequence), claimTable.makeUpperBound()
+	lower, upper := claimTable.makeKey(uint64(query.FromSequence)), claimTable.makeUpperBound()
 	if address := cmp.Or(query.Subject, query.Account); address != nil {
-		lower, upper = claimSection.appendKey(nil, *address, query.FromSequence), (claimSection+1).appendKey(nil, *address)
+		lower, upper = claimSection.appendKey(nil, *address, uint64(query.FromSequence)), (claimSection+1).appendKey(nil, *address)
 	}
 	if query.Status == statusOpen {
-		lower = appendNumbers(lower[:len(lower)-numberSize], max(query.FromSequence, v.OldestOpenSequence()))
+		lower = appendNumbers(lower[:len(lower)-numberSize], uint64(max(query.FromSequence, v.OldestOpenSequence())))
 	}
 	loader := v.newClaimLoader()
-	defer loader.close()
-	response := &bcrv1.ListClaimsResponse{CommitIndex: v.CommitIndex()}
+	defer loader.closeCursors()
+	response := &bcrv1.ListClaimsResponse{CommitIndex: uint64(v.CommitIndex())}
 	scannedCount := 0
 	err := v.scanRange(lower, upper, func(key, _ []byte) (bool, error) {
 		sequence := readNumber(key[len(key)-numberSize:], 0)
@@ -69,7 +69,7 @@ func (v *View) ListClaims(query ClaimQuery) (*bcrv1.ListClaimsResponse, error) {
 			response.NextSequence = sequence
 			return false, nil
 		}
-		stored, err := loader.loadClaim(sequence)
+		stored, err := loader.loadClaim(Sequence(sequence))
 		if err != nil || !query.matchesClaim(stored) {
 			return true, err
 		}

@@ -63,7 +63,7 @@ func (w *WalletReader) FindEvent(query EventQuery, firstHeight uint64) (proven *
 			hasRevokedMatch = true
 			w.skipPrefix(len(key))
 		default:
-			proven, err = w.view.loadProvenEvent(readNumber(value, 1), readNumber(value, 2))
+			proven, err = w.view.loadProvenEvent(CommitIndex(readNumber(value, 1)), readNumber(value, 2))
 			return proven, hasRevokedMatch, err
 		}
 	}
@@ -89,7 +89,7 @@ func (v *View) FindUnrevokedMember(
 		}
 		events, err := members.Decode()
 		if err != nil {
-			return nil, v.database.failCorrupt("members of claim %d: %v", candidate.sequence, err)
+			return nil, v.database.recordCorruption("members of claim %d: %v", candidate.sequence, err)
 		}
 		for _, event := range slices.Backward(events) {
 			isRevoked := v.settings.isRevoked(candidate.record.GetAttestorEpoch(), event.Height)
@@ -105,34 +105,34 @@ func (v *View) FindUnrevokedMember(
 // heights from firstHeight on. Their settlements are not loaded.
 func (v *View) listPartlyRevokedClaims(wallet common.Address, firstHeight uint64) (claims []storedClaim, err error) {
 	loader := v.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	// VoidLimit is the claim count at the latest unfreeze.
-	lower, upper := claimSection.appendKey(nil, wallet), claimSection.appendKey(nil, wallet, v.counters.VoidLimit+1)
+	lower, upper := claimSection.appendKey(nil, wallet), claimSection.appendKey(nil, wallet, uint64(v.counters.VoidLimit+1))
 	err = v.scanRange(lower, upper, func(key, _ []byte) (bool, error) {
 		sequence := readNumber(key[walletHeaderSize:], 0)
-		record, err := loader.loadRecord(sequence)
+		record, err := loader.loadRecord(Sequence(sequence))
 		epoch := record.GetAttestorEpoch()
 		if bytes.Equal(record.GetSubject(), wallet[:]) && record.GetMemberCount() > 1 &&
 			v.settings.isRevoked(epoch, record.GetThroughHeight()) && !v.settings.isRevoked(epoch, max(record.GetFromHeight(), firstHeight)) {
-			claims = append(claims, storedClaim{sequence: sequence, record: record})
+			claims = append(claims, storedClaim{sequence: Sequence(sequence), record: record})
 		}
 		return true, err
 	})
 	return claims, err
 }
 
-func (r *reader) loadProvenEvent(commitIndex, chunkAndOrdinal uint64) (*ProvenEvent, error) {
+func (r *reader) loadProvenEvent(commitIndex CommitIndex, chunkAndOrdinal uint64) (*ProvenEvent, error) {
 	chunkIndex, ordinal := chunkAndOrdinal>>32, chunkAndOrdinal&math.MaxUint32
 	var stored registrypb.ProvenEvents
 	if err := r.requireMessage(makeEventKey(commitIndex, chunkIndex), &stored); err != nil {
 		return nil, err
 	}
 	if ordinal >= uint64(len(stored.GetEvents())) {
-		return nil, r.database.failCorrupt("event %d of commit index %d is missing", ordinal, commitIndex)
+		return nil, r.database.recordCorruption("event %d of commit index %d is missing", ordinal, commitIndex)
 	}
 	proven := &ProvenEvent{ClaimID: common.BytesToHash(stored.GetClaimId())}
 	if _, err := proven.Event.Decode(stored.GetEvents()[ordinal]); err != nil {
-		return nil, r.database.failCorrupt("event %d of commit index %d: %v", ordinal, commitIndex, err)
+		return nil, r.database.recordCorruption("event %d of commit index %d: %v", ordinal, commitIndex, err)
 	}
 	return proven, nil
 }

@@ -28,11 +28,11 @@ const (
 // eventsPerChunk is the number of an all-wallet claim's events in one value of eventTable. A verdict reads one value.
 const eventsPerChunk = 8
 
-func makeEventKey(commitIndex, chunkIndex uint64) []byte {
+func makeEventKey(commitIndex CommitIndex, chunkIndex uint64) []byte {
 	if chunkIndex == 0 {
-		return eventTable.makeKey(commitIndex)
+		return eventTable.makeKey(uint64(commitIndex))
 	}
-	return eventTable.makeKey(commitIndex, chunkIndex)
+	return eventTable.makeKey(uint64(commitIndex), chunkIndex)
 }
 
 func makeMatchKey(subject common.Address, event *ledger.Event) []byte {
@@ -76,7 +76,7 @@ func (t *transaction) putEventChunk(record *registrypb.Claim, chunkIndex uint64,
 	var buffer [matchValueSize]byte
 	for i := range events {
 		proven.Events[i] = events[i].AppendPacked(nil)
-		value := appendNumbers(buffer[:0], record.GetAttestorEpoch(), t.counters.CommitIndex, chunkIndex<<32|uint64(i))
+		value := appendNumbers(buffer[:0], record.GetAttestorEpoch(), uint64(t.counters.CommitIndex), chunkIndex<<32|uint64(i))
 		for _, match := range listMatches(&events[i]) {
 			t.putBytes(makeMatchKey(match.Subject, &events[i]), value)
 		}

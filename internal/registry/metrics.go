@@ -19,14 +19,14 @@ func (s *Store) registerMetrics() error {
 		s.config.Metrics.Register(seriesCollector{s}),
 		s.config.Metrics.Register(prometheus.NewCounterFunc(
 			prometheus.CounterOpts{Name: "bcr_claims_sealed_total", Help: "Claims sealed since genesis."},
-			func() float64 { return float64(s.latest.Load().ClaimCount()) })),
+			func() float64 { return float64(s.latest.Load().LastSequence()) })),
 		registerGauge("bcr_claims_open", "Claims that are sealed and not settled.",
 			func(view *View) float64 { return float64(view.counters.OpenClaimCount) }),
 		registerGauge("bcr_clock_seconds", "Reading of the challenge clock.",
 			func(view *View) float64 { return float64(view.ClockMs()) / 1000 }),
 		registerGauge("bcr_sweep_lag_claims", "Claims sealed after the last one that the sweep quorum has passed.",
 			func(view *View) float64 {
-				return float64(view.ClaimCount() - max(view.counters.QueuedCount, view.counters.SettledCount))
+				return float64(view.LastSequence() - max(view.counters.QueuedThrough, view.counters.SettledThrough))
 			}),
 		registerGauge("bcr_checkpoint_height", "Height of the latest committed checkpoint.",
 			func(view *View) float64 {

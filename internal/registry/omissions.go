@@ -15,7 +15,7 @@ import (
 
 func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, error) {
 	loader := t.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	target, err := loader.loadOmissionTarget(omission)
 	if err != nil {
 		return Result{}, err
@@ -34,14 +34,14 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 	if err != nil {
 		return Result{}, err
 	}
-	settlement := &registrypb.Settlement{Status: statusRefuted, DeadlineClockMs: deadline, Payee: omission.GetPayee(), Omission: proof.ToProto()}
+	settlement := &registrypb.Settlement{Status: statusRefuted, DeadlineClockMs: uint64(deadline), Payee: omission.GetPayee(), Omission: proof.ToProto()}
 	if err := t.settleClaims(settlement, target); err != nil {
 		return Result{}, err
 	}
 	if err := t.recordOmission(target, &proof.Event); err != nil {
 		return Result{}, err
 	}
-	t.appendFeed(&registrypb.FeedRecord{SettledSequences: []uint64{target.sequence}, Refuted: true})
+	t.appendFeed(&registrypb.FeedRecord{SettledSequences: []uint64{uint64(target.sequence)}, Refuted: true})
 	target.settlement = settlement
 	return Result{Settlement: describeSettlement(target)}, nil
 }
@@ -63,7 +63,7 @@ func answerLateRefutation(target storedClaim, omission *registrypb.Omission) (Re
 	settlement := target.settlement
 	if settlement.GetStatus() == statusRefuted && bytes.Equal(settlement.GetPayee(), omission.GetPayee()) &&
 		proto.Equal(settlement.GetOmission().GetEvent(), omission.GetProof().GetEvent()) {
-		return Result{CommitIndex: settlement.GetCommitIndex(), Settlement: describeSettlement(target)}, nil
+		return Result{CommitIndex: CommitIndex(settlement.GetCommitIndex()), Settlement: describeSettlement(target)}, nil
 	}
 	return Result{}, apierror.New(apierror.ClaimSettled, "claim %s was settled as %s at commit index %d",
 		getID(target.record), settlement.GetStatus(), settlement.GetCommitIndex())
@@ -73,7 +73,7 @@ func answerLateRefutation(target storedClaim, omission *registrypb.Omission) (Re
 // or as its refutation, succeeds without a write.
 func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	loader := t.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	target, err := loader.loadOmissionTarget(omission)
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	t.separateSettlement(target)
 	if t.rulesVersion >= 2 && target.settlement.GetOmission() == nil { // Earlier rules kept no proof.
 		target.settlement.Omission = proof.ToProto()
-		t.putMessage(settlementTable.makeKey(target.sequence), target.settlement)
+		t.putMessage(settlementTable.makeKey(uint64(target.sequence)), target.settlement)
 	}
 	if isNew, err := t.deduplicateEvidence(target, &proof.Event); err != nil || !isNew {
 		return err
@@ -100,7 +100,7 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 		return err
 	}
 	target.settlement.HasLateEvidence = true
-	t.putMessage(settlementTable.makeKey(target.sequence), target.settlement)
+	t.putMessage(settlementTable.makeKey(uint64(target.sequence)), target.settlement)
 	evidence := &bcrv1.Evidence{ClaimId: getID(target.record).Hex(), Event: proof.Event.ToProto()}
 	if subject := getSubject(target.record); subject != nil {
 		evidence.Subject = ledger.FormatAddress(*subject)
@@ -115,7 +115,7 @@ func (t *transaction) deduplicateEvidence(target storedClaim, event *ledger.Even
 		isLatest, err := t.isLatestMatch(target.record, event)
 		return isLatest || target.isCoverage(), err
 	}
-	key := evidenceTable.makeKey(target.sequence, event.Height, uint64(event.LogIndex))
+	key := evidenceTable.makeKey(uint64(target.sequence), event.Height, uint64(event.LogIndex))
 	stored, err := t.getBytes(key)
 	if err != nil || stored != nil || target.getStatus() == statusRefuted && proto.Equal(target.settlement.GetOmission().GetEvent(), event.ToProto()) {
 		return false, err

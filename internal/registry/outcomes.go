@@ -11,7 +11,7 @@ import (
 // applyOnce returns the stored result of the signed request id. If there is none, it calls apply and stores
 // what that returns, except a refusal that a later attempt must be free to overcome or that cannot change.
 // Without storesRefusal it stores no refusal at all. id had no stored result at absentAtIndex.
-func (t *transaction) applyOnce(id common.Hash, absentAtIndex uint64, storesRefusal bool, apply func() (sequence uint64, err error)) (Result, error) {
+func (t *transaction) applyOnce(id common.Hash, absentAtIndex CommitIndex, storesRefusal bool, apply func() (sequence Sequence, err error)) (Result, error) {
 	if !t.cache.isOutcomeAbsent(id, absentAtIndex) {
 		if result, found, err := t.GetStoredResult(id); found || err != nil {
 			return result, err
@@ -21,7 +21,7 @@ func (t *transaction) applyOnce(id common.Hash, absentAtIndex uint64, storesRefu
 	if err != nil && !storesRefusal || apierror.IsRetryable(err) || apierror.ReasonOf(err) == apierror.WrongRegistry {
 		return Result{}, err
 	}
-	outcome := &registrypb.Outcome{CommitIndex: t.counters.CommitIndex, Sequence: sequence}
+	outcome := &registrypb.Outcome{CommitIndex: uint64(t.counters.CommitIndex), Sequence: uint64(sequence)}
 	if err != nil {
 		t.encodeRefusal(outcome, err)
 	}
@@ -31,7 +31,7 @@ func (t *transaction) applyOnce(id common.Hash, absentAtIndex uint64, storesRefu
 }
 
 func resultFromOutcome(outcome *registrypb.Outcome) Result {
-	result := Result{CommitIndex: outcome.GetCommitIndex(), Sequence: outcome.GetSequence()}
+	result := Result{CommitIndex: CommitIndex(outcome.GetCommitIndex()), Sequence: Sequence(outcome.GetSequence())}
 	if outcome.GetReason() != 0 {
 		result.Err = &apierror.Error{
 			Reason:      outcome.GetReason(),
@@ -50,15 +50,15 @@ func (r *reader) GetStoredResult(id common.Hash) (result Result, found bool, err
 	key := outcomeTable.makeBytesKey(id[:])
 	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: key, UseL6Filters: true})
 	if err != nil {
-		return Result{}, false, r.database.fail(err)
+		return Result{}, false, r.database.recordFailure(err)
 	}
 	defer iterator.Close()
 	if !iterator.SeekPrefixGE(key) {
-		return Result{}, false, r.database.fail(iterator.Error())
+		return Result{}, false, r.database.recordFailure(iterator.Error())
 	}
 	value, err := iterator.ValueAndErr()
 	if err != nil {
-		return Result{}, false, r.database.fail(err)
+		return Result{}, false, r.database.recordFailure(err)
 	}
 	var outcome registrypb.Outcome
 	err = r.decodeValue(iterator.Key(), value, &outcome)
@@ -66,8 +66,8 @@ func (r *reader) GetStoredResult(id common.Hash) (result Result, found bool, err
 }
 
 // FindClaim returns the sequence of the sealed claim id.
-func (r *reader) FindClaim(id common.Hash) (uint64, error) {
-	if sequence, ok := r.database.sequencesByID.Get(id); ok && sequence <= r.counters.ClaimCount {
+func (r *reader) FindClaim(id common.Hash) (Sequence, error) {
+	if sequence, ok := r.database.sequencesByID.Get(id); ok && sequence <= r.counters.LastSequence {
 		return sequence, nil
 	}
 	result, _, err := r.GetStoredResult(id)

@@ -20,14 +20,14 @@ func (s *Store) pinView(view *View) {
 	}
 }
 
-func (s *Store) expirePin(clockMs uint64) {
+func (s *Store) expirePin(clockMs ClockReading) {
 	if pinned := s.pinned.Load(); pinned != nil && clockMs > pinned.ClockMs()+pinLifetimeMs {
 		s.pinView(nil)
 	}
 }
 
 // HashPinnedState returns the hash of the state at commitIndex, which must be that of the latest PinState command.
-func (s *Store) HashPinnedState(ctx context.Context, commitIndex uint64) (common.Hash, error) {
+func (s *Store) HashPinnedState(ctx context.Context, commitIndex CommitIndex) (common.Hash, error) {
 	view := s.pinned.Load()
 	if view == nil || view.CommitIndex() != commitIndex || !view.tryAcquire() {
 		return common.Hash{}, apierror.New(apierror.FailedPrecondition, "no state is pinned at commit index %d", commitIndex)

@@ -37,10 +37,10 @@ func (r *reader) getBytes(key []byte) ([]byte, error) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, r.database.fail(err)
+		return nil, r.database.recordFailure(err)
 	}
 	value = append([]byte{}, value...)
-	return value, r.database.fail(closer.Close())
+	return value, r.database.recordFailure(closer.Close())
 }
 
 // getMessage decodes the value of key into message, and reports whether key exists.
@@ -56,7 +56,7 @@ func (r *reader) getMessage(key []byte, message proto.Message) (bool, error) {
 func (r *reader) requireMessage(key []byte, message proto.Message) error {
 	found, err := r.getMessage(key, message)
 	if err == nil && !found {
-		return r.database.failCorrupt("key %x is missing", key)
+		return r.database.recordCorruption("key %x is missing", key)
 	}
 	return err
 }
@@ -70,7 +70,7 @@ func (r *reader) decodeValue(key, value []byte, message proto.Message) (err erro
 		err = proto.Unmarshal(value, message)
 	}
 	if err != nil {
-		return r.database.failCorrupt("value of key %x: %v", key, err)
+		return r.database.recordCorruption("value of key %x: %v", key, err)
 	}
 	return nil
 }
@@ -80,20 +80,20 @@ func (r *reader) decodeValue(key, value []byte, message proto.Message) (err erro
 func (r *reader) scanRange(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
 	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
-		return r.database.fail(err)
+		return r.database.recordFailure(err)
 	}
 	defer iterator.Close()
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		// A long scan must end when the database fails, because Store.Reopen waits for its view.
-		if err := cmp.Or(r.database.fail(err), r.database.checkHealth()); err != nil {
+		if err := cmp.Or(r.database.recordFailure(err), r.database.checkHealth()); err != nil {
 			return err
 		}
 		if proceed, err := visit(iterator.Key(), value); !proceed || err != nil {
 			return err
 		}
 	}
-	return r.database.fail(iterator.Error())
+	return r.database.recordFailure(iterator.Error())
 }
 
 // tableCursor looks up keys of one table with one iterator, which makes ascending lookups of nearby keys several
@@ -107,19 +107,19 @@ type tableCursor struct {
 	lastTarget []byte
 }
 
-// seek returns the first key at or after target and its value, or nil. Both are valid until the next seek.
-func (c *tableCursor) seek(target []byte) (key, value []byte, err error) {
+// seekKey returns the first key at or after target and its value, or nil. Both are valid until the next seek.
+func (c *tableCursor) seekKey(target []byte) (key, value []byte, err error) {
 	if c.iterator == nil {
 		options := pebble.IterOptions{LowerBound: c.table.makeKey(), UpperBound: c.table.makeUpperBound()}
 		if c.iterator, err = c.reader.tables.NewIter(&options); err != nil {
-			return nil, nil, c.reader.database.fail(err)
+			return nil, nil, c.reader.database.recordFailure(err)
 		}
 	}
 	if !c.moveIterator(target) {
-		return nil, nil, c.reader.database.fail(c.iterator.Error())
+		return nil, nil, c.reader.database.recordFailure(c.iterator.Error())
 	}
 	value, err = c.iterator.ValueAndErr()
-	return c.iterator.Key(), value, c.reader.database.fail(err)
+	return c.iterator.Key(), value, c.reader.database.recordFailure(err)
 }
 
 // moveIterator is SeekGE, which searches every level, unless the result is the current key or the next.
@@ -143,16 +143,16 @@ func (c *tableCursor) getMessage(number uint64, message proto.Message) (bool, er
 	if c.lookupCount++; c.lookupCount == 1 {
 		return c.reader.getMessage(target, message)
 	}
-	key, value, err := c.seek(target)
+	key, value, err := c.seekKey(target)
 	if err != nil || !bytes.Equal(key, target) {
 		return false, err
 	}
 	return true, c.reader.decodeValue(key, bytes.Clone(value), message)
 }
 
-func (c *tableCursor) close() {
+func (c *tableCursor) closeIterator() {
 	if c.iterator != nil {
-		_ = c.iterator.Close() // seek has returned any error.
+		_ = c.iterator.Close() // seekKey has returned any error.
 	}
 }
 
@@ -170,7 +170,7 @@ func (r *reader) GetFilter(filterID uint64) (*claim.Filter, error) {
 	}
 	filter, err := claim.DecodeFilter(encoded)
 	if err != nil {
-		return nil, r.database.failCorrupt("filter %d: %v", filterID, err)
+		return nil, r.database.recordCorruption("filter %d: %v", filterID, err)
 	}
 	r.database.filtersByID.Add(filterID, filter, len(filter.Terms()))
 	return filter, nil
@@ -193,6 +193,6 @@ func (r *reader) findFilterID(hash common.Hash) (uint64, error) {
 // newRefusal returns an error that is tagged with the commit index of the state.
 func (r *reader) newRefusal(reason apierror.Reason, format string, args ...any) error {
 	refusal := apierror.New(reason, format, args...)
-	refusal.CommitIndex = r.counters.CommitIndex
+	refusal.CommitIndex = uint64(r.counters.CommitIndex)
 	return refusal
 }

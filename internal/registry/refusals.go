@@ -46,7 +46,7 @@ func attachValues(refusal error, values ...any) error {
 }
 
 func (s *state) checkAuthorization(authorization *claim.Authorization) error {
-	if err := authorization.Check(s.settings.registryID, s.settings.epoch, s.counters.ClockMs); err != nil {
+	if err := authorization.Check(s.settings.registryID, s.settings.epoch, uint64(s.counters.ClockMs)); err != nil {
 		return attachValues(err, authorization.RegistryEpoch, s.settings.epoch, authorization.ExpiryClockMs, s.counters.ClockMs)
 	}
 	return nil

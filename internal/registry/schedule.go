@@ -26,16 +26,21 @@ const (
 	// keeps up with any rate of seals, while a mass expiry leaves apply mostly idle, even on a slow follower.
 	baseSettledPerTick = 128
 	maxSettledPerTick  = 512
-	// maxSkippedPerTick bounds the advance of SettledCount.
+	// maxSkippedPerTick bounds the advance of SettledThrough.
 	maxSkippedPerTick = 4096
 )
 
 // queuePosition is a key of deadlineTable.
-type queuePosition struct{ DueMs, Sequence uint64 }
+type queuePosition struct {
+	DueMs    ClockReading
+	Sequence Sequence
+}
 
 var emptyQueueHead = queuePosition{DueMs: math.MaxUint64, Sequence: math.MaxUint64}
 
-func (p queuePosition) makeKey() []byte { return deadlineTable.makeKey(p.DueMs, p.Sequence) }
+func (p queuePosition) makeKey() []byte {
+	return deadlineTable.makeKey(uint64(p.DueMs), uint64(p.Sequence))
+}
 
 func (p queuePosition) isBefore(other queuePosition) bool {
 	return cmp.Or(cmp.Compare(p.DueMs, other.DueMs), cmp.Compare(p.Sequence, other.Sequence)) < 0
@@ -44,23 +49,23 @@ func (p queuePosition) isBefore(other queuePosition) bool {
 // queueEntry is the claims from Sequence through lastSequence, whose windows end at deadline.
 type queueEntry struct {
 	queuePosition
-	lastSequence uint64
-	deadline     uint64
+	lastSequence Sequence
+	deadline     ClockReading
 }
 
 func decodeQueueEntry(key, value []byte) queueEntry {
-	position := queuePosition{DueMs: readNumber(key[1:], 0), Sequence: readNumber(key[1:], 1)}
-	entry := queueEntry{queuePosition: position, lastSequence: position.Sequence, deadline: readNumber(value, 0)}
+	position := queuePosition{DueMs: ClockReading(readNumber(key[1:], 0)), Sequence: Sequence(readNumber(key[1:], 1))}
+	entry := queueEntry{queuePosition: position, lastSequence: position.Sequence, deadline: ClockReading(readNumber(value, 0))}
 	if len(value) > numberSize {
-		entry.lastSequence = readNumber(value, 1)
+		entry.lastSequence = Sequence(readNumber(value, 1))
 	}
 	return entry
 }
 
 func (t *transaction) putQueueEntry(entry queueEntry) {
-	value := appendNumbers(nil, entry.deadline)
+	value := appendNumbers(nil, uint64(entry.deadline))
 	if entry.lastSequence != entry.Sequence {
-		value = appendNumbers(value, entry.lastSequence)
+		value = appendNumbers(value, uint64(entry.lastSequence))
 	}
 	t.putBytes(entry.makeKey(), value)
 	if entry.isBefore(t.counters.QueueHead) {
@@ -74,13 +79,13 @@ func (t *transaction) applyTick(tick *statemachine.Tick) error {
 		return nil
 	}
 	t.counters.advanceClock(tick)
-	startingCount := t.counters.ClaimCount - t.counters.StartedCount
+	startingCount := uint64(t.counters.LastSequence - t.counters.StartedThrough)
 	if startingCount > 0 {
-		t.counters.StartedCount = t.counters.ClaimCount
-		t.putBytes(windowStartTable.makeKey(t.counters.StartedCount), appendNumbers(nil, t.counters.ClockMs+tick.StartDelayMs))
+		t.counters.StartedThrough = t.counters.LastSequence
+		t.putBytes(windowStartTable.makeKey(uint64(t.counters.StartedThrough)), appendNumbers(nil, uint64(t.counters.ClockMs)+tick.StartDelayMs))
 	}
 	// Nothing is finalized until every claim with a revoked checkpoint is void.
-	if t.counters.VoidedCount < t.counters.VoidLimit {
+	if t.counters.VoidedThrough < t.counters.VoidLimit {
 		return t.voidRevokedClaims()
 	}
 	swept, err := t.takeSweptClaims()
@@ -115,24 +120,24 @@ func (c *counters) advanceClock(tick *statemachine.Tick) {
 	}
 	withheld := min(c.WithheldMs, tick.CreditMs)
 	c.WithheldMs -= withheld
-	c.ClockMs += tick.CreditMs - withheld
+	c.ClockMs += ClockReading(tick.CreditMs - withheld)
 }
 
-// takeSweptClaims advances QueuedCount over the claims that the sweep quorum has passed, and returns their entries.
+// takeSweptClaims advances QueuedThrough over the claims that the sweep quorum has passed, and returns their entries.
 func (t *transaction) takeSweptClaims() (entries []queueEntry, _ error) {
 	loader := t.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	sweptIndex := t.settings.getSweptIndex(false)
-	t.counters.QueuedCount = max(t.counters.QueuedCount, t.counters.SettledCount)
+	t.counters.QueuedThrough = max(t.counters.QueuedThrough, t.counters.SettledThrough)
 	for range maxQueuedPerTick {
-		if t.counters.QueuedCount >= t.counters.StartedCount {
+		if t.counters.QueuedThrough >= t.counters.StartedThrough {
 			return entries, nil
 		}
-		next, err := loader.loadClaim(t.counters.QueuedCount + 1)
-		if err != nil || next.record.GetSealIndex() > sweptIndex {
+		next, err := loader.loadClaim(t.counters.QueuedThrough + 1)
+		if err != nil || getSealIndex(next.record) > sweptIndex {
 			return entries, err
 		}
-		t.counters.QueuedCount++
+		t.counters.QueuedThrough++
 		if next.settlement != nil || next.isInSeries() {
 			continue
 		}
@@ -167,13 +172,13 @@ func (t *transaction) takeDueClaims(maxCount uint64) (entries []queueEntry, err 
 		}
 		t.deleteKey(key)
 		remainder := entry
-		remainder.Sequence += maxCount
+		remainder.Sequence += Sequence(maxCount)
 		hasRemainder := remainder.Sequence <= entry.lastSequence
 		if hasRemainder {
 			t.putQueueEntry(remainder)
 			entry.lastSequence = remainder.Sequence - 1
 		}
-		entries, maxCount = append(entries, entry), maxCount-(entry.lastSequence+1-entry.Sequence)
+		entries, maxCount = append(entries, entry), maxCount-uint64(entry.lastSequence+1-entry.Sequence)
 		return !hasRemainder, nil
 	})
 	t.counters.HasBacklog = t.counters.HasBacklog || t.counters.QueueHead.DueMs <= t.counters.ClockMs
@@ -187,18 +192,18 @@ func (t *transaction) finalizeDueClaims(maxCount uint64) (finalized []uint64, _ 
 		return nil, err
 	}
 	loader := t.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	for _, entry := range entries {
 		for sequence := entry.Sequence; sequence <= entry.lastSequence; sequence++ {
 			open, err := loader.loadOpenPrefix(sequenceRange{sequence, entry.lastSequence})
 			if err == nil {
-				err = t.settleClaims(&registrypb.Settlement{Status: statusFinal, DeadlineClockMs: entry.deadline}, open...)
+				err = t.settleClaims(&registrypb.Settlement{Status: statusFinal, DeadlineClockMs: uint64(entry.deadline)}, open...)
 			}
 			if err != nil {
 				return nil, err
 			}
 			for range open {
-				finalized, sequence = append(finalized, sequence), sequence+1
+				finalized, sequence = append(finalized, uint64(sequence)), sequence+1
 			}
 		}
 	}
@@ -217,40 +222,40 @@ func (l *claimLoader) loadOpenPrefix(candidates sequenceRange) (open []storedCla
 	return open, nil
 }
 
-// skipSettledClaims advances SettledCount towards the oldest open claim.
+// skipSettledClaims advances SettledThrough towards the oldest open claim.
 func (t *transaction) skipSettledClaims() error {
-	if t.counters.SettledCount == t.counters.ClaimCount {
+	if t.counters.SettledThrough == t.counters.LastSequence {
 		return nil
 	}
-	limit := t.counters.SettledCount + maxSkippedPerTick
-	err := t.scanRange(settlementTable.makeKey(t.counters.SettledCount+1), settlementTable.makeUpperBound(), func(key, _ []byte) (bool, error) {
+	limit := t.counters.SettledThrough + maxSkippedPerTick
+	err := t.scanRange(settlementTable.makeKey(uint64(t.counters.SettledThrough+1)), settlementTable.makeUpperBound(), func(key, _ []byte) (bool, error) {
 		settled := decodeSettlementKey(key)
-		isNext := settled.first == t.counters.SettledCount+1
+		isNext := settled.first == t.counters.SettledThrough+1
 		if isNext {
-			t.counters.SettledCount = settled.last
+			t.counters.SettledThrough = settled.last
 		}
 		return isNext && settled.last < limit, nil
 	})
-	t.counters.HasBacklog = t.counters.HasBacklog || t.counters.SettledCount >= limit
+	t.counters.HasBacklog = t.counters.HasBacklog || t.counters.SettledThrough >= limit
 	return err
 }
 
 // resetQueue returns every open claim to the first stage, to be evaluated under new watermarks or window starts.
 func (t *transaction) resetQueue() {
 	t.deleteRange(deadlineTable.makeKey(), deadlineTable.makeUpperBound())
-	t.counters.QueuedCount = t.counters.SettledCount
+	t.counters.QueuedThrough = t.counters.SettledThrough
 	t.counters.QueueHead = emptyQueueHead
 }
 
 // voidRevokedClaims continues the pass that an unfreeze began over the claims that were open.
 func (t *transaction) voidRevokedClaims() error {
 	loader := t.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	var voided []uint64
-	limit := min(t.counters.VoidLimit, t.counters.VoidedCount+maxSettledPerTick)
-	for t.counters.VoidedCount < limit {
-		t.counters.VoidedCount++
-		next, err := loader.loadClaim(t.counters.VoidedCount)
+	limit := min(t.counters.VoidLimit, t.counters.VoidedThrough+maxSettledPerTick)
+	for t.counters.VoidedThrough < limit {
+		t.counters.VoidedThrough++
+		next, err := loader.loadClaim(t.counters.VoidedThrough)
 		if err != nil {
 			return err
 		}
@@ -261,10 +266,10 @@ func (t *transaction) voidRevokedClaims() error {
 		if err != nil {
 			return err
 		}
-		if err := t.settleClaims(&registrypb.Settlement{Status: statusVoid, DeadlineClockMs: deadline}, next); err != nil {
+		if err := t.settleClaims(&registrypb.Settlement{Status: statusVoid, DeadlineClockMs: uint64(deadline)}, next); err != nil {
 			return err
 		}
-		voided = append(voided, next.sequence)
+		voided = append(voided, uint64(next.sequence))
 	}
 	t.appendFeed(&registrypb.FeedRecord{SettledSequences: voided})
 	t.counters.HasBacklog = true

@@ -24,7 +24,7 @@ func newWatermark(state *registrytest.Registry, watcherIndex int) *claim.Waterma
 		Watcher:       sweepQuorum.Watchers[watcherIndex],
 		RegistryID:    state.Config.Genesis.RegistryID,
 		RegistryEpoch: state.View().Epoch(),
-		CommitIndex:   state.View().CommitIndex(),
+		CommitIndex:   uint64(state.View().CommitIndex()),
 	}
 }
 

@@ -24,7 +24,7 @@ func (t *transaction) applySeal(seal *registrypb.Seal, entry *statemachine.Entry
 	}
 	// Keepers compete for every checkpoint, so their refusals would outnumber their claims.
 	storesRefusal := !seal.GetIsAllWallet()
-	return t.applyOnce(common.Hash(record.GetId()), seal.GetAbsentAtIndex(), storesRefusal, func() (uint64, error) {
+	return t.applyOnce(common.Hash(record.GetId()), CommitIndex(seal.GetAbsentAtIndex()), storesRefusal, func() (Sequence, error) {
 		if err := t.checkSeal(seal, entry); err != nil {
 			return 0, err
 		}
@@ -71,8 +71,8 @@ func (t *transaction) checkSeal(seal *registrypb.Seal, entry *statemachine.Entry
 	if err := scope.CheckAttested(t.settings.source, record.GetCheckpointHeight()); err != nil {
 		return attachValues(err, scope.SourceID.Hex(), t.settings.source.ID.Hex(), scope.FromHeight, scope.ThroughHeight, record.GetCheckpointHeight())
 	}
-	isCurrent := entry.Index <= seal.GetKeepUntilIndex() &&
-		entry.Term == seal.GetTerm() && entry.ConfigurationIndex == seal.GetConfigurationIndex()
+	isCurrent := entry.Index <= CommitIndex(seal.GetKeepUntilIndex()) &&
+		entry.Term == seal.GetTerm() && entry.ConfigurationIndex == CommitIndex(seal.GetConfigurationIndex())
 	if record.GetHasExternalBody() && !isCurrent {
 		return apierror.New(apierror.StaleSeal,
 			"body was written in term %d under configuration %d and kept until index %d, but the seal has term %d, configuration %d and index %d",
@@ -115,18 +115,18 @@ func (t *transaction) registerFilter(filter *claim.Filter) uint64 {
 }
 
 // writeClaim stores and indexes an accepted seal, and returns its sequence.
-func (t *transaction) writeClaim(seal *registrypb.Seal) uint64 {
-	t.counters.ClaimCount++
+func (t *transaction) writeClaim(seal *registrypb.Seal) Sequence {
+	t.counters.LastSequence++
 	t.counters.OpenClaimCount++
-	sealed := storedClaim{sequence: t.counters.ClaimCount, record: seal.GetClaim()}
-	sealed.record.SealIndex, sealed.record.SealClockMs = t.counters.CommitIndex, t.counters.ClockMs
+	sealed := storedClaim{sequence: t.counters.LastSequence, record: seal.GetClaim()}
+	sealed.record.SealIndex, sealed.record.SealClockMs = uint64(t.counters.CommitIndex), uint64(t.counters.ClockMs)
 	sealed.record.HasFixedSpan = t.rulesVersion >= 2 && getSubject(sealed.record) != nil
-	t.putMessage(claimTable.makeKey(sealed.sequence), sealed.record)
+	t.putMessage(claimTable.makeKey(uint64(sealed.sequence)), sealed.record)
 	if len(seal.GetPositions()) > 0 {
-		t.putBytes(positionsTable.makeKey(sealed.sequence), seal.GetPositions())
+		t.putBytes(positionsTable.makeKey(uint64(sealed.sequence)), seal.GetPositions())
 	}
 	if len(seal.GetInlineBody()) > 0 {
-		t.putBytes(inlineBodyTable.makeKey(sealed.sequence), seal.GetInlineBody())
+		t.putBytes(inlineBodyTable.makeKey(uint64(sealed.sequence)), seal.GetInlineBody())
 	}
 	t.indexAddresses(sealed)
 	t.putSpan(sealed, StageOpen)

@@ -22,7 +22,7 @@ func TestSealStoresTheSignedClaimAndEscrowsItsBond(t *testing.T) {
 		require.Equal(t, seal.ID, decoded.ID())
 		require.Equal(t, statusOpen, stored.GetStatus())
 
-		body, err := state.View().GetBody(stored.GetSequence())
+		body, err := state.View().GetBody(registry.Sequence(stored.GetSequence()))
 		require.NoError(t, err)
 		require.Equal(t, string(seal.InlineBody), string(body.Inline))
 		require.False(t, body.External)
@@ -56,7 +56,7 @@ func TestRefusedSealLocksNoBond(t *testing.T) {
 			result := state.Apply(registry.EncodeSeal(seal))
 			requireRefusal(t, test.reason, result)
 			require.Equal(t, test.isStored, result.Err.Stored)
-			require.Zero(t, state.View().ClaimCount())
+			require.Zero(t, state.View().LastSequence())
 			require.Equal(t, supply, state.GetBalance(borrower).GetAvailable())
 		})
 	}
@@ -196,7 +196,7 @@ func TestListClaimsSelectsAndPaginates(t *testing.T) {
 			for _, listed := range page.GetClaims() {
 				sequences = append(sequences, listed.GetSequence())
 			}
-			if test.query.FromSequence = page.GetNextSequence(); page.GetNextSequence() == 0 {
+			if test.query.FromSequence = registry.Sequence(page.GetNextSequence()); page.GetNextSequence() == 0 {
 				break
 			}
 		}

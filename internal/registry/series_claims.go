@@ -11,22 +11,22 @@ import (
 // This file keeps the runs of each series and seriesClaimTable in step with the status of its claims.
 
 func encodeSeriesClaim(stored storedClaim) (key, value []byte) {
-	return seriesClaimTable.makeKey(stored.record.GetSeriesId(), stored.record.GetThroughHeight()), binary.AppendUvarint(nil, stored.sequence)
+	return seriesClaimTable.makeKey(stored.record.GetSeriesId(), stored.record.GetThroughHeight()), binary.AppendUvarint(nil, uint64(stored.sequence))
 }
 
 // loadSeriesClaim returns the claim of a series that covers height, which must be in a run. It loads no settlement.
 func (l *claimLoader) loadSeriesClaim(seriesID, height uint64) (storedClaim, error) {
-	_, value, err := l.seriesClaims.seek(seriesClaimTable.makeKey(seriesID, height))
+	_, value, err := l.seriesClaims.seekKey(seriesClaimTable.makeKey(seriesID, height))
 	if err != nil {
 		return storedClaim{}, err
 	}
 	sequence, _ := binary.Uvarint(value)
-	record, err := l.loadRecord(sequence)
+	record, err := l.loadRecord(Sequence(sequence))
 	if record.GetSeriesId() != seriesID || record.GetFromHeight() > height {
 		// After a storage failure, this returns that failure.
-		err = l.database.failCorrupt("claim of series %d at height %d is missing", seriesID, height)
+		err = l.database.recordCorruption("claim of series %d at height %d is missing", seriesID, height)
 	}
-	return storedClaim{sequence: sequence, record: record}, err
+	return storedClaim{sequence: Sequence(sequence), record: record}, err
 }
 
 // addSeriesClaim adds a claim that has passed checkSeriesMembers to the coverage of its series.
@@ -36,7 +36,7 @@ func (t *transaction) addSeriesClaim(sealed storedClaim) {
 	insertRun(series, &registrypb.Run{FromHeight: record.GetFromHeight(), FinalEndHeight: record.GetFromHeight(), EndHeight: record.GetThroughHeight() + 1})
 	t.putBytes(encodeSeriesClaim(sealed))
 	if record.GetThroughHeight() < record.GetCheckpointHeight() {
-		t.putBytes(backfillTable.makeKey(record.GetCheckpointHeight(), sealed.sequence), nil)
+		t.putBytes(backfillTable.makeKey(record.GetCheckpointHeight(), uint64(sealed.sequence)), nil)
 	}
 }
 
@@ -55,7 +55,7 @@ func (t *transaction) removeSeriesClaim(stored storedClaim) (isRemoved bool, _ e
 // finalizeSeriesClaims settles the swept series claims whose window has elapsed, and returns their sequences.
 func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 	loader := t.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	for _, series := range t.series {
 		due, err := loader.listDueClaims(series, baseSettledPerTick-len(finalized))
 		if err != nil {
@@ -65,7 +65,7 @@ func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 			if err := t.settleClaims(next.settlement, next); err != nil {
 				return nil, err
 			}
-			finalized = append(finalized, next.sequence)
+			finalized = append(finalized, uint64(next.sequence))
 			series = t.editSeries(series.GetId())
 			series.Runs[findRun(series, next.record.GetFromHeight())].FinalEndHeight = next.record.GetThroughHeight() + 1
 			mergeRuns(series)
@@ -91,7 +91,7 @@ func (l *claimLoader) listDueClaims(series *registrypb.Series, maxCount int) (du
 			if deadline > l.counters.ClockMs || !l.settings.hasQuorumPassed(next) {
 				break
 			}
-			next.settlement = &registrypb.Settlement{Status: statusFinal, DeadlineClockMs: deadline}
+			next.settlement = &registrypb.Settlement{Status: statusFinal, DeadlineClockMs: uint64(deadline)}
 			due, height = append(due, next), next.record.GetThroughHeight()+1
 		}
 	}
@@ -103,7 +103,7 @@ func (l *claimLoader) listDueClaims(series *registrypb.Series, maxCount int) (du
 func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 	firstRevokedHeight := addSaturating(lastGoodHeight, 1)
 	loader := t.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	for _, series := range t.series {
 		if err := t.truncateSeries(loader, series, firstRevokedHeight); err != nil {
 			return err
@@ -111,7 +111,7 @@ func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 	}
 	return t.scanRange(backfillTable.makeKey(firstRevokedHeight), backfillTable.makeUpperBound(), func(key, _ []byte) (bool, error) {
 		t.deleteKey(key)
-		revoked, err := loader.loadClaim(readNumber(key[1:], 1))
+		revoked, err := loader.loadClaim(Sequence(readNumber(key[1:], 1)))
 		if err == nil {
 			_, err = t.removeSeriesClaim(revoked)
 		}

@@ -40,7 +40,7 @@ func (v *View) ListSeriesCoverage() ([]SeriesCoverage, error) { return v.getSeri
 
 func (v *View) loadSeriesCoverage() (coverages []SeriesCoverage, err error) {
 	loader := v.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	for _, series := range v.series {
 		coverage := SeriesCoverage{
 			ID: series.GetId(), FilterID: series.GetFilterId(), Name: series.GetName(),
@@ -118,7 +118,7 @@ func (v *View) ListSeries() (*bcrv1.ListSeriesResponse, error) {
 		return nil, err
 	}
 	response := &bcrv1.ListSeriesResponse{
-		CommitIndex: v.CommitIndex(), RegistryEpoch: v.Epoch(), ClockMs: v.ClockMs(), UnfreezeEpoch: v.UnfreezeEpoch(), Frozen: v.IsFrozen(),
+		CommitIndex: uint64(v.CommitIndex()), RegistryEpoch: v.Epoch(), ClockMs: uint64(v.ClockMs()), UnfreezeEpoch: v.UnfreezeEpoch(), Frozen: v.IsFrozen(),
 	}
 	if checkpoint, ok := v.LatestCheckpoint(); ok {
 		response.Checkpoint = checkpoint.ToProto()

@@ -53,7 +53,7 @@ func (m *seriesModel) findClaim(height uint64) *modelClaim {
 func (m *seriesModel) hasQuorumPassed(sealed *modelClaim) bool {
 	passCount := 0
 	for _, watcher := range m.quorum.Watchers {
-		if m.watermarks[watcher] >= sealed.CommitIndex {
+		if registry.CommitIndex(m.watermarks[watcher]) >= sealed.CommitIndex {
 			passCount++
 		}
 	}
@@ -216,8 +216,8 @@ func (m *seriesModel) checkCoverage() {
 		if sealed.isFinal {
 			continue
 		}
-		if openCount++; sealed.Sequence >= fromSequence && len(expectedSequences) < 3 {
-			expectedSequences = append(expectedSequences, sealed.Sequence)
+		if openCount++; sealed.Sequence >= registry.Sequence(fromSequence) && len(expectedSequences) < 3 {
+			expectedSequences = append(expectedSequences, uint64(sealed.Sequence))
 		}
 	}
 	coverage := getCoverage(m.t, m.state)
@@ -234,7 +234,7 @@ func (m *seriesModel) checkCoverage() {
 	}
 	require.Equal(m.t, expectedStages, actualStages)
 	require.Equal(m.t, openCount*bond, m.state.GetBalance(borrower).GetEscrowed())
-	records, err := m.state.View().AppendSeriesSweepRecords(nil, fromSequence, 3)
+	records, err := m.state.View().AppendSeriesSweepRecords(nil, registry.Sequence(fromSequence), 3)
 	require.NoError(m.t, err)
 	for _, record := range records {
 		actualSequences = append(actualSequences, record.Sequence)

@@ -40,7 +40,7 @@ func (r *reader) checkSeriesRange(record *registrypb.Claim) (isValidEnd bool, _ 
 			from, through, series.GetName(), getGap(series, len(series.GetRuns())).from)
 	}
 	isFragmented := gap.isAfterTip() && countFragments(series) >= maxUnreservedRuns
-	if (isFragmented || r.counters.ClockMs < series.GetReservedUntilMs()) && r.settings.isExcludedByReservation(record) {
+	if (isFragmented || r.counters.ClockMs < ClockReading(series.GetReservedUntilMs())) && r.settings.isExcludedByReservation(record) {
 		return false, r.newRefusal(apierror.FailedPrecondition, "series %s is reserved for designated keepers after a false claim", series.GetName())
 	}
 	if !gap.isAfterTip() {
@@ -92,7 +92,7 @@ func (s *settings) isExcludedByReservation(record *registrypb.Claim) bool {
 // reserveSeries lets the designated keepers replace the disproved claim before its author can claim the range again.
 func (t *transaction) reserveSeries(disproved *registrypb.Claim) {
 	if t.settings.isExcludedByReservation(disproved) {
-		t.editSeries(disproved.GetSeriesId()).ReservedUntilMs = t.counters.ClockMs + reservationMs
+		t.editSeries(disproved.GetSeriesId()).ReservedUntilMs = uint64(t.counters.ClockMs + reservationMs)
 	}
 }
 

@@ -9,23 +9,23 @@ import (
 
 // sequenceRange is the claims from first through last. Consecutive claims that become final in one tick with one deadline
 // share a key of settlementTable.
-type sequenceRange struct{ first, last uint64 }
+type sequenceRange struct{ first, last Sequence }
 
 func (r sequenceRange) makeSettlementKey() []byte {
 	if r.first == r.last {
-		return settlementTable.makeKey(r.last)
+		return settlementTable.makeKey(uint64(r.last))
 	}
-	return settlementTable.makeKey(r.last, r.first)
+	return settlementTable.makeKey(uint64(r.last), uint64(r.first))
 }
 
 func decodeSettlementKey(key []byte) sequenceRange {
-	return sequenceRange{first: readNumber(key[len(key)-numberSize:], 0), last: readNumber(key[1:], 0)}
+	return sequenceRange{first: Sequence(readNumber(key[len(key)-numberSize:], 0)), last: Sequence(readNumber(key[1:], 0))}
 }
 
 // findSettlement returns the encoded settlement of the claim with sequence and the claims that share it, or nil if the
 // claim is open. settlements is a cursor of settlementTable.
-func findSettlement(settlements *tableCursor, sequence uint64) ([]byte, sequenceRange, error) {
-	key, value, err := settlements.seek(settlementTable.makeKey(sequence))
+func findSettlement(settlements *tableCursor, sequence Sequence) ([]byte, sequenceRange, error) {
+	key, value, err := settlements.seekKey(settlementTable.makeKey(uint64(sequence)))
 	if key == nil || decodeSettlementKey(key).first > sequence {
 		return nil, sequenceRange{}, err
 	}
@@ -38,10 +38,10 @@ func (t *transaction) settleClaims(settlement *registrypb.Settlement, claims ...
 	if len(claims) == 0 {
 		return nil
 	}
-	settlement.CommitIndex, settlement.ClockMs = t.counters.CommitIndex, t.counters.ClockMs
+	settlement.CommitIndex, settlement.ClockMs = uint64(t.counters.CommitIndex), uint64(t.counters.ClockMs)
 	t.putMessage(sequenceRange{claims[0].sequence, claims[len(claims)-1].sequence}.makeSettlementKey(), settlement)
 	if t.counters.OpenClaimCount -= uint64(len(claims)); t.counters.OpenClaimCount == 0 {
-		t.counters.SettledCount = t.counters.ClaimCount
+		t.counters.SettledThrough = t.counters.LastSequence
 	}
 	for _, open := range claims {
 		if settlement.GetStatus() == statusFinal {

@@ -24,19 +24,19 @@ const (
 type SpanChange struct {
 	Span
 	IsRemoval   bool
-	commitIndex uint64
+	commitIndex CommitIndex
 }
 
 // SpanCursor is a position in the span changes of one wallet.
 type SpanCursor struct {
-	CommitIndex   uint64
+	CommitIndex   CommitIndex
 	unfreezeEpoch uint64
 	history       *spanHistory
 }
 
 // spanHistory holds, in log order, every change to a wallet's spans after afterIndex.
 type spanHistory struct {
-	afterIndex uint64
+	afterIndex CommitIndex
 	changes    []SpanChange
 }
 
@@ -51,7 +51,7 @@ type spanTracker struct {
 	// queue has the history of each retained change, from the oldest.
 	queue []*spanHistory
 	// lastChangeIndex is the commit index of the last change to any wallet, tracked or not.
-	lastChangeIndex uint64
+	lastChangeIndex CommitIndex
 }
 
 func newSpanTracker() *spanTracker {
@@ -113,7 +113,7 @@ func (v *View) TrackSpans(wallet common.Address, previous SpanCursor) (_ SpanCur
 	if previous.history != history || previous.CommitIndex < history.afterIndex || previous.unfreezeEpoch != current.unfreezeEpoch {
 		return current, nil, false
 	}
-	countChangesThrough := func(commitIndex uint64) int {
+	countChangesThrough := func(commitIndex CommitIndex) int {
 		return sort.Search(len(history.changes), func(i int) bool { return history.changes[i].commitIndex > commitIndex })
 	}
 	return current, history.changes[countChangesThrough(previous.CommitIndex):countChangesThrough(current.CommitIndex)], true

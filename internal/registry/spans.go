@@ -26,7 +26,8 @@ const maxOpenSpanSteps = 4096
 // Span is the range that one claim covers for its subject.
 type Span struct {
 	ClaimID                   common.Hash
-	Sequence, FilterID        uint64
+	Sequence                  Sequence
+	FilterID                  uint64
 	FromHeight, ThroughHeight uint64
 	ThroughTimestamp          uint64
 	Bond, WindowMs            uint64
@@ -49,7 +50,7 @@ func makeSpanKey(subject common.Address, stored storedClaim, stage Stage) []byte
 		section = openSection
 	}
 	return section.appendKey(make([]byte, 0, spanKeySize), subject,
-		record.GetFilterId(), ^record.GetThroughHeight(), record.GetFromHeight(), stored.sequence)
+		record.GetFilterId(), ^record.GetThroughHeight(), record.GetFromHeight(), uint64(stored.sequence))
 }
 
 func (t *transaction) putSpan(stored storedClaim, stage Stage) {
@@ -118,7 +119,7 @@ func (w *WalletReader) visitSpan(section walletSection, key, value []byte, visit
 	needsMore := true
 	if !w.view.settings.isRevoked(readNumber(value, 3), readNumber(value, 4)) {
 		var stage Stage
-		if stage, err = w.findStage(readNumber(key, 3)); err != nil {
+		if stage, err = w.findStage(Sequence(readNumber(key, 3))); err != nil {
 			return err
 		}
 		needsMore, err = visit(Span{
@@ -126,7 +127,7 @@ func (w *WalletReader) visitSpan(section walletSection, key, value []byte, visit
 			FilterID:         readNumber(key, 0),
 			ThroughHeight:    ^readNumber(key, 1),
 			FromHeight:       readNumber(key, 2),
-			Sequence:         readNumber(key, 3),
+			Sequence:         Sequence(readNumber(key, 3)),
 			Bond:             readNumber(value, 0),
 			WindowMs:         readNumber(value, 1),
 			ThroughTimestamp: readNumber(value, 2),
@@ -143,11 +144,11 @@ func (w *WalletReader) visitSpan(section walletSection, key, value []byte, visit
 
 // findStage returns the stage of the claim with sequence, which has a span. It reads a settlement only after a restart, or
 // if the claim was sealed after one that is still open and before one that is final.
-func (w *WalletReader) findStage(sequence uint64) (Stage, error) {
+func (w *WalletReader) findStage(sequence Sequence) (Stage, error) {
 	if sequence > w.view.maxFinalSequence {
 		return StageOpen, nil
 	}
-	if sequence > w.view.counters.SettledCount {
+	if sequence > w.view.counters.SettledThrough {
 		if settlement, _, err := findSettlement(&w.settlements, sequence); settlement == nil || err != nil {
 			return StageOpen, err
 		}
@@ -159,17 +160,17 @@ func (w *WalletReader) findStage(sequence uint64) (Stage, error) {
 // two addresses by seeking each to the other's next one, and omits what it has not reached after maxOpenSpanSteps.
 func (v *View) ListOpenSpans(wallet, account common.Address) (spans []Span, _ error) {
 	loader, cursor := v.newClaimLoader(), tableCursor{reader: &v.reader, table: walletTable}
-	defer loader.close()
-	defer cursor.close()
+	defer loader.closeCursors()
+	defer cursor.closeIterator()
 	sequence, matchCount := v.OldestOpenSequence(), 0
 	for step := range maxOpenSpanSteps {
-		target := claimSection.appendKey(nil, [...]common.Address{wallet, account}[step%2], sequence)
-		key, _, err := cursor.seek(target)
+		target := claimSection.appendKey(nil, [...]common.Address{wallet, account}[step%2], uint64(sequence))
+		key, _, err := cursor.seekKey(target)
 		if err != nil || !bytes.HasPrefix(key, target[:walletHeaderSize]) {
 			return spans, err
 		}
-		if next := readNumber(key[walletHeaderSize:], 0); next != sequence {
-			sequence, matchCount = next, 0
+		if next := readNumber(key[walletHeaderSize:], 0); Sequence(next) != sequence {
+			sequence, matchCount = Sequence(next), 0
 		}
 		if matchCount++; matchCount < 2 {
 			continue

@@ -23,29 +23,29 @@ type state struct {
 	// series[i] has the id i+1. It is shared likewise. See transaction.editSeries.
 	series []*registrypb.Series
 	// No span with a higher sequence than maxFinalSequence is final. The bound is not stored, and differs between replicas.
-	maxFinalSequence uint64
+	maxFinalSequence Sequence
 }
 
 // counters is the part of the state that most entries change. It is stored with encoding/binary, so the order
 // and types of the fields are part of the format.
 type counters struct {
-	CommitIndex    uint64
-	ClockMs        uint64
-	ClaimCount     uint64
+	CommitIndex    CommitIndex
+	ClockMs        ClockReading
+	LastSequence   Sequence
 	OpenClaimCount uint64
 	FilterCount    uint64
 
 	// The parts of the supply. Each changes with the balances that it sums.
 	Available, Escrowed, Burned uint64
 
-	// Each of these is the length of a prefix of the claims in seal order. See schedule.go.
-	StartedCount, QueuedCount, SettledCount uint64
-	// The claims with a sequence in (VoidedCount, VoidLimit] are yet to be checked for a revoked checkpoint.
-	VoidedCount, VoidLimit uint64
+	// Each of these is the end of a prefix of the claims in seal order. See schedule.go.
+	StartedThrough, QueuedThrough, SettledThrough Sequence
+	// The claims with a sequence in (VoidedThrough, VoidLimit] are yet to be checked for a revoked checkpoint.
+	VoidedThrough, VoidLimit Sequence
 	// No key of deadlineTable precedes QueueHead.
 	QueueHead queuePosition
 	// No window of an open claim starts before EpochStartMs.
-	EpochStartMs uint64
+	EpochStartMs ClockReading
 	// IsResuming is set from an unfreeze until the next tick, and WithheldMs is the credit that later ticks must
 	// still forfeit. See advanceClock.
 	IsResuming bool
@@ -161,13 +161,13 @@ func loadState(db *database, initial *genesis.Genesis) (state, error) {
 		return state{}, err
 	}
 	if _, err := binary.Decode(encodedCounters, binary.BigEndian, &loaded.counters); err != nil || len(applied) < numberSize {
-		return state{}, db.failCorrupt("counters or applied index are truncated")
+		return state{}, db.recordCorruption("counters or applied index are truncated")
 	}
-	loaded.applied = statemachine.Applied{Index: readNumber(applied, 0), Metadata: append([]byte(nil), applied[numberSize:]...)}
-	loaded.maxFinalSequence = loaded.counters.ClaimCount
+	loaded.applied = statemachine.Applied{Index: CommitIndex(readNumber(applied, 0)), Metadata: append([]byte(nil), applied[numberSize:]...)}
+	loaded.maxFinalSequence = loaded.counters.LastSequence
 	var err error
 	if loaded.settings, err = settingsFromProto(&stored); err != nil {
-		return state{}, db.failCorrupt("settings: %v", err)
+		return state{}, db.recordCorruption("settings: %v", err)
 	}
 	if loaded.settings.registryID != initial.RegistryID {
 		return state{}, apierror.New(apierror.WrongRegistry,

@@ -69,7 +69,7 @@ var _ statemachine.StateMachine = (*Store)(nil)
 func Open(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{config: config, directory: stateDirectory{config.FS, config.Directory}, changedWallets: make(chan common.Address, maxQueuedSamples)}
-	err := s.directory.create()
+	err := s.directory.createPath()
 	if err != nil {
 		return nil, fmt.Errorf("create state directory: %w", err)
 	}
@@ -100,7 +100,7 @@ func (s *Store) Reopen() error {
 func (s *Store) Close() error {
 	var err error
 	if s.database != nil {
-		err = s.database.flush()
+		err = s.database.flushMemTables()
 	}
 	s.detachDatabase()
 	s.retired.Wait()
@@ -126,7 +126,7 @@ func (s *Store) openCurrent(corruption error) error {
 		}
 	}
 	s.config.Logger.Error("state is corrupt; restarting from genesis", "error", corruption.Error())
-	if err := s.directory.quarantine(current); err != nil {
+	if err := s.directory.quarantineGeneration(current); err != nil {
 		return fmt.Errorf("quarantine corrupt state: %w", err)
 	}
 	return s.createGeneration(s.writeGenesis)
@@ -148,7 +148,7 @@ func (s *Store) openGeneration(generation uint64) error {
 	}
 	loaded, err := loadState(db, s.config.Genesis)
 	if err != nil {
-		db.release()
+		db.releaseReference()
 		<-db.closed
 		return err
 	}
@@ -176,7 +176,7 @@ func (s *Store) createGeneration(fill func(*database) error) error {
 		// The marker may name either generation, so both stay on disk and only Reopen can continue.
 		s.retireDatabase(db)
 		if s.database != nil {
-			return s.database.fail(err)
+			return s.database.recordFailure(err)
 		}
 		return err
 	}
@@ -208,13 +208,13 @@ func (s *Store) detachDatabase() {
 }
 
 func (s *Store) retireDatabase(db *database) {
-	db.release()
+	db.releaseReference()
 	s.retired.Go(func() { <-db.closed })
 }
 
 func (s *Store) publishView(view *View) {
 	previous := s.latest.Swap(view)
-	s.highestIndex.Store(max(s.highestIndex.Load(), view.CommitIndex()))
+	s.highestIndex.Store(uint64(max(CommitIndex(s.highestIndex.Load()), view.CommitIndex())))
 	if previous != nil {
 		close(previous.superseded)
 		previous.discardIdleReaders() // They would pin obsolete files for as long as the view is pinned.
@@ -229,7 +229,7 @@ func (s *Store) publishView(view *View) {
 func (s *Store) View() (*View, error) {
 	requiredIndex := s.highestIndex.Load()
 	view, err := s.acquireLatest()
-	if err == nil && view.CommitIndex() < requiredIndex {
+	if err == nil && view.CommitIndex() < CommitIndex(requiredIndex) {
 		view.Release()
 		return nil, apierror.New(apierror.Recovering,
 			"state is at commit index %d after a storage failure and must reach %d", view.CommitIndex(), requiredIndex)
@@ -266,7 +266,7 @@ func (s *Store) Sync() error {
 	}
 	// Only the database is retained: a snapshot would keep overwritten values in the flushed files.
 	view.database.references.Add(1)
-	defer view.database.release()
+	defer view.database.releaseReference()
 	view.Release()
-	return view.database.flush()
+	return view.database.flushMemTables()
 }

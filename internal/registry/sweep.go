@@ -13,7 +13,7 @@ import (
 // unwatchedSweepMs is the part of its window after which an open claim counts as swept under threshold 0.
 const unwatchedSweepMs = 3000
 
-func (t *transaction) applyWatermark(message *bcrv1.Watermark, entryIndex uint64) error {
+func (t *transaction) applyWatermark(message *bcrv1.Watermark, entryIndex CommitIndex) error {
 	watermark, err := claim.WatermarkFromProto(message)
 	if err != nil {
 		return err
@@ -27,7 +27,7 @@ func (t *transaction) applyWatermark(message *bcrv1.Watermark, entryIndex uint64
 	if watcherIndex < 0 {
 		return apierror.New(apierror.PermissionDenied, "watcher %s is not designated", ledger.FormatAddress(watermark.Watcher))
 	}
-	if watermark.CommitIndex >= entryIndex {
+	if CommitIndex(watermark.CommitIndex) >= entryIndex {
 		return apierror.New(apierror.FailedPrecondition, "watermark %d is ahead of commit index %d", watermark.CommitIndex, entryIndex-1)
 	}
 	watermarks := t.settings.listWatermarks(watermark.SeriesOnly)
@@ -79,18 +79,18 @@ func (s *settings) listWatermarks(isForSeries bool) []uint64 {
 }
 
 // getSweptIndex returns the highest commit index that the threshold of designated watchers has passed.
-func (s *settings) getSweptIndex(isForSeries bool) uint64 {
+func (s *settings) getSweptIndex(isForSeries bool) CommitIndex {
 	if s.sweep.Threshold == 0 {
 		return math.MaxUint64
 	}
 	watermarks := s.listWatermarks(isForSeries)
 	slices.Sort(watermarks)
-	return watermarks[len(watermarks)-s.sweep.Threshold]
+	return CommitIndex(watermarks[len(watermarks)-s.sweep.Threshold])
 }
 
 // hasQuorumPassed reports whether the threshold of designated watchers, which may be 0, has passed stored.
 func (s *settings) hasQuorumPassed(stored storedClaim) bool {
-	return stored.record.GetSealIndex() <= s.getSweptIndex(stored.isInSeries())
+	return getSealIndex(stored.record) <= s.getSweptIndex(stored.isInSeries())
 }
 
 // listLaggingWatchers returns the designated watchers that have not passed stored, or nil if enough have.
@@ -100,7 +100,7 @@ func (s *settings) listLaggingWatchers(stored storedClaim) []string {
 	}
 	var lagging []string
 	for i, watermark := range s.listWatermarks(stored.isInSeries()) {
-		if watermark < stored.record.GetSealIndex() {
+		if CommitIndex(watermark) < getSealIndex(stored.record) {
 			lagging = append(lagging, ledger.FormatAddress(s.sweep.Watchers[i]))
 		}
 	}
@@ -114,19 +114,19 @@ func (l *claimLoader) isSwept(open storedClaim) (bool, error) {
 		return l.settings.hasQuorumPassed(open), nil
 	}
 	deadline, err := l.loadDeadline(open)
-	return deadline != 0 && deadline-open.record.GetWindowMs()+unwatchedSweepMs <= l.counters.ClockMs, err
+	return deadline != 0 && deadline-ClockReading(open.record.GetWindowMs())+unwatchedSweepMs <= l.counters.ClockMs, err
 }
 
 // GetSweptSequence returns the sequence through which open claims on a wallet count for the tail of a verdict: the sweep
 // threshold has passed them, or the threshold is 0 and 3 s of their windows have elapsed.
-func (v *View) GetSweptSequence() (uint64, error) { return v.getSweptSequence() }
+func (v *View) GetSweptSequence() (Sequence, error) { return v.getSweptSequence() }
 
-func (v *View) findSweptSequence() (uint64, error) {
+func (v *View) findSweptSequence() (Sequence, error) {
 	loader := v.newClaimLoader()
-	defer loader.close()
-	low, high := v.counters.SettledCount, v.counters.ClaimCount
+	defer loader.closeCursors()
+	low, high := v.counters.SettledThrough, v.counters.LastSequence
 	if v.settings.sweep.Threshold > 0 {
-		low = max(low, v.counters.QueuedCount)
+		low = max(low, v.counters.QueuedThrough)
 	}
 	for low < high {
 		middle := high - (high-low)/2

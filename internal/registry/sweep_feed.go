@@ -10,9 +10,9 @@ import (
 
 // buildSweepRecord returns a record that never changes, so its deadline is a lower bound: the clock at the seal plus
 // the window.
-func buildSweepRecord(sequence uint64, record *registrypb.Claim) claim.SweepRecord {
+func buildSweepRecord(sequence Sequence, record *registrypb.Claim) claim.SweepRecord {
 	swept := claim.SweepRecord{
-		Sequence:        sequence,
+		Sequence:        uint64(sequence),
 		CommitIndex:     record.GetSealIndex(),
 		FilterID:        record.GetFilterId(),
 		FromHeight:      record.GetFromHeight(),
@@ -27,8 +27,8 @@ func buildSweepRecord(sequence uint64, record *registrypb.Claim) claim.SweepReco
 }
 
 // AppendSweepRecords appends the records of up to maxCount claims from fromSequence, in any status.
-func (v *View) AppendSweepRecords(dst []claim.SweepRecord, fromSequence uint64, maxCount int) ([]claim.SweepRecord, error) {
-	err := v.scanRecords(fromSequence, maxCount, func(sequence uint64, record *registrypb.Claim) {
+func (v *View) AppendSweepRecords(dst []claim.SweepRecord, fromSequence Sequence, maxCount int) ([]claim.SweepRecord, error) {
+	err := v.scanRecords(fromSequence, maxCount, func(sequence Sequence, record *registrypb.Claim) {
 		dst = append(dst, buildSweepRecord(sequence, record))
 	})
 	return dst, err
@@ -36,9 +36,9 @@ func (v *View) AppendSweepRecords(dst []claim.SweepRecord, fromSequence uint64, 
 
 // AppendSeriesSweepRecords appends the records of the first maxCount open series claims from fromSequence, in seal
 // order. It reads no other claim.
-func (v *View) AppendSeriesSweepRecords(dst []claim.SweepRecord, fromSequence uint64, maxCount int) ([]claim.SweepRecord, error) {
+func (v *View) AppendSeriesSweepRecords(dst []claim.SweepRecord, fromSequence Sequence, maxCount int) ([]claim.SweepRecord, error) {
 	loader := v.newClaimLoader()
-	defer loader.close()
+	defer loader.closeCursors()
 	start := len(dst)
 	for _, series := range v.series {
 		for _, run := range series.GetRuns() {
@@ -59,10 +59,10 @@ func (v *View) AppendSeriesSweepRecords(dst []claim.SweepRecord, fromSequence ui
 
 // ListRefutedSequences returns the claims that were refuted after afterCommitIndex and through
 // throughCommitIndex, in log order. Its cost is proportional to the decisions in that range.
-func (v *View) ListRefutedSequences(afterCommitIndex, throughCommitIndex uint64) ([]uint64, error) {
+func (v *View) ListRefutedSequences(afterCommitIndex, throughCommitIndex CommitIndex) ([]uint64, error) {
 	var sequences []uint64
 	var record registrypb.FeedRecord
-	err := v.scanRange(feedTable.makeKey(afterCommitIndex+1), feedTable.makeKey(throughCommitIndex+1), func(key, value []byte) (bool, error) {
+	err := v.scanRange(feedTable.makeKey(uint64(afterCommitIndex+1)), feedTable.makeKey(uint64(throughCommitIndex+1)), func(key, value []byte) (bool, error) {
 		err := v.decodeValue(key, value, &record)
 		if record.GetRefuted() {
 			sequences = append(sequences, record.GetSettledSequences()...)
@@ -73,9 +73,9 @@ func (v *View) ListRefutedSequences(afterCommitIndex, throughCommitIndex uint64)
 }
 
 // GetHighestWatermark returns the watermark of the leading designated watcher, or 0.
-func (v *View) GetHighestWatermark() (highest uint64) {
+func (v *View) GetHighestWatermark() (highest CommitIndex) {
 	for _, watermark := range v.settings.watermarks {
-		highest = max(highest, watermark)
+		highest = max(highest, CommitIndex(watermark))
 	}
 	return highest
 }

@@ -22,9 +22,9 @@ type transaction struct {
 	cache  *writerCache
 	// rulesVersion is that of the current entry. docs/storage.md lists the differences between versions.
 	rulesVersion uint32
-	// changedBalances holds the balances that commit writes.
+	// changedBalances holds the balances that commitWrites writes.
 	changedBalances map[common.Address]funds
-	// changedSeriesIDs lists the series that commit writes.
+	// changedSeriesIDs lists the series that commitWrites writes.
 	changedSeriesIDs []uint64
 	hasWrites        bool
 	settingsChanged  bool
@@ -39,11 +39,11 @@ func beginTransaction(db *database, base state) *transaction {
 	return &transaction{reader: reader{state: base, database: db, tables: db.writeBuffer}, writes: db.writeBuffer, cache: db.writerCache}
 }
 
-func (t *transaction) close() { _ = t.writes.Close() }
+func (t *transaction) releaseBuffer() { _ = t.writes.Close() }
 
 func (t *transaction) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
 	if t.hasWrites = true; t.writes != nil {
-		t.writes.add(kind, key, value)
+		t.writes.addWrite(kind, key, value)
 	}
 }
 
@@ -95,8 +95,8 @@ func (t *transaction) editSeries(seriesID uint64) *registrypb.Series {
 	return t.series[seriesID-1]
 }
 
-// commit writes everything atomically, without waiting for the disk.
-func (t *transaction) commit() error {
+// commitWrites writes everything atomically, without waiting for the disk.
+func (t *transaction) commitWrites() error {
 	for account, balance := range t.changedBalances {
 		t.putMessage(balanceTable.makeBytesKey(account[:]), &registrypb.Balance{Available: balance.available, Escrowed: balance.escrowed})
 		t.cache.putBalance(account, balance)
@@ -112,11 +112,11 @@ func (t *transaction) commit() error {
 		return fmt.Errorf("encode counters: %w", err)
 	}
 	t.putBytes(countersTable.makeKey(), encodedCounters)
-	t.putBytes(appliedTable.makeKey(), append(appendNumbers(nil, t.applied.Index), t.applied.Metadata...))
+	t.putBytes(appliedTable.makeKey(), append(appendNumbers(nil, uint64(t.applied.Index)), t.applied.Metadata...))
 	if err := t.database.checkHealth(); err != nil {
 		return err
 	}
-	return t.database.fail(t.writes.commit())
+	return t.database.recordFailure(t.writes.commitWrites())
 }
 
 // appendMessage appends the encoding of message, all of whose strings must be valid UTF-8.

@@ -21,7 +21,7 @@ type View struct {
 	// idleReaders holds closed readers for reuse, with their files still open.
 	idleReaders       chan *WalletReader
 	getSeriesCoverage func() ([]SeriesCoverage, error)
-	getSweptSequence  func() (uint64, error)
+	getSweptSequence  func() (Sequence, error)
 }
 
 // newView returns a view of what db has committed, with one reference. The caller is the writer.
@@ -53,7 +53,7 @@ func (v *View) Release() {
 	if v.references.Add(-1) == 0 {
 		v.discardIdleReaders()
 		_ = v.tables.Close() // Closing a snapshot cannot fail.
-		v.database.release()
+		v.database.releaseReference()
 	}
 }
 
@@ -61,7 +61,7 @@ func (v *View) Release() {
 func (v *View) Superseded() <-chan struct{} { return v.superseded }
 
 // CommitIndex returns the index of the last log entry that v reflects.
-func (v *View) CommitIndex() uint64 { return v.counters.CommitIndex }
+func (v *View) CommitIndex() CommitIndex { return v.counters.CommitIndex }
 
 // Epoch returns the registry epoch.
 func (v *View) Epoch() uint64 { return v.settings.epoch }
@@ -70,7 +70,7 @@ func (v *View) Epoch() uint64 { return v.settings.epoch }
 func (v *View) Source() ledger.Source { return v.settings.source }
 
 // ClockMs returns the challenge clock.
-func (v *View) ClockMs() uint64 { return v.counters.ClockMs }
+func (v *View) ClockMs() ClockReading { return v.counters.ClockMs }
 
 // IsFrozen reports whether conflicting checkpoints have frozen the registry.
 func (v *View) IsFrozen() bool { return v.settings.frozen }
@@ -90,11 +90,11 @@ func (v *View) IsDesignated(account common.Address) bool {
 		slices.Contains(v.settings.designated.Keepers, account) || slices.Contains(v.settings.designated.Relays, account)
 }
 
-// ClaimCount returns the number of sealed claims, which is also the highest sequence.
-func (v *View) ClaimCount() uint64 { return v.counters.ClaimCount }
+// LastSequence returns the sequence of the newest claim, which equals the number of claims.
+func (v *View) LastSequence() Sequence { return v.counters.LastSequence }
 
-// OldestOpenSequence returns a sequence that no open claim precedes: ClaimCount()+1 if none is open.
-func (v *View) OldestOpenSequence() uint64 { return v.counters.SettledCount + 1 }
+// OldestOpenSequence returns a sequence that no open claim precedes: LastSequence()+1 if none is open.
+func (v *View) OldestOpenSequence() Sequence { return v.counters.SettledThrough + 1 }
 
 // LatestCheckpoint returns the latest committed checkpoint that is not revoked, if there is one.
 func (v *View) LatestCheckpoint() (ledger.Checkpoint, bool) {
@@ -138,16 +138,16 @@ func (v *View) HasFilter(filter *claim.Filter) (bool, error) {
 func (v *View) GetRegistry() *bcrv1.GetRegistryResponse {
 	stored := v.settings.toProto()
 	response := &bcrv1.GetRegistryResponse{
-		CommitIndex:        v.counters.CommitIndex,
+		CommitIndex:        uint64(v.counters.CommitIndex),
 		RegistryId:         v.settings.registryID.Hex(),
 		RegistryEpoch:      v.settings.epoch,
 		Source:             v.settings.source.ToProto(v.settings.attestors),
 		Checkpoint:         stored.GetCheckpoint(),
-		ClockMs:            v.counters.ClockMs,
+		ClockMs:            uint64(v.counters.ClockMs),
 		Frozen:             v.settings.frozen,
 		Limits:             stored.GetLimits(),
 		SweepThreshold:     stored.GetSweep().GetThreshold(),
-		ClaimCount:         v.counters.ClaimCount,
+		ClaimCount:         uint64(v.counters.LastSequence),
 		OpenClaimCount:     v.counters.OpenClaimCount,
 		DesignatedAccounts: stored.GetDesignatedAccounts(),
 	}

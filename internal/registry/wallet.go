@@ -36,7 +36,7 @@ func (v *View) NewWalletReader() (*WalletReader, error) {
 	}
 	iterator, err := v.tables.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
-		return nil, v.database.fail(err)
+		return nil, v.database.recordFailure(err)
 	}
 	return &WalletReader{
 		view: v, iterator: iterator, target: make([]byte, 0, matchKeySize),
@@ -65,8 +65,8 @@ func (v *View) discardIdleReaders() {
 }
 
 func (w *WalletReader) closeIterators() {
-	w.filters.close()
-	w.settlements.close()
+	w.filters.closeIterator()
+	w.settlements.closeIterator()
 	_ = w.iterator.Close()
 }
 
@@ -74,9 +74,9 @@ func (w *WalletReader) closeIterators() {
 // Ascending ids are fastest.
 func (w *WalletReader) GetEncodedFilter(filterID uint64) ([]byte, error) {
 	target := filterTable.makeKey(filterID)
-	key, encoded, err := w.filters.seek(target)
+	key, encoded, err := w.filters.seekKey(target)
 	if err == nil && !bytes.Equal(key, target) {
-		return nil, w.view.database.failCorrupt("filter %d is missing", filterID)
+		return nil, w.view.database.recordCorruption("filter %d is missing", filterID)
 	}
 	return encoded, err
 }
@@ -99,16 +99,16 @@ func (w *WalletReader) advanceToTarget(section walletSection, keySize, valueSize
 		}
 	}
 	if !w.iterator.Valid() {
-		return nil, nil, w.view.database.fail(w.iterator.Error())
+		return nil, nil, w.view.database.recordFailure(w.iterator.Error())
 	}
 	if key = w.iterator.Key(); walletSection(key[walletPrefixSize]) != section {
 		return nil, nil, nil
 	}
 	if value, err = w.iterator.ValueAndErr(); err != nil {
-		return nil, nil, w.view.database.fail(err)
+		return nil, nil, w.view.database.recordFailure(err)
 	}
 	if len(key) != keySize || len(value) != valueSize {
-		return nil, nil, w.view.database.failCorrupt("wallet key %x with a value of %d bytes is malformed", key, len(value))
+		return nil, nil, w.view.database.recordCorruption("wallet key %x with a value of %d bytes is malformed", key, len(value))
 	}
 	return key[walletHeaderSize:], value, nil
 }

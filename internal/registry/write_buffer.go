@@ -23,7 +23,7 @@ type write struct {
 
 // tableWrites is the part of a writeBuffer for one table.
 type tableWrites struct {
-	// writes is in program order until commit sorts it. No write precedes a range deletion that covers its key.
+	// writes is in program order until commitWrites sorts it. No write precedes a range deletion that covers its key.
 	writes []write
 	// indexedCount is the length of the prefix of writes that is in writeBuffer.indexed.
 	indexedCount int
@@ -40,8 +40,8 @@ type writeBuffer struct {
 	indexed *pebble.Batch
 }
 
-// add copies key and value. A range deletion must lie within one table.
-func (b *writeBuffer) add(kind pebble.InternalKeyKind, key, value []byte) {
+// addWrite copies key and value. A range deletion must lie within one table.
+func (b *writeBuffer) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
 	target := &b.tables[key[0]]
 	if kind == pebble.InternalKeyKindRangeDelete {
 		target.indexedCount = 0
@@ -119,8 +119,8 @@ func (b *writeBuffer) compareWrites(left, right write) int {
 	return cmp.Or(bytes.Compare(b.getKey(left), b.getKey(right)), left.keyStart-right.keyStart)
 }
 
-// commit applies the writes atomically, without waiting for the disk. Only Close may follow it.
-func (b *writeBuffer) commit() error {
+// commitWrites applies the writes atomically, without waiting for the disk. Only Close may follow it.
+func (b *writeBuffer) commitWrites() error {
 	batch := b.database.NewBatchWithSize(len(b.content) * 9 / 8) // The margin is for the record headers.
 	defer batch.Close()
 	for i := range b.tables {

@@ -35,17 +35,17 @@ func TestWriteBufferAppliesWritesInProgramOrder(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {
 				key, value := drawKey(t), rapid.String().Draw(t, "value")
-				buffer.add(pebble.InternalKeyKindSet, key, []byte(value))
+				buffer.addWrite(pebble.InternalKeyKindSet, key, []byte(value))
 				expected[table(key[0])][string(key)] = value
 			},
 			"delete": func(t *rapid.T) {
 				key := drawKey(t)
-				buffer.add(pebble.InternalKeyKindDelete, key, nil)
+				buffer.addWrite(pebble.InternalKeyKindDelete, key, nil)
 				delete(expected[table(key[0])], string(key))
 			},
 			"clear": func(t *rapid.T) {
 				target := tables.Draw(t, "table")
-				buffer.add(pebble.InternalKeyKindRangeDelete, target.makeKey(), target.makeUpperBound())
+				buffer.addWrite(pebble.InternalKeyKindRangeDelete, target.makeKey(), target.makeUpperBound())
 				clear(expected[target])
 			},
 			"read": func(t *rapid.T) {
@@ -53,7 +53,7 @@ func TestWriteBufferAppliesWritesInProgramOrder(t *testing.T) {
 				require.Equal(t, expected[target], readTable(t, buffer, target))
 			},
 			"commit": func(t *rapid.T) {
-				require.NoError(t, buffer.commit())
+				require.NoError(t, buffer.commitWrites())
 				require.NoError(t, buffer.Close())
 				for target, content := range expected {
 					require.Equal(t, content, readTable(t, db, target))

@@ -72,7 +72,7 @@ func (c *Config) readApplied() (raftlog.EntryID, Membership, error) {
 	if err := proto.Unmarshal(applied.Metadata, metadata); err != nil {
 		return raftlog.EntryID{}, Membership{}, fmt.Errorf("decode the metadata of applied index %d: %w", applied.Index, err)
 	}
-	id := raftlog.EntryID{Term: metadata.GetTerm(), Index: applied.Index}
+	id := raftlog.EntryID{Term: metadata.GetTerm(), Index: uint64(applied.Index)}
 	if metadata.GetMembership() == nil {
 		return id, newMembership(c.InitialMembers), nil
 	}
@@ -145,12 +145,12 @@ func (b *batch) applyEntries(machine statemachine.StateMachine, entries []*raftp
 	}
 	firstIndex, last := b.entries[0].id.Index, b.entries[len(b.entries)-1].id
 	metadata := mustMarshal(&pb.AppliedMetadata{Term: last.Term, Membership: b.membership.toProto()})
-	results, err := machine.Apply(inputs, statemachine.Applied{Index: last.Index, Metadata: metadata})
+	results, err := machine.Apply(inputs, statemachine.Applied{Index: statemachine.CommitIndex(last.Index), Metadata: metadata})
 	if err != nil {
 		return err
 	}
 	for i, result := range results {
-		b.entries[inputs[i].Index-firstIndex].result = result
+		b.entries[uint64(inputs[i].Index)-firstIndex].result = result
 	}
 	b.hasBacklog = machine.HasBacklog()
 	return nil
@@ -161,7 +161,7 @@ func (b *batch) addEntry(inputs []statemachine.Entry, entry *raftpb.Entry) []sta
 	applied := appliedEntry{decodedEntry: decodeEntry(entry), id: raftlog.IdentifyEntry(entry)}
 	b.membership = b.membership.applyEntry(applied.id.Index, applied.decodedEntry)
 	input := statemachine.Entry{
-		Index: applied.id.Index, Term: applied.id.Term, ConfigurationIndex: b.membership.Index, RulesVersion: applied.payload.GetRulesVersion(),
+		Index: statemachine.CommitIndex(applied.id.Index), Term: applied.id.Term, ConfigurationIndex: statemachine.CommitIndex(b.membership.Index), RulesVersion: applied.payload.GetRulesVersion(),
 	}
 	switch body := applied.payload.GetBody().(type) {
 	case *pb.Payload_Command:

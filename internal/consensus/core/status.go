@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -25,7 +26,7 @@ var ErrStopped = apierror.New(apierror.Unavailable, "the replica is shutting dow
 // Status describes a replica at one moment.
 type Status struct {
 	ID, LeaderID, Term        uint64
-	CommitIndex, AppliedIndex uint64
+	CommitIndex, AppliedIndex statemachine.CommitIndex
 	Role                      bcrv1.ReplicaRole
 	Membership                Membership
 	// AppliedTerm is the term of the entry at AppliedIndex. Unlike Term it has had a leader, so any replica that
@@ -48,8 +49,8 @@ func (c *Core) GetStatus() Status {
 		ID:           c.config.ID,
 		LeaderID:     c.election.leaderID,
 		Term:         c.log.Term,
-		CommitIndex:  c.log.CommitIndex,
-		AppliedIndex: c.state.applied.Index,
+		CommitIndex:  statemachine.CommitIndex(c.log.CommitIndex),
+		AppliedIndex: statemachine.CommitIndex(c.state.applied.Index),
 		AppliedTerm:  c.state.applied.Term,
 		Role:         c.getRole(),
 		Membership:   c.state.membership,

@@ -127,8 +127,10 @@ func (*commandList) Reopen() error    { return nil }
 
 type completeBodies struct{}
 
-func (completeBodies) CopyMissing(context.Context) error                         { return nil }
-func (completeBodies) WaitComplete(context.Context, []uint64, int, uint64) error { return nil }
+func (completeBodies) CopyMissing(context.Context) error { return nil }
+func (completeBodies) WaitComplete(context.Context, []uint64, int, statemachine.CommitIndex) error {
+	return nil
+}
 
 type runningReplica struct {
 	*replica.Replica

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 // AddMember adds member as a learner, waits until it has the log and every body, and makes it a voter. It may be
 // called on any replica, and repeated after an error. It returns the index of the resulting membership.
-func (r *Replica) AddMember(ctx context.Context, member Member) (commitIndex uint64, err error) {
+func (r *Replica) AddMember(ctx context.Context, member Member) (commitIndex statemachine.CommitIndex, err error) {
 	if member.ID == 0 || member.ID > maxReplicaID {
 		return 0, apierror.New(apierror.InvalidArgument, "replica id %d is outside the range 1 to %d", member.ID, maxReplicaID)
 	}
@@ -53,7 +54,7 @@ func (r *Replica) AddMember(ctx context.Context, member Member) (commitIndex uin
 
 // RemoveMember removes a replica once a majority of the remaining voters has every body. It may be called on any
 // replica, and repeated after an error. It returns the index of the resulting membership.
-func (r *Replica) RemoveMember(ctx context.Context, id uint64) (commitIndex uint64, err error) {
+func (r *Replica) RemoveMember(ctx context.Context, id uint64) (commitIndex statemachine.CommitIndex, err error) {
 	return r.reconcileMembership(ctx, func(current Membership) (*core.MembershipChange, error) {
 		member, found := current.FindMember(id)
 		switch {
@@ -67,7 +68,7 @@ func (r *Replica) RemoveMember(ctx context.Context, id uint64) (commitIndex uint
 }
 
 // reconcileMembership makes the changes that plan returns, until it returns nil.
-func (r *Replica) reconcileMembership(ctx context.Context, plan func(Membership) (*core.MembershipChange, error)) (uint64, error) {
+func (r *Replica) reconcileMembership(ctx context.Context, plan func(Membership) (*core.MembershipChange, error)) (statemachine.CommitIndex, error) {
 	if _, err := r.WaitLinearizable(ctx); err != nil {
 		return 0, err
 	}
@@ -86,10 +87,10 @@ func (r *Replica) reconcileMembership(ctx context.Context, plan func(Membership)
 		}
 		if change == nil {
 			// Claims that were sealed during the change have their bodies on a majority of the previous voters only.
-			if err := r.waitForBodies(ctx, status.Membership.GetVoters(), status.Membership.Index); err != nil {
+			if err := r.waitForBodies(ctx, status.Membership.GetVoters(), statemachine.CommitIndex(status.Membership.Index)); err != nil {
 				return 0, apierror.New(apierror.OutcomeUnknown, "the membership is changed, but bodies are still being copied: %v", err)
 			}
-			return status.Membership.Index, nil
+			return statemachine.CommitIndex(status.Membership.Index), nil
 		}
 		if err := r.changeMembership(ctx, status, *change); err != nil {
 			return 0, err
@@ -122,7 +123,7 @@ func (r *Replica) changeMembership(ctx context.Context, status Status, change co
 	return err
 }
 
-func (r *Replica) waitForBodies(ctx context.Context, replicaIDs []uint64, commitIndex uint64) error {
+func (r *Replica) waitForBodies(ctx context.Context, replicaIDs []uint64, commitIndex statemachine.CommitIndex) error {
 	return r.config.Bodies.WaitComplete(ctx, replicaIDs, len(replicaIDs)/2+1, commitIndex)
 }
 

@@ -60,7 +60,7 @@ type Bodies interface {
 	// CopyMissing returns once this replica has the body of every claim applied before the call.
 	CopyMissing(ctx context.Context) error
 	// WaitComplete returns once requiredCount of replicaIDs have every body sealed up to commitIndex.
-	WaitComplete(ctx context.Context, replicaIDs []uint64, requiredCount int, commitIndex uint64) error
+	WaitComplete(ctx context.Context, replicaIDs []uint64, requiredCount int, commitIndex statemachine.CommitIndex) error
 }
 
 // Config configures a Replica.

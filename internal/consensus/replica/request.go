@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
 // Priority selects the queue and the peer connection of a command.
@@ -22,7 +23,7 @@ const (
 type readBatch struct {
 	readerCount  atomic.Int32
 	done         chan struct{} // closed once the fields below are set
-	appliedIndex uint64
+	appliedIndex statemachine.CommitIndex
 	err          error
 }
 
@@ -37,7 +38,7 @@ func (r *Replica) Propose(ctx context.Context, priority Priority, command []byte
 }
 
 // WaitLinearizable returns once the state reflects every write that completed on any replica before the call.
-func (r *Replica) WaitLinearizable(ctx context.Context) (appliedIndex uint64, err error) {
+func (r *Replica) WaitLinearizable(ctx context.Context) (appliedIndex statemachine.CommitIndex, err error) {
 	batch := r.joinReadBatch()
 	batch.readerCount.Add(1)
 	select {
@@ -73,7 +74,7 @@ func (r *Replica) joinReadBatch() *readBatch {
 			}
 			r.core.Read(detachBatch, func(appliedIndex uint64, err error) {
 				detachBatch()
-				batch.appliedIndex, batch.err = appliedIndex, err
+				batch.appliedIndex, batch.err = statemachine.CommitIndex(appliedIndex), err
 				close(batch.done)
 			})
 		})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
 // publication is an immutable status that any goroutine may read.
@@ -20,7 +21,7 @@ type publication struct {
 func (r *Replica) GetStatus() Status { return r.published.Load().status }
 
 // WaitApplied returns once the replica has applied the entry at index.
-func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
+func (r *Replica) WaitApplied(ctx context.Context, index statemachine.CommitIndex) error {
 	if r.waitForStatus(ctx, func(status Status) bool { return status.AppliedIndex >= index }) != nil {
 		return apierror.New(apierror.Unavailable, "replica %d has applied commit index %d, not yet %d",
 			r.config.ID, r.GetStatus().AppliedIndex, index)
@@ -89,7 +90,7 @@ type statusSummary struct {
 
 func summarizeStatus(status Status) statusSummary {
 	summary := statusSummary{
-		counters:     [...]uint64{status.LeaderID, status.Term, status.CommitIndex, status.AppliedIndex, status.LogBytes, uint64(status.Role)},
+		counters:     [...]uint64{status.LeaderID, status.Term, uint64(status.CommitIndex), uint64(status.AppliedIndex), status.LogBytes, uint64(status.Role)},
 		isRecovered:  status.Recovered,
 		isCopyingLog: status.CopyingLog,
 	}

@@ -34,7 +34,7 @@ type ReadLogFunc func(afterIndex uint64) (*pb.LogChunk, error)
 
 // Serve answers Receiver.StartDownload at the other end of stream.
 func Serve(ctx context.Context, stream io.ReadWriter, machine statemachine.StateMachine, readLog ReadLogFunc) error {
-	offer := &pb.SnapshotOffer{AppliedIndex: machine.GetApplied().Index, StateBytes: machine.GetSizeBytes()}
+	offer := &pb.SnapshotOffer{AppliedIndex: uint64(machine.GetApplied().Index), StateBytes: machine.GetSizeBytes()}
 	if _, err := protodelim.MarshalTo(stream, offer); err != nil {
 		return err
 	}

@@ -7,6 +7,9 @@ import "io"
 // the earlier rules for earlier entries, because each replica is upgraded at its own applied index.
 const RulesVersion = 2
 
+// CommitIndex is the position of a committed entry in the log. The initial state has index 0.
+type CommitIndex uint64
+
 // Tick advances the challenge clock.
 type Tick struct {
 	// CreditMs is added to the clock. It may be 0.
@@ -18,10 +21,10 @@ type Tick struct {
 
 // Entry is a committed command or tick. Exactly one of Command and Tick is set.
 type Entry struct {
-	Index uint64
+	Index CommitIndex
 	Term  uint64
 	// ConfigurationIndex is the index of the last membership change before the entry, or 0.
-	ConfigurationIndex uint64
+	ConfigurationIndex CommitIndex
 	// RulesVersion is that of the replica that created the entry.
 	RulesVersion uint32
 	// Command is immutable and may be retained.
@@ -31,7 +34,7 @@ type Entry struct {
 
 // Applied identifies the log prefix that a state reflects.
 type Applied struct {
-	Index uint64
+	Index CommitIndex
 	// Metadata is opaque to the state machine and equal on all replicas at Index. It is empty in a state that
 	// was created from genesis or from a backup.
 	Metadata []byte

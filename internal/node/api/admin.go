@@ -32,19 +32,19 @@ func (s *Server) AddReplica(ctx context.Context, request *bcrv1.AddReplicaReques
 	}
 	member := replica.Member{ID: added.ID, PeerAddress: added.PeerAddress, ClientURL: added.ClientURL}
 	commitIndex, err := s.config.Replica.AddMember(ctx, member)
-	return &bcrv1.AddReplicaResponse{CommitIndex: commitIndex}, err
+	return &bcrv1.AddReplicaResponse{CommitIndex: uint64(commitIndex)}, err
 }
 
 // RemoveReplica implements AdminService.
 func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplicaRequest) (*bcrv1.RemoveReplicaResponse, error) {
 	commitIndex, err := s.config.Replica.RemoveMember(ctx, request.GetReplicaId())
-	return &bcrv1.RemoveReplicaResponse{CommitIndex: commitIndex}, err
+	return &bcrv1.RemoveReplicaResponse{CommitIndex: uint64(commitIndex)}, err
 }
 
 // TransferLeader implements AdminService.
 func (s *Server) TransferLeader(ctx context.Context, request *bcrv1.TransferLeaderRequest) (*bcrv1.TransferLeaderResponse, error) {
 	err := s.config.Replica.HandOverLeadership(ctx, request.GetReplicaId())
-	return &bcrv1.TransferLeaderResponse{CommitIndex: s.config.Replica.GetStatus().AppliedIndex}, err
+	return &bcrv1.TransferLeaderResponse{CommitIndex: uint64(s.config.Replica.GetStatus().AppliedIndex)}, err
 }
 
 // Vouch implements AdminService.
@@ -53,7 +53,7 @@ func (s *Server) Vouch(ctx context.Context, request *bcrv1.VouchRequest) (*bcrv1
 	if request.GetReplicaId() != status.ID {
 		return nil, apierror.New(apierror.FailedPrecondition, "replica_id is %d, but this is replica %d", request.GetReplicaId(), status.ID)
 	}
-	return &bcrv1.VouchResponse{CommitIndex: status.AppliedIndex}, s.config.Replica.Vouch(ctx)
+	return &bcrv1.VouchResponse{CommitIndex: uint64(status.AppliedIndex)}, s.config.Replica.Vouch(ctx)
 }
 
 // SetSweepQuorum implements AdminService.
@@ -63,7 +63,7 @@ func (s *Server) SetSweepQuorum(ctx context.Context, request *bcrv1.SetSweepQuor
 		return nil, err
 	}
 	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeSweepQuorum(quorum))
-	return &bcrv1.SetSweepQuorumResponse{CommitIndex: result.CommitIndex}, err
+	return &bcrv1.SetSweepQuorumResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // SetLimits implements AdminService.
@@ -73,7 +73,7 @@ func (s *Server) SetLimits(ctx context.Context, request *bcrv1.SetLimitsRequest)
 		return nil, err
 	}
 	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeLimits(limits))
-	return &bcrv1.SetLimitsResponse{CommitIndex: result.CommitIndex}, err
+	return &bcrv1.SetLimitsResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // Unfreeze implements AdminService.
@@ -83,20 +83,20 @@ func (s *Server) Unfreeze(ctx context.Context, request *bcrv1.UnfreezeRequest) (
 		return nil, err
 	}
 	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeUnfreeze(attestors, request.GetLastGoodHeight()))
-	return &bcrv1.UnfreezeResponse{CommitIndex: result.CommitIndex}, err
+	return &bcrv1.UnfreezeResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // PinState implements AdminService.
 func (s *Server) PinState(ctx context.Context, _ *bcrv1.PinStateRequest) (*bcrv1.PinStateResponse, error) {
 	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodePinState())
-	return &bcrv1.PinStateResponse{CommitIndex: result.CommitIndex}, err
+	return &bcrv1.PinStateResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // GetStateHash implements AdminService.
 func (s *Server) GetStateHash(ctx context.Context, request *bcrv1.GetStateHashRequest) (*bcrv1.GetStateHashResponse, error) {
-	if err := s.waitApplied(ctx, request.GetCommitIndex()); err != nil {
+	if err := s.waitApplied(ctx, registry.CommitIndex(request.GetCommitIndex())); err != nil {
 		return nil, err
 	}
-	hash, err := s.config.State.HashPinnedState(ctx, request.GetCommitIndex())
+	hash, err := s.config.State.HashPinnedState(ctx, registry.CommitIndex(request.GetCommitIndex()))
 	return &bcrv1.GetStateHashResponse{CommitIndex: request.GetCommitIndex(), StateHash: hash.Hex()}, err
 }

@@ -21,9 +21,9 @@ func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest,
 	sender := &backupWriter{server: s, stream: stream}
 	writer := bufio.NewWriterSize(sender, backupChunkBytes)
 	report, err := readConsistent(ctx, s, nil, func(view *registry.View) (*bcrv1.BackupReport, error) {
-		sender.totalClaimCount = view.ClaimCount()
+		sender.lastSequence = view.LastSequence()
 		getBody := func(ctx context.Context, reference bodysync.Reference) (body []byte, err error) {
-			if sender.sentClaimCount, err = view.FindClaim(reference.ClaimID); err != nil {
+			if sender.sentSequence, err = view.FindClaim(reference.ClaimID); err != nil {
 				return nil, err
 			}
 			return s.config.Bodies.GetBody(ctx, reference)
@@ -44,7 +44,7 @@ type backupWriter struct {
 	server *Server
 	stream *connect.ServerStream[bcrv1.StreamBackupResponse]
 
-	sentClaimCount, totalClaimCount uint64
+	sentSequence, lastSequence registry.Sequence
 }
 
 func (w *backupWriter) Write(data []byte) (int, error) {
@@ -53,7 +53,7 @@ func (w *backupWriter) Write(data []byte) (int, error) {
 			return offset, errDraining
 		}
 		chunk := data[offset:min(offset+backupChunkBytes, len(data))]
-		if err := w.stream.Send(&bcrv1.StreamBackupResponse{Chunk: chunk, SentClaimCount: w.sentClaimCount, TotalClaimCount: w.totalClaimCount}); err != nil {
+		if err := w.stream.Send(&bcrv1.StreamBackupResponse{Chunk: chunk, SentClaimCount: uint64(w.sentSequence), TotalClaimCount: uint64(w.lastSequence)}); err != nil {
 			return offset, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 
 	"connectrpc.com/connect"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
@@ -33,7 +34,7 @@ func (s *Server) ListMembers(ctx context.Context, request *bcrv1.ListMembersRequ
 		if limit := request.GetLimit(); limit > 0 {
 			events = events[:min(limit, uint32(len(events)))]
 		}
-		response := &bcrv1.ListMembersResponse{CommitIndex: body.commitIndex, MemberCount: body.MemberCount}
+		response := &bcrv1.ListMembersResponse{CommitIndex: uint64(body.commitIndex), MemberCount: body.MemberCount}
 		for i := range events {
 			response.Members = append(response.Members, events[i].ToProto())
 		}
@@ -54,7 +55,7 @@ func (s *Server) StreamMembers(
 	}
 	events, err := admission.RunOnWorker(ctx, body.members.Decode)
 	for offset := 0; err == nil && offset < max(1, len(events)); offset += membersPerMessage {
-		response := &bcrv1.StreamMembersResponse{CommitIndex: body.commitIndex, MemberCount: body.MemberCount}
+		response := &bcrv1.StreamMembersResponse{CommitIndex: uint64(body.commitIndex), MemberCount: body.MemberCount}
 		for i := offset; i < min(offset+membersPerMessage, len(events)); i++ {
 			response.Members = append(response.Members, events[i].ToProto())
 		}
@@ -73,7 +74,7 @@ func (s *Server) GetBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*b
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.GetBodyResponse{CommitIndex: located.commitIndex, Body: body}, nil
+	return &bcrv1.GetBodyResponse{CommitIndex: uint64(located.commitIndex), Body: body}, nil
 }
 
 // GetAbsenceProof implements RegistryService.
@@ -91,13 +92,13 @@ func (s *Server) GetAbsenceProof(ctx context.Context, request *bcrv1.GetAbsenceP
 	if err != nil {
 		return nil, tagError(err, body.commitIndex)
 	}
-	return &bcrv1.GetAbsenceProofResponse{CommitIndex: body.commitIndex, MembersRoot: body.MembersRoot.Hex(), Proof: proof.ToProto()}, nil
+	return &bcrv1.GetAbsenceProofResponse{CommitIndex: uint64(body.commitIndex), MembersRoot: body.MembersRoot.Hex(), Proof: proof.ToProto()}, nil
 }
 
 // locatedBody is a sealed claim's body, and the commit index at which the claim was read.
 type locatedBody struct {
 	registry.Body
-	commitIndex uint64
+	commitIndex registry.CommitIndex
 }
 
 // locateBody finds a claim's body, and reserves memory for a response with bytesPerMember for each member.

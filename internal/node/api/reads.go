@@ -48,7 +48,7 @@ func (s *Server) GetSupply(ctx context.Context, request *bcrv1.GetSupplyRequest)
 
 // GetClaim implements RegistryService.
 func (s *Server) GetClaim(ctx context.Context, request *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {
-	sequence := request.GetSequence()
+	sequence := registry.Sequence(request.GetSequence())
 	if (sequence == 0) == (request.GetClaimId() == "") {
 		return nil, apierror.New(apierror.InvalidArgument, "set exactly one of claim_id and sequence")
 	}
@@ -58,7 +58,7 @@ func (s *Server) GetClaim(ctx context.Context, request *bcrv1.GetClaimRequest) (
 				return nil, err
 			}
 		}
-		response = &bcrv1.GetClaimResponse{CommitIndex: view.CommitIndex()}
+		response = &bcrv1.GetClaimResponse{CommitIndex: uint64(view.CommitIndex())}
 		if response.Claim, err = view.GetClaim(sequence); err == nil && request.GetIncludePositions() {
 			response.Positions, err = view.GetPositions(sequence)
 		}
@@ -66,7 +66,7 @@ func (s *Server) GetClaim(ctx context.Context, request *bcrv1.GetClaimRequest) (
 	})
 }
 
-func findClaim(view *registry.View, claimIDText string) (sequence uint64, err error) {
+func findClaim(view *registry.View, claimIDText string) (sequence registry.Sequence, err error) {
 	claimID, err := ledger.ParseHash("claim_id", claimIDText)
 	if err != nil {
 		return 0, err
@@ -77,7 +77,7 @@ func findClaim(view *registry.View, claimIDText string) (sequence uint64, err er
 // ListClaims implements RegistryService.
 func (s *Server) ListClaims(ctx context.Context, request *bcrv1.ListClaimsRequest) (_ *bcrv1.ListClaimsResponse, err error) {
 	query := registry.ClaimQuery{
-		Status: request.GetStatus(), SeriesID: request.GetSeriesId(), FromSequence: request.GetFromSequence(), PageSize: request.GetPageSize(),
+		Status: request.GetStatus(), SeriesID: request.GetSeriesId(), FromSequence: registry.Sequence(request.GetFromSequence()), PageSize: request.GetPageSize(),
 	}
 	if query.Subject, err = parseOptionalAddress("subject", request.GetSubject()); err != nil {
 		return nil, err
@@ -120,7 +120,7 @@ func parseOptionalAddress(field, text string) (*common.Address, error) {
 func (s *Server) GetReplicaStatus(context.Context, *bcrv1.GetReplicaStatusRequest) (*bcrv1.GetReplicaStatusResponse, error) {
 	status := s.config.Replica.GetStatus()
 	response := &bcrv1.GetReplicaStatusResponse{
-		CommitIndex:      status.AppliedIndex,
+		CommitIndex:      uint64(status.AppliedIndex),
 		ReplicaId:        status.ID,
 		Role:             status.Role,
 		LeaderId:         status.LeaderID,
@@ -142,6 +142,6 @@ func (s *Server) GetReplicaStatus(context.Context, *bcrv1.GetReplicaStatusReques
 		}
 	}
 	// Detail already says why the state of a recovering or failed replica cannot be read.
-	response.ClockMs, _ = readLocal(s, func(view *registry.View) (uint64, error) { return view.ClockMs(), nil })
+	response.ClockMs, _ = readLocal(s, func(view *registry.View) (uint64, error) { return uint64(view.ClockMs()), nil })
 	return response, nil
 }

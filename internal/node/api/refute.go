@@ -51,11 +51,11 @@ func (s *Server) Refute(ctx context.Context, request *bcrv1.RefuteRequest) (*bcr
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.RefuteResponse{CommitIndex: result.CommitIndex, Settlement: result.Settlement}, nil
+	return &bcrv1.RefuteResponse{CommitIndex: uint64(result.CommitIndex), Settlement: result.Settlement}, nil
 }
 
 func (s *Server) shareSettlement(claimID common.Hash) {
-	var commitIndex uint64
+	var commitIndex registry.CommitIndex
 	sealed, _ := readLocal(s, func(view *registry.View) (*bcrv1.SealedClaim, error) { // After an error, nothing is shared.
 		sequence, err := view.FindClaim(claimID)
 		if err != nil {

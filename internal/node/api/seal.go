@@ -42,7 +42,7 @@ func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 	}
 	_, burned := claim.SplitBond(statement.Bond)
 	return &bcrv1.SubmitClaimResponse{
-		CommitIndex: result.CommitIndex, ClaimId: seal.ID.Hex(), Sequence: result.Sequence, BurnIfRefuted: burned,
+		CommitIndex: uint64(result.CommitIndex), ClaimId: seal.ID.Hex(), Sequence: uint64(result.Sequence), BurnIfRefuted: burned,
 	}, nil
 }
 
@@ -125,7 +125,7 @@ func checkBondForSize(view *registry.View, seal *registry.Seal) error {
 
 // checkClaim refuses a claim that could not be sealed now, before any work is spent on its members.
 func (s *Server) checkClaim(view *registry.View, statement *claim.Claim) error {
-	if err := statement.Check(s.config.Genesis.RegistryID, view.Epoch(), view.ClockMs()); err != nil {
+	if err := statement.Check(s.config.Genesis.RegistryID, view.Epoch(), uint64(view.ClockMs())); err != nil {
 		return err
 	}
 	if err := s.config.Replica.GetStatus().Refusal; err != nil {
@@ -193,9 +193,11 @@ func (s *Server) verifyMembers(ctx context.Context, seal *registry.Seal, proven 
 func (s *Server) sealWithExternalBody(ctx context.Context, seal *registry.Seal, body []byte) (result registry.Result, err error) {
 	for range maxSealAttempts {
 		status := s.config.Replica.GetStatus()
-		seal.Term, seal.ConfigurationIndex = status.AppliedTerm, status.Membership.Index
+		seal.Term, seal.ConfigurationIndex = status.AppliedTerm, registry.CommitIndex(status.Membership.Index)
 		writeCtx, cancel := s.config.Replica.CancelOnRefusal(ctx)
-		seal.KeepUntilIndex, err = s.config.Bodies.Replicate(writeCtx, seal.ID, body, status.Membership.GetVoters())
+		var keepUntilIndex uint64
+		keepUntilIndex, err = s.config.Bodies.Replicate(writeCtx, seal.ID, body, status.Membership.GetVoters())
+		seal.KeepUntilIndex = registry.CommitIndex(keepUntilIndex)
 		cancel()
 		if err != nil {
 			break
@@ -205,7 +207,7 @@ func (s *Server) sealWithExternalBody(ctx context.Context, seal *registry.Seal, 
 			break
 		}
 		s.metrics.staleSeals.Inc()
-		if s.waitApplied(ctx, apierror.From(err).CommitIndex) != nil {
+		if s.waitApplied(ctx, registry.CommitIndex(apierror.From(err).CommitIndex)) != nil {
 			break
 		}
 	}

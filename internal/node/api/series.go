@@ -71,13 +71,13 @@ func (s *Server) AddSeries(ctx context.Context, request *bcrv1.AddSeriesRequest)
 		return nil, err
 	}
 	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeAddSeries(definition))
-	return &bcrv1.AddSeriesResponse{CommitIndex: result.CommitIndex}, err
+	return &bcrv1.AddSeriesResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // RetireSeries implements AdminService.
 func (s *Server) RetireSeries(ctx context.Context, request *bcrv1.RetireSeriesRequest) (*bcrv1.RetireSeriesResponse, error) {
 	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeRetireSeries(request.GetName()))
-	return &bcrv1.RetireSeriesResponse{CommitIndex: result.CommitIndex}, err
+	return &bcrv1.RetireSeriesResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // SetDesignatedAccounts implements AdminService.
@@ -87,5 +87,5 @@ func (s *Server) SetDesignatedAccounts(ctx context.Context, request *bcrv1.SetDe
 		return nil, err
 	}
 	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeDesignatedAccounts(accounts))
-	return &bcrv1.SetDesignatedAccountsResponse{CommitIndex: result.CommitIndex}, err
+	return &bcrv1.SetDesignatedAccountsResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }

@@ -35,7 +35,7 @@ func readConsistent[T any](
 	ctx context.Context, s *Server, consistency *bcrv1.Consistency, read func(*registry.View) (T, error),
 ) (result T, err error) {
 	if level, ok := consistency.GetLevel().(*bcrv1.Consistency_MinCommitIndex); ok {
-		err = s.waitApplied(ctx, level.MinCommitIndex)
+		err = s.waitApplied(ctx, registry.CommitIndex(level.MinCommitIndex))
 	} else if isLinearizable(consistency) {
 		_, err = s.config.Replica.WaitLinearizable(ctx)
 	}
@@ -50,7 +50,7 @@ func isLinearizable(consistency *bcrv1.Consistency) bool {
 	return !hasMinCommitIndex && !consistency.GetStale()
 }
 
-func (s *Server) waitApplied(ctx context.Context, commitIndex uint64) error {
+func (s *Server) waitApplied(ctx context.Context, commitIndex registry.CommitIndex) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	return s.config.Replica.WaitApplied(ctx, commitIndex)
@@ -161,11 +161,11 @@ func (s *Server) simulate(ctx context.Context, write unbondedWrite) (result regi
 }
 
 // tagError returns err with the commit index of the view that it was evaluated in.
-func tagError(err error, commitIndex uint64) error {
+func tagError(err error, commitIndex registry.CommitIndex) error {
 	if err == nil {
 		return nil
 	}
 	tagged := apierror.From(err)
-	tagged.CommitIndex = commitIndex
+	tagged.CommitIndex = uint64(commitIndex)
 	return tagged
 }

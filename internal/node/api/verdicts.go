@@ -87,7 +87,7 @@ func (s *Server) GetVerdict(ctx context.Context, request *bcrv1.GetVerdictReques
 		if err != nil {
 			return nil, err
 		}
-		return &bcrv1.GetVerdictResponse{CommitIndex: view.CommitIndex(), Verdict: verdicts[0]}, nil
+		return &bcrv1.GetVerdictResponse{CommitIndex: uint64(view.CommitIndex()), Verdict: verdicts[0]}, nil
 	})
 }
 
@@ -108,7 +108,7 @@ func (s *Server) ListVerdictClaims(ctx context.Context, request *bcrv1.ListVerdi
 		if err != nil {
 			return nil, err
 		}
-		response := &bcrv1.ListVerdictClaimsResponse{CommitIndex: view.CommitIndex(), ClaimIds: coverage.GetClaimIds(), ClaimCount: coverage.GetClaimCount()}
+		response := &bcrv1.ListVerdictClaimsResponse{CommitIndex: uint64(view.CommitIndex()), ClaimIds: coverage.GetClaimIds(), ClaimCount: coverage.GetClaimCount()}
 		if nextOffset := page.Offset + uint64(len(coverage.GetClaimIds())); nextOffset < coverage.GetClaimCount() {
 			response.NextOffset = nextOffset
 		}
@@ -130,7 +130,7 @@ func (s *Server) GetGaps(ctx context.Context, request *bcrv1.GetGapsRequest) (*b
 		ranges, err := runEvaluation(ctx, func() ([]*bcrv1.HeightRange, error) {
 			return s.verdicts.GetGaps(view, policy, wallet, account)
 		})
-		return &bcrv1.GetGapsResponse{CommitIndex: view.CommitIndex(), Ranges: ranges}, err
+		return &bcrv1.GetGapsResponse{CommitIndex: uint64(view.CommitIndex()), Ranges: ranges}, err
 	})
 }
 
@@ -162,7 +162,7 @@ func (s *Server) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVe
 		verdicts, err := evaluateBatch(ctx, wallets, func(chunk []common.Address) ([]*bcrv1.Verdict, error) {
 			return s.verdicts.Evaluate(ctx, view, policy, getTime(), chunk...)
 		})
-		return &bcrv1.BatchGetVerdictsResponse{CommitIndex: view.CommitIndex(), Verdicts: verdicts}, err
+		return &bcrv1.BatchGetVerdictsResponse{CommitIndex: uint64(view.CommitIndex()), Verdicts: verdicts}, err
 	})
 }
 

@@ -27,7 +27,7 @@ func (s *Server) SubmitEvidence(ctx context.Context, request *bcrv1.SubmitEviden
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.SubmitEvidenceResponse{CommitIndex: result.CommitIndex}, nil
+	return &bcrv1.SubmitEvidenceResponse{CommitIndex: uint64(result.CommitIndex)}, nil
 }
 
 func parseOmission(claimIDText string, proofMessage *bcrv1.EventProof) (common.Hash, ledger.EventProof, error) {
@@ -57,7 +57,7 @@ func (s *Server) SubmitTransfer(ctx context.Context, request *bcrv1.SubmitTransf
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.SubmitTransferResponse{CommitIndex: result.CommitIndex, TransferId: transfer.ID().Hex()}, nil
+	return &bcrv1.SubmitTransferResponse{CommitIndex: uint64(result.CommitIndex), TransferId: transfer.ID().Hex()}, nil
 }
 
 // ReportSweep implements RegistryService.
@@ -73,7 +73,7 @@ func (s *Server) ReportSweep(ctx context.Context, request *bcrv1.ReportSweepRequ
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.ReportSweepResponse{CommitIndex: result.CommitIndex}, nil
+	return &bcrv1.ReportSweepResponse{CommitIndex: uint64(result.CommitIndex)}, nil
 }
 
 // SubmitCheckpoint implements RegistryService.
@@ -90,7 +90,7 @@ func (s *Server) SubmitCheckpoint(ctx context.Context, request *bcrv1.SubmitChec
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.SubmitCheckpointResponse{CommitIndex: result.CommitIndex, Frozen: result.Frozen}, nil
+	return &bcrv1.SubmitCheckpointResponse{CommitIndex: uint64(result.CommitIndex), Frozen: result.Frozen}, nil
 }
 
 // SubmitConflict implements RegistryService.
@@ -107,7 +107,7 @@ func (s *Server) SubmitConflict(ctx context.Context, request *bcrv1.SubmitConfli
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.SubmitConflictResponse{CommitIndex: result.CommitIndex}, nil
+	return &bcrv1.SubmitConflictResponse{CommitIndex: uint64(result.CommitIndex)}, nil
 }
 
 // SubmitRotation implements RegistryService.
@@ -120,7 +120,7 @@ func (s *Server) SubmitRotation(ctx context.Context, request *bcrv1.SubmitRotati
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.SubmitRotationResponse{CommitIndex: result.CommitIndex}, nil
+	return &bcrv1.SubmitRotationResponse{CommitIndex: uint64(result.CommitIndex)}, nil
 }
 
 // newNormalWrite returns a write of normal priority, which is coalesced with identical ones.

@@ -61,7 +61,7 @@ func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, vie
 }
 
 func visitExternalBodies(view *registry.View, visit func(registry.Body) error) error {
-	for sequence := uint64(0); sequence < view.ClaimCount(); {
+	for sequence := registry.Sequence(0); sequence < view.LastSequence(); {
 		bodies, lastSequence, err := view.ListExternalBodies(sequence)
 		if err != nil {
 			return err

@@ -199,7 +199,7 @@ func (r *restoration) restoreBodies(ctx context.Context, stream io.Reader, view 
 			if err := bodystore.Verify(compressed, body.MembersRoot); err != nil {
 				return fmt.Errorf("body of claim %s does not match its members_root: %w", body.ClaimID, err)
 			}
-			return store.Put(ctx, body.ClaimID, compressed, view.CommitIndex())
+			return store.Put(ctx, body.ClaimID, compressed, uint64(view.CommitIndex()))
 		})
 		return ctx.Err()
 	})

@@ -26,10 +26,10 @@ func (f *Feeds) StreamDecisions(
 			return err
 		}
 		var superseded <-chan struct{}
-		var appliedIndex uint64
+		var appliedIndex registry.CommitIndex
 		page, err := readState(ctx, f, func(view *registry.View) (page *bcrv1.StreamDecisionsResponse, err error) {
 			superseded, appliedIndex = view.Superseded(), view.CommitIndex()
-			page, cursor, err = view.ReadDecisions(cursor, lastIndex)
+			page, cursor, err = view.ReadDecisions(cursor, registry.CommitIndex(lastIndex))
 			return page, err
 		})
 		if err != nil {
@@ -41,7 +41,7 @@ func (f *Feeds) StreamDecisions(
 		if lastIndex != 0 && page.GetCommitIndex() >= lastIndex {
 			return nil
 		}
-		if page.GetCommitIndex() >= appliedIndex {
+		if registry.CommitIndex(page.GetCommitIndex()) >= appliedIndex {
 			waitForNextBatch(ctx, decisionBatchInterval, decisionHeartbeatInterval, superseded)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -45,7 +46,7 @@ func subscribe(t *testing.T, state *registrytest.Registry, request *bcrv1.Stream
 			for _, record := range records {
 				sequences = append(sequences, record.Sequence)
 			}
-			if response.GetCommitIndex() >= state.View().CommitIndex() {
+			if registry.CommitIndex(response.GetCommitIndex()) >= state.View().CommitIndex() {
 				break
 			}
 		}

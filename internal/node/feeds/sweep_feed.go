@@ -49,11 +49,12 @@ func getFilterWeight(filter *claim.Filter) int {
 // sweepBatch is the seals with sequences from firstSequence to nextSequence-1, and the state that they were
 // read in. It is immutable once published, except for its link to the next batch.
 type sweepBatch struct {
-	commitIndex, registryEpoch, clockMs uint64
-	unfreezeEpoch                       uint64
-	firstSequence, nextSequence         uint64
+	commitIndex                  registry.CommitIndex
+	clockMs                      registry.ClockReading
+	registryEpoch, unfreezeEpoch uint64
+	firstSequence, nextSequence  registry.Sequence
 	// firstCommitIndex is that of the first seal, or 0.
-	firstCommitIndex uint64
+	firstCommitIndex registry.CommitIndex
 	records          []byte
 	recordCount      int
 	filters          []filterDefinition
@@ -79,7 +80,7 @@ type sweepFeed struct {
 	// The goroutine in publishBatches is the only writer of latest, and owns announcedIndex: the commit index through
 	// which refutations have been published.
 	latest         atomic.Pointer[sweepBatch]
-	announcedIndex uint64
+	announcedIndex registry.CommitIndex
 
 	subscriberCount atomic.Int64
 	// unassignedSequence is the lowest sequence above all those that were sent to a subscriber.
@@ -104,14 +105,14 @@ func (f *sweepFeed) drawSendInterval() time.Duration {
 
 // assignClaims returns how many of the sequences from firstSequence to nextSequence-1, counted from the last,
 // no earlier call has covered.
-func (f *sweepFeed) assignClaims(firstSequence, nextSequence uint64) uint32 {
+func (f *sweepFeed) assignClaims(firstSequence, nextSequence registry.Sequence) uint32 {
 	for {
 		unassigned := f.unassignedSequence.Load()
-		if unassigned >= nextSequence || firstSequence == nextSequence {
+		if registry.Sequence(unassigned) >= nextSequence || firstSequence == nextSequence {
 			return 0
 		}
-		if f.unassignedSequence.CompareAndSwap(unassigned, nextSequence) {
-			return uint32(nextSequence - max(unassigned, firstSequence))
+		if f.unassignedSequence.CompareAndSwap(unassigned, uint64(nextSequence)) {
+			return uint32(nextSequence - max(registry.Sequence(unassigned), firstSequence))
 		}
 	}
 }
@@ -144,7 +145,7 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 		return nil, nil, err
 	}
 	defer view.Release()
-	firstSequence, endSequence := previous.nextSequence, view.ClaimCount()+1
+	firstSequence, endSequence := previous.nextSequence, view.LastSequence()+1
 	if previous.err != nil || firstSequence > endSequence || endSequence-firstSequence > maxLiveBacklog {
 		firstSequence, f.announcedIndex = endSequence, view.CommitIndex()
 	}
@@ -158,7 +159,7 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 
 // readBatch reads as many of the seals from firstSequence to endSequence-1 as one message holds. view must
 // contain all of them.
-func (f *sweepFeed) readBatch(view *registry.View, firstSequence, endSequence uint64) (*sweepBatch, error) {
+func (f *sweepFeed) readBatch(view *registry.View, firstSequence, endSequence registry.Sequence) (*sweepBatch, error) {
 	appendRecords := view.AppendSweepRecords
 	if f.isSeries {
 		appendRecords = view.AppendSeriesSweepRecords
@@ -167,7 +168,7 @@ func (f *sweepFeed) readBatch(view *registry.View, firstSequence, endSequence ui
 	if err != nil {
 		return nil, err
 	}
-	records = slices.DeleteFunc(records, func(record claim.SweepRecord) bool { return record.Sequence >= endSequence })
+	records = slices.DeleteFunc(records, func(record claim.SweepRecord) bool { return registry.Sequence(record.Sequence) >= endSequence })
 	batch := &sweepBatch{
 		commitIndex: view.CommitIndex(), registryEpoch: view.Epoch(), clockMs: view.ClockMs(),
 		unfreezeEpoch: view.UnfreezeEpoch(), firstSequence: firstSequence,
@@ -192,14 +193,14 @@ func (f *sweepFeed) readBatch(view *registry.View, firstSequence, endSequence ui
 	batch.records, batch.recordCount, batch.nextSequence = claim.AppendSweepRecords(nil, records), len(records), endSequence
 	var last claim.SweepRecord
 	if len(records) > 0 {
-		batch.firstCommitIndex, last = records[0].CommitIndex, records[len(records)-1]
+		batch.firstCommitIndex, last = registry.CommitIndex(records[0].CommitIndex), records[len(records)-1]
 	}
 	if isFull {
-		batch.nextSequence = last.Sequence + 1
+		batch.nextSequence = registry.Sequence(last.Sequence + 1)
 	}
-	if batch.isPartial = batch.nextSequence <= view.ClaimCount(); batch.isPartial {
+	if batch.isPartial = batch.nextSequence <= view.LastSequence(); batch.isPartial {
 		// Each log entry seals at most one claim, so the claims left out have higher commit indexes.
-		batch.commitIndex = last.CommitIndex
+		batch.commitIndex = registry.CommitIndex(last.CommitIndex)
 	}
 	return batch, nil
 }

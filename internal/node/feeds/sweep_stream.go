@@ -24,9 +24,9 @@ const maxStreamFilterWeight = 1 << 20
 type sweepSubscriber struct {
 	send         func(*bcrv1.StreamSweepResponse) error
 	feed         *sweepFeed
-	nextSequence uint64
+	nextSequence registry.Sequence
 	// announcedIndex is the commit index through which messages read from the state have listed refutations.
-	announcedIndex uint64
+	announcedIndex registry.CommitIndex
 	// sentFilters has the ids of the filters that the subscriber must remember, and sentWeight their weight.
 	sentFilters map[uint64]bool
 	sentWeight  int
@@ -34,7 +34,7 @@ type sweepSubscriber struct {
 	records []byte
 }
 
-func newSweepSubscriber(feed *sweepFeed, firstSequence uint64, send func(*bcrv1.StreamSweepResponse) error) *sweepSubscriber {
+func newSweepSubscriber(feed *sweepFeed, firstSequence registry.Sequence, send func(*bcrv1.StreamSweepResponse) error) *sweepSubscriber {
 	return &sweepSubscriber{send: send, feed: feed, nextSequence: firstSequence, sentFilters: map[uint64]bool{}}
 }
 
@@ -45,7 +45,7 @@ func (f *Feeds) StreamSweep(
 	if err := f.checkStream(ctx); err != nil {
 		return err
 	}
-	firstSequence, err := readState(ctx, f, func(view *registry.View) (uint64, error) { return getFirstSequence(view, request) })
+	firstSequence, err := readState(ctx, f, func(view *registry.View) (registry.Sequence, error) { return getFirstSequence(view, request) })
 	if err != nil {
 		return err
 	}
@@ -75,21 +75,21 @@ func (f *Feeds) StreamSweep(
 	}
 }
 
-func getFirstSequence(view *registry.View, request *bcrv1.StreamSweepRequest) (uint64, error) {
+func getFirstSequence(view *registry.View, request *bcrv1.StreamSweepRequest) (registry.Sequence, error) {
 	epoch, sequence := request.GetRegistryEpoch(), request.GetFromSequence()
 	if epoch != view.Epoch() && (epoch != 0 || sequence > 1) {
 		refusal := apierror.New(apierror.WrongEpoch, "registry_epoch is %d, but the registry is in epoch %d", epoch, view.Epoch())
-		refusal.CommitIndex = view.CommitIndex()
+		refusal.CommitIndex = uint64(view.CommitIndex())
 		return 0, refusal
 	}
 	if sequence == 0 || request.GetSkipSettled() {
-		return max(sequence, view.OldestOpenSequence()), nil
+		return max(registry.Sequence(sequence), view.OldestOpenSequence()), nil
 	}
-	return sequence, nil
+	return registry.Sequence(sequence), nil
 }
 
 // sendBacklog sends one message of the seals before endSequence, read from the state.
-func (f *Feeds) sendBacklog(ctx context.Context, subscriber *sweepSubscriber, endSequence uint64) error {
+func (f *Feeds) sendBacklog(ctx context.Context, subscriber *sweepSubscriber, endSequence registry.Sequence) error {
 	page, err := readState(ctx, f, func(view *registry.View) (*sweepBatch, error) {
 		return subscriber.readBacklog(view, endSequence)
 	})
@@ -107,7 +107,7 @@ func (s *sweepSubscriber) needsBacklog(batch *sweepBatch) bool {
 
 // readBacklog reads the subscriber's next seals before endSequence. It adds the refutations that followed
 // them: otherwise every watcher that reconnects would read each false claim.
-func (s *sweepSubscriber) readBacklog(view *registry.View, endSequence uint64) (*sweepBatch, error) {
+func (s *sweepSubscriber) readBacklog(view *registry.View, endSequence registry.Sequence) (*sweepBatch, error) {
 	page, err := s.feed.readBatch(view, s.nextSequence, endSequence)
 	if err != nil || s.feed.isSeries {
 		return page, err
@@ -164,9 +164,9 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 			break
 		}
 	}
-	response.CommitIndex, response.ClockMs = last.commitIndex, last.clockMs
+	response.CommitIndex, response.ClockMs = uint64(last.commitIndex), uint64(last.clockMs)
 	response.RegistryEpoch, response.UnfreezeEpoch = last.registryEpoch, last.unfreezeEpoch
-	response.Records, response.NextSequence = s.records, s.nextSequence
+	response.Records, response.NextSequence = s.records, uint64(s.nextSequence)
 	response.AssignedCount = min(s.feed.assignClaims(firstSequence, s.nextSequence), uint32(recordCount))
 	return last, s.send(response)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -20,7 +21,7 @@ func linkSweepBatches(boundaries ...uint64) []*sweepBatch {
 			records = append(records, claim.SweepRecord{Sequence: sequence})
 		}
 		batches[i] = &sweepBatch{
-			commitIndex: next - 1, firstSequence: first, nextSequence: next, recordCount: len(records),
+			commitIndex: registry.CommitIndex(next - 1), firstSequence: registry.Sequence(first), nextSequence: registry.Sequence(next), recordCount: len(records),
 			records: claim.AppendSweepRecords(nil, records), refutedSequences: []uint64{first},
 		}
 		if i > 0 {
@@ -62,8 +63,8 @@ func TestSweepMessageDoesNotPassClaimsThatItLacks(t *testing.T) {
 		batches := linkSweepBatches(1, 3, 5)
 		change(batches)
 		response := sendSweepMessage(t, &sweepFeed{}, batches)
-		require.Equal(t, batches[0].nextSequence, response.GetNextSequence(), name)
-		require.Equal(t, batches[0].commitIndex, response.GetCommitIndex(), name)
+		require.Equal(t, batches[0].nextSequence, registry.Sequence(response.GetNextSequence()), name)
+		require.Equal(t, batches[0].commitIndex, registry.CommitIndex(response.GetCommitIndex()), name)
 	}
 }
 

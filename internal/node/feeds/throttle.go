@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/cache"
+	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
 const (
@@ -33,7 +34,7 @@ type sealThrottle struct {
 	mutex                    sync.Mutex
 	recentFilters            *cache.Cache[common.Hash, struct{}]
 	newFilters, laggingSeals *rate.Limiter
-	watermark                uint64
+	watermark                registry.CommitIndex
 	watermarkTime            time.Time
 	// unswept has the admissions that watermark has not passed, oldest first.
 	unswept []admittedSeal
@@ -42,7 +43,7 @@ type sealThrottle struct {
 // admittedSeal is the time of an admission, and the replica's commit index at that time.
 type admittedSeal struct {
 	time        time.Time
-	commitIndex uint64
+	commitIndex registry.CommitIndex
 }
 
 func newSealThrottle() *sealThrottle {
@@ -64,7 +65,7 @@ func (f *Feeds) AdmitSeal(filter *claim.Filter) error {
 	return f.throttle.admitSeal(filter, view.CommitIndex(), view.GetHighestWatermark())
 }
 
-func (t *sealThrottle) admitSeal(filter *claim.Filter, commitIndex, watermark uint64) error {
+func (t *sealThrottle) admitSeal(filter *claim.Filter, commitIndex, watermark registry.CommitIndex) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
@@ -83,7 +84,7 @@ func (t *sealThrottle) admitSeal(filter *claim.Filter, commitIndex, watermark ui
 }
 
 // updateLag returns the age of the oldest admission that a live watcher has yet to pass.
-func (t *sealThrottle) updateLag(now time.Time, watermark uint64) time.Duration {
+func (t *sealThrottle) updateLag(now time.Time, watermark registry.CommitIndex) time.Duration {
 	if watermark != t.watermark {
 		t.watermark, t.watermarkTime = watermark, now
 	}

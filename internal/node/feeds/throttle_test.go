@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
 func newNumberedFilter(t *testing.T, number uint64, termCount int) *claim.Filter {
@@ -38,7 +39,7 @@ func TestSealRateFollowsTheLeadingWatcher(t *testing.T) {
 				if i%(offeredRate/10) == 0 {
 					watermark = min(watermark+test.sweepRate/10, sealCount)
 				}
-				if throttle.admitSeal(filter, sealCount, watermark) == nil {
+				if throttle.admitSeal(filter, registry.CommitIndex(sealCount), registry.CommitIndex(watermark)) == nil {
 					sealCount++
 				}
 				time.Sleep(time.Second / offeredRate)

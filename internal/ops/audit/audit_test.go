@@ -101,7 +101,7 @@ func (m *mockCluster) GetBody(_ context.Context, request *bcrv1.GetBodyRequest) 
 }
 
 func (m *mockCluster) StreamDecisions(_ context.Context, request *bcrv1.StreamDecisionsRequest, stream *connect.ServerStream[bcrv1.StreamDecisionsResponse]) error {
-	page, _, err := m.view.ReadDecisions(request.GetFrom(), request.GetThroughCommitIndex())
+	page, _, err := m.view.ReadDecisions(request.GetFrom(), registry.CommitIndex(request.GetThroughCommitIndex()))
 	if request.GetFrom().GetCommitIndex() == 0 {
 		page, err = applyTamper(m, page, err)
 	}
@@ -115,7 +115,7 @@ func startMock(t *testing.T, tamper func(proto.Message) error) audit.Config {
 	state := registrytest.New(t)
 	transferFunds := func() uint64 {
 		transfer := &claim.Transfer{Authorization: state.NewAuthorization(), Recipient: registrytest.Watcher, Amount: 5}
-		return state.MustApply(registry.EncodeTransfer(transfer)).CommitIndex
+		return uint64(state.MustApply(registry.EncodeTransfer(transfer)).CommitIndex)
 	}
 	state.AddBlocks(3, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
 	unrefuted := state.Seal(state.NewClaim(0, 2), ledger.Position{})

@@ -83,7 +83,7 @@ func BenchmarkStrangersClaims(b *testing.B) {
 			readLinearizably(b, warmed, state, required, registrytest.Borrower)
 			b.Log("first verdict of a warmed evaluator:", time.Since(start))
 			stopWarming()
-			require.EqualValues(b, claimCount, state.View().ClaimCount())
+			require.EqualValues(b, claimCount, state.View().LastSequence())
 			measureVerdicts(b, "open", state, required, func() {})
 			state.AdvanceClock(1 << 20)
 			measureVerdicts(b, "final", state, required, func() {})

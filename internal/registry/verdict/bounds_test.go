@@ -81,7 +81,7 @@ func TestStrangersNeitherEnlargeNorWeakenAVerdict(t *testing.T) {
 			}
 			state.AdvanceClock(registrytest.WindowMs)
 			sealOneHeightClaims(state, required.Filter, claimCount, edit)
-			require.EqualValues(t, 2+claimCount, state.View().ClaimCount())
+			require.EqualValues(t, 2+claimCount, state.View().LastSequence())
 			for _, creditMs := range []uint64{0, 1 << 20} {
 				state.AdvanceClock(creditMs)
 				actual := readLinearizably(t, evaluator, state, required, registrytest.Borrower)

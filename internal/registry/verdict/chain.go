@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -132,7 +133,7 @@ type claimLister struct {
 	described *bcrv1.Coverage
 	page      Page
 	// partialSequences holds the partial claims so far. Only those can be in several stretches.
-	partialSequences map[uint64]bool
+	partialSequences map[registry.Sequence]bool
 }
 
 func (l *claimLister) addStretch(added stretch) {
@@ -148,7 +149,7 @@ func (l *claimLister) addStretch(added stretch) {
 			l.addClaim(next)
 		case !l.partialSequences[next.Sequence]:
 			if l.partialSequences == nil {
-				l.partialSequences = make(map[uint64]bool, added.count)
+				l.partialSequences = make(map[registry.Sequence]bool, added.count)
 			}
 			l.partialSequences[next.Sequence] = true
 			l.addClaim(next)

@@ -45,7 +45,7 @@ func (s *span) getRank(selected layer) uint64 {
 	case s.seriesID != 0:
 		return unsweptRank
 	default:
-		return ^s.Sequence
+		return uint64(^s.Sequence)
 	}
 }
 

@@ -22,7 +22,7 @@ func TestEnvelopeOfManyBlocksMatchesAnArrayOfHeights(t *testing.T) {
 			if random.IntN(300) == 0 {
 				length, bond = random.Uint64N(1500), random.Uint64N(8)
 			}
-			added[i] = &span{Span: registry.Span{Sequence: round<<16 + uint64(i), FromHeight: from, ThroughHeight: min(from+length, heightCount-1), Bond: bond}}
+			added[i] = &span{Span: registry.Span{Sequence: registry.Sequence(round<<16 + uint64(i)), FromHeight: from, ThroughHeight: min(from+length, heightCount-1), Bond: bond}}
 			for height := from; height <= added[i].ThroughHeight; height++ {
 				if preferred[height] == nil || order.isPreferred(added[i], preferred[height]) {
 					preferred[height] = added[i]

@@ -95,7 +95,7 @@ func (c *summaryCache) resizeEntry(key summaryKey, entry *summaryEntry, byteCoun
 }
 
 // countVersionsThrough returns the number of versions at or before commitIndex.
-func (e *summaryEntry) countVersionsThrough(commitIndex uint64) int {
+func (e *summaryEntry) countVersionsThrough(commitIndex registry.CommitIndex) int {
 	return sort.Search(len(e.versions), func(i int) bool { return e.versions[i].cursor.CommitIndex > commitIndex })
 }
 

@@ -43,7 +43,7 @@ func designateWatcher(config *registry.Config) {
 func reportSweep(state *registrytest.Registry, isSeriesOnly bool) {
 	state.MustApply(registry.EncodeWatermark(&claim.Watermark{
 		Watcher: registrytest.Watcher, RegistryID: state.Config.Genesis.RegistryID, RegistryEpoch: state.View().Epoch(),
-		CommitIndex: state.View().CommitIndex(), SeriesOnly: isSeriesOnly,
+		CommitIndex: uint64(state.View().CommitIndex()), SeriesOnly: isSeriesOnly,
 	}))
 }
 

@@ -200,5 +200,5 @@ func (e *evaluation) findSweptFrontier(covered *coverage, start frontier) (front
 		return claimed.frontier, nil
 	}
 	sweptSequence, err := e.view.GetSweptSequence()
-	return covered.extendChain(chain{frontier: start}, tailLayer, ^sweptSequence).frontier, err
+	return covered.extendChain(chain{frontier: start}, tailLayer, uint64(^sweptSequence)).frontier, err
 }

@@ -31,7 +31,7 @@ func (r *Registry) BuildSealEntries(template *claim.Claim, count int, edit func(
 		statement := *template
 		statement.Salt = sha256.Sum256(r.NewAuthorization().Salt.Bytes())
 		edit(&statement)
-		entries[i].Index = r.Store.GetApplied().Index + uint64(i) + 1
+		entries[i].Index = r.Store.GetApplied().Index + registry.CommitIndex(i) + 1
 		seal := &registry.Seal{
 			ID:            statement.ID(),
 			Claim:         &statement,

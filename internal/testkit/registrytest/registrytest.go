@@ -112,7 +112,7 @@ func (r *Registry) Replay(entries []statemachine.Entry) []registry.Result {
 // Append gives entries the next indexes and applies them as one batch.
 func (r *Registry) Append(entries ...statemachine.Entry) []registry.Result {
 	for i := range entries {
-		entries[i].Index = r.Store.GetApplied().Index + uint64(i) + 1
+		entries[i].Index = r.Store.GetApplied().Index + registry.CommitIndex(i) + 1
 	}
 	r.Log = append(r.Log, entries...)
 	return r.Replay(entries)

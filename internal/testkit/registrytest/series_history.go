@@ -44,7 +44,7 @@ func (r *Registry) GrowSeries(count uint64) {
 	require.Equal(r.t, checkpoint.GetHeight()+1, run.GetFinalEndHeight())
 	history := seriesHistory{
 		count: count, series: &series, previous: proto.CloneOf(checkpoint), timestamp: r.Chain.Header(checkpoint.GetHeight()).Timestamp,
-		claimCount: view.ClaimCount(), commitIndex: view.CommitIndex(), clockMs: view.ClockMs(),
+		claimCount: uint64(view.LastSequence()), commitIndex: uint64(view.CommitIndex()), clockMs: uint64(view.ClockMs()),
 	}
 
 	checkpoint.Height += count

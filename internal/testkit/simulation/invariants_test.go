@@ -118,11 +118,11 @@ func (c *cluster) checkStatus(status core.Status) {
 }
 
 func (c *cluster) checkEntry(applier *host, entry statemachine.Entry) {
-	actual := appliedEntry{term: entry.Term, configurationIndex: entry.ConfigurationIndex, command: string(entry.Command)}
+	actual := appliedEntry{term: entry.Term, configurationIndex: uint64(entry.ConfigurationIndex), command: string(entry.Command)}
 	if entry.Tick != nil {
 		actual.tick = *entry.Tick
 	}
-	if entry.Index <= c.getLastAppliedIndex() {
+	if entry.Index <= statemachine.CommitIndex(c.getLastAppliedIndex()) {
 		if expected := c.entries[entry.Index-1]; actual != expected {
 			c.fail("committed entries: replica %d applied an entry of term %d at index %d, which held one of term %d",
 				applier.id, actual.term, entry.Index, expected.term)
@@ -139,7 +139,7 @@ func (c *cluster) checkEntry(applier *host, entry statemachine.Entry) {
 	if index, isKnown := c.commandIndexes[actual.command]; isKnown {
 		c.fail("at most once: the command at index %d already had the outcome %d (0 is a refusal)", entry.Index, index)
 	}
-	c.commandIndexes[actual.command] = entry.Index
+	c.commandIndexes[actual.command] = uint64(entry.Index)
 }
 
 func (c *cluster) checkState(view *registry.View, applied statemachine.Applied) {
@@ -148,13 +148,13 @@ func (c *cluster) checkState(view *registry.View, applied statemachine.Applied) 
 		c.fail("supply: the sum is %d at index %d", sum, applied.Index)
 	}
 	actual := stateSummary{
-		metadata: string(applied.Metadata), clockMs: view.ClockMs(), claimCount: view.ClaimCount(),
+		metadata: string(applied.Metadata), clockMs: uint64(view.ClockMs()), claimCount: uint64(view.LastSequence()),
 		escrowed: supply.GetEscrowed(), burned: supply.GetBurned(),
 	}
-	if expected, isKnown := c.states[applied.Index]; isKnown && actual != expected {
+	if expected, isKnown := c.states[uint64(applied.Index)]; isKnown && actual != expected {
 		c.fail("determinism: index %d has the states %+v and %+v", applied.Index, expected, actual)
 	}
-	c.states[applied.Index] = actual
+	c.states[uint64(applied.Index)] = actual
 }
 
 func (c *cluster) checkOutcome(command []byte, result any, err error) {
@@ -162,7 +162,7 @@ func (c *cluster) checkOutcome(command []byte, result any, err error) {
 	switch {
 	case err == nil:
 		// A repeated refutation is answered with the index of the first one, so the result may be older.
-		if resultIndex := result.(registry.Result).CommitIndex; resultIndex > index {
+		if resultIndex := result.(registry.Result).CommitIndex; resultIndex > statemachine.CommitIndex(index) {
 			c.fail("acknowledgements: the command at index %d got the result of index %d", index, resultIndex)
 		}
 	case apierror.ReasonOf(err) == apierror.OutcomeUnknown:

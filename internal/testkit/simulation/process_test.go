@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
@@ -93,10 +94,10 @@ func (p *process) IsAcceptingRefutations() bool { return p.host.cluster.now >= p
 func (p *process) OpenSnapshot(sourceID, minIndex uint64) (core.Snapshot, error) {
 	c := p.host.cluster
 	source := c.getHost(sourceID).process
-	if source == nil || !c.areConnected(sourceID, p.host.id) || source.store.GetApplied().Index < minIndex {
+	if source == nil || !c.areConnected(sourceID, p.host.id) || source.store.GetApplied().Index < statemachine.CommitIndex(minIndex) {
 		return nil, errors.New("the source has no snapshot to offer")
 	}
-	snapshot := &snapshotStream{source: source, receiver: p.host, receivedIndex: source.status.AppliedIndex}
+	snapshot := &snapshotStream{source: source, receiver: p.host, receivedIndex: uint64(source.status.AppliedIndex)}
 	err := source.store.WriteSnapshot(snapshot)
 	if c.drawChance(5 * c.lossProbability) {
 		snapshot.Truncate(snapshot.Len() / 2)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
 const (
@@ -128,7 +129,7 @@ func runRandomFaults(t *testing.T, seed uint64, edits ...func(*cluster)) *faultI
 	finalIndex := c.getLastAppliedIndex()
 	c.waitUntil("every member applies new entries", func() bool {
 		return !slices.ContainsFunc(c.membership.Members, func(member core.Member) bool {
-			return !c.getHost(member.ID).isReady() || c.getHost(member.ID).getStatus().AppliedIndex <= finalIndex
+			return !c.getHost(member.ID).isReady() || c.getHost(member.ID).getStatus().AppliedIndex <= statemachine.CommitIndex(finalIndex)
 		})
 	})
 	c.checkClock()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
 // decodeRaftMessage returns nil for a message that is not Raft's.
@@ -137,7 +138,9 @@ func TestOldDiskRegainsCommittedEntryBeforeVoting(t *testing.T) {
 	c.partition(leader, target, holder)
 	// The holder never learns that the entry is committed, so only the floor carries it to the target.
 	commitIndex := leader.getStatus().CommitIndex
-	c.intercept = func(sent envelope) bool { return decodeRaftMessage(t, sent).GetCommit() > commitIndex }
+	c.intercept = func(sent envelope) bool {
+		return statemachine.CommitIndex(decodeRaftMessage(t, sent).GetCommit()) > commitIndex
+	}
 	index := c.requireWrite(leader)
 
 	leader.cutPower()
@@ -221,7 +224,7 @@ func (c *cluster) syncStateAheadOfLog(writer *host, stalled ...*host) (index uin
 		durable, _, err := raftlog.Open(raftlog.Config{FS: target.disk.copySynced().log, Directory: "/log", Logger: c.logger})
 		require.NoError(c.t, err)
 		status := target.getStatus()
-		require.Less(c.t, status.LogBytes, (status.AppliedIndex-durable.GetLast().Index)*raftlog.GetEntrySize(nil))
+		require.Less(c.t, statemachine.CommitIndex(status.LogBytes), (status.AppliedIndex-statemachine.CommitIndex(durable.GetLast().Index))*statemachine.CommitIndex(raftlog.GetEntrySize(nil)))
 	}
 	return index
 }
@@ -382,10 +385,10 @@ func TestEntriesAppliedWithSnapshotSurvivePowerLoss(t *testing.T) {
 	snapshotIndex := c.getLastAppliedIndex()
 	lagging.applyStalledUntil = c.now + time.Second
 	writtenIndex := c.requireWrite(leader)
-	c.waitUntil("the snapshot is installed", func() bool { return lagging.getStatus().AppliedIndex >= snapshotIndex })
+	c.waitUntil("the snapshot is installed", func() bool { return lagging.getStatus().AppliedIndex >= statemachine.CommitIndex(snapshotIndex) })
 	c.partition(lagging)
 	c.waitUntil("the log is durable", lagging.hasStartedRaft)
 	lagging.cutPower()
 	lagging.start()
-	require.GreaterOrEqual(t, lagging.getStatus().AppliedIndex, writtenIndex)
+	require.GreaterOrEqual(t, lagging.getStatus().AppliedIndex, statemachine.CommitIndex(writtenIndex))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -134,7 +135,7 @@ func (c *cluster) read(target *host) *request {
 	}
 	return c.startRequest(target, func(replica *core.Core, answer func(any, error)) {
 		replica.Read(started, func(appliedIndex uint64, err error) {
-			if visibleIndex := min(appliedIndex, target.process.store.GetApplied().Index); err == nil && visibleIndex < requiredIndex {
+			if visibleIndex := min(statemachine.CommitIndex(appliedIndex), target.process.store.GetApplied().Index); err == nil && visibleIndex < statemachine.CommitIndex(requiredIndex) {
 				c.fail("linearizability: replica %d read index %d after index %d was applied", target.id, visibleIndex, requiredIndex)
 			}
 			answer(appliedIndex, err)
@@ -163,7 +164,7 @@ func (c *cluster) requireWrite(target *host) uint64 {
 	require.NoError(c.t, c.waitForAnswer(written))
 	result := written.result.(registry.Result)
 	require.Nil(c.t, result.Err)
-	return result.CommitIndex
+	return uint64(result.CommitIndex)
 }
 
 // startRandomLoad sends requests to random replicas until the given time.

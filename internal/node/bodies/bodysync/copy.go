@@ -13,6 +13,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 )
 
@@ -144,10 +145,10 @@ func (s *Syncer) copyBody(ctx context.Context, reference Reference) error {
 // WaitComplete returns once requiredCount of the replicas have every body sealed up to commitIndex, and retries
 // until ctx ends. Unlike CopyMissing, it waits for a body that a disconnected replica may hold, because the
 // membership change that follows could remove that replica.
-func (s *Syncer) WaitComplete(ctx context.Context, replicaIDs []uint64, requiredCount int, commitIndex uint64) error {
+func (s *Syncer) WaitComplete(ctx context.Context, replicaIDs []uint64, requiredCount int, commitIndex statemachine.CommitIndex) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := binary.BigEndian.AppendUint64(nil, commitIndex)
+	request := binary.BigEndian.AppendUint64(nil, uint64(commitIndex))
 	err := callQuorum(ctx, replicaIDs, requiredCount, func(replicaID uint64) error {
 		for {
 			err := s.callReplica(ctx, replicaID, methodComplete, s.handleComplete, request)

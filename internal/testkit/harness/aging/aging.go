@@ -70,19 +70,19 @@ func BuildState(ctx context.Context, config Config) (next *bcrv1.Cursor, err err
 			return nil, err
 		}
 	}
-	return &bcrv1.Cursor{RegistryEpoch: agingEpoch + 1, CommitIndex: store.GetApplied().Index + 1}, store.BeginEpoch(agingEpoch+1, false)
+	return &bcrv1.Cursor{RegistryEpoch: agingEpoch + 1, CommitIndex: uint64(store.GetApplied().Index + 1)}, store.BeginEpoch(agingEpoch+1, false)
 }
 
 // sealClaims builds each batch of entries while it applies the previous one.
 func (c *Config) sealClaims(ctx context.Context, store *registry.Store) error {
-	entriesPerRound := uint64(claimsPerRound + len(c.appendTick(nil, 0)))
+	entriesPerRound := registry.CommitIndex(claimsPerRound + len(c.appendTick(nil, 0)))
 	roundCount, initialIndex := (c.ClaimCount+claimsPerRound-1)/claimsPerRound, store.GetApplied().Index
 	applier, ctx := errgroup.WithContext(ctx)
 	applier.SetLimit(1)
 	for firstRound := 0; firstRound < roundCount; firstRound += roundsPerBatch {
 		rounds := make([][]statemachine.Entry, min(roundsPerBatch, roundCount-firstRound))
 		err := parallel.ForEach(ctx, len(rounds), func(i int) error {
-			rounds[i] = c.buildRound(firstRound+i, initialIndex+uint64(firstRound+i)*entriesPerRound)
+			rounds[i] = c.buildRound(firstRound+i, initialIndex+registry.CommitIndex(firstRound+i)*entriesPerRound)
 			return nil
 		})
 		if err != nil {
@@ -94,7 +94,7 @@ func (c *Config) sealClaims(ctx context.Context, store *registry.Store) error {
 }
 
 // buildRound returns the entries that follow previousIndex.
-func (c *Config) buildRound(roundNumber int, previousIndex uint64) []statemachine.Entry {
+func (c *Config) buildRound(roundNumber int, previousIndex registry.CommitIndex) []statemachine.Entry {
 	source := rand.NewChaCha8(common.BytesToHash(binary.BigEndian.AppendUint64(nil, uint64(roundNumber))))
 	entries := make([]statemachine.Entry, min(claimsPerRound, c.ClaimCount-roundNumber*claimsPerRound))
 	for i := range entries {
@@ -109,7 +109,7 @@ func (c *Config) buildRound(roundNumber int, previousIndex uint64) []statemachin
 		seal.ID = statement.ID()
 		entries[i].Command = registry.EncodeSeal(seal)
 	}
-	return c.appendTick(entries, previousIndex+uint64(len(entries)))
+	return c.appendTick(entries, previousIndex+registry.CommitIndex(len(entries)))
 }
 
 func addMembers(seal *registry.Seal, source *rand.ChaCha8) {
@@ -134,9 +134,9 @@ func addMembers(seal *registry.Seal, source *rand.ChaCha8) {
 }
 
 // appendTick appends the watermarks that pass sweptIndex, and a tick that ends every window that has started.
-func (c *Config) appendTick(entries []statemachine.Entry, sweptIndex uint64) []statemachine.Entry {
+func (c *Config) appendTick(entries []statemachine.Entry, sweptIndex registry.CommitIndex) []statemachine.Entry {
 	for _, watcher := range c.Genesis.Sweep.Watchers {
-		watermark := &claim.Watermark{Watcher: watcher, RegistryID: c.Genesis.RegistryID, RegistryEpoch: agingEpoch, CommitIndex: sweptIndex}
+		watermark := &claim.Watermark{Watcher: watcher, RegistryID: c.Genesis.RegistryID, RegistryEpoch: agingEpoch, CommitIndex: uint64(sweptIndex)}
 		entries = append(entries, statemachine.Entry{Command: registry.EncodeWatermark(watermark)})
 	}
 	return append(entries, statemachine.Entry{Tick: &statemachine.Tick{CreditMs: c.Genesis.Limits.MaxWindowMs}})
