@@ -40,7 +40,12 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // newRegistry returns a registry with checkpoints at heights 9, 11 and 20.
 func newRegistry(t registrytest.TB, edits ...func(*registry.Config)) *registrytest.Registry {
+	return newRegistryWithRules(t, statemachine.RulesVersion, edits...)
+}
+
+func newRegistryWithRules(t registrytest.TB, rulesVersion uint32, edits ...func(*registry.Config)) *registrytest.Registry {
 	state := registrytest.New(t, edits...)
+	state.RulesVersion = rulesVersion
 	state.AddBlocks(10)
 	state.AddBlocks(2, ledgertest.NewEvent(registrytest.Liquidation, borrower))
 	state.AddBlocks(9)

@@ -52,8 +52,7 @@ func TestEachRulesVersionReproducesTheStateOfItsRelease(t *testing.T) {
 		"0x2da69ca8e24070700504f59cfcefa34e3a298a21acce590487662a62218ef9d9",
 	}
 	for version, expected := range expectedHashes {
-		state := newRegistry(t)
-		state.RulesVersion = uint32(version)
+		state := newRegistryWithRules(t, uint32(version))
 		applyReferenceLog(state)
 		require.Equal(t, expected, hashState(t, state).Hex(), "rules version %d", version)
 	}
@@ -79,8 +78,7 @@ func applyRefusedRequests(state *registrytest.Registry) (results []registry.Resu
 
 func TestReleasedRulesStoreTheRefusalTextOfTheirRelease(t *testing.T) {
 	for version := range uint32(2) {
-		state := newRegistry(t)
-		state.RulesVersion = version
+		state := newRegistryWithRules(t, version)
 		require.Equal(t, "bond 1 is below the minimum 2", applyRefusedRequests(state)[2].Err.Message)
 		// v0.2.0 computed this hash.
 		require.Equal(t, "0xb52a45cbffbf8edc847b9b95c66672a944985e119bcf1eb2e19904e6340aed54", hashState(t, state).Hex())
