@@ -143,7 +143,8 @@ func (l *lease) replaceOldest() bool {
 }
 
 func (l *lease) addWithinLimit(amount, eighths int) bool {
-	for l.pool.used >= l.pool.capacity*eighths/8 {
+	// The only lease of a pool is never refused, since a retry would find no more capacity.
+	for l.pool.used >= l.pool.capacity*eighths/8 && (l.amount == 0 || l.pool.used > l.amount) {
 		victim := l.pool.findVictim(l.holder.used + amount)
 		if victim == nil {
 			return false

@@ -44,7 +44,7 @@ type fixture struct {
 	scope claim.Scope
 }
 
-func newFixture(t *testing.T, blocks ...[]ledger.Event) *fixture {
+func newFixture(t testing.TB, blocks ...[]ledger.Event) *fixture {
 	chain := sourcetest.NewChain(0)
 	for _, events := range blocks {
 		chain.AddBlock(events...)
