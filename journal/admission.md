@@ -1,5 +1,7 @@
 # Keeping refutations fast while a replica is overloaded
 
+The current design is in [one-admission-layer.md](one-admission-layer.md). This page has the failures that it must still prevent.
+
 A replica must refuse excess claims cheaply, and a refutation must not wait for the claims that it accepts. Unless noted,
 figures are from an otherwise idle 32-core AMD EPYC machine with five replicas of 4 cores, 8 s of load, and three
 alternating runs of each side.

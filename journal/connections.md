@@ -1,5 +1,7 @@
 # Client connections
 
+The current design is in [one-admission-layer.md](one-admission-layer.md). This page has the failures that it must still prevent.
+
 Connections and TLS handshakes come before [admission](admission.md), so they need limits of their own.
 
 ## One host filled the connection limit

@@ -2,7 +2,7 @@
 //
 // A party is a host or an authenticated designated account. Two mechanisms divide everything between parties: a pool
 // refuses what does not fit, and a scheduler queues CPU-bound tasks. A Gate applies both to each class of request in
-// the table below, and a listener to connections. See journal/admission.md.
+// the table below, and a listener to connections. See journal/one-admission-layer.md.
 package admission
 
 import (
