@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/eip712"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -36,7 +37,7 @@ func (a *Authorization) Check(registryID common.Hash, registryEpoch, clockMs uin
 
 // encodeWords returns the EIP-712 words of authorizationFields, followed by rest.
 func (a *Authorization) encodeWords(rest ...common.Hash) []common.Hash {
-	return append([]common.Hash{encodeAddress(a.Account), a.RegistryID, encodeUint(a.RegistryEpoch), a.Salt, encodeUint(a.ExpiryClockMs)}, rest...)
+	return append([]common.Hash{eip712.EncodeAddress(a.Account), a.RegistryID, eip712.EncodeUint(a.RegistryEpoch), a.Salt, eip712.EncodeUint(a.ExpiryClockMs)}, rest...)
 }
 
 // ToProto returns the API form of a.

@@ -8,11 +8,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/base/eip712"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-var claimType = newStructType("Claim", authorizationFields+
+var claimType = eip712.NewType("Claim", authorizationFields+
 	",bytes32 sourceId,uint64 fromHeight,uint64 throughHeight,bool hasSubject,address subject,bytes32 filterHash"+
 	",uint64 bond,uint64 windowMs,uint32 memberCount,bytes32 membersRoot")
 
@@ -33,19 +34,19 @@ func SplitBond(bond uint64) (paid, burned uint64) { return bond / 2, bond - bond
 func (c *Claim) encodeWords() []common.Hash {
 	var hasSubject, subject common.Hash
 	if c.Subject != nil {
-		hasSubject, subject = encodeUint(1), encodeAddress(*c.Subject)
+		hasSubject, subject = eip712.EncodeUint(1), eip712.EncodeAddress(*c.Subject)
 	}
 	return c.Authorization.encodeWords(
-		c.SourceID, encodeUint(c.FromHeight), encodeUint(c.ThroughHeight), hasSubject, subject, c.Filter.Hash(),
-		encodeUint(c.Bond), encodeUint(c.WindowMs), encodeUint(uint64(c.MemberCount)), c.MembersRoot,
+		c.SourceID, eip712.EncodeUint(c.FromHeight), eip712.EncodeUint(c.ThroughHeight), hasSubject, subject, c.Filter.Hash(),
+		eip712.EncodeUint(c.Bond), eip712.EncodeUint(c.WindowMs), eip712.EncodeUint(uint64(c.MemberCount)), c.MembersRoot,
 	)
 }
 
 // ID returns the claim's EIP-712 digest.
-func (c *Claim) ID() common.Hash { return claimType.computeDigest(c.encodeWords()) }
+func (c *Claim) ID() common.Hash { return claimType.ComputeDigest(c.encodeWords()) }
 
 // TypedDataJSON returns the claim as the argument of eth_signTypedData_v4.
-func (c *Claim) TypedDataJSON() string { return claimType.formatJSON(c.encodeWords()) }
+func (c *Claim) TypedDataJSON() string { return claimType.FormatJSON(c.encodeWords()) }
 
 // Sign signs the claim with the key of c.Account.
 func (c *Claim) Sign(key *ecdsa.PrivateKey) (Signature, error) { return signDigest(c.ID(), key) }

@@ -6,11 +6,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/base/eip712"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-var transferType = newStructType("Transfer", authorizationFields+",address recipient,uint64 amount")
+var transferType = eip712.NewType("Transfer", authorizationFields+",address recipient,uint64 amount")
 
 // Transfer moves Amount from the authorizing account to Recipient.
 type Transfer struct {
@@ -20,14 +21,14 @@ type Transfer struct {
 }
 
 func (t *Transfer) encodeWords() []common.Hash {
-	return t.Authorization.encodeWords(encodeAddress(t.Recipient), encodeUint(t.Amount))
+	return t.Authorization.encodeWords(eip712.EncodeAddress(t.Recipient), eip712.EncodeUint(t.Amount))
 }
 
 // ID returns the transfer's EIP-712 digest.
-func (t *Transfer) ID() common.Hash { return transferType.computeDigest(t.encodeWords()) }
+func (t *Transfer) ID() common.Hash { return transferType.ComputeDigest(t.encodeWords()) }
 
 // TypedDataJSON returns the transfer as the argument of eth_signTypedData_v4.
-func (t *Transfer) TypedDataJSON() string { return transferType.formatJSON(t.encodeWords()) }
+func (t *Transfer) TypedDataJSON() string { return transferType.FormatJSON(t.encodeWords()) }
 
 // Sign signs the transfer with the key of t.Account.
 func (t *Transfer) Sign(key *ecdsa.PrivateKey) (Signature, error) { return signDigest(t.ID(), key) }

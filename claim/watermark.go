@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/base/eip712"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -12,8 +13,8 @@ import (
 const watermarkFields = "address watcher,bytes32 registryId,uint64 registryEpoch,uint64 commitIndex"
 
 var (
-	watermarkType       = newStructType("Watermark", watermarkFields)
-	seriesWatermarkType = newStructType("SeriesWatermark", watermarkFields)
+	watermarkType       = eip712.NewType("Watermark", watermarkFields)
+	seriesWatermarkType = eip712.NewType("SeriesWatermark", watermarkFields)
 )
 
 // Watermark is a designated watcher's statement that every claim sealed at or before CommitIndex is complete
@@ -27,7 +28,7 @@ type Watermark struct {
 	SeriesOnly bool
 }
 
-func (w *Watermark) getType() *structType {
+func (w *Watermark) getType() *eip712.Type {
 	if w.SeriesOnly {
 		return seriesWatermarkType
 	}
@@ -35,14 +36,14 @@ func (w *Watermark) getType() *structType {
 }
 
 func (w *Watermark) encodeWords() []common.Hash {
-	return []common.Hash{encodeAddress(w.Watcher), w.RegistryID, encodeUint(w.RegistryEpoch), encodeUint(w.CommitIndex)}
+	return []common.Hash{eip712.EncodeAddress(w.Watcher), w.RegistryID, eip712.EncodeUint(w.RegistryEpoch), eip712.EncodeUint(w.CommitIndex)}
 }
 
 // ID returns the watermark's EIP-712 digest.
-func (w *Watermark) ID() common.Hash { return w.getType().computeDigest(w.encodeWords()) }
+func (w *Watermark) ID() common.Hash { return w.getType().ComputeDigest(w.encodeWords()) }
 
 // TypedDataJSON returns the watermark as the argument of eth_signTypedData_v4.
-func (w *Watermark) TypedDataJSON() string { return w.getType().formatJSON(w.encodeWords()) }
+func (w *Watermark) TypedDataJSON() string { return w.getType().FormatJSON(w.encodeWords()) }
 
 // Sign signs the watermark with the key of w.Watcher.
 func (w *Watermark) Sign(key *ecdsa.PrivateKey) (Signature, error) { return signDigest(w.ID(), key) }

@@ -171,6 +171,9 @@ func (e *evaluation) evaluateCoverage(covered *coverage, verdict *bcrv1.Verdict)
 	}
 	head := e.applyHeadAge(covered, swept)
 	verdict.FinalHeight, verdict.SweptHeight, verdict.RequiredHeight = history.getLastHeight(), swept.getLastHeight(), head.height
+	if swept.last != nil {
+		verdict.SweptTimestamp = swept.last.ThroughTimestamp
+	}
 	if !e.policy.isReachedBy(history.frontier) {
 		selected, history = claimedLayer, covered.buildChain(e.policy, claimedLayer, e.policy.MinBond)
 	}

@@ -593,8 +593,10 @@ type Verdict struct {
 	Remedy string `protobuf:"bytes,13,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	// The exact gaps would exceed 4 KiB, so gaps also includes heights or terms that are covered.
 	GapsTruncated bool `protobuf:"varint,14,opt,name=gaps_truncated,json=gapsTruncated,proto3" json:"gaps_truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The timestamp of the block at swept_height, in Unix seconds.
+	SweptTimestamp uint64 `protobuf:"varint,15,opt,name=swept_timestamp,json=sweptTimestamp,proto3" json:"swept_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
@@ -725,6 +727,13 @@ func (x *Verdict) GetGapsTruncated() bool {
 	return false
 }
 
+func (x *Verdict) GetSweptTimestamp() uint64 {
+	if x != nil {
+		return x.SweptTimestamp
+	}
+	return 0
+}
+
 var File_bcr_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_verdict_proto_rawDesc = "" +
@@ -773,7 +782,7 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x0ebonds_returned\x18\t \x01(\bR\rbondsReturned\"X\n" +
 	"\x03Gap\x12$\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0e.bcr.v1.FilterR\x05terms\x12+\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\xb9\x04\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\xe2\x04\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.bcr.v1.VerdictKindR\x04kind\x12,\n" +
@@ -789,7 +798,8 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\bchain_id\x18\v \x01(\x04R\achainId\x12-\n" +
 	"\x06reason\x18\f \x01(\x0e2\x15.bcr.v1.VerdictReasonR\x06reason\x12\x16\n" +
 	"\x06remedy\x18\r \x01(\tR\x06remedy\x12%\n" +
-	"\x0egaps_truncated\x18\x0e \x01(\bR\rgapsTruncatedB\x0f\n" +
+	"\x0egaps_truncated\x18\x0e \x01(\bR\rgapsTruncated\x12'\n" +
+	"\x0fswept_timestamp\x18\x0f \x01(\x04R\x0esweptTimestampB\x0f\n" +
 	"\r_final_heightB\x0f\n" +
 	"\r_swept_heightB\x12\n" +
 	"\x10_required_height*\x96\x01\n" +

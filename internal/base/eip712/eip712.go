@@ -1,4 +1,5 @@
-package claim
+// Package eip712 hashes and signs typed data in the domain of bcr.
+package eip712
 
 import (
 	"encoding/binary"
@@ -9,9 +10,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-// structType is an EIP-712 struct type whose fields are all atomic. A value is one 32-byte word per field,
+// Type is an EIP-712 struct type. A value is one 32-byte word per field,
 // and both the digest and the JSON derive from those words.
-type structType struct {
+type Type struct {
 	name   string
 	fields []structField
 	hash   common.Hash
@@ -30,15 +31,16 @@ const (
 )
 
 var (
-	domainType      = newStructType("EIP712Domain", "string name,string version")
-	domainSeparator = domainType.hashStruct([]common.Hash{
+	domainType      = NewType("EIP712Domain", "string name,string version")
+	domainSeparator = domainType.HashStruct([]common.Hash{
 		crypto.Keccak256Hash([]byte(domainName)),
 		crypto.Keccak256Hash([]byte(domainVersion)),
 	})
 )
 
-func newStructType(name, fieldList string) *structType {
-	result := &structType{name: name, hash: crypto.Keccak256Hash([]byte(name + "(" + fieldList + ")"))}
+// NewType returns the type name(fieldList).
+func NewType(name, fieldList string) *Type {
+	result := &Type{name: name, hash: crypto.Keccak256Hash([]byte(name + "(" + fieldList + ")"))}
 	for field := range strings.SplitSeq(fieldList, ",") {
 		fieldType, fieldName, _ := strings.Cut(field, " ")
 		result.fields = append(result.fields, structField{Name: fieldName, Type: fieldType})
@@ -46,7 +48,8 @@ func newStructType(name, fieldList string) *structType {
 	return result
 }
 
-func (t *structType) hashStruct(words []common.Hash) common.Hash {
+// HashStruct returns the hashStruct of a value.
+func (t *Type) HashStruct(words []common.Hash) common.Hash {
 	encoded := append(make([]byte, 0, (1+len(words))*common.HashLength), t.hash[:]...)
 	for i := range words {
 		encoded = append(encoded, words[i][:]...)
@@ -54,14 +57,15 @@ func (t *structType) hashStruct(words []common.Hash) common.Hash {
 	return crypto.Keccak256Hash(encoded)
 }
 
-func (t *structType) computeDigest(words []common.Hash) common.Hash {
-	structHash := t.hashStruct(words)
+// ComputeDigest returns the hash that is signed.
+func (t *Type) ComputeDigest(words []common.Hash) common.Hash {
+	structHash := t.HashStruct(words)
 	return crypto.Keccak256Hash([]byte("\x19\x01"), domainSeparator[:], structHash[:])
 }
 
-// formatJSON returns the argument of eth_signTypedData_v4. Integers are decimal strings, because a JSON
-// number loses precision above 2^53.
-func (t *structType) formatJSON(words []common.Hash) string {
+// FormatJSON returns the argument of eth_signTypedData_v4, for a type whose fields are all atomic. Integers are decimal
+// strings, because a JSON number loses precision above 2^53.
+func (t *Type) FormatJSON(words []common.Hash) string {
 	message := make(map[string]any, len(words))
 	for i, field := range t.fields {
 		switch field.Type {
@@ -84,9 +88,11 @@ func (t *structType) formatJSON(words []common.Hash) string {
 	return string(encoded)
 }
 
-func encodeUint(value uint64) (word common.Hash) {
+// EncodeUint returns the word of an unsigned integer.
+func EncodeUint(value uint64) (word common.Hash) {
 	binary.BigEndian.PutUint64(word[common.HashLength-8:], value)
 	return word
 }
 
-func encodeAddress(address common.Address) common.Hash { return common.BytesToHash(address[:]) }
+// EncodeAddress returns the word of an address.
+func EncodeAddress(address common.Address) common.Hash { return common.BytesToHash(address[:]) }

@@ -1,0 +1,144 @@
+package certificate
+
+import (
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// ToProto returns the API form of c.
+func (c *Certificate) ToProto() *bcrv1.Certificate {
+	message := &bcrv1.Certificate{
+		RegistryId: c.RegistryID.Hex(), RegistryEpoch: c.RegistryEpoch, AttestorEpoch: c.AttestorEpoch, ChainId: c.ChainID,
+		SignerSet: c.SignerSet.ToProto(), Policy: c.Policy.ToProto(),
+		Proof: ledger.FormatHashes(c.Proof), Signatures: formatSignatures(c.Signatures),
+	}
+	if c.Verdict != nil {
+		message.Verdict = c.Verdict.ToProto()
+	}
+	if c.IsBook() {
+		message.BookRoot = c.BookRoot.Hex()
+	}
+	for _, succession := range c.Successions {
+		message.Successions = append(message.Successions, succession.ToProto())
+	}
+	return message
+}
+
+// FromProto is the inverse of Certificate.ToProto. It verifies nothing.
+func FromProto(message *bcrv1.Certificate) (*Certificate, error) {
+	var parser ledger.FieldParser
+	terms := message.GetPolicy()
+	parsed := &Certificate{
+		RegistryID:    parser.ParseHash("registry_id", message.GetRegistryId()),
+		RegistryEpoch: message.GetRegistryEpoch(), AttestorEpoch: message.GetAttestorEpoch(), ChainID: message.GetChainId(),
+		SignerSet: parseSignerSet(&parser, message.GetSignerSet()),
+		Policy: Policy{
+			FilterHash:  parser.ParseHash("policy.filter_hash", terms.GetFilterHash()),
+			FirstHeight: terms.GetFirstHeight(), MinBond: terms.GetMinBond(), MinWindowMs: terms.GetMinWindowMs(), MaxAgeMs: terms.GetMaxAgeMs(),
+			MaxLagMs: terms.GetMaxLagMs(), MaxHeadAgeMs: terms.GetMaxHeadAgeMs(), ThroughHeight: terms.GetThroughHeight(),
+		},
+		Signatures: parseSignatures(&parser, message.GetSignatures()),
+	}
+	if message.GetBookRoot() != "" {
+		parsed.BookRoot = parser.ParseHash("book_root", message.GetBookRoot())
+	}
+	for _, text := range message.GetProof() {
+		parsed.Proof = append(parsed.Proof, parser.ParseHash("proof", text))
+	}
+	for _, succession := range message.GetSuccessions() {
+		parsed.Successions = append(parsed.Successions,
+			Succession{parseSignerSet(&parser, succession.GetNextSet()), parseSignatures(&parser, succession.GetSignatures())})
+	}
+	if message.GetVerdict() != nil {
+		verdict, err := VerdictFromProto(message.GetVerdict())
+		if err != nil {
+			return nil, err
+		}
+		parsed.Verdict = &verdict
+	} else if parser.Err() == nil && !parsed.IsBook() {
+		return nil, apierror.New(apierror.InvalidArgument, "the certificate has neither a verdict nor a book_root")
+	}
+	return parsed, parser.Err()
+}
+
+// ToProto returns the API form of p.
+func (p Policy) ToProto() *bcrv1.CertifiedPolicy {
+	return &bcrv1.CertifiedPolicy{
+		FilterHash: p.FilterHash.Hex(), FirstHeight: p.FirstHeight, MinBond: p.MinBond, MinWindowMs: p.MinWindowMs,
+		MaxAgeMs: p.MaxAgeMs, MaxLagMs: p.MaxLagMs, MaxHeadAgeMs: p.MaxHeadAgeMs, ThroughHeight: p.ThroughHeight,
+	}
+}
+
+// ToProto returns the API form of v.
+func (v Verdict) ToProto() *bcrv1.CertifiedVerdict {
+	return &bcrv1.CertifiedVerdict{
+		Wallet: ledger.FormatAddress(v.Wallet), Kind: v.Kind, FinalHeight: v.FinalHeight, SweptHeight: v.SweptHeight, SweptTimestamp: v.SweptTimestamp,
+	}
+}
+
+// VerdictMessage is a *bcrv1.Verdict or a *bcrv1.CertifiedVerdict.
+type VerdictMessage interface {
+	GetWallet() string
+	GetKind() bcrv1.VerdictKind
+	GetFinalHeight() uint64
+	GetSweptHeight() uint64
+	GetSweptTimestamp() uint64
+}
+
+// VerdictFromProto returns the signed fields of message.
+func VerdictFromProto(message VerdictMessage) (Verdict, error) {
+	wallet, err := ledger.ParseAddress("verdict.wallet", message.GetWallet())
+	return Verdict{wallet, message.GetKind(), message.GetFinalHeight(), message.GetSweptHeight(), message.GetSweptTimestamp()}, err
+}
+
+// VerdictsFromProto applies VerdictFromProto to each message.
+func VerdictsFromProto[Message VerdictMessage](messages []Message) (verdicts []Verdict, err error) {
+	verdicts = make([]Verdict, len(messages))
+	for i, message := range messages {
+		if verdicts[i], err = VerdictFromProto(message); err != nil {
+			return nil, err
+		}
+	}
+	return verdicts, nil
+}
+
+// ToProto returns the API form of s.
+func (s SignerSet) ToProto() *bcrv1.SignerSet {
+	message := &bcrv1.SignerSet{Sequence: s.Sequence}
+	for _, signer := range s.Signers {
+		message.Signers = append(message.Signers, ledger.FormatAddress(signer))
+	}
+	return message
+}
+
+// ToProto returns the API form of s.
+func (s Succession) ToProto() *bcrv1.Succession {
+	return &bcrv1.Succession{NextSet: s.NextSet.ToProto(), Signatures: formatSignatures(s.Signatures)}
+}
+
+func parseSignerSet(parser *ledger.FieldParser, message *bcrv1.SignerSet) SignerSet {
+	set := SignerSet{Sequence: message.GetSequence()}
+	for _, text := range message.GetSigners() {
+		set.Signers = append(set.Signers, parser.ParseAddress("signers", text))
+	}
+	return set
+}
+
+func parseSignatures(parser *ledger.FieldParser, texts []string) []claim.Signature {
+	signatures := make([]claim.Signature, len(texts))
+	for i, text := range texts {
+		copy(signatures[i][:], parser.ParseBytes("signatures", text, crypto.SignatureLength))
+	}
+	return signatures
+}
+
+func formatSignatures(signatures []claim.Signature) (texts []string) {
+	for _, signature := range signatures {
+		texts = append(texts, signature.Hex())
+	}
+	return texts
+}

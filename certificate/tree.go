@@ -1,0 +1,91 @@
+package certificate
+
+import (
+	"math/bits"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+// MaxMergedBooks is the number of books that one MergeBooks call accepts. It is a power of two.
+const MaxMergedBooks = 64
+
+const leafWordCount = 5
+
+// HashLeaf returns the leaf of v in a book. It is hashed twice, so that no inner node is a leaf.
+func (v Verdict) HashLeaf() common.Hash {
+	encoded := make([]byte, 0, leafWordCount*common.HashLength)
+	for _, word := range v.appendWords(make([]common.Hash, 0, leafWordCount)) {
+		encoded = append(encoded, word[:]...)
+	}
+	return crypto.Keccak256Hash(crypto.Keccak256(encoded))
+}
+
+// Tree is a Merkle tree in the layout of OpenZeppelin's StandardMerkleTree with sortLeaves false.
+type Tree struct {
+	// nodes[1] is the root, the children of node i are 2i and 2i+1, and the leaves are last, in reverse order.
+	nodes []common.Hash
+}
+
+// NewBookTree returns the tree of at least one verdict.
+func NewBookTree(verdicts []Verdict) Tree {
+	return buildTree(len(verdicts), func(index int) common.Hash { return verdicts[index].HashLeaf() })
+}
+
+// MergeRoots returns the root of the tree whose leaves are roots, which must not be empty.
+func MergeRoots(roots []common.Hash) common.Hash {
+	return buildTree(len(roots), func(index int) common.Hash { return roots[index] }).Root()
+}
+
+func buildTree(leafCount int, getLeaf func(index int) common.Hash) Tree {
+	nodes := make([]common.Hash, 2*leafCount)
+	for i := range leafCount {
+		nodes[len(nodes)-1-i] = getLeaf(i)
+	}
+	for i := leafCount - 1; i > 0; i-- {
+		nodes[i] = hashPair(nodes[2*i], nodes[2*i+1])
+	}
+	return Tree{nodes}
+}
+
+// Root returns the root.
+func (t Tree) Root() common.Hash { return t.nodes[1] }
+
+// ProveLeaf returns the proof of the leaf at index.
+func (t Tree) ProveLeaf(index int) (proof []common.Hash) {
+	for node := len(t.nodes) - 1 - index; node > 1; node /= 2 {
+		proof = append(proof, t.nodes[node^1])
+	}
+	return proof
+}
+
+// ListSubtrees divides a tree of leafCount > 0 leaves into a power of two of subtrees, each of at most maxLeafCount > 1
+// leaves, and returns the indexes of each one's leaves. MergeRoots of their roots is the root of the whole tree.
+func ListSubtrees(leafCount, maxLeafCount int) [][]int {
+	depth := 0
+	for 1<<(bits.Len(uint(leafCount-1))-depth) > maxLeafCount {
+		depth++
+	}
+	subtrees := make([][]int, 1<<depth)
+	for index := range leafCount {
+		node := 2*leafCount - 1 - index
+		ancestor := node >> (bits.Len(uint(node)) - 1 - depth)
+		subtreeIndex := 2*len(subtrees) - 1 - ancestor
+		subtrees[subtreeIndex] = append(subtrees[subtreeIndex], index)
+	}
+	return subtrees
+}
+
+func computeProofRoot(node common.Hash, proof []common.Hash) common.Hash {
+	for _, sibling := range proof {
+		node = hashPair(node, sibling)
+	}
+	return node
+}
+
+func hashPair(left, right common.Hash) common.Hash {
+	if left.Cmp(right) > 0 {
+		left, right = right, left
+	}
+	return crypto.Keccak256Hash(left[:], right[:])
+}

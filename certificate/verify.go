@@ -1,0 +1,110 @@
+package certificate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// DefaultMaxAge applies if Requirements.MaxAge is 0.
+const DefaultMaxAge = time.Hour
+
+// Each error of Verify and VerifyBook wraps one of these. They are listed in the order of the checks.
+var (
+	ErrRegistry   = errors.New("certificate is of another registry or chain")
+	ErrEpoch      = errors.New("certificate is of an old epoch")
+	ErrPolicy     = errors.New("certificate is for another policy")
+	ErrSignerSet  = errors.New("signer set is not trusted")
+	ErrSignatures = errors.New("signatures are invalid")
+	ErrWallet     = errors.New("certificate is not about this wallet")
+	ErrProof      = errors.New("verdict is not in the signed book")
+	// ErrNotClean means that the certificate is authentic and its verdict is not CLEAN. The age of such a verdict is not checked.
+	ErrNotClean = errors.New("certified verdict is not CLEAN")
+	ErrExpired  = errors.New("certificate has expired")
+)
+
+// Requirements is what the consumer of a certificate trusts and accepts. Never take a value from the certificate itself.
+type Requirements struct {
+	RegistryID common.Hash
+	ChainID    uint64
+	// SignerSet is that of the genesis file, or a verified successor, which then excludes the earlier sets.
+	SignerSet  SignerSet
+	PolicyHash common.Hash
+	// Raise MinRegistryEpoch after a restore, and MinAttestorEpoch after an unfreeze.
+	MinRegistryEpoch, MinAttestorEpoch uint64
+	// MaxAge bounds the time from the swept block to Now. The defaults are DefaultMaxAge and the current time.
+	MaxAge time.Duration
+	Now    time.Time
+}
+
+// Verify returns nil only if c proves that wallet is CLEAN under required.
+func (c *Certificate) Verify(required Requirements, wallet common.Address) error {
+	if err := c.verifyStatement(required); err != nil {
+		return err
+	}
+	switch {
+	case c.Verdict == nil || c.Verdict.Wallet != wallet:
+		return fmt.Errorf("%w: expected %s", ErrWallet, wallet)
+	case c.IsBook() && computeProofRoot(c.Verdict.HashLeaf(), c.Proof) != c.BookRoot, !c.IsBook() && len(c.Proof) > 0:
+		return fmt.Errorf("%w: the proof does not lead to root %s", ErrProof, c.BookRoot)
+	case c.Verdict.Kind != bcrv1.VerdictKind_VERDICT_KIND_CLEAN:
+		return fmt.Errorf("%w: it is %s", ErrNotClean, c.Verdict.Kind)
+	}
+	return required.checkAge(*c.Verdict)
+}
+
+// VerifyBook returns nil only if verdicts are exactly the book that c certifies under required, and no CLEAN one has
+// expired. The caller reads the kind of each.
+func (c *Certificate) VerifyBook(required Requirements, verdicts []Verdict) error {
+	if err := c.verifyStatement(required); err != nil {
+		return err
+	}
+	if len(verdicts) == 0 || NewBookTree(verdicts).Root() != c.BookRoot {
+		return fmt.Errorf("%w: the %d verdicts do not have root %s", ErrProof, len(verdicts), c.BookRoot)
+	}
+	return required.checkAge(verdicts...)
+}
+
+func (c *Certificate) verifyStatement(required Requirements) error {
+	switch {
+	case c.Verdict == nil && !c.IsBook():
+		return fmt.Errorf("%w: it has neither a verdict nor a book root", ErrWallet)
+	case c.RegistryID != required.RegistryID || c.ChainID != required.ChainID:
+		return fmt.Errorf("%w: it names registry %s on chain %d, expected %s on chain %d",
+			ErrRegistry, c.RegistryID, c.ChainID, required.RegistryID, required.ChainID)
+	case c.RegistryEpoch < required.MinRegistryEpoch || c.AttestorEpoch < required.MinAttestorEpoch:
+		return fmt.Errorf("%w: it has registry epoch %d and attestor epoch %d, expected at least %d and %d",
+			ErrEpoch, c.RegistryEpoch, c.AttestorEpoch, required.MinRegistryEpoch, required.MinAttestorEpoch)
+	case c.Policy.Hash() != required.PolicyHash:
+		return fmt.Errorf("%w: it has policy hash %s, expected %s", ErrPolicy, c.Policy.Hash(), required.PolicyHash)
+	}
+	trusted, err := required.SignerSet.ApplySuccessions(required.RegistryID, c.Successions)
+	if err != nil {
+		return err
+	}
+	if trusted.Hash() != c.SignerSet.Hash() {
+		return fmt.Errorf("%w: the certificate names set %d %v, expected set %d %v",
+			ErrSignerSet, c.SignerSet.Sequence, c.SignerSet.Signers, trusted.Sequence, trusted.Signers)
+	}
+	return trusted.VerifySignatures(c.ComputeDigest(), c.Signatures)
+}
+
+func (r Requirements) checkAge(verdicts ...Verdict) error {
+	maxAge := cmp.Or(r.MaxAge, DefaultMaxAge)
+	if r.Now.IsZero() {
+		r.Now = time.Now()
+	}
+	minTimestamp := uint64(max(r.Now.Add(-maxAge).Unix(), 0))
+	for _, verdict := range verdicts {
+		if verdict.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN && verdict.SweptTimestamp < minTimestamp {
+			return fmt.Errorf("%w: the swept block of %s is from %s, more than %s before %s", ErrExpired, verdict.Wallet,
+				time.Unix(int64(verdict.SweptTimestamp), 0).UTC().Format(time.RFC3339), maxAge, r.Now.UTC().Format(time.RFC3339))
+		}
+	}
+	return nil
+}
