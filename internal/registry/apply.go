@@ -28,6 +28,9 @@ type Result struct {
 	Frozen bool
 }
 
+// settlementsPerFlush bounds the replay after a crash. A mass expiry fills neither the log nor a memtable.
+const settlementsPerFlush = 1 << 17
+
 var pinStateCommand = EncodePinState()
 
 // Apply applies entries and returns a Result for each.
@@ -76,8 +79,15 @@ func (s *Store) applyBatch(current *state, entries []statemachine.Entry, results
 		results[i] = result
 	}
 	txn.counters.CommitIndex = max(txn.counters.CommitIndex, txn.applied.Index)
+	isFlushDue := txn.counters.OpenClaimCount+settlementsPerFlush <= s.peakOpenClaimCount
+	s.peakOpenClaimCount = max(s.peakOpenClaimCount, txn.counters.OpenClaimCount)
 	*current = txn.state
-	return txn.commitWrites()
+	if err := txn.commitWrites(); err != nil || !isFlushDue {
+		return err
+	}
+	s.peakOpenClaimCount = txn.counters.OpenClaimCount
+	_, err := s.database.pebble.AsyncFlush()
+	return s.database.recordFailure(err)
 }
 
 // Simulate evaluates command against v without writing, and reports whether applying it would change the state.

@@ -22,8 +22,9 @@ import (
 
 const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
-	DefaultCacheBytes    = 384 << 20
-	maxMemTableBytes     = 32 << 20
+	DefaultCacheBytes = 384 << 20
+	// maxMemTableBytes holds the writes between two calls of Store.Sync, so that few flushes are small.
+	maxMemTableBytes     = 48 << 20
 	maxCachedFilterTerms = 1 << 16
 	lookupCacheSize      = 1024
 )
@@ -90,8 +91,9 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 		MemTableStopWritesThreshold: 6,
 		L0CompactionThreshold:       8,
 		// A write stall would delay refutations, so reads pay for a compaction backlog instead.
-		L0StopWritesThreshold:      200,
-		LBaseMaxBytes:              256 << 20,
+		L0StopWritesThreshold: 200,
+		// Each compaction of level 0 rewrites the base level.
+		LBaseMaxBytes:              64 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		MaxOpenFiles:               8192,
 	}

@@ -3,6 +3,7 @@ package registry
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,8 +13,10 @@ import (
 )
 
 const (
-	// formatVersion is the version of the keys, the values and the snapshot stream.
-	formatVersion = 1
+	// formatVersion is the version of the keys, the values and the snapshot stream. Each state of
+	// oldestFormatVersion is also a valid one of formatVersion, but its release would misread the newer one.
+	formatVersion       = 2
+	oldestFormatVersion = 1
 
 	generationPrefix  = "generation-"
 	generationFormat  = generationPrefix + "%d-format-%d"
@@ -62,10 +65,27 @@ func (d stateDirectory) readCurrent() (uint64, error) {
 		return 0, err
 	}
 	var generation, version uint64
-	if _, err := fmt.Sscanf(name, generationFormat, &generation, &version); err != nil || version != formatVersion {
-		return 0, fmt.Errorf("state %q in %s does not have format version %d", name, d.path, formatVersion)
+	if _, err := fmt.Sscanf(name, generationFormat, &generation, &version); err != nil || version < oldestFormatVersion || version > formatVersion {
+		return 0, fmt.Errorf("state %q in %s does not have a format version from %d to %d", name, d.path, oldestFormatVersion, formatVersion)
 	}
 	return generation, nil
+}
+
+// upgradeFormat renames the current generation if it has oldestFormatVersion. The marker moves first, so that after a
+// crash the earlier release refuses the state, and this one repeats the rename.
+func (d stateDirectory) upgradeFormat(current uint64) error {
+	oldPath := d.fs.PathJoin(d.path, fmt.Sprintf(generationFormat, current, oldestFormatVersion))
+	_, err := d.fs.Stat(oldPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = d.moveMarker(currentMarkerName, formatGeneration(current))
+	}
+	if err != nil {
+		return err
+	}
+	return d.fs.Rename(oldPath, d.getGenerationPath(current))
 }
 
 // readMarker returns the value of the marker with name, or "" if there is none.

@@ -92,11 +92,15 @@ func splitKey(key []byte) int {
 	return len(key)
 }
 
+var fileBoundaries = []table{
+	inlineBodyTable, claimTable, deadlineTable, eventTable, feedTable, filterTable, positionsTable, settlementTable, windowStartTable, outcomeTable, walletTable,
+}
+
 // findFileBoundary returns the key before which a file that begins at startKey must end, or nil. A file that
 // reached from an earlier table into the end of a large append-only table would overlap all of that table, and
 // its compaction would rewrite it.
 func findFileBoundary(startKey []byte) []byte {
-	for _, next := range []table{inlineBodyTable, claimTable, eventTable, positionsTable, settlementTable, outcomeTable} {
+	for _, next := range fileBoundaries {
 		if len(startKey) == 0 || table(startKey[0]) < next {
 			return next.makeKey()
 		}

@@ -32,9 +32,13 @@ const (
 )
 
 var (
-	snapshotHeader = binary.BigEndian.AppendUint32([]byte("bcrstate"), formatVersion)
+	snapshotHeader = makeSnapshotHeader(formatVersion)
 	checksumTable  = crc32.MakeTable(crc32.Castagnoli)
 )
+
+func makeSnapshotHeader(version uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte("bcrstate"), version)
+}
 
 // WriteSnapshot writes the newest state to writer.
 func (s *Store) WriteSnapshot(writer io.Writer) error {
@@ -105,8 +109,8 @@ func readSnapshot(reader io.Reader, add func(key, value []byte) error) error {
 	if _, err := io.ReadFull(reader, header); err != nil {
 		return fmt.Errorf("read header: %w", err)
 	}
-	if !bytes.Equal(header, snapshotHeader) {
-		return fmt.Errorf("header %x is not that of a snapshot with format version %d", header, formatVersion)
+	if !bytes.Equal(header, snapshotHeader) && !bytes.Equal(header, makeSnapshotHeader(oldestFormatVersion)) {
+		return fmt.Errorf("header %x is not that of a snapshot with format version %d or %d", header, oldestFormatVersion, formatVersion)
 	}
 	var payload []byte
 	var checksum uint32

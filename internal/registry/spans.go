@@ -106,7 +106,7 @@ func (w *WalletReader) ScanSpans(maxKeyCount int, visit SpanVisitor) (isComplete
 			if err != nil || maxKeyCount == 0 {
 				return false, err
 			}
-			if err := w.visitSpan(section, key, value, visit); err != nil {
+			if err := w.visitSpan(key, value, visit); err != nil {
 				return false, err
 			}
 		}
@@ -115,7 +115,7 @@ func (w *WalletReader) ScanSpans(maxKeyCount int, visit SpanVisitor) (isComplete
 }
 
 // visitSpan passes the span at the iterator to visit, and sets the target to the next span that visit needs.
-func (w *WalletReader) visitSpan(section walletSection, key, value []byte, visit SpanVisitor) (err error) {
+func (w *WalletReader) visitSpan(key, value []byte, visit SpanVisitor) (err error) {
 	needsMore := true
 	if !w.view.settings.isRevoked(readNumber(value, 3), readNumber(value, 4)) {
 		var stage Stage

@@ -58,6 +58,8 @@ type Store struct {
 	database *database
 	// lastGeneration is the highest generation number in use.
 	lastGeneration uint64
+	// peakOpenClaimCount is the highest count since the last flush for a mass expiry.
+	peakOpenClaimCount uint64
 	// retired counts the databases that the store has released and that are not yet closed.
 	retired sync.WaitGroup
 }
@@ -111,6 +113,9 @@ func (s *Store) Close() error {
 func (s *Store) openCurrent(corruption error) error {
 	current, err := s.directory.readCurrent()
 	if err != nil {
+		return err
+	}
+	if err := s.directory.upgradeFormat(current); err != nil {
 		return err
 	}
 	if err := s.directory.removeGenerationsExcept(current); err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
-	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
 func TestConcurrentProposalsGetTheirOwnResults(t *testing.T) {
@@ -79,7 +78,7 @@ func TestCommandSizeIsLimited(t *testing.T) {
 
 func TestWaitAppliedEndsWithItsContext(t *testing.T) {
 	single := startCluster(t, 1, 1).replicas[1]
-	require.NoError(t, single.WaitApplied(t.Context(), statemachine.CommitIndex(single.GetStatus().AppliedIndex+1)))
+	require.NoError(t, single.WaitApplied(t.Context(), single.GetStatus().AppliedIndex+1))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(single.WaitApplied(ctx, 1<<40)))

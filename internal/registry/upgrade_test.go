@@ -1,0 +1,114 @@
+package registry_test
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+)
+
+// applyBursts seals bursts of false claims with two windows, and disproves some of them while open and when final.
+func applyBursts(state *registrytest.Registry, random *rand.Rand) {
+	var seals []*registry.Seal
+	for range 30 {
+		entries, longShare := make([]statemachine.Entry, 1+random.IntN(120)), []float64{0, 0.1, 1}[random.IntN(3)]
+		for i := range entries {
+			statement := state.NewClaim(0, 20)
+			if random.Float64() < longShare {
+				statement.WindowMs *= 4
+			}
+			seals = append(seals, state.BuildSeal(statement))
+			entries[i].Command = registry.EncodeSeal(seals[len(seals)-1])
+		}
+		state.Append(entries...)
+		for range 3 {
+			state.Tick([]uint64{0, 0, 1, 1, windowMs / 2, 4 * windowMs}[random.IntN(6)])
+			recent := seals[max(0, len(seals)-200):]
+			state.Refute(recent[random.IntN(len(recent))], firstEvent)
+			state.SubmitEvidence(recent[random.IntN(len(recent))], secondEvent)
+		}
+		switch random.IntN(10) {
+		case 0:
+			state.MustApply(registry.EncodeSweepQuorum(claim.SweepQuorum{}))
+		case 1:
+			state.Freeze()
+			state.Unfreeze(state.Chain.Head() - 1)
+			state.AddBlocks(3)
+		}
+	}
+}
+
+// describeState returns the claims, the borrower's spans and the first checkpoint.
+func describeState(t *testing.T, view *registry.View) (descriptions []string) {
+	for sequence := range view.LastSequence() {
+		sealed, err := view.GetClaim(sequence + 1)
+		require.NoError(t, err)
+		descriptions = append(descriptions, fmt.Sprint(sealed.GetSequence(), sealed.GetStatus(), sealed.GetDeadlineClockMs(),
+			sealed.GetHasLateEvidence(), sealed.GetSettlement().GetCommitIndex(), sealed.GetSettlement().GetClockMs()))
+	}
+	reader, err := view.NewWalletReader()
+	require.NoError(t, err)
+	defer reader.Close()
+	reader.SelectWallet(borrower)
+	_, scanErr := reader.ScanSpans(math.MaxInt, func(span registry.Span) (bool, error) {
+		require.Contains(t, descriptions[span.Sequence-1], map[registry.Stage]string{registry.StageOpen: "OPEN", registry.StageFinal: "FINAL"}[span.Stage])
+		descriptions[span.Sequence-1] += fmt.Sprint(span)
+		return true, nil
+	})
+	checkpoint, err := view.GetCheckpoint(1, 9)
+	require.NoError(t, cmp.Or(scanErr, err))
+	return append(descriptions, checkpoint.String(), view.GetSupply().String(), fmt.Sprint(view.OldestOpenSequence()))
+}
+
+func TestDecisionsDoNotDependOnTheIndexOfTheUpgrade(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			original, random := newRegistry(t), rand.New(rand.NewPCG(seed, 1))
+			applyBursts(original, random)
+			released, upgraded := registrytest.New(t), registrytest.New(t)
+			released.RulesVersion, upgraded.RulesVersion = 1, 1
+			for i, batch := range slices.Collect(slices.Chunk(original.Log, len(original.Log)/8)) {
+				if uint64(i) == seed {
+					upgraded.Restart(func() { upgraded.RulesVersion = statemachine.RulesVersion })
+				}
+				released.Replay(batch)
+				upgraded.Replay(batch)
+				require.Equal(t, describeState(t, released.View()), describeState(t, upgraded.View()))
+			}
+		})
+	}
+}
+
+func TestCrashDuringTheFormatUpgradeLosesNothing(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	state := newRegistryWithRules(t, 1, useFS(fs))
+	sealEmptyClaims(state, 3)
+	expected, crashes := hashState(t, state), make(chan vfs.FS, 1000)
+	state.Restart(func() {
+		removeFingerprint(t, state)
+		for _, prefix := range []string{"/data/state/", "/data/state/marker.current.000001."} {
+			require.NoError(t, fs.Rename(prefix+"generation-1-format-2", prefix+"generation-1-format-1"))
+		}
+		require.NoError(t, filesystem.SyncDirectory(fs.OpenDir, state.Config.Directory))
+		state.Config.FS = interceptWrites(fs, func() error {
+			crashes <- fs.CrashClone(vfs.CrashCloneCfg{})
+			return nil
+		})
+	})
+	require.NotEmpty(t, crashes)
+	for range len(crashes) {
+		require.Equal(t, expected, hashState(t, registrytest.New(t, useFS(<-crashes))))
+	}
+}
