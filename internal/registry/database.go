@@ -108,7 +108,6 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 	}
 	options.Experimental.EnableColumnarBlocks = func() bool { return false } // Row blocks compact faster.
 	d.guard = failstop.NewGuard(options, d.logger.With("directory", d.directory))
-	options.FS = bufferedFS{options.FS}
 	options.EnsureDefaults()
 	return options
 }
