@@ -87,3 +87,13 @@ func (e *Error) IsConclusive() bool {
 		return e.Stored || (e.Reason >= InvalidArgument && e.Reason < Expired)
 	}
 }
+
+// FromProto is the inverse of ToProto, for an error with the given message.
+func FromProto(message string, detail *bcrv1.ErrorDetail) *Error {
+	if detail == nil {
+		return New(Internal, "%s", message)
+	}
+	return &Error{
+		Reason: detail.GetReason(), Message: message, MemberIndex: detail.MemberIndex, CommitIndex: detail.GetCommitIndex(), Stored: detail.GetStored(),
+	}
+}

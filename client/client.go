@@ -62,6 +62,9 @@ type Config struct {
 // Its unary methods retry on other replicas and return *apierror.Error. A write that fails with the reason
 // OutcomeUnknown may have been applied: resend the same request. With any other reason it was not applied.
 // For streams use FollowDecisions and FollowSweep, which resume after a failure.
+//
+// Concurrent small calls of SubmitClaim, GetVerdict, GetGaps and GetRegistry share HTTP requests, which delays one by at
+// most 4 ms. Each keeps its own result, timeout and retries.
 type Client struct {
 	bcrv1connect.RegistryServiceClient
 	config   Config
@@ -97,7 +100,8 @@ func New(config Config) (*Client, error) {
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
 	client := &Client{config: config, replicas: replicas}
-	client.RegistryServiceClient = bcrv1connect.NewRegistryServiceClient(replicas, placeholderURL, client.withFailover(config.AttemptTimeout))
+	client.RegistryServiceClient = bcrv1connect.NewRegistryServiceClient(replicas, placeholderURL,
+		client.withFailover(config.AttemptTimeout), connect.WithInterceptors(newCoalescer(replicas)))
 	return client, nil
 }
 

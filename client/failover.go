@@ -185,12 +185,19 @@ func sendAttempt(ctx context.Context, next connect.UnaryFunc, request connect.An
 	ctx, cancel := upload.WithTimeout(ctx, timeout)
 	defer cancel()
 	var wasConnected atomic.Bool
+	response, err = next(traceConnection(ctx, &wasConnected), request)
+	return response, wasConnected.Load(), err
+}
+
+type wasConnectedKey struct{}
+
+// traceConnection returns a context whose request sets wasConnected when it gets a connection.
+func traceConnection(ctx context.Context, wasConnected *atomic.Bool) context.Context {
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
 		wasConnected.Store(true)
 		upload.ExtendTimeout(ctx, 0) // After a long wait for the connection, an early timeout would close it.
 	}}
-	response, err = next(httptrace.WithClientTrace(ctx, trace), request)
-	return response, wasConnected.Load(), err
+	return httptrace.WithClientTrace(context.WithValue(ctx, wasConnectedKey{}, wasConnected), trace)
 }
 
 // isMisconfiguration reports whether err shows a wrong URL, proxy setting or certificate authority, which no retry overcomes.

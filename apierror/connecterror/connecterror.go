@@ -38,13 +38,7 @@ func Decode(err error) *apierror.Error {
 	for _, detail := range connectError.Details() {
 		value, _ := detail.Value() // A detail of an unknown type is not an ErrorDetail.
 		if fields, ok := value.(*bcrv1.ErrorDetail); ok {
-			return &apierror.Error{
-				Reason:      fields.GetReason(),
-				Message:     connectError.Message(),
-				MemberIndex: fields.MemberIndex,
-				CommitIndex: fields.GetCommitIndex(),
-				Stored:      fields.GetStored(),
-			}
+			return apierror.FromProto(connectError.Message(), fields)
 		}
 	}
 	// Connect refuses malformed and oversized messages itself, before a handler runs.

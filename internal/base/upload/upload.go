@@ -46,17 +46,27 @@ func PrefersHeartbeats(ctx context.Context) bool { return ctx.Value(heartbeatsKe
 func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	extend := func(extension time.Duration) { timer.Reset(timeout + extension) }
+	extend := func(byteCount int64) { timer.Reset(timeout + time.Duration(byteCount)*time.Second/minBytesPerSecond) }
 	return context.WithValue(ctx, extenderKey{}, extend), func() {
 		timer.Stop()
 		cancel(nil)
 	}
 }
 
+// ShareProgress returns a context without a timeout, for one request that is sent on behalf of attempts. ExtendTimeout
+// applies to each of them.
+func ShareProgress(ctx context.Context, attempts []context.Context) context.Context {
+	return context.WithValue(ctx, extenderKey{}, func(byteCount int64) {
+		for _, attempt := range attempts {
+			ExtendTimeout(attempt, byteCount)
+		}
+	})
+}
+
 // ExtendTimeout restarts the timeout of ctx, if WithTimeout gave it one, and adds the time to send byteCount
 // bytes. Call it when the server has admitted the request.
 func ExtendTimeout(ctx context.Context, byteCount int64) {
-	if extend, ok := ctx.Value(extenderKey{}).(func(time.Duration)); ok {
-		extend(time.Duration(byteCount) * time.Second / minBytesPerSecond)
+	if extend, ok := ctx.Value(extenderKey{}).(func(int64)); ok {
+		extend(byteCount)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -42,6 +43,8 @@ type exchange struct {
 	// abortStream is nil for a unary request. A stream never ends by itself, so it is always revocable.
 	abortStream     func()
 	releaseDownload func()
+	// runningCallCount counts the calls of a multiplexed request. Their goroutines decrement it.
+	runningCallCount atomic.Int32
 }
 
 // serveRequest calls next, or returns a refusal without having written a response.
@@ -50,13 +53,9 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 		return err
 	}
 	e.party, e.address = e.gate.identifyParty(request), request.RemoteAddr
-	e.memory = e.class.memory.openLease(e.party)
 	defer e.close()
-	if e.class.maxConcurrency > 0 {
-		// A refusal precedes the upload, but the request counts only after it.
-		if e.active = e.class.active.openLease(e.party); !e.active.acquire(0) {
-			return errQueueing
-		}
+	if err := e.openLeases(); err != nil {
+		return err
 	}
 	body, err := e.receiveBody(request)
 	if err == nil && e.gate.config.SplitBody != nil {
@@ -65,17 +64,16 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 	if err != nil {
 		return err
 	}
-	if e.active != nil {
-		e.active.charge(1)
-	}
-	ctx := context.WithValue(request.Context(), exchangeKey{}, e)
+	ctx := e.startProcessing(request.Context())
 	if isStream {
+		e.Header().Set("X-Accel-Buffering", "no") // By default nginx forwards a response only in full buffers.
+	}
+	if isStream && !e.class.isMultiplexed {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
 		e.abortStream = func() { cancel(); e.abortRead(); e.abortWrite() }
 		e.memory.setAbort(e.abortStream, false)
-		e.Header().Set("X-Accel-Buffering", "no") // By default nginx forwards a response only in full buffers.
 	} else if len(body) > progressBytes {
 		if err := e.holdWorker(ctx, decodeWorkers); err != nil {
 			return err
@@ -92,6 +90,25 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 	}
 	next.ServeHTTP(e, admitted)
 	return nil
+}
+
+// openLeases refuses a request over the concurrency limit before its upload, although it counts only after that.
+func (e *exchange) openLeases() error {
+	e.memory = e.class.memory.openLease(e.party)
+	if e.class.maxConcurrency > 0 {
+		if e.active = e.class.active.openLease(e.party); !e.active.acquire(0) {
+			return errQueueing
+		}
+	}
+	return nil
+}
+
+// startProcessing returns the context of the handler.
+func (e *exchange) startProcessing(ctx context.Context) context.Context {
+	if e.active != nil {
+		e.active.charge(1)
+	}
+	return context.WithValue(ctx, exchangeKey{}, e)
 }
 
 func (e *exchange) checkLength(byteCount int64) error {
@@ -208,6 +225,9 @@ func (e *exchange) Write(data []byte) (written int, err error) {
 
 // Flush implements http.Flusher. A failure surfaces in the next Write.
 func (e *exchange) Flush() {
+	if e.class.isMultiplexed && e.runningCallCount.Load() == 0 {
+		return // The last results and the end of the stream then share one system call.
+	}
 	e.finishProcessing()
 	defer e.memory.setAbort(e.abortStream, false)
 	e.startWriteTimeout()

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/wuyan-lending/bcr/internal/base/multiplex"
 	api "github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -53,7 +54,9 @@ type limits struct {
 	hasLargeResponses, queuesDownloads bool
 	// isBidirectional passes the body of a stream to its handler as it arrives.
 	isBidirectional bool
-	procedures      []string
+	// isMultiplexed marks a stream of the results of calls that StartCall admits. It ends by itself, like a unary request.
+	isMultiplexed bool
+	procedures    []string
 }
 
 // A procedure that no class lists belongs to one of these.
@@ -77,6 +80,9 @@ var table = []*limits{claims, {
 		api.RegistryServiceGetSupplyProcedure, api.RegistryServiceGetClaimProcedure, api.RegistryServiceGetVerdictProcedure,
 		api.RegistryServiceGetGapsProcedure, api.RegistryServiceListSeriesProcedure,
 	},
+}, {
+	name: "multiplexed", capacityBytes: 128 * mib, overheadBytes: multiplex.MaxRequestBytes, maxRequestBytes: multiplex.MaxRequestBytes, isMultiplexed: true,
+	procedures: []string{api.RegistryServiceMultiplexProcedure},
 }, {
 	name: "bulk_reads", capacityBytes: 256 * mib, overheadBytes: 2 * mib, maxRequestBytes: MaxMessageBytes, hasLargeResponses: true, queuesDownloads: true,
 	procedures: []string{

@@ -165,6 +165,167 @@ func (*Consistency_MinCommitIndex) isConsistency_Level() {}
 
 func (*Consistency_Stale) isConsistency_Level() {}
 
+// MultiplexRequest has at most 64 KiB.
+type MultiplexRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "SubmitClaim", "GetVerdict", "GetGaps" or "GetRegistry".
+	Method string `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	// At most 256 requests of that method in binary protobuf, of at most 16 KiB each.
+	Requests      [][]byte `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MultiplexRequest) Reset() {
+	*x = MultiplexRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MultiplexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MultiplexRequest) ProtoMessage() {}
+
+func (x *MultiplexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MultiplexRequest.ProtoReflect.Descriptor instead.
+func (*MultiplexRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MultiplexRequest) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *MultiplexRequest) GetRequests() [][]byte {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type MultiplexResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*CallResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MultiplexResponse) Reset() {
+	*x = MultiplexResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MultiplexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MultiplexResponse) ProtoMessage() {}
+
+func (x *MultiplexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MultiplexResponse.ProtoReflect.Descriptor instead.
+func (*MultiplexResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MultiplexResponse) GetResults() []*CallResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// CallResult is what the method would have returned for one request.
+type CallResult struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RequestIndex uint32                 `protobuf:"varint,1,opt,name=request_index,json=requestIndex,proto3" json:"request_index,omitempty"`
+	// The method's response in binary protobuf, unless error is set.
+	Response      []byte       `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	Error         *ErrorReport `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallResult) Reset() {
+	*x = CallResult{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallResult) ProtoMessage() {}
+
+func (x *CallResult) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
+func (*CallResult) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CallResult) GetRequestIndex() uint32 {
+	if x != nil {
+		return x.RequestIndex
+	}
+	return 0
+}
+
+func (x *CallResult) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *CallResult) GetError() *ErrorReport {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type SubmitClaimRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Claim *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
@@ -181,7 +342,7 @@ type SubmitClaimRequest struct {
 
 func (x *SubmitClaimRequest) Reset() {
 	*x = SubmitClaimRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[1]
+	mi := &file_bcr_v1_registry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +354,7 @@ func (x *SubmitClaimRequest) String() string {
 func (*SubmitClaimRequest) ProtoMessage() {}
 
 func (x *SubmitClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[1]
+	mi := &file_bcr_v1_registry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +367,7 @@ func (x *SubmitClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitClaimRequest.ProtoReflect.Descriptor instead.
 func (*SubmitClaimRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{1}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmitClaimRequest) GetClaim() *Claim {
@@ -250,7 +411,7 @@ type SubmitClaimResponse struct {
 
 func (x *SubmitClaimResponse) Reset() {
 	*x = SubmitClaimResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[2]
+	mi := &file_bcr_v1_registry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +423,7 @@ func (x *SubmitClaimResponse) String() string {
 func (*SubmitClaimResponse) ProtoMessage() {}
 
 func (x *SubmitClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[2]
+	mi := &file_bcr_v1_registry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +436,7 @@ func (x *SubmitClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitClaimResponse.ProtoReflect.Descriptor instead.
 func (*SubmitClaimResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{2}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubmitClaimResponse) GetCommitIndex() uint64 {
@@ -318,7 +479,7 @@ type RefuteRequest struct {
 
 func (x *RefuteRequest) Reset() {
 	*x = RefuteRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[3]
+	mi := &file_bcr_v1_registry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +491,7 @@ func (x *RefuteRequest) String() string {
 func (*RefuteRequest) ProtoMessage() {}
 
 func (x *RefuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[3]
+	mi := &file_bcr_v1_registry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +504,7 @@ func (x *RefuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuteRequest.ProtoReflect.Descriptor instead.
 func (*RefuteRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{3}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RefuteRequest) GetClaimId() string {
@@ -379,7 +540,7 @@ type RefuteResponse struct {
 
 func (x *RefuteResponse) Reset() {
 	*x = RefuteResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[4]
+	mi := &file_bcr_v1_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +552,7 @@ func (x *RefuteResponse) String() string {
 func (*RefuteResponse) ProtoMessage() {}
 
 func (x *RefuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[4]
+	mi := &file_bcr_v1_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +565,7 @@ func (x *RefuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuteResponse.ProtoReflect.Descriptor instead.
 func (*RefuteResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{4}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RefuteResponse) GetCommitIndex() uint64 {
@@ -432,7 +593,7 @@ type SubmitEvidenceRequest struct {
 
 func (x *SubmitEvidenceRequest) Reset() {
 	*x = SubmitEvidenceRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[5]
+	mi := &file_bcr_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +605,7 @@ func (x *SubmitEvidenceRequest) String() string {
 func (*SubmitEvidenceRequest) ProtoMessage() {}
 
 func (x *SubmitEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[5]
+	mi := &file_bcr_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +618,7 @@ func (x *SubmitEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*SubmitEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitEvidenceRequest) GetClaimId() string {
@@ -483,7 +644,7 @@ type SubmitEvidenceResponse struct {
 
 func (x *SubmitEvidenceResponse) Reset() {
 	*x = SubmitEvidenceResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[6]
+	mi := &file_bcr_v1_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +656,7 @@ func (x *SubmitEvidenceResponse) String() string {
 func (*SubmitEvidenceResponse) ProtoMessage() {}
 
 func (x *SubmitEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[6]
+	mi := &file_bcr_v1_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +669,7 @@ func (x *SubmitEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*SubmitEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitEvidenceResponse) GetCommitIndex() uint64 {
@@ -528,7 +689,7 @@ type SubmitTransferRequest struct {
 
 func (x *SubmitTransferRequest) Reset() {
 	*x = SubmitTransferRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[7]
+	mi := &file_bcr_v1_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +701,7 @@ func (x *SubmitTransferRequest) String() string {
 func (*SubmitTransferRequest) ProtoMessage() {}
 
 func (x *SubmitTransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[7]
+	mi := &file_bcr_v1_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +714,7 @@ func (x *SubmitTransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTransferRequest.ProtoReflect.Descriptor instead.
 func (*SubmitTransferRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitTransferRequest) GetTransfer() *Transfer {
@@ -581,7 +742,7 @@ type SubmitTransferResponse struct {
 
 func (x *SubmitTransferResponse) Reset() {
 	*x = SubmitTransferResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[8]
+	mi := &file_bcr_v1_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +754,7 @@ func (x *SubmitTransferResponse) String() string {
 func (*SubmitTransferResponse) ProtoMessage() {}
 
 func (x *SubmitTransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[8]
+	mi := &file_bcr_v1_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +767,7 @@ func (x *SubmitTransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTransferResponse.ProtoReflect.Descriptor instead.
 func (*SubmitTransferResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{8}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitTransferResponse) GetCommitIndex() uint64 {
@@ -633,7 +794,7 @@ type ReportSweepRequest struct {
 
 func (x *ReportSweepRequest) Reset() {
 	*x = ReportSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[9]
+	mi := &file_bcr_v1_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +806,7 @@ func (x *ReportSweepRequest) String() string {
 func (*ReportSweepRequest) ProtoMessage() {}
 
 func (x *ReportSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[9]
+	mi := &file_bcr_v1_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +819,7 @@ func (x *ReportSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportSweepRequest.ProtoReflect.Descriptor instead.
 func (*ReportSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{9}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportSweepRequest) GetWatermark() *Watermark {
@@ -684,7 +845,7 @@ type ReportSweepResponse struct {
 
 func (x *ReportSweepResponse) Reset() {
 	*x = ReportSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[10]
+	mi := &file_bcr_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +857,7 @@ func (x *ReportSweepResponse) String() string {
 func (*ReportSweepResponse) ProtoMessage() {}
 
 func (x *ReportSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[10]
+	mi := &file_bcr_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +870,7 @@ func (x *ReportSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportSweepResponse.ProtoReflect.Descriptor instead.
 func (*ReportSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{10}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportSweepResponse) GetCommitIndex() uint64 {
@@ -730,7 +891,7 @@ type SubmitCheckpointRequest struct {
 
 func (x *SubmitCheckpointRequest) Reset() {
 	*x = SubmitCheckpointRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[11]
+	mi := &file_bcr_v1_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +903,7 @@ func (x *SubmitCheckpointRequest) String() string {
 func (*SubmitCheckpointRequest) ProtoMessage() {}
 
 func (x *SubmitCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[11]
+	mi := &file_bcr_v1_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +916,7 @@ func (x *SubmitCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*SubmitCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{11}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmitCheckpointRequest) GetCheckpoint() *SignedCheckpoint {
@@ -782,7 +943,7 @@ type SubmitCheckpointResponse struct {
 
 func (x *SubmitCheckpointResponse) Reset() {
 	*x = SubmitCheckpointResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[12]
+	mi := &file_bcr_v1_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +955,7 @@ func (x *SubmitCheckpointResponse) String() string {
 func (*SubmitCheckpointResponse) ProtoMessage() {}
 
 func (x *SubmitCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[12]
+	mi := &file_bcr_v1_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +968,7 @@ func (x *SubmitCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*SubmitCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{12}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubmitCheckpointResponse) GetCommitIndex() uint64 {
@@ -834,7 +995,7 @@ type SubmitConflictRequest struct {
 
 func (x *SubmitConflictRequest) Reset() {
 	*x = SubmitConflictRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[13]
+	mi := &file_bcr_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +1007,7 @@ func (x *SubmitConflictRequest) String() string {
 func (*SubmitConflictRequest) ProtoMessage() {}
 
 func (x *SubmitConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[13]
+	mi := &file_bcr_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +1020,7 @@ func (x *SubmitConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitConflictRequest.ProtoReflect.Descriptor instead.
 func (*SubmitConflictRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{13}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmitConflictRequest) GetFirst() *SignedCheckpoint {
@@ -885,7 +1046,7 @@ type SubmitConflictResponse struct {
 
 func (x *SubmitConflictResponse) Reset() {
 	*x = SubmitConflictResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[14]
+	mi := &file_bcr_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1058,7 @@ func (x *SubmitConflictResponse) String() string {
 func (*SubmitConflictResponse) ProtoMessage() {}
 
 func (x *SubmitConflictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[14]
+	mi := &file_bcr_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1071,7 @@ func (x *SubmitConflictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitConflictResponse.ProtoReflect.Descriptor instead.
 func (*SubmitConflictResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SubmitConflictResponse) GetCommitIndex() uint64 {
@@ -929,7 +1090,7 @@ type SubmitRotationRequest struct {
 
 func (x *SubmitRotationRequest) Reset() {
 	*x = SubmitRotationRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[15]
+	mi := &file_bcr_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1102,7 @@ func (x *SubmitRotationRequest) String() string {
 func (*SubmitRotationRequest) ProtoMessage() {}
 
 func (x *SubmitRotationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[15]
+	mi := &file_bcr_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1115,7 @@ func (x *SubmitRotationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRotationRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRotationRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SubmitRotationRequest) GetRotation() *Rotation {
@@ -973,7 +1134,7 @@ type SubmitRotationResponse struct {
 
 func (x *SubmitRotationResponse) Reset() {
 	*x = SubmitRotationResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[16]
+	mi := &file_bcr_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1146,7 @@ func (x *SubmitRotationResponse) String() string {
 func (*SubmitRotationResponse) ProtoMessage() {}
 
 func (x *SubmitRotationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[16]
+	mi := &file_bcr_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1159,7 @@ func (x *SubmitRotationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRotationResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRotationResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SubmitRotationResponse) GetCommitIndex() uint64 {
@@ -1017,7 +1178,7 @@ type GetRegistryRequest struct {
 
 func (x *GetRegistryRequest) Reset() {
 	*x = GetRegistryRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[17]
+	mi := &file_bcr_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1190,7 @@ func (x *GetRegistryRequest) String() string {
 func (*GetRegistryRequest) ProtoMessage() {}
 
 func (x *GetRegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[17]
+	mi := &file_bcr_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1203,7 @@ func (x *GetRegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRegistryRequest.ProtoReflect.Descriptor instead.
 func (*GetRegistryRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRegistryRequest) GetConsistency() *Consistency {
@@ -1065,7 +1226,7 @@ type WatcherProgress struct {
 
 func (x *WatcherProgress) Reset() {
 	*x = WatcherProgress{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[18]
+	mi := &file_bcr_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1238,7 @@ func (x *WatcherProgress) String() string {
 func (*WatcherProgress) ProtoMessage() {}
 
 func (x *WatcherProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[18]
+	mi := &file_bcr_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1251,7 @@ func (x *WatcherProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatcherProgress.ProtoReflect.Descriptor instead.
 func (*WatcherProgress) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatcherProgress) GetWatcher() string {
@@ -1138,7 +1299,7 @@ type GetRegistryResponse struct {
 
 func (x *GetRegistryResponse) Reset() {
 	*x = GetRegistryResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[19]
+	mi := &file_bcr_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1311,7 @@ func (x *GetRegistryResponse) String() string {
 func (*GetRegistryResponse) ProtoMessage() {}
 
 func (x *GetRegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[19]
+	mi := &file_bcr_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1324,7 @@ func (x *GetRegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRegistryResponse.ProtoReflect.Descriptor instead.
 func (*GetRegistryResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRegistryResponse) GetCommitIndex() uint64 {
@@ -1268,7 +1429,7 @@ type ListSeriesRequest struct {
 
 func (x *ListSeriesRequest) Reset() {
 	*x = ListSeriesRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[20]
+	mi := &file_bcr_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1441,7 @@ func (x *ListSeriesRequest) String() string {
 func (*ListSeriesRequest) ProtoMessage() {}
 
 func (x *ListSeriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[20]
+	mi := &file_bcr_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1454,7 @@ func (x *ListSeriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSeriesRequest.ProtoReflect.Descriptor instead.
 func (*ListSeriesRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListSeriesRequest) GetConsistency() *Consistency {
@@ -1327,7 +1488,7 @@ type ListSeriesResponse struct {
 
 func (x *ListSeriesResponse) Reset() {
 	*x = ListSeriesResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[21]
+	mi := &file_bcr_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1500,7 @@ func (x *ListSeriesResponse) String() string {
 func (*ListSeriesResponse) ProtoMessage() {}
 
 func (x *ListSeriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[21]
+	mi := &file_bcr_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1513,7 @@ func (x *ListSeriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSeriesResponse.ProtoReflect.Descriptor instead.
 func (*ListSeriesResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListSeriesResponse) GetCommitIndex() uint64 {
@@ -1415,7 +1576,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[22]
+	mi := &file_bcr_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1588,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[22]
+	mi := &file_bcr_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1601,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetCheckpointRequest) GetConsistency() *Consistency {
@@ -1476,7 +1637,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[23]
+	mi := &file_bcr_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1649,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[23]
+	mi := &file_bcr_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1662,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetCheckpointResponse) GetCommitIndex() uint64 {
@@ -1538,7 +1699,7 @@ type GetClaimRequest struct {
 
 func (x *GetClaimRequest) Reset() {
 	*x = GetClaimRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[24]
+	mi := &file_bcr_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1711,7 @@ func (x *GetClaimRequest) String() string {
 func (*GetClaimRequest) ProtoMessage() {}
 
 func (x *GetClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[24]
+	mi := &file_bcr_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1724,7 @@ func (x *GetClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimRequest.ProtoReflect.Descriptor instead.
 func (*GetClaimRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetClaimRequest) GetConsistency() *Consistency {
@@ -1606,7 +1767,7 @@ type GetClaimResponse struct {
 
 func (x *GetClaimResponse) Reset() {
 	*x = GetClaimResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[25]
+	mi := &file_bcr_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1779,7 @@ func (x *GetClaimResponse) String() string {
 func (*GetClaimResponse) ProtoMessage() {}
 
 func (x *GetClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[25]
+	mi := &file_bcr_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1792,7 @@ func (x *GetClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimResponse.ProtoReflect.Descriptor instead.
 func (*GetClaimResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetClaimResponse) GetCommitIndex() uint64 {
@@ -1673,7 +1834,7 @@ type ListClaimsRequest struct {
 
 func (x *ListClaimsRequest) Reset() {
 	*x = ListClaimsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[26]
+	mi := &file_bcr_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1846,7 @@ func (x *ListClaimsRequest) String() string {
 func (*ListClaimsRequest) ProtoMessage() {}
 
 func (x *ListClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[26]
+	mi := &file_bcr_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1859,7 @@ func (x *ListClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClaimsRequest.ProtoReflect.Descriptor instead.
 func (*ListClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListClaimsRequest) GetConsistency() *Consistency {
@@ -1763,7 +1924,7 @@ type ListClaimsResponse struct {
 
 func (x *ListClaimsResponse) Reset() {
 	*x = ListClaimsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[27]
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1936,7 @@ func (x *ListClaimsResponse) String() string {
 func (*ListClaimsResponse) ProtoMessage() {}
 
 func (x *ListClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[27]
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1949,7 @@ func (x *ListClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClaimsResponse.ProtoReflect.Descriptor instead.
 func (*ListClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListClaimsResponse) GetCommitIndex() uint64 {
@@ -1825,7 +1986,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1998,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2011,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListMembersRequest) GetConsistency() *Consistency {
@@ -1892,7 +2053,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2065,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2078,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListMembersResponse) GetCommitIndex() uint64 {
@@ -1951,7 +2112,7 @@ type StreamMembersRequest struct {
 
 func (x *StreamMembersRequest) Reset() {
 	*x = StreamMembersRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2124,7 @@ func (x *StreamMembersRequest) String() string {
 func (*StreamMembersRequest) ProtoMessage() {}
 
 func (x *StreamMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2137,7 @@ func (x *StreamMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMembersRequest.ProtoReflect.Descriptor instead.
 func (*StreamMembersRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamMembersRequest) GetConsistency() *Consistency {
@@ -2006,7 +2167,7 @@ type StreamMembersResponse struct {
 
 func (x *StreamMembersResponse) Reset() {
 	*x = StreamMembersResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2179,7 @@ func (x *StreamMembersResponse) String() string {
 func (*StreamMembersResponse) ProtoMessage() {}
 
 func (x *StreamMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2192,7 @@ func (x *StreamMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMembersResponse.ProtoReflect.Descriptor instead.
 func (*StreamMembersResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamMembersResponse) GetCommitIndex() uint64 {
@@ -2065,7 +2226,7 @@ type GetBodyRequest struct {
 
 func (x *GetBodyRequest) Reset() {
 	*x = GetBodyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2238,7 @@ func (x *GetBodyRequest) String() string {
 func (*GetBodyRequest) ProtoMessage() {}
 
 func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2251,7 @@ func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBodyRequest.ProtoReflect.Descriptor instead.
 func (*GetBodyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetBodyRequest) GetConsistency() *Consistency {
@@ -2118,7 +2279,7 @@ type GetBodyResponse struct {
 
 func (x *GetBodyResponse) Reset() {
 	*x = GetBodyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2291,7 @@ func (x *GetBodyResponse) String() string {
 func (*GetBodyResponse) ProtoMessage() {}
 
 func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2304,7 @@ func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBodyResponse.ProtoReflect.Descriptor instead.
 func (*GetBodyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetBodyResponse) GetCommitIndex() uint64 {
@@ -2171,7 +2332,7 @@ type GetAbsenceProofRequest struct {
 
 func (x *GetAbsenceProofRequest) Reset() {
 	*x = GetAbsenceProofRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2344,7 @@ func (x *GetAbsenceProofRequest) String() string {
 func (*GetAbsenceProofRequest) ProtoMessage() {}
 
 func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2357,7 @@ func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofRequest.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetAbsenceProofRequest) GetConsistency() *Consistency {
@@ -2232,7 +2393,7 @@ type MemberProof struct {
 
 func (x *MemberProof) Reset() {
 	*x = MemberProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2405,7 @@ func (x *MemberProof) String() string {
 func (*MemberProof) ProtoMessage() {}
 
 func (x *MemberProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2418,7 @@ func (x *MemberProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProof.ProtoReflect.Descriptor instead.
 func (*MemberProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MemberProof) GetIndex() uint32 {
@@ -2293,7 +2454,7 @@ type AbsenceProof struct {
 
 func (x *AbsenceProof) Reset() {
 	*x = AbsenceProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2466,7 @@ func (x *AbsenceProof) String() string {
 func (*AbsenceProof) ProtoMessage() {}
 
 func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2479,7 @@ func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceProof.ProtoReflect.Descriptor instead.
 func (*AbsenceProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AbsenceProof) GetMemberCount() uint32 {
@@ -2353,7 +2514,7 @@ type GetAbsenceProofResponse struct {
 
 func (x *GetAbsenceProofResponse) Reset() {
 	*x = GetAbsenceProofResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2526,7 @@ func (x *GetAbsenceProofResponse) String() string {
 func (*GetAbsenceProofResponse) ProtoMessage() {}
 
 func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2539,7 @@ func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofResponse.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetAbsenceProofResponse) GetCommitIndex() uint64 {
@@ -2412,7 +2573,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2585,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2598,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetBalanceRequest) GetConsistency() *Consistency {
@@ -2466,7 +2627,7 @@ type GetBalanceResponse struct {
 
 func (x *GetBalanceResponse) Reset() {
 	*x = GetBalanceResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2639,7 @@ func (x *GetBalanceResponse) String() string {
 func (*GetBalanceResponse) ProtoMessage() {}
 
 func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2652,7 @@ func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetBalanceResponse) GetCommitIndex() uint64 {
@@ -2524,7 +2685,7 @@ type GetSupplyRequest struct {
 
 func (x *GetSupplyRequest) Reset() {
 	*x = GetSupplyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2697,7 @@ func (x *GetSupplyRequest) String() string {
 func (*GetSupplyRequest) ProtoMessage() {}
 
 func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2710,7 @@ func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyRequest.ProtoReflect.Descriptor instead.
 func (*GetSupplyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetSupplyRequest) GetConsistency() *Consistency {
@@ -2573,7 +2734,7 @@ type GetSupplyResponse struct {
 
 func (x *GetSupplyResponse) Reset() {
 	*x = GetSupplyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2746,7 @@ func (x *GetSupplyResponse) String() string {
 func (*GetSupplyResponse) ProtoMessage() {}
 
 func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2759,7 @@ func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyResponse.ProtoReflect.Descriptor instead.
 func (*GetSupplyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetSupplyResponse) GetCommitIndex() uint64 {
@@ -2649,7 +2810,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2822,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2835,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetVerdictRequest) GetConsistency() *Consistency {
@@ -2715,7 +2876,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2888,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2901,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetVerdictResponse) GetCommitIndex() uint64 {
@@ -2769,7 +2930,7 @@ type BatchGetVerdictsRequest struct {
 
 func (x *BatchGetVerdictsRequest) Reset() {
 	*x = BatchGetVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2942,7 @@ func (x *BatchGetVerdictsRequest) String() string {
 func (*BatchGetVerdictsRequest) ProtoMessage() {}
 
 func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2955,7 @@ func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BatchGetVerdictsRequest) GetConsistency() *Consistency {
@@ -2829,7 +2990,7 @@ type BatchGetVerdictsResponse struct {
 
 func (x *BatchGetVerdictsResponse) Reset() {
 	*x = BatchGetVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +3002,7 @@ func (x *BatchGetVerdictsResponse) String() string {
 func (*BatchGetVerdictsResponse) ProtoMessage() {}
 
 func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3015,7 @@ func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BatchGetVerdictsResponse) GetCommitIndex() uint64 {
@@ -2886,7 +3047,7 @@ type ListVerdictClaimsRequest struct {
 
 func (x *ListVerdictClaimsRequest) Reset() {
 	*x = ListVerdictClaimsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3059,7 @@ func (x *ListVerdictClaimsRequest) String() string {
 func (*ListVerdictClaimsRequest) ProtoMessage() {}
 
 func (x *ListVerdictClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3072,7 @@ func (x *ListVerdictClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictClaimsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerdictClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListVerdictClaimsRequest) GetConsistency() *Consistency {
@@ -2963,7 +3124,7 @@ type ListVerdictClaimsResponse struct {
 
 func (x *ListVerdictClaimsResponse) Reset() {
 	*x = ListVerdictClaimsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3136,7 @@ func (x *ListVerdictClaimsResponse) String() string {
 func (*ListVerdictClaimsResponse) ProtoMessage() {}
 
 func (x *ListVerdictClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3149,7 @@ func (x *ListVerdictClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictClaimsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerdictClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListVerdictClaimsResponse) GetCommitIndex() uint64 {
@@ -3032,7 +3193,7 @@ type GetGapsRequest struct {
 
 func (x *GetGapsRequest) Reset() {
 	*x = GetGapsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3205,7 @@ func (x *GetGapsRequest) String() string {
 func (*GetGapsRequest) ProtoMessage() {}
 
 func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3218,7 @@ func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsRequest.ProtoReflect.Descriptor instead.
 func (*GetGapsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetGapsRequest) GetConsistency() *Consistency {
@@ -3100,7 +3261,7 @@ type GetGapsResponse struct {
 
 func (x *GetGapsResponse) Reset() {
 	*x = GetGapsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3273,7 @@ func (x *GetGapsResponse) String() string {
 func (*GetGapsResponse) ProtoMessage() {}
 
 func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3286,7 @@ func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsResponse.ProtoReflect.Descriptor instead.
 func (*GetGapsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetGapsResponse) GetCommitIndex() uint64 {
@@ -3150,7 +3311,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3323,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3336,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
 }
 
 type GetReplicaStatusResponse struct {
@@ -3205,7 +3366,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3378,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3391,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -3340,7 +3501,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3352,7 +3513,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3365,7 +3526,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReplicaReport) GetClientUrl() string {
@@ -3415,7 +3576,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3588,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3601,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
@@ -3469,7 +3630,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3642,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3655,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -3523,7 +3684,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3696,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3709,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -3581,7 +3742,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3754,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3767,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -3648,7 +3809,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3821,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3834,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -3720,7 +3881,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3893,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3906,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -3822,11 +3983,21 @@ var File_bcr_v1_registry_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x15bcr/v1/registry.proto\x12\x06bcr.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\x1a\x14bcr/v1/verdict.proto\"Z\n" +
+	"\x15bcr/v1/registry.proto\x12\x06bcr.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\x1a\x14bcr/v1/verdict.proto\"Z\n" +
 	"\vConsistency\x12*\n" +
 	"\x10min_commit_index\x18\x01 \x01(\x04H\x00R\x0eminCommitIndex\x12\x16\n" +
 	"\x05stale\x18\x02 \x01(\bH\x00R\x05staleB\a\n" +
-	"\x05level\"\xa5\x01\n" +
+	"\x05level\"F\n" +
+	"\x10MultiplexRequest\x12\x16\n" +
+	"\x06method\x18\x01 \x01(\tR\x06method\x12\x1a\n" +
+	"\brequests\x18\x02 \x03(\fR\brequests\"A\n" +
+	"\x11MultiplexResponse\x12,\n" +
+	"\aresults\x18\x01 \x03(\v2\x12.bcr.v1.CallResultR\aresults\"x\n" +
+	"\n" +
+	"CallResult\x12#\n" +
+	"\rrequest_index\x18\x01 \x01(\rR\frequestIndex\x12\x1a\n" +
+	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +
+	"\x05error\x18\x03 \x01(\v2\x13.bcr.v1.ErrorReportR\x05error\"\xa5\x01\n" +
 	"\x12SubmitClaimRequest\x12#\n" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\tR\tsignature\x12%\n" +
@@ -4100,7 +4271,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xf7\x0f\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xbb\x10\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -4129,7 +4300,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x10BatchGetVerdicts\x12\x1f.bcr.v1.BatchGetVerdictsRequest\x1a .bcr.v1.BatchGetVerdictsResponse\"\x03\x90\x02\x01\x12]\n" +
 	"\x11ListVerdictClaims\x12 .bcr.v1.ListVerdictClaimsRequest\x1a!.bcr.v1.ListVerdictClaimsResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\aGetGaps\x12\x16.bcr.v1.GetGapsRequest\x1a\x17.bcr.v1.GetGapsResponse\"\x03\x90\x02\x01\x12Z\n" +
-	"\x10GetReplicaStatus\x12\x1f.bcr.v1.GetReplicaStatusRequest\x1a .bcr.v1.GetReplicaStatusResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\x10GetReplicaStatus\x12\x1f.bcr.v1.GetReplicaStatusRequest\x1a .bcr.v1.GetReplicaStatusResponse\"\x03\x90\x02\x01\x12B\n" +
+	"\tMultiplex\x12\x18.bcr.v1.MultiplexRequest\x1a\x19.bcr.v1.MultiplexResponse0\x01\x12T\n" +
 	"\x0fStreamDecisions\x12\x1e.bcr.v1.StreamDecisionsRequest\x1a\x1f.bcr.v1.StreamDecisionsResponse0\x01\x12H\n" +
 	"\vStreamSweep\x12\x1a.bcr.v1.StreamSweepRequest\x1a\x1b.bcr.v1.StreamSweepResponse0\x01B1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
@@ -4146,209 +4318,217 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(ReplicaRole)(0),                  // 0: bcr.v1.ReplicaRole
 	(*Consistency)(nil),               // 1: bcr.v1.Consistency
-	(*SubmitClaimRequest)(nil),        // 2: bcr.v1.SubmitClaimRequest
-	(*SubmitClaimResponse)(nil),       // 3: bcr.v1.SubmitClaimResponse
-	(*RefuteRequest)(nil),             // 4: bcr.v1.RefuteRequest
-	(*RefuteResponse)(nil),            // 5: bcr.v1.RefuteResponse
-	(*SubmitEvidenceRequest)(nil),     // 6: bcr.v1.SubmitEvidenceRequest
-	(*SubmitEvidenceResponse)(nil),    // 7: bcr.v1.SubmitEvidenceResponse
-	(*SubmitTransferRequest)(nil),     // 8: bcr.v1.SubmitTransferRequest
-	(*SubmitTransferResponse)(nil),    // 9: bcr.v1.SubmitTransferResponse
-	(*ReportSweepRequest)(nil),        // 10: bcr.v1.ReportSweepRequest
-	(*ReportSweepResponse)(nil),       // 11: bcr.v1.ReportSweepResponse
-	(*SubmitCheckpointRequest)(nil),   // 12: bcr.v1.SubmitCheckpointRequest
-	(*SubmitCheckpointResponse)(nil),  // 13: bcr.v1.SubmitCheckpointResponse
-	(*SubmitConflictRequest)(nil),     // 14: bcr.v1.SubmitConflictRequest
-	(*SubmitConflictResponse)(nil),    // 15: bcr.v1.SubmitConflictResponse
-	(*SubmitRotationRequest)(nil),     // 16: bcr.v1.SubmitRotationRequest
-	(*SubmitRotationResponse)(nil),    // 17: bcr.v1.SubmitRotationResponse
-	(*GetRegistryRequest)(nil),        // 18: bcr.v1.GetRegistryRequest
-	(*WatcherProgress)(nil),           // 19: bcr.v1.WatcherProgress
-	(*GetRegistryResponse)(nil),       // 20: bcr.v1.GetRegistryResponse
-	(*ListSeriesRequest)(nil),         // 21: bcr.v1.ListSeriesRequest
-	(*ListSeriesResponse)(nil),        // 22: bcr.v1.ListSeriesResponse
-	(*GetCheckpointRequest)(nil),      // 23: bcr.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),     // 24: bcr.v1.GetCheckpointResponse
-	(*GetClaimRequest)(nil),           // 25: bcr.v1.GetClaimRequest
-	(*GetClaimResponse)(nil),          // 26: bcr.v1.GetClaimResponse
-	(*ListClaimsRequest)(nil),         // 27: bcr.v1.ListClaimsRequest
-	(*ListClaimsResponse)(nil),        // 28: bcr.v1.ListClaimsResponse
-	(*ListMembersRequest)(nil),        // 29: bcr.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),       // 30: bcr.v1.ListMembersResponse
-	(*StreamMembersRequest)(nil),      // 31: bcr.v1.StreamMembersRequest
-	(*StreamMembersResponse)(nil),     // 32: bcr.v1.StreamMembersResponse
-	(*GetBodyRequest)(nil),            // 33: bcr.v1.GetBodyRequest
-	(*GetBodyResponse)(nil),           // 34: bcr.v1.GetBodyResponse
-	(*GetAbsenceProofRequest)(nil),    // 35: bcr.v1.GetAbsenceProofRequest
-	(*MemberProof)(nil),               // 36: bcr.v1.MemberProof
-	(*AbsenceProof)(nil),              // 37: bcr.v1.AbsenceProof
-	(*GetAbsenceProofResponse)(nil),   // 38: bcr.v1.GetAbsenceProofResponse
-	(*GetBalanceRequest)(nil),         // 39: bcr.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),        // 40: bcr.v1.GetBalanceResponse
-	(*GetSupplyRequest)(nil),          // 41: bcr.v1.GetSupplyRequest
-	(*GetSupplyResponse)(nil),         // 42: bcr.v1.GetSupplyResponse
-	(*GetVerdictRequest)(nil),         // 43: bcr.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),        // 44: bcr.v1.GetVerdictResponse
-	(*BatchGetVerdictsRequest)(nil),   // 45: bcr.v1.BatchGetVerdictsRequest
-	(*BatchGetVerdictsResponse)(nil),  // 46: bcr.v1.BatchGetVerdictsResponse
-	(*ListVerdictClaimsRequest)(nil),  // 47: bcr.v1.ListVerdictClaimsRequest
-	(*ListVerdictClaimsResponse)(nil), // 48: bcr.v1.ListVerdictClaimsResponse
-	(*GetGapsRequest)(nil),            // 49: bcr.v1.GetGapsRequest
-	(*GetGapsResponse)(nil),           // 50: bcr.v1.GetGapsResponse
-	(*GetReplicaStatusRequest)(nil),   // 51: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),  // 52: bcr.v1.GetReplicaStatusResponse
-	(*ReplicaReport)(nil),             // 53: bcr.v1.ReplicaReport
-	(*ClusterStatus)(nil),             // 54: bcr.v1.ClusterStatus
-	(*StreamDecisionsRequest)(nil),    // 55: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),   // 56: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),        // 57: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),               // 58: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),       // 59: bcr.v1.StreamSweepResponse
-	(*Claim)(nil),                     // 60: bcr.v1.Claim
-	(*EventProof)(nil),                // 61: bcr.v1.EventProof
-	(*Settlement)(nil),                // 62: bcr.v1.Settlement
-	(*Transfer)(nil),                  // 63: bcr.v1.Transfer
-	(*Watermark)(nil),                 // 64: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),          // 65: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                  // 66: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),          // 67: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),                // 68: bcr.v1.Checkpoint
-	(*Limits)(nil),                    // 69: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),        // 70: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                    // 71: bcr.v1.Series
-	(*SealedClaim)(nil),               // 72: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                  // 73: bcr.v1.ClaimStatus
-	(*Event)(nil),                     // 74: bcr.v1.Event
-	(*Position)(nil),                  // 75: bcr.v1.Position
-	(*Policy)(nil),                    // 76: bcr.v1.Policy
-	(*Verdict)(nil),                   // 77: bcr.v1.Verdict
-	(*HeightRange)(nil),               // 78: bcr.v1.HeightRange
-	(*Replica)(nil),                   // 79: bcr.v1.Replica
-	(*Cursor)(nil),                    // 80: bcr.v1.Cursor
-	(*Decision)(nil),                  // 81: bcr.v1.Decision
+	(*MultiplexRequest)(nil),          // 2: bcr.v1.MultiplexRequest
+	(*MultiplexResponse)(nil),         // 3: bcr.v1.MultiplexResponse
+	(*CallResult)(nil),                // 4: bcr.v1.CallResult
+	(*SubmitClaimRequest)(nil),        // 5: bcr.v1.SubmitClaimRequest
+	(*SubmitClaimResponse)(nil),       // 6: bcr.v1.SubmitClaimResponse
+	(*RefuteRequest)(nil),             // 7: bcr.v1.RefuteRequest
+	(*RefuteResponse)(nil),            // 8: bcr.v1.RefuteResponse
+	(*SubmitEvidenceRequest)(nil),     // 9: bcr.v1.SubmitEvidenceRequest
+	(*SubmitEvidenceResponse)(nil),    // 10: bcr.v1.SubmitEvidenceResponse
+	(*SubmitTransferRequest)(nil),     // 11: bcr.v1.SubmitTransferRequest
+	(*SubmitTransferResponse)(nil),    // 12: bcr.v1.SubmitTransferResponse
+	(*ReportSweepRequest)(nil),        // 13: bcr.v1.ReportSweepRequest
+	(*ReportSweepResponse)(nil),       // 14: bcr.v1.ReportSweepResponse
+	(*SubmitCheckpointRequest)(nil),   // 15: bcr.v1.SubmitCheckpointRequest
+	(*SubmitCheckpointResponse)(nil),  // 16: bcr.v1.SubmitCheckpointResponse
+	(*SubmitConflictRequest)(nil),     // 17: bcr.v1.SubmitConflictRequest
+	(*SubmitConflictResponse)(nil),    // 18: bcr.v1.SubmitConflictResponse
+	(*SubmitRotationRequest)(nil),     // 19: bcr.v1.SubmitRotationRequest
+	(*SubmitRotationResponse)(nil),    // 20: bcr.v1.SubmitRotationResponse
+	(*GetRegistryRequest)(nil),        // 21: bcr.v1.GetRegistryRequest
+	(*WatcherProgress)(nil),           // 22: bcr.v1.WatcherProgress
+	(*GetRegistryResponse)(nil),       // 23: bcr.v1.GetRegistryResponse
+	(*ListSeriesRequest)(nil),         // 24: bcr.v1.ListSeriesRequest
+	(*ListSeriesResponse)(nil),        // 25: bcr.v1.ListSeriesResponse
+	(*GetCheckpointRequest)(nil),      // 26: bcr.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),     // 27: bcr.v1.GetCheckpointResponse
+	(*GetClaimRequest)(nil),           // 28: bcr.v1.GetClaimRequest
+	(*GetClaimResponse)(nil),          // 29: bcr.v1.GetClaimResponse
+	(*ListClaimsRequest)(nil),         // 30: bcr.v1.ListClaimsRequest
+	(*ListClaimsResponse)(nil),        // 31: bcr.v1.ListClaimsResponse
+	(*ListMembersRequest)(nil),        // 32: bcr.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),       // 33: bcr.v1.ListMembersResponse
+	(*StreamMembersRequest)(nil),      // 34: bcr.v1.StreamMembersRequest
+	(*StreamMembersResponse)(nil),     // 35: bcr.v1.StreamMembersResponse
+	(*GetBodyRequest)(nil),            // 36: bcr.v1.GetBodyRequest
+	(*GetBodyResponse)(nil),           // 37: bcr.v1.GetBodyResponse
+	(*GetAbsenceProofRequest)(nil),    // 38: bcr.v1.GetAbsenceProofRequest
+	(*MemberProof)(nil),               // 39: bcr.v1.MemberProof
+	(*AbsenceProof)(nil),              // 40: bcr.v1.AbsenceProof
+	(*GetAbsenceProofResponse)(nil),   // 41: bcr.v1.GetAbsenceProofResponse
+	(*GetBalanceRequest)(nil),         // 42: bcr.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),        // 43: bcr.v1.GetBalanceResponse
+	(*GetSupplyRequest)(nil),          // 44: bcr.v1.GetSupplyRequest
+	(*GetSupplyResponse)(nil),         // 45: bcr.v1.GetSupplyResponse
+	(*GetVerdictRequest)(nil),         // 46: bcr.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),        // 47: bcr.v1.GetVerdictResponse
+	(*BatchGetVerdictsRequest)(nil),   // 48: bcr.v1.BatchGetVerdictsRequest
+	(*BatchGetVerdictsResponse)(nil),  // 49: bcr.v1.BatchGetVerdictsResponse
+	(*ListVerdictClaimsRequest)(nil),  // 50: bcr.v1.ListVerdictClaimsRequest
+	(*ListVerdictClaimsResponse)(nil), // 51: bcr.v1.ListVerdictClaimsResponse
+	(*GetGapsRequest)(nil),            // 52: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),           // 53: bcr.v1.GetGapsResponse
+	(*GetReplicaStatusRequest)(nil),   // 54: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),  // 55: bcr.v1.GetReplicaStatusResponse
+	(*ReplicaReport)(nil),             // 56: bcr.v1.ReplicaReport
+	(*ClusterStatus)(nil),             // 57: bcr.v1.ClusterStatus
+	(*StreamDecisionsRequest)(nil),    // 58: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),   // 59: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),        // 60: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),               // 61: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),       // 62: bcr.v1.StreamSweepResponse
+	(*ErrorReport)(nil),               // 63: bcr.v1.ErrorReport
+	(*Claim)(nil),                     // 64: bcr.v1.Claim
+	(*EventProof)(nil),                // 65: bcr.v1.EventProof
+	(*Settlement)(nil),                // 66: bcr.v1.Settlement
+	(*Transfer)(nil),                  // 67: bcr.v1.Transfer
+	(*Watermark)(nil),                 // 68: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),          // 69: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                  // 70: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),          // 71: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                // 72: bcr.v1.Checkpoint
+	(*Limits)(nil),                    // 73: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),        // 74: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                    // 75: bcr.v1.Series
+	(*SealedClaim)(nil),               // 76: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                  // 77: bcr.v1.ClaimStatus
+	(*Event)(nil),                     // 78: bcr.v1.Event
+	(*Position)(nil),                  // 79: bcr.v1.Position
+	(*Policy)(nil),                    // 80: bcr.v1.Policy
+	(*Verdict)(nil),                   // 81: bcr.v1.Verdict
+	(*HeightRange)(nil),               // 82: bcr.v1.HeightRange
+	(*Replica)(nil),                   // 83: bcr.v1.Replica
+	(*Cursor)(nil),                    // 84: bcr.v1.Cursor
+	(*Decision)(nil),                  // 85: bcr.v1.Decision
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
-	60, // 0: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	61, // 1: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	62, // 2: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	61, // 3: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	63, // 4: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	64, // 5: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	65, // 6: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	65, // 7: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	65, // 8: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	66, // 9: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
-	1,  // 10: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	67, // 11: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	68, // 12: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	69, // 13: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
-	19, // 14: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	70, // 15: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
-	1,  // 16: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	71, // 17: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	68, // 18: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	1,  // 19: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	65, // 20: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	66, // 21: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
-	1,  // 22: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	72, // 23: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
-	1,  // 24: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	73, // 25: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	72, // 26: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
-	1,  // 27: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	74, // 28: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
-	1,  // 29: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	74, // 30: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
-	1,  // 31: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 32: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	75, // 33: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	74, // 34: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
-	36, // 35: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
-	36, // 36: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
-	37, // 37: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
-	1,  // 38: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 39: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 40: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	76, // 41: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	77, // 42: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
-	1,  // 43: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	76, // 44: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	77, // 45: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	1,  // 46: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	76, // 47: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
-	1,  // 48: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	76, // 49: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	78, // 50: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	0,  // 51: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	79, // 52: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	79, // 53: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	52, // 54: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	53, // 55: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
-	20, // 56: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	80, // 57: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	81, // 58: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	58, // 59: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	2,  // 60: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	4,  // 61: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	6,  // 62: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	8,  // 63: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	10, // 64: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	12, // 65: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	14, // 66: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	16, // 67: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	18, // 68: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	21, // 69: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	23, // 70: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	25, // 71: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	27, // 72: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	29, // 73: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	31, // 74: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	33, // 75: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	35, // 76: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	39, // 77: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	41, // 78: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	43, // 79: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	45, // 80: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	47, // 81: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	49, // 82: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	51, // 83: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	55, // 84: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	57, // 85: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	3,  // 86: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	5,  // 87: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	7,  // 88: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	9,  // 89: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	11, // 90: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	13, // 91: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	15, // 92: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	17, // 93: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	20, // 94: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	22, // 95: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	24, // 96: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	26, // 97: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	28, // 98: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	30, // 99: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	32, // 100: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	34, // 101: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	38, // 102: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	40, // 103: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	42, // 104: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	44, // 105: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	46, // 106: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	48, // 107: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	50, // 108: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	52, // 109: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	56, // 110: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	59, // 111: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	86, // [86:112] is the sub-list for method output_type
-	60, // [60:86] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	4,  // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
+	63, // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
+	64, // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	65, // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	66, // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	65, // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	67, // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	68, // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	69, // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	69, // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	69, // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	70, // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	1,  // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
+	71, // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	72, // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	73, // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	22, // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
+	74, // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	1,  // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
+	75, // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	72, // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	1,  // 21: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
+	69, // 22: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	70, // 23: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	1,  // 24: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
+	76, // 25: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	1,  // 26: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	77, // 27: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	76, // 28: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	1,  // 29: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	78, // 30: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	1,  // 31: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	78, // 32: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
+	1,  // 33: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 34: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
+	79, // 35: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	78, // 36: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	39, // 37: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
+	39, // 38: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
+	40, // 39: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
+	1,  // 40: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 41: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
+	1,  // 42: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
+	80, // 43: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	81, // 44: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	1,  // 45: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
+	80, // 46: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	81, // 47: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	1,  // 48: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	80, // 49: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	1,  // 50: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	80, // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	82, // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	0,  // 53: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	83, // 54: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	83, // 55: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	55, // 56: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	56, // 57: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
+	23, // 58: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
+	84, // 59: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	85, // 60: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	61, // 61: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	5,  // 62: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	7,  // 63: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	9,  // 64: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	11, // 65: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	13, // 66: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	15, // 67: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	17, // 68: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	19, // 69: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	21, // 70: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	24, // 71: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	26, // 72: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	28, // 73: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	30, // 74: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	32, // 75: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	34, // 76: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	36, // 77: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	38, // 78: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	42, // 79: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	44, // 80: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	46, // 81: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	48, // 82: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	50, // 83: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	52, // 84: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	54, // 85: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	2,  // 86: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	58, // 87: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	60, // 88: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	6,  // 89: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	8,  // 90: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	10, // 91: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	12, // 92: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	14, // 93: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	16, // 94: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	18, // 95: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	20, // 96: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	23, // 97: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	25, // 98: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	27, // 99: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	29, // 100: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	31, // 101: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	33, // 102: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	35, // 103: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	37, // 104: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	41, // 105: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	43, // 106: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	45, // 107: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	47, // 108: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	49, // 109: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	51, // 110: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	53, // 111: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	55, // 112: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	3,  // 113: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	59, // 114: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	62, // 115: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	89, // [89:116] is the sub-list for method output_type
+	62, // [62:89] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -4357,6 +4537,7 @@ func file_bcr_v1_registry_proto_init() {
 		return
 	}
 	file_bcr_v1_decisions_proto_init()
+	file_bcr_v1_errors_proto_init()
 	file_bcr_v1_series_proto_init()
 	file_bcr_v1_types_proto_init()
 	file_bcr_v1_verdict_proto_init()
@@ -4364,14 +4545,14 @@ func file_bcr_v1_registry_proto_init() {
 		(*Consistency_MinCommitIndex)(nil),
 		(*Consistency_Stale)(nil),
 	}
-	file_bcr_v1_registry_proto_msgTypes[20].OneofWrappers = []any{}
+	file_bcr_v1_registry_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   59,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

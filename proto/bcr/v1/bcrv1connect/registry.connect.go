@@ -102,6 +102,9 @@ const (
 	// RegistryServiceGetReplicaStatusProcedure is the fully-qualified name of the RegistryService's
 	// GetReplicaStatus RPC.
 	RegistryServiceGetReplicaStatusProcedure = "/bcr.v1.RegistryService/GetReplicaStatus"
+	// RegistryServiceMultiplexProcedure is the fully-qualified name of the RegistryService's Multiplex
+	// RPC.
+	RegistryServiceMultiplexProcedure = "/bcr.v1.RegistryService/Multiplex"
 	// RegistryServiceStreamDecisionsProcedure is the fully-qualified name of the RegistryService's
 	// StreamDecisions RPC.
 	RegistryServiceStreamDecisionsProcedure = "/bcr.v1.RegistryService/StreamDecisions"
@@ -149,6 +152,10 @@ type RegistryServiceClient interface {
 	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
+	// Runs independent calls of one method concurrently, at a lower cost than one request for each, and streams their results
+	// as they end. If the stream fails with a refusal, no call has run. After any other failure, the outcome of a write
+	// without a result is unknown.
+	Multiplex(context.Context, *v1.MultiplexRequest) (*connect.ServerStreamForClient[v1.MultiplexResponse], error)
 	// Streams every decision from a cursor.
 	StreamDecisions(context.Context, *v1.StreamDecisionsRequest) (*connect.ServerStreamForClient[v1.StreamDecisionsResponse], error)
 	// Streams the seals in the compact form that a watcher needs.
@@ -325,6 +332,12 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		multiplex: connect.NewClient[v1.MultiplexRequest, v1.MultiplexResponse](
+			httpClient,
+			baseURL+RegistryServiceMultiplexProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("Multiplex")),
+			connect.WithClientOptions(opts...),
+		),
 		streamDecisions: connect.NewClient[v1.StreamDecisionsRequest, v1.StreamDecisionsResponse](
 			httpClient,
 			baseURL+RegistryServiceStreamDecisionsProcedure,
@@ -366,6 +379,7 @@ type registryServiceClient struct {
 	listVerdictClaims *connect.Client[v1.ListVerdictClaimsRequest, v1.ListVerdictClaimsResponse]
 	getGaps           *connect.Client[v1.GetGapsRequest, v1.GetGapsResponse]
 	getReplicaStatus  *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
+	multiplex         *connect.Client[v1.MultiplexRequest, v1.MultiplexResponse]
 	streamDecisions   *connect.Client[v1.StreamDecisionsRequest, v1.StreamDecisionsResponse]
 	streamSweep       *connect.Client[v1.StreamSweepRequest, v1.StreamSweepResponse]
 }
@@ -582,6 +596,11 @@ func (c *registryServiceClient) GetReplicaStatus(ctx context.Context, req *v1.Ge
 	return nil, err
 }
 
+// Multiplex calls bcr.v1.RegistryService.Multiplex.
+func (c *registryServiceClient) Multiplex(ctx context.Context, req *v1.MultiplexRequest) (*connect.ServerStreamForClient[v1.MultiplexResponse], error) {
+	return c.multiplex.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // StreamDecisions calls bcr.v1.RegistryService.StreamDecisions.
 func (c *registryServiceClient) StreamDecisions(ctx context.Context, req *v1.StreamDecisionsRequest) (*connect.ServerStreamForClient[v1.StreamDecisionsResponse], error) {
 	return c.streamDecisions.CallServerStream(ctx, connect.NewRequest(req))
@@ -631,6 +650,10 @@ type RegistryServiceHandler interface {
 	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
+	// Runs independent calls of one method concurrently, at a lower cost than one request for each, and streams their results
+	// as they end. If the stream fails with a refusal, no call has run. After any other failure, the outcome of a write
+	// without a result is unknown.
+	Multiplex(context.Context, *v1.MultiplexRequest, *connect.ServerStream[v1.MultiplexResponse]) error
 	// Streams every decision from a cursor.
 	StreamDecisions(context.Context, *v1.StreamDecisionsRequest, *connect.ServerStream[v1.StreamDecisionsResponse]) error
 	// Streams the seals in the compact form that a watcher needs.
@@ -803,6 +826,12 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	registryServiceMultiplexHandler := connect.NewServerStreamHandlerSimple(
+		RegistryServiceMultiplexProcedure,
+		svc.Multiplex,
+		connect.WithSchema(registryServiceMethods.ByName("Multiplex")),
+		connect.WithHandlerOptions(opts...),
+	)
 	registryServiceStreamDecisionsHandler := connect.NewServerStreamHandlerSimple(
 		RegistryServiceStreamDecisionsProcedure,
 		svc.StreamDecisions,
@@ -865,6 +894,8 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceGetGapsHandler.ServeHTTP(w, r)
 		case RegistryServiceGetReplicaStatusProcedure:
 			registryServiceGetReplicaStatusHandler.ServeHTTP(w, r)
+		case RegistryServiceMultiplexProcedure:
+			registryServiceMultiplexHandler.ServeHTTP(w, r)
 		case RegistryServiceStreamDecisionsProcedure:
 			registryServiceStreamDecisionsHandler.ServeHTTP(w, r)
 		case RegistryServiceStreamSweepProcedure:
@@ -972,6 +1003,10 @@ func (UnimplementedRegistryServiceHandler) GetGaps(context.Context, *v1.GetGapsR
 
 func (UnimplementedRegistryServiceHandler) GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetReplicaStatus is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) Multiplex(context.Context, *v1.MultiplexRequest, *connect.ServerStream[v1.MultiplexResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.Multiplex is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) StreamDecisions(context.Context, *v1.StreamDecisionsRequest, *connect.ServerStream[v1.StreamDecisionsResponse]) error {

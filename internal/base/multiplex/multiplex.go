@@ -1,0 +1,11 @@
+// Package multiplex holds the limits of RegistryService.Multiplex, on which the client and the replica must agree.
+package multiplex
+
+const (
+	// MaxRequestBytes bounds the body of a MultiplexRequest.
+	MaxRequestBytes = 64 << 10
+	// MaxCallCount bounds the number of its calls.
+	MaxCallCount = 256
+	// MaxCallBytes bounds the request of one call, which is decoded without a worker.
+	MaxCallBytes = 16 << 10
+)

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func scheduleResults(delays ...time.Duration) <-chan *bcrv1.CallResult {
+	results := make(chan *bcrv1.CallResult, len(delays))
+	for _, delay := range delays {
+		time.AfterFunc(delay, func() { results <- &bcrv1.CallResult{} })
+	}
+	return results
+}
+
+func TestSlowCallDoesNotDelayOtherResults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime, resultCounts := time.Now(), map[time.Duration]int{}
+		require.NoError(t, sendResults(scheduleResults(0, time.Millisecond, time.Second), 3, func(response *bcrv1.MultiplexResponse) error {
+			resultCounts[time.Since(startTime)] = len(response.GetResults())
+			return nil
+		}))
+		require.Equal(t, map[time.Duration]int{maxResultDelay: 2, time.Second: 1}, resultCounts)
+	})
+}
+
+func TestFailedStreamWaitsForItsCallsAndIsNoRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		err := sendResults(scheduleResults(0, time.Second), 2, func(*bcrv1.MultiplexResponse) error { return io.ErrClosedPipe })
+		require.Equal(t, apierror.OutcomeUnknown, apierror.ReasonOf(err))
+		require.Equal(t, time.Second, time.Since(startTime))
+	})
+}
