@@ -51,7 +51,7 @@ func proveMemberSets(ctx context.Context, blocks ledger.BlockReader, sets []*mem
 				*partial = partialProof{}
 			}
 		}
-		set.positions, set.root, set.proven = nil, builder.MembersRoot(), builder.ProvenMembers()
+		set.positions, set.root, set.proven = nil, builder.MembersRoot(), builder.CompressedMembers()
 		return nil
 	})
 }
