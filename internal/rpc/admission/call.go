@@ -34,7 +34,7 @@ func (c *Call) Finish(responseBytes int) error {
 	c.parent.runningCallCount.Add(-1)
 	if responseBytes <= progressBytes {
 		c.parent.memory.charge(responseBytes)
-	} else if !c.parent.memory.extend(responseBytes) {
+	} else if c.parent.largeResultBytes.Add(int64(responseBytes)) > maxTransitBytes || !c.parent.memory.extend(responseBytes) {
 		return errFull
 	}
 	return nil

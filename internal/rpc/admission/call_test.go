@@ -20,7 +20,7 @@ func TestMultiplexedCallsAreLimitedByTheirOwnClass(t *testing.T) {
 				calls = append(calls, call)
 			}
 		}
-		require.NoError(t, calls[0].Finish(128*mib))
+		require.NoError(t, calls[0].Finish(maxTransitBytes))
 		require.ErrorIs(t, calls[1].Finish(mib), errFull)
 		for _, call := range calls[2:] {
 			require.NoError(t, call.Finish(100), "the response of a write must not be refused")

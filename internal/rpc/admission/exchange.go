@@ -43,8 +43,8 @@ type exchange struct {
 	// abortStream is nil for a unary request. A stream never ends by itself, so it is always revocable.
 	abortStream     func()
 	releaseDownload func()
-	// runningCallCount counts the calls of a multiplexed request. Their goroutines decrement it.
-	runningCallCount atomic.Int32
+	// The calls of a multiplexed request update these from their own goroutines.
+	runningCallCount, largeResultBytes atomic.Int64
 }
 
 // serveRequest calls next, or returns a refusal without having written a response.
