@@ -4,7 +4,12 @@ import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
-import { openPage, registryUrl, runCommand, sourceUrl, twiceLiquidatedWallet } from "./environment.js";
+import { startBrowser } from "./browser.js";
+import { startCluster, twiceLiquidatedWallet } from "./cluster.js";
+
+const [cluster, { openPage }] = await Promise.all([startCluster(), startBrowser()]);
+const { runCommand, sourceUrl } = cluster;
+const [registryUrl] = cluster.replicaUrls;
 
 const contentTypes = { "/index.html": "text/html", "/style.css": "text/css", "/dist/main.js": "text/javascript" };
 

@@ -1,6 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { onceLiquidatedWallet, openPage, registryUrl, runCommand, twiceLiquidatedWallet } from "./environment.js";
+import { startBrowser } from "./browser.js";
+import { onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
+
+const [cluster, { openPage }] = await Promise.all([startCluster(), startBrowser()]);
+const { runCommand } = cluster;
+const [registryUrl] = cluster.replicaUrls;
 
 const partlyCoveredWallet = `0x${"1".repeat(40)}`;
 

@@ -1,0 +1,35 @@
+// Runs Chromium for the tests of one file.
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { after } from "node:test";
+import { chromium } from "playwright-core";
+
+export const phoneViewport = { width: 390, height: 700 };
+
+/** Starts a browser that runs until the file's tests end. Call it at the top level. args are flags of Chromium. */
+export async function startBrowser(...args) {
+  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  const browser = await chromium.launch({ executablePath, args });
+  after(() => browser.close());
+  return { openPage: (testContext, options) => openPage(browser, testContext, options) };
+}
+
+/** Opens a page in a new profile. An uncaught exception in any tab of the profile fails the test. */
+async function openPage(browser, testContext, options) {
+  const profile = await browser.newContext(options);
+  const errors = [];
+  profile.on("weberror", (event) => errors.push(event.error()));
+  const page = await profile.newPage();
+  testContext.after(async () => {
+    await saveScreenshot(page, testContext.name, { fullPage: true });
+    await profile.close();
+    if (errors.length > 0) throw new AggregateError(errors, `the page threw an exception: ${errors[0]}`);
+  });
+  return page;
+}
+
+/** Saves a screenshot if BCR_SCREENSHOTS names a directory. */
+export async function saveScreenshot(page, name, options) {
+  const directory = process.env.BCR_SCREENSHOTS;
+  if (directory) await page.screenshot({ path: join(directory, `${name.replace(/\W+/g, "-")}.png`), ...options });
+}

@@ -1,0 +1,108 @@
+// Runs `bcr dev` on free ports, and injects faults into its processes. scripts/test-web builds the executable.
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+/** Wallets that have liquidations in extra-events.jsonl. */
+export const twiceLiquidatedWallet = `0x${"2".repeat(40)}`;
+export const onceLiquidatedWallet = `0x${"3".repeat(40)}`;
+
+export const repositoryDirectory = join(import.meta.dirname, "../..");
+const executablePath = join(repositoryDirectory, "bin/bcr");
+const extraEventsPath = join(repositoryDirectory, "cmd/bcr/testdata/client/extra-events.jsonl");
+const baseVariables = { PATH: process.env.PATH };
+
+/** Starts a cluster that runs until the file's tests end. Call it at the top level. devArguments are flags of `bcr dev`. */
+export async function startCluster(...devArguments) {
+  const cluster = new Cluster(devArguments);
+  after(() => cluster.stop());
+  await cluster.waitUntilReady();
+  return cluster;
+}
+
+/** A process name is "source", "replica-N", "watcher-N" or "keeper-N", with N from 1. */
+class Cluster {
+  dataDirectory = mkdtempSync(join(tmpdir(), "bcr-web-"));
+  #variables = { ...baseVariables };
+  /** The pid and arguments of each process, by name. The pid of a killed process is undefined. */
+  #processes = new Map();
+  /** `bcr dev`, and then each restarted process. */
+  #children = [];
+
+  constructor(devArguments) {
+    const chainArguments = ["--extra-events", extraEventsPath, "--source-arg=--blocks=1000"];
+    this.#spawnChild(
+      ["dev", "--data-dir", this.dataDirectory, "--base-port=0", ...chainArguments, ...devArguments],
+      "pipe",
+      "inherit",
+    );
+  }
+
+  #spawnChild(args, stdout, stderr) {
+    const child = spawn(executablePath, args, { env: baseVariables, stdio: ["ignore", stdout, stderr] });
+    process.on("exit", () => child.kill("SIGKILL"));
+    this.#children.push({ child, exited: once(child, "exit") });
+    return child;
+  }
+
+  async waitUntilReady() {
+    const { child } = this.#children[0];
+    for await (const line of createInterface(child.stdout)) {
+      const [, name, value] = line.match(/export (\w+)="?([^"]+)/) ?? [];
+      if (name) this.#variables[name] = value;
+      if (!line.includes("The cluster is ready")) continue;
+      this.genesisPath = this.#variables.BCR_GENESIS;
+      this.genesis = JSON.parse(readFileSync(this.genesisPath));
+      this.replicaUrls = this.genesis.replicas.map((replica) => replica.client_url);
+      this.sourceUrl = this.#variables.BCR_SOURCE;
+      return this.#findProcesses(child.pid);
+    }
+    throw new Error("bcr dev exited before the cluster was ready");
+  }
+
+  #findProcesses(parentPid) {
+    for (const pid of execFileSync("pgrep", ["-P", String(parentPid)], { encoding: "utf8" }).match(/\d+/g)) {
+      const args = readFileSync(`/proc/${pid}/cmdline`, "utf8").split("\0").slice(1, -1);
+      const name = args[0] === "source" ? "source" : args.join(" ").match(/(replica|watcher|keeper)-\d+/)[0];
+      this.#processes.set(name, { pid: Number(pid), args });
+    }
+  }
+
+  /** Runs a bcr command against the cluster and returns its JSON output. */
+  runCommand = (...args) => JSON.parse(this.runTextCommand(...args, "--json"));
+
+  runTextCommand = (...args) => execFileSync(executablePath, args, { env: this.#variables, stdio: "pipe", encoding: "utf8" });
+
+  pauseProcess(name) {
+    process.kill(this.#processes.get(name).pid, "SIGSTOP");
+  }
+
+  resumeProcess(name) {
+    process.kill(this.#processes.get(name).pid, "SIGCONT");
+  }
+
+  async killProcess(name) {
+    const { pid, args } = this.#processes.get(name);
+    process.kill(pid, "SIGKILL");
+    this.#processes.set(name, { args });
+    while (existsSync(`/proc/${pid}`)) await sleep(10);
+  }
+
+  /** Starts a killed process with its original arguments and extraArguments. It does not wait until the process is ready. */
+  startProcess(name, ...extraArguments) {
+    const entry = this.#processes.get(name);
+    const logFile = openSync(join(this.dataDirectory, "logs", `${name}.log`), "a");
+    entry.pid = this.#spawnChild([...entry.args, ...extraArguments], logFile, logFile).pid;
+  }
+
+  async stop() {
+    for (const [index, { child }] of this.#children.entries()) child.kill(index === 0 ? "SIGTERM" : "SIGKILL");
+    await Promise.all(this.#children.map(({ exited }) => exited));
+    rmSync(this.dataDirectory, { recursive: true });
+  }
+}
