@@ -61,6 +61,19 @@ func (p ProvenMembers) GetMembersSize() int {
 	return len(p) - countSize - len(unread)
 }
 
+// ListPositions returns the positions of the members in p. It verifies nothing.
+func (p ProvenMembers) ListPositions() ([]ledger.Position, error) {
+	if !p.IsCompressed() {
+		return Members(p[min(countSize, len(p)):][:p.GetMembersSize()]).ListPositions()
+	}
+	body, _ := p.splitBody()
+	members, err := DecompressBody(body)
+	if err != nil {
+		return nil, err
+	}
+	return Members(members).ListPositions()
+}
+
 // readPacked reads the members of non-empty ProvenMembers in the packed form, and returns the bytes after them.
 func (v *memberVerifier) readPacked(c *Claim, proven ProvenMembers) (result VerifiedMembers, proofs []byte, err error) {
 	result.Members, err = v.readMembers(&c.Scope, int(c.MemberCount), proven[countSize:])

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/rand"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,22 +21,43 @@ import (
 // requestLifetime is how long, on the challenge clock, a signed request can be applied.
 const requestLifetime = 10 * time.Minute
 
+// registryCacheTime is how long an Account reuses an answer to GetRegistry.
+const registryCacheTime = time.Second
+
 // Account signs and sends the requests of one key. After an unknown outcome its methods resend the same
 // request until the outcome is known or ctx ends, because a new call would sign a second request. They also
 // return OutcomeUnknown if a resend gets FailedPrecondition, as it does from a proxy that refuses it.
 type Account struct {
-	client *Client
-	key    *ecdsa.PrivateKey
+	client  *Client
+	key     *ecdsa.PrivateKey
+	address common.Address
+	recent  atomic.Pointer[recentRegistry]
+}
+
+type recentRegistry struct {
+	response *bcrv1.GetRegistryResponse
+	expiry   time.Time
 }
 
 // NewAccount returns the account of key.
 func NewAccount(client *Client, key *ecdsa.PrivateKey) *Account {
-	return &Account{client: client, key: key}
+	return &Account{client: client, key: key, address: crypto.PubkeyToAddress(key.PublicKey)}
 }
 
 // Address returns the account's Ethereum address.
-func (a *Account) Address() common.Address {
-	return crypto.PubkeyToAddress(a.key.PublicKey)
+func (a *Account) Address() common.Address { return a.address }
+
+// getRegistry returns a recent answer to GetRegistry if its checkpoint reaches minHeight, and otherwise a new one.
+func (a *Account) getRegistry(ctx context.Context, minHeight uint64) (*bcrv1.GetRegistryResponse, error) {
+	if recent := a.recent.Load(); recent != nil && time.Now().Before(recent.expiry) && recent.response.GetCheckpoint().GetHeight() >= minHeight {
+		return recent.response, nil
+	}
+	expiry := time.Now().Add(registryCacheTime)
+	response, err := a.client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	if err == nil && response.GetCheckpoint() != nil {
+		a.recent.Store(&recentRegistry{response, expiry})
+	}
+	return response, err
 }
 
 // Transfer moves amount to recipient.
@@ -68,7 +90,7 @@ func (a *Account) SubmitClaim(ctx context.Context, statement claim.Claim, proven
 }
 
 func (a *Account) newAuthorization(ctx context.Context) (claim.Authorization, error) {
-	registry, err := a.client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	registry, err := a.getRegistry(ctx, 0)
 	if err != nil {
 		return claim.Authorization{}, err
 	}

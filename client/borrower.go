@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,12 +35,14 @@ type History struct {
 	Bond, WindowMs uint64
 	// MinBond is the least that a zero Bond stands for.
 	MinBond uint64
+	// MayOmitProvenEvents lets a claim be signed although the registry already holds an event that it omits. It loses its bond.
+	MayOmitProvenEvents bool
 }
 
 // ClaimHistory seals claims over the ranges of history that no final claim, series or open claim of this account covers
 // with at least the same bond and window. On an error it also returns the claims that it has sealed.
 func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceServiceClient, history History) ([]*bcrv1.SubmitClaimResponse, error) {
-	registry, err := a.client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	registry, err := a.getRegistry(ctx, *cmp.Or(history.ThroughHeight, new(uint64(math.MaxUint64))))
 	if err != nil {
 		return nil, err
 	}
@@ -65,20 +69,40 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 	if err != nil {
 		return nil, err
 	}
-	chooseBond := func(proven claim.ProvenMembers) uint64 {
-		return cmp.Or(history.Bond, max(history.MinBond, limits.GetMinBond(scope.Filter, proven.GetMembersSize())))
+	if history.MayOmitProvenEvents {
+		gaps.ProvenPositions = nil
+	}
+	reviewClaim := func(statement *claim.Claim, proven claim.ProvenMembers) error {
+		statement.Bond = cmp.Or(history.Bond, max(history.MinBond, limits.GetMinBond(scope.Filter, proven.GetMembersSize())))
+		return checkProvenEvents(&statement.Scope, proven, gaps.GetProvenPositions())
 	}
 	windowMs := cmp.Or(history.WindowMs, limits.MinWindowMs)
 	var seals []*bcrv1.SubmitClaimResponse
 	for _, gap := range gaps.GetRanges() {
 		scope.FromHeight, scope.ThroughHeight = gap.GetFromHeight(), gap.GetThroughHeight()
-		gapSeals, err := a.claimRanges(ctx, source, scope, chooseBond, windowMs)
+		gapSeals, err := a.claimRanges(ctx, source, scope, reviewClaim, windowMs)
 		seals = append(seals, gapSeals...)
 		if err != nil {
 			return seals, err
 		}
 	}
 	return seals, nil
+}
+
+// checkProvenEvents returns an error if proven lacks one of required that lies in the range of scope.
+func checkProvenEvents(scope *claim.Scope, proven claim.ProvenMembers, required []*bcrv1.Position) error {
+	if len(required) == 0 {
+		return nil
+	}
+	members, err := proven.ListPositions()
+	for _, message := range required {
+		position := ledger.PositionFromProto(message)
+		if err == nil && scope.FromHeight <= position.Height && position.Height <= scope.ThroughHeight && !slices.Contains(members, position) {
+			return apierror.New(apierror.MembersMismatch,
+				"the source omitted the event at %s, which the registry already holds, so the claim was not signed: use another source", position)
+		}
+	}
+	return err
 }
 
 func (h History) getScope(registry *bcrv1.GetRegistryResponse) (claim.Scope, error) {
@@ -110,11 +134,16 @@ func (h History) getScope(registry *bcrv1.GetRegistryResponse) (claim.Scope, err
 // The source chooses only the members and where the range is split. A source that omits an event costs the
 // account its bond.
 func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, bond, windowMs uint64) ([]*bcrv1.SubmitClaimResponse, error) {
-	return a.claimRanges(ctx, source, scope, func(claim.ProvenMembers) uint64 { return bond }, windowMs)
+	return a.claimRanges(ctx, source, scope, func(statement *claim.Claim, _ claim.ProvenMembers) error {
+		statement.Bond = bond
+		return nil
+	}, windowMs)
 }
 
+// claimRanges calls reviewClaim on each prepared claim, to set its bond or to prevent its signature.
 func (a *Account) claimRanges(
-	ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, chooseBond func(claim.ProvenMembers) uint64, windowMs uint64,
+	ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope,
+	reviewClaim func(*claim.Claim, claim.ProvenMembers) error, windowMs uint64,
 ) ([]*bcrv1.SubmitClaimResponse, error) {
 	var seals []*bcrv1.SubmitClaimResponse
 	previousMemberCount := uint32(0)
@@ -127,7 +156,10 @@ func (a *Account) claimRanges(
 		if len(seals) > 0 && previousMemberCount+statement.MemberCount <= claim.MaxMembers {
 			return seals, fmt.Errorf("the source split the range at height %d without need, which would lock another bond", scope.FromHeight)
 		}
-		previousMemberCount, statement.Bond = statement.MemberCount, chooseBond(provenMembers)
+		previousMemberCount = statement.MemberCount
+		if err := reviewClaim(&statement, provenMembers); err != nil {
+			return seals, err
+		}
 		seal, err := a.SubmitClaim(ctx, statement, provenMembers)
 		if err != nil {
 			return seals, err

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"testing"
 
@@ -10,6 +11,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -49,5 +53,35 @@ func TestClaimScopeFollowsNecessarySplitsWithItsOwnBond(t *testing.T) {
 func TestClaimScopeStopsAtANeedlessSplit(t *testing.T) {
 	seals, err := claimThreeBlocks(t, splittingSource{memberCount: 5000})
 	require.ErrorContains(t, err, "without need")
+	require.Len(t, seals, 1)
+}
+
+// omittingSource leaves out every member.
+type omittingSource struct {
+	bcrv1connect.SourceServiceClient
+}
+
+func (omittingSource) PrepareClaim(_ context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	request.Claim.MembersRoot = claim.EmptyMembersRoot.Hex()
+	return &bcrv1.PrepareClaimResponse{Claim: request.GetClaim()}, nil
+}
+
+func TestClaimHistorySignsNoClaimThatOmitsAProvenEvent(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Config{ReplicaCount: 1})
+	account := client.NewAccount(devnettest.NewClient(t, cluster), devnettest.LoadFundedKey(t, cluster))
+	sources, sourcesErr := client.NewSources([]string{cluster.SourceURL}, "")
+	builtin, policyErr := policy.GetBuiltin(policy.NeverLiquidated)
+	require.NoError(t, cmp.Or(sourcesErr, policyErr))
+	history := client.History{Wallet: liquidatedWallet, Filter: builtin.Filter, Bond: 10}
+	_, err := account.ClaimHistory(t.Context(), sources[0], history)
+	require.NoError(t, err)
+
+	history.Bond = 20
+	seals, err := account.ClaimHistory(t.Context(), omittingSource{}, history)
+	require.ErrorContains(t, err, "which the registry already holds")
+	require.Empty(t, seals)
+	seals, err = account.ClaimHistory(t.Context(), sources[0], history)
+	require.NoError(t, err)
 	require.Len(t, seals, 1)
 }

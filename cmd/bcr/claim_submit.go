@@ -8,9 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -19,6 +22,8 @@ type submitFlags struct {
 	*clientFlags
 	policyFlags
 	wallet        string
+	walletsPath   string
+	columns       book.Columns
 	throughHeight uint64
 	bond          uint64
 	window        time.Duration
@@ -48,6 +53,11 @@ becomes several claims, each with its own bond. Run the command again to renew t
 	command.Flags().DurationVar(&flags.window, "window", 0, "`duration` of the challenge window (default: the policy's or the registry's minimum)")
 	command.Flags().BoolVar(&flags.isEmpty, "empty", false, "claim that there is no event without asking a source; if there is one, the bond is lost")
 	command.Flags().BoolVar(&flags.shouldWait, "wait", false, "wait until the claims are settled; exit 2 unless all are FINAL")
+	command.Flags().StringVar(&flags.walletsPath, "wallets", "", "CSV `file` with a column of wallets to claim for; repeat the command to resume")
+	command.Flags().StringVar(&flags.columns.Wallet, "column", "", "`header` or number of the wallets' column, if several hold addresses")
+	for _, name := range []string{"wallet", "empty", "wait"} {
+		command.MarkFlagsMutuallyExclusive("wallets", name)
+	}
 	return command
 }
 
@@ -62,9 +72,16 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 			return err
 		}
 	}
-	history, err := f.buildHistory(command, registry)
+	state, err := registry.GetRegistry(command.Context(), &bcrv1.GetRegistryRequest{})
 	if err != nil {
 		return err
+	}
+	history, err := f.buildHistory(command, registry, state)
+	if err != nil {
+		return err
+	}
+	if f.walletsPath != "" {
+		return f.claimBook(command, account, source, history, state)
 	}
 	seals, err := account.ClaimHistory(command.Context(), source, history)
 	var claimIDs []string
@@ -87,17 +104,34 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 			claimIDs = append(claimIDs, sealed.GetClaimId())
 		}
 	}
-	return f.reportClaims(command, registry, claimIDs)
+	if err := f.reportClaims(command, registry, claimIDs); err != nil || len(claimIDs) > 0 || !f.shouldWait {
+		return err
+	}
+	return waitForSeries(command.Context(), registry, history, state)
 }
 
-func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Client) (client.History, error) {
+// waitForSeries returns once the series claims that cover history are no longer open.
+func waitForSeries(ctx context.Context, registry *client.Client, history client.History, state *bcrv1.GetRegistryResponse) error {
+	request := &bcrv1.GetVerdictRequest{Wallet: history.Wallet.Hex(), Policy: &bcrv1.Policy{
+		Filter: history.Filter.ToEncodedProto(), ChainId: state.GetSource().GetChainId(), MinBond: history.MinBond, MinWindowMs: history.WindowMs,
+		FirstHeight: max(history.FirstHeight, state.GetSource().GetFirstHeight()),
+		Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: *cmp.Or(history.ThroughHeight, new(state.GetCheckpoint().GetHeight()))},
+	}}
+	for backoff := (wait.Backoff{Min: 50 * time.Millisecond, Max: time.Second}); ; {
+		response, err := registry.GetVerdict(ctx, request)
+		if !apierror.IsRetryable(err) && response.GetVerdict().GetKind() != bcrv1.VerdictKind_VERDICT_KIND_PENDING {
+			return err
+		}
+		if err := backoff.Sleep(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Client, state *bcrv1.GetRegistryResponse) (client.History, error) {
 	lenderPolicy, policyErr := f.loadPolicy(command, registry)
 	wallet, walletErr := f.resolveAddress(registry, "--wallet", f.wallet)
 	if err := cmp.Or(policyErr, walletErr); err != nil {
-		return client.History{}, err
-	}
-	state, err := registry.GetRegistry(command.Context(), &bcrv1.GetRegistryRequest{})
-	if err != nil {
 		return client.History{}, err
 	}
 	limits, err := claim.LimitsFromProto(state.GetLimits())
@@ -107,6 +141,8 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 		FirstHeight: lenderPolicy.FirstHeight,
 		MinBond:     max(lenderPolicy.MinBond, limits.MinBond),
 		WindowMs:    max(uint64(lenderPolicy.MinWindow.Milliseconds()), limits.MinWindowMs),
+
+		MayOmitProvenEvents: f.isEmpty,
 	}
 	overrideIfSet(command, "through-height", &history.ThroughHeight, &f.throughHeight)
 	overrideIfSet(command, "bond", &history.Bond, f.bond)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -127,11 +128,25 @@ func (s *Server) GetGaps(ctx context.Context, request *bcrv1.GetGapsRequest) (*b
 		return nil, err
 	}
 	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetGapsResponse, error) {
-		ranges, err := runEvaluation(ctx, func() ([]*bcrv1.HeightRange, error) {
-			return s.verdicts.GetGaps(view, policy, wallet, account)
-		})
-		return &bcrv1.GetGapsResponse{CommitIndex: uint64(view.CommitIndex()), Ranges: ranges}, err
+		return runEvaluation(ctx, func() (*bcrv1.GetGapsResponse, error) { return s.describeGaps(view, policy, wallet, account) })
 	})
+}
+
+func (s *Server) describeGaps(view *registry.View, policy *verdict.Policy, wallet common.Address, account *common.Address) (*bcrv1.GetGapsResponse, error) {
+	ranges, err := s.verdicts.GetGaps(view, policy, wallet, account)
+	if err != nil {
+		return nil, err
+	}
+	positions, err := view.ListProvenPositions(wallet, policy.Filter, func(height uint64) bool {
+		return slices.ContainsFunc(ranges, func(gap *bcrv1.HeightRange) bool {
+			return gap.GetFromHeight() <= height && height <= gap.GetThroughHeight()
+		})
+	})
+	response := &bcrv1.GetGapsResponse{CommitIndex: uint64(view.CommitIndex()), Ranges: ranges}
+	for _, position := range positions {
+		response.ProvenPositions = append(response.ProvenPositions, position.ToProto())
+	}
+	return response, err
 }
 
 func (s *Server) parsePolicy(message *bcrv1.Policy) (*verdict.Policy, error) {

@@ -236,6 +236,87 @@ func (x *SubmissionReport) GetClaims() []*SealedClaim {
 	return nil
 }
 
+// BookSubmissionReport is the output of `bcr claim submit --wallets FILE --json`.
+type BookSubmissionReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ThroughHeight uint64                 `protobuf:"varint,1,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"`
+	// Distinct valid wallets.
+	WalletCount uint64 `protobuf:"varint,2,opt,name=wallet_count,json=walletCount,proto3" json:"wallet_count,omitempty"`
+	// New claims.
+	ClaimCount uint64 `protobuf:"varint,3,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	// Wallets that needed none.
+	CoveredCount uint64 `protobuf:"varint,4,opt,name=covered_count,json=coveredCount,proto3" json:"covered_count,omitempty"`
+	// Invalid rows, and wallets whose claim was refused.
+	FailedCount   uint64 `protobuf:"varint,5,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookSubmissionReport) Reset() {
+	*x = BookSubmissionReport{}
+	mi := &file_bcr_v1_cli_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookSubmissionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookSubmissionReport) ProtoMessage() {}
+
+func (x *BookSubmissionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_cli_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookSubmissionReport.ProtoReflect.Descriptor instead.
+func (*BookSubmissionReport) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BookSubmissionReport) GetThroughHeight() uint64 {
+	if x != nil {
+		return x.ThroughHeight
+	}
+	return 0
+}
+
+func (x *BookSubmissionReport) GetWalletCount() uint64 {
+	if x != nil {
+		return x.WalletCount
+	}
+	return 0
+}
+
+func (x *BookSubmissionReport) GetClaimCount() uint64 {
+	if x != nil {
+		return x.ClaimCount
+	}
+	return 0
+}
+
+func (x *BookSubmissionReport) GetCoveredCount() uint64 {
+	if x != nil {
+		return x.CoveredCount
+	}
+	return 0
+}
+
+func (x *BookSubmissionReport) GetFailedCount() uint64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
 // RefutationReport is the output of `bcr refute --json`.
 type RefutationReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -251,7 +332,7 @@ type RefutationReport struct {
 
 func (x *RefutationReport) Reset() {
 	*x = RefutationReport{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[4]
+	mi := &file_bcr_v1_cli_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +344,7 @@ func (x *RefutationReport) String() string {
 func (*RefutationReport) ProtoMessage() {}
 
 func (x *RefutationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[4]
+	mi := &file_bcr_v1_cli_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +357,7 @@ func (x *RefutationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefutationReport.ProtoReflect.Descriptor instead.
 func (*RefutationReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{4}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RefutationReport) GetCommitIndex() uint64 {
@@ -326,7 +407,7 @@ type EvidenceBundle struct {
 
 func (x *EvidenceBundle) Reset() {
 	*x = EvidenceBundle{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[5]
+	mi := &file_bcr_v1_cli_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +419,7 @@ func (x *EvidenceBundle) String() string {
 func (*EvidenceBundle) ProtoMessage() {}
 
 func (x *EvidenceBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[5]
+	mi := &file_bcr_v1_cli_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +432,7 @@ func (x *EvidenceBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceBundle.ProtoReflect.Descriptor instead.
 func (*EvidenceBundle) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{5}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EvidenceBundle) GetFormatVersion() uint32 {
@@ -416,7 +497,7 @@ type EvidenceReport struct {
 
 func (x *EvidenceReport) Reset() {
 	*x = EvidenceReport{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[6]
+	mi := &file_bcr_v1_cli_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +509,7 @@ func (x *EvidenceReport) String() string {
 func (*EvidenceReport) ProtoMessage() {}
 
 func (x *EvidenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[6]
+	mi := &file_bcr_v1_cli_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +522,7 @@ func (x *EvidenceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceReport.ProtoReflect.Descriptor instead.
 func (*EvidenceReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{6}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EvidenceReport) GetClaimId() string {
@@ -484,7 +565,7 @@ type RotationProposal struct {
 
 func (x *RotationProposal) Reset() {
 	*x = RotationProposal{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[7]
+	mi := &file_bcr_v1_cli_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +577,7 @@ func (x *RotationProposal) String() string {
 func (*RotationProposal) ProtoMessage() {}
 
 func (x *RotationProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[7]
+	mi := &file_bcr_v1_cli_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +590,7 @@ func (x *RotationProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotationProposal.ProtoReflect.Descriptor instead.
 func (*RotationProposal) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{7}
+	return file_bcr_v1_cli_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RotationProposal) GetRotation() *Rotation {
@@ -543,7 +624,7 @@ type PolicyCheck_Activity struct {
 
 func (x *PolicyCheck_Activity) Reset() {
 	*x = PolicyCheck_Activity{}
-	mi := &file_bcr_v1_cli_proto_msgTypes[8]
+	mi := &file_bcr_v1_cli_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +636,7 @@ func (x *PolicyCheck_Activity) String() string {
 func (*PolicyCheck_Activity) ProtoMessage() {}
 
 func (x *PolicyCheck_Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_cli_proto_msgTypes[8]
+	mi := &file_bcr_v1_cli_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +721,14 @@ const file_bcr_v1_cli_proto_rawDesc = "" +
 	"\vlast_wallet\x18\x06 \x01(\tR\n" +
 	"lastWallet\"?\n" +
 	"\x10SubmissionReport\x12+\n" +
-	"\x06claims\x18\x01 \x03(\v2\x13.bcr.v1.SealedClaimR\x06claims\"\xba\x01\n" +
+	"\x06claims\x18\x01 \x03(\v2\x13.bcr.v1.SealedClaimR\x06claims\"\xc9\x01\n" +
+	"\x14BookSubmissionReport\x12%\n" +
+	"\x0ethrough_height\x18\x01 \x01(\x04R\rthroughHeight\x12!\n" +
+	"\fwallet_count\x18\x02 \x01(\x04R\vwalletCount\x12\x1f\n" +
+	"\vclaim_count\x18\x03 \x01(\x04R\n" +
+	"claimCount\x12#\n" +
+	"\rcovered_count\x18\x04 \x01(\x04R\fcoveredCount\x12!\n" +
+	"\ffailed_count\x18\x05 \x01(\x04R\vfailedCount\"\xba\x01\n" +
 	"\x10RefutationReport\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x124\n" +
@@ -681,49 +769,50 @@ func file_bcr_v1_cli_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_cli_proto_rawDescData
 }
 
-var file_bcr_v1_cli_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_bcr_v1_cli_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_bcr_v1_cli_proto_goTypes = []any{
 	(*AccountReport)(nil),        // 0: bcr.v1.AccountReport
 	(*PolicyList)(nil),           // 1: bcr.v1.PolicyList
 	(*PolicyCheck)(nil),          // 2: bcr.v1.PolicyCheck
 	(*SubmissionReport)(nil),     // 3: bcr.v1.SubmissionReport
-	(*RefutationReport)(nil),     // 4: bcr.v1.RefutationReport
-	(*EvidenceBundle)(nil),       // 5: bcr.v1.EvidenceBundle
-	(*EvidenceReport)(nil),       // 6: bcr.v1.EvidenceReport
-	(*RotationProposal)(nil),     // 7: bcr.v1.RotationProposal
-	(*PolicyCheck_Activity)(nil), // 8: bcr.v1.PolicyCheck.Activity
-	(*Policy)(nil),               // 9: bcr.v1.Policy
-	(*HeightRange)(nil),          // 10: bcr.v1.HeightRange
-	(*SealedClaim)(nil),          // 11: bcr.v1.SealedClaim
-	(*Event)(nil),                // 12: bcr.v1.Event
-	(*Settlement)(nil),           // 13: bcr.v1.Settlement
-	(*Claim)(nil),                // 14: bcr.v1.Claim
-	(*SignedCheckpoint)(nil),     // 15: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),             // 16: bcr.v1.Rotation
-	(*EventProof)(nil),           // 17: bcr.v1.EventProof
-	(*AbsenceProof)(nil),         // 18: bcr.v1.AbsenceProof
-	(*Checkpoint)(nil),           // 19: bcr.v1.Checkpoint
-	(*AttestorSet)(nil),          // 20: bcr.v1.AttestorSet
+	(*BookSubmissionReport)(nil), // 4: bcr.v1.BookSubmissionReport
+	(*RefutationReport)(nil),     // 5: bcr.v1.RefutationReport
+	(*EvidenceBundle)(nil),       // 6: bcr.v1.EvidenceBundle
+	(*EvidenceReport)(nil),       // 7: bcr.v1.EvidenceReport
+	(*RotationProposal)(nil),     // 8: bcr.v1.RotationProposal
+	(*PolicyCheck_Activity)(nil), // 9: bcr.v1.PolicyCheck.Activity
+	(*Policy)(nil),               // 10: bcr.v1.Policy
+	(*HeightRange)(nil),          // 11: bcr.v1.HeightRange
+	(*SealedClaim)(nil),          // 12: bcr.v1.SealedClaim
+	(*Event)(nil),                // 13: bcr.v1.Event
+	(*Settlement)(nil),           // 14: bcr.v1.Settlement
+	(*Claim)(nil),                // 15: bcr.v1.Claim
+	(*SignedCheckpoint)(nil),     // 16: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),             // 17: bcr.v1.Rotation
+	(*EventProof)(nil),           // 18: bcr.v1.EventProof
+	(*AbsenceProof)(nil),         // 19: bcr.v1.AbsenceProof
+	(*Checkpoint)(nil),           // 20: bcr.v1.Checkpoint
+	(*AttestorSet)(nil),          // 21: bcr.v1.AttestorSet
 }
 var file_bcr_v1_cli_proto_depIdxs = []int32{
-	9,  // 0: bcr.v1.PolicyList.policies:type_name -> bcr.v1.Policy
-	10, // 1: bcr.v1.PolicyCheck.counted:type_name -> bcr.v1.HeightRange
-	8,  // 2: bcr.v1.PolicyCheck.terms:type_name -> bcr.v1.PolicyCheck.Activity
-	10, // 3: bcr.v1.PolicyCheck.scanned:type_name -> bcr.v1.HeightRange
-	8,  // 4: bcr.v1.PolicyCheck.unlisted:type_name -> bcr.v1.PolicyCheck.Activity
-	11, // 5: bcr.v1.SubmissionReport.claims:type_name -> bcr.v1.SealedClaim
-	12, // 6: bcr.v1.RefutationReport.omitted_events:type_name -> bcr.v1.Event
-	13, // 7: bcr.v1.RefutationReport.settlement:type_name -> bcr.v1.Settlement
-	14, // 8: bcr.v1.EvidenceBundle.claim:type_name -> bcr.v1.Claim
-	15, // 9: bcr.v1.EvidenceBundle.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	16, // 10: bcr.v1.EvidenceBundle.rotations:type_name -> bcr.v1.Rotation
-	17, // 11: bcr.v1.EvidenceBundle.omission:type_name -> bcr.v1.EventProof
-	18, // 12: bcr.v1.EvidenceBundle.absence:type_name -> bcr.v1.AbsenceProof
-	14, // 13: bcr.v1.EvidenceReport.claim:type_name -> bcr.v1.Claim
-	19, // 14: bcr.v1.EvidenceReport.checkpoint:type_name -> bcr.v1.Checkpoint
-	12, // 15: bcr.v1.EvidenceReport.omitted_event:type_name -> bcr.v1.Event
-	16, // 16: bcr.v1.RotationProposal.rotation:type_name -> bcr.v1.Rotation
-	20, // 17: bcr.v1.RotationProposal.current:type_name -> bcr.v1.AttestorSet
+	10, // 0: bcr.v1.PolicyList.policies:type_name -> bcr.v1.Policy
+	11, // 1: bcr.v1.PolicyCheck.counted:type_name -> bcr.v1.HeightRange
+	9,  // 2: bcr.v1.PolicyCheck.terms:type_name -> bcr.v1.PolicyCheck.Activity
+	11, // 3: bcr.v1.PolicyCheck.scanned:type_name -> bcr.v1.HeightRange
+	9,  // 4: bcr.v1.PolicyCheck.unlisted:type_name -> bcr.v1.PolicyCheck.Activity
+	12, // 5: bcr.v1.SubmissionReport.claims:type_name -> bcr.v1.SealedClaim
+	13, // 6: bcr.v1.RefutationReport.omitted_events:type_name -> bcr.v1.Event
+	14, // 7: bcr.v1.RefutationReport.settlement:type_name -> bcr.v1.Settlement
+	15, // 8: bcr.v1.EvidenceBundle.claim:type_name -> bcr.v1.Claim
+	16, // 9: bcr.v1.EvidenceBundle.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	17, // 10: bcr.v1.EvidenceBundle.rotations:type_name -> bcr.v1.Rotation
+	18, // 11: bcr.v1.EvidenceBundle.omission:type_name -> bcr.v1.EventProof
+	19, // 12: bcr.v1.EvidenceBundle.absence:type_name -> bcr.v1.AbsenceProof
+	15, // 13: bcr.v1.EvidenceReport.claim:type_name -> bcr.v1.Claim
+	20, // 14: bcr.v1.EvidenceReport.checkpoint:type_name -> bcr.v1.Checkpoint
+	13, // 15: bcr.v1.EvidenceReport.omitted_event:type_name -> bcr.v1.Event
+	17, // 16: bcr.v1.RotationProposal.rotation:type_name -> bcr.v1.Rotation
+	21, // 17: bcr.v1.RotationProposal.current:type_name -> bcr.v1.AttestorSet
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -746,7 +835,7 @@ func file_bcr_v1_cli_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_cli_proto_rawDesc), len(file_bcr_v1_cli_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3254,9 +3254,11 @@ type GetGapsResponse struct {
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The heights at which at least one term lacks coverage, ascending and not adjacent. If there are over 16 ranges, the
 	// 16th spans the rest.
-	Ranges        []*HeightRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ranges []*HeightRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Up to 64 matching events in those ranges that are already proven. A claim that omits one is false.
+	ProvenPositions []*Position `protobuf:"bytes,3,rep,name=proven_positions,json=provenPositions,proto3" json:"proven_positions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetGapsResponse) Reset() {
@@ -3299,6 +3301,13 @@ func (x *GetGapsResponse) GetCommitIndex() uint64 {
 func (x *GetGapsResponse) GetRanges() []*HeightRange {
 	if x != nil {
 		return x.Ranges
+	}
+	return nil
+}
+
+func (x *GetGapsResponse) GetProvenPositions() []*Position {
+	if x != nil {
+		return x.ProvenPositions
 	}
 	return nil
 }
@@ -4206,10 +4215,11 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
 	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
-	"\aaccount\x18\x04 \x01(\tR\aaccount\"a\n" +
+	"\aaccount\x18\x04 \x01(\tR\aaccount\"\x9e\x01\n" +
 	"\x0fGetGapsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\x19\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\x12;\n" +
+	"\x10proven_positions\x18\x03 \x03(\v2\x10.bcr.v1.PositionR\x0fprovenPositions\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"\xc0\x03\n" +
 	"\x18GetReplicaStatusResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
@@ -4461,74 +4471,75 @@ var file_bcr_v1_registry_proto_depIdxs = []int32{
 	1,  // 50: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
 	80, // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
 	82, // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	0,  // 53: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	83, // 54: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	83, // 55: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	55, // 56: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	56, // 57: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
-	23, // 58: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	84, // 59: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	85, // 60: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	61, // 61: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	5,  // 62: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	7,  // 63: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	9,  // 64: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	11, // 65: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	13, // 66: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	15, // 67: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	17, // 68: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	19, // 69: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	21, // 70: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	24, // 71: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	26, // 72: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	28, // 73: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	30, // 74: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	32, // 75: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	34, // 76: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	36, // 77: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	38, // 78: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	42, // 79: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	44, // 80: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	46, // 81: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	48, // 82: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	50, // 83: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	52, // 84: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	54, // 85: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	2,  // 86: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	58, // 87: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	60, // 88: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	6,  // 89: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	8,  // 90: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	10, // 91: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	12, // 92: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	14, // 93: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	16, // 94: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	18, // 95: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	20, // 96: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	23, // 97: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	25, // 98: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	27, // 99: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	29, // 100: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	31, // 101: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	33, // 102: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	35, // 103: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	37, // 104: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	41, // 105: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	43, // 106: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	45, // 107: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	47, // 108: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	49, // 109: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	51, // 110: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	53, // 111: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	55, // 112: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	3,  // 113: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	59, // 114: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	62, // 115: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	89, // [89:116] is the sub-list for method output_type
-	62, // [62:89] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	79, // 53: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
+	0,  // 54: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	83, // 55: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	83, // 56: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	55, // 57: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	56, // 58: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
+	23, // 59: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
+	84, // 60: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	85, // 61: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	61, // 62: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	5,  // 63: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	7,  // 64: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	9,  // 65: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	11, // 66: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	13, // 67: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	15, // 68: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	17, // 69: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	19, // 70: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	21, // 71: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	24, // 72: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	26, // 73: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	28, // 74: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	30, // 75: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	32, // 76: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	34, // 77: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	36, // 78: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	38, // 79: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	42, // 80: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	44, // 81: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	46, // 82: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	48, // 83: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	50, // 84: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	52, // 85: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	54, // 86: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	2,  // 87: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	58, // 88: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	60, // 89: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	6,  // 90: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	8,  // 91: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	10, // 92: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	12, // 93: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	14, // 94: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	16, // 95: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	18, // 96: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	20, // 97: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	23, // 98: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	25, // 99: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	27, // 100: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	29, // 101: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	31, // 102: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	33, // 103: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	35, // 104: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	37, // 105: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	41, // 106: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	43, // 107: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	45, // 108: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	47, // 109: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	49, // 110: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	51, // 111: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	53, // 112: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	55, // 113: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	3,  // 114: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	59, // 115: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	62, // 116: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	90, // [90:117] is the sub-list for method output_type
+	63, // [63:90] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }

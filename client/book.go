@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// bookWorkerCount is the number of wallets that ClaimBook has in progress.
+const bookWorkerCount = 1024
+
+// ClaimBook is ClaimHistory for each of wallets, which must be distinct, through all replicas. It calls report
+// concurrently with each wallet's result, and starts no further wallet once that returns an error.
+//
+// With the same history.ThroughHeight, a repeated call seals only the claims that are still missing.
+func (a *Account) ClaimBook(
+	ctx context.Context, source bcrv1connect.SourceServiceClient, history History, wallets []common.Address,
+	report func(wallet common.Address, seals []*bcrv1.SubmitClaimResponse, err error) error,
+) error {
+	var startedCount atomic.Int64
+	// A failure does not cancel the claims in flight, whose outcome would then be unknown.
+	group, untilFailure := errgroup.WithContext(ctx)
+	for workerIndex := range min(bookWorkerCount, len(wallets)) {
+		ctx, history := WithFirstReplica(ctx, workerIndex%len(a.client.config.ReplicaURLs)), history
+		group.Go(func() error {
+			for untilFailure.Err() == nil {
+				index := int(startedCount.Add(1)) - 1
+				if index >= len(wallets) {
+					return nil
+				}
+				history.Wallet = wallets[index]
+				seals, err := a.ClaimHistory(ctx, source, history)
+				if err := report(history.Wallet, seals, err); err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
