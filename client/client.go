@@ -33,9 +33,11 @@ const (
 
 // Config configures a Client.
 type Config struct {
-	// ReplicaURLs are tried in order, from a random one. The client stays with a replica until it fails.
+	// ReplicaURLs are tried in order, from a random one. The client stays with a replica until it fails, but
+	// spreads the claims and verdicts of over 128 concurrent calls over the others.
 	ReplicaURLs []string
-	// StartsAtFirstReplica starts with ReplicaURLs[0] instead, for a caller that lists its nearest replica first.
+	// StartsAtFirstReplica starts with ReplicaURLs[0] instead and spreads nothing, for a caller that lists its nearest
+	// replica first.
 	StartsAtFirstReplica bool
 	// CACertificate is the cluster's CA in PEM form, from genesis. It may be empty.
 	CACertificate string
@@ -80,7 +82,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	replicas := &replicaSet{httpClient: httpClient}
+	replicas := &replicaSet{httpClient: httpClient, load: balancer{replicas: make([]replicaLoad, len(config.ReplicaURLs))}}
 	if !config.StartsAtFirstReplica {
 		replicas.currentIndex.Store(rand.Int64N(int64(len(config.ReplicaURLs))))
 	}
@@ -130,7 +132,7 @@ func WithFirstReplica(ctx context.Context, index int) context.Context {
 }
 
 func (c *Client) newRetrier(attemptTimeout time.Duration) retrier {
-	return retrier{replicas: c.replicas, attemptTimeout: attemptTimeout, retryTimeout: c.config.RetryTimeout}
+	return retrier{replicas: c.replicas, attemptTimeout: attemptTimeout, retryTimeout: c.config.RetryTimeout, balancesLoad: !c.config.StartsAtFirstReplica}
 }
 
 func (c *Client) withFailover(attemptTimeout time.Duration) connect.ClientOption {

@@ -39,6 +39,7 @@ type replicaSet struct {
 	// credentials is nil without Config.Key.
 	credentials  *credential.Issuer
 	currentIndex atomic.Int64
+	load         balancer
 }
 
 func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
@@ -137,6 +138,8 @@ type retrier struct {
 	replicas       *replicaSet
 	attemptTimeout time.Duration
 	retryTimeout   time.Duration
+	// balancesLoad applies to the procedures that can be multiplexed. The others are few or urgent.
+	balancesLoad bool
 }
 
 func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
@@ -149,11 +152,16 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 	isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
 	isClaim := request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
 	target, attemptTimeout, retryDeadline := r.replicas.startFailover(ctx), r.attemptTimeout, time.Now().Add(r.retryTimeout)
+	if r.balancesLoad && responseFactories[request.Spec().Procedure] != nil && ctx.Value(firstReplicaKey{}) == nil {
+		target.index = r.replicas.load.selectReplica(target.index)
+	}
 	overloadBackoff := wait.Backoff{Min: minOverloadBackoff, Max: maxOverloadBackoff}
 	mayBeApplied, wasOverloaded, isEveryURLMisconfigured := false, false, true
 	for {
 		attemptCtx := upload.WithRetryTime(target.bindContext(ctx), time.Until(retryDeadline))
+		r.replicas.load.startAttempt(target.index)
 		response, wasSent, err := sendAttempt(attemptCtx, next, request, attemptTimeout)
+		r.replicas.load.finishAttempt(target.index)
 		if err == nil {
 			return response, nil
 		}
@@ -169,6 +177,9 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 			wasOverloaded = true
 		}
 		isRetryable := apierror.IsRetryable(failure)
+		if (isRetryable && failure.Reason != apierror.Overloaded) || isMisconfiguration(err) {
+			r.replicas.load.recordFailure(target.index)
+		}
 		if isMisconfiguration(err) {
 			isRetryable = !isEveryURLMisconfigured || target.failureCount < len(r.replicas.urls)-1
 		} else {
