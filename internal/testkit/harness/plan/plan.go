@@ -102,7 +102,11 @@ func New(ctx context.Context, corpus *Corpus, config *workload.Workload, registr
 	if err := plan.drawClaims(random); err != nil {
 		return nil, err
 	}
-	if err := proveMemberSets(ctx, corpus.chain, plan.listSetsToProve()); err != nil {
+	encodeMembers := (*claim.Builder).CompressedMembers
+	if config.PackedUploads {
+		encodeMembers = (*claim.Builder).ProvenMembers
+	}
+	if err := proveMemberSets(ctx, corpus.chain, plan.listSetsToProve(), encodeMembers); err != nil {
 		return nil, err
 	}
 	if err := plan.drawTransfers(random); err != nil {

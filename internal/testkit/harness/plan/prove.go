@@ -31,7 +31,7 @@ type partialProof struct {
 
 // proveMemberSets builds the proofs of sets. It works in height order, so that a block is read and hashed once
 // however many sets have members in it.
-func proveMemberSets(ctx context.Context, blocks ledger.BlockReader, sets []*memberSet) error {
+func proveMemberSets(ctx context.Context, blocks ledger.BlockReader, sets []*memberSet, encodeMembers func(*claim.Builder) claim.ProvenMembers) error {
 	tasks := slices.Collect(slices.Chunk(listBlockGroups(sets), blockGroupsPerTask))
 	partials := make([]map[*memberSet]*partialProof, len(tasks))
 	err := parallel.ForEach(ctx, len(tasks), func(index int) (err error) {
@@ -51,7 +51,7 @@ func proveMemberSets(ctx context.Context, blocks ledger.BlockReader, sets []*mem
 				*partial = partialProof{}
 			}
 		}
-		set.positions, set.root, set.proven = nil, builder.MembersRoot(), builder.CompressedMembers()
+		set.positions, set.root, set.proven = nil, builder.MembersRoot(), encodeMembers(&builder)
 		return nil
 	})
 }

@@ -46,6 +46,8 @@ type Workload struct {
 	BorrowerCount int `json:"borrowers"`
 	// ProveAtSource has the running source find and prove each claim in the timed part. No member set repeats.
 	ProveAtSource bool `json:"prove_at_source"`
+	// PackedUploads sends the planned claims in the packed encoding, which is larger than the client's compressed one.
+	PackedUploads bool `json:"packed_uploads"`
 
 	WalletCount int `json:"wallets"`
 	// WalletSkew is the Zipf exponent of the subjects of empty claims, below 1; 0 takes the wallets in turn.
