@@ -1,10 +1,13 @@
 package certificate
 
 import (
+	"fmt"
 	"math/bits"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // MaxMergedBooks is the number of books that one MergeBooks call accepts. It is a power of two.
@@ -88,4 +91,27 @@ func hashPair(left, right common.Hash) common.Hash {
 		left, right = right, left
 	}
 	return crypto.Keccak256Hash(left[:], right[:])
+}
+
+// ExtractWallet returns the certificate of wallet from c, which is that of the book verdicts or already that of wallet.
+// If the book repeats the wallet, a verdict that is not CLEAN takes precedence. It does not verify signatures.
+func (c *Certificate) ExtractWallet(verdicts []Verdict, wallet common.Address) (*Certificate, error) {
+	if c.Verdict != nil && c.Verdict.Wallet == wallet {
+		return c, nil
+	}
+	index := -1
+	for i := range verdicts {
+		if verdicts[i].Wallet == wallet && (index < 0 || verdicts[index].Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN) {
+			index = i
+		}
+	}
+	if index < 0 {
+		return nil, fmt.Errorf("%w: expected %s", ErrWallet, wallet)
+	}
+	tree, extracted := NewBookTree(verdicts), *c
+	if tree.Root() != c.BookRoot {
+		return nil, fmt.Errorf("%w: the %d verdicts do not have root %s", ErrProof, len(verdicts), c.BookRoot)
+	}
+	extracted.Verdict, extracted.Proof = &verdicts[index], tree.ProveLeaf(index)
+	return &extracted, nil
 }

@@ -22,6 +22,8 @@ type Genesis struct {
 	Source     ledger.Source      `json:"-"`
 	Attestors  ledger.AttestorSet `json:"-"`
 	Replicas   []Replica          `json:"replicas"`
+	// Signers sign the first certificates, and their successor. A file of v0.2.0 has none.
+	Signers Signers `json:"signers,omitempty"`
 	// CACertificate is the PEM certificate of the authority that issues the cluster's certificates.
 	CACertificate string `json:"ca_certificate"`
 	// OperatorTokenHash is the SHA-256 hash of the token that authorizes administration.
@@ -44,7 +46,7 @@ type Replica struct {
 
 // Validate returns an error that names every invalid field.
 func (g *Genesis) Validate() error {
-	errs := []error{g.Attestors.Validate(), g.Limits.Validate(), g.Sweep.Validate(), g.DesignatedAccounts.Validate(), g.validateSeries(), validateReplicas(g.Replicas)}
+	errs := []error{g.Attestors.Validate(), g.Limits.Validate(), g.Sweep.Validate(), g.DesignatedAccounts.Validate(), g.validateSeries(), g.validateSigners(), validateReplicas(g.Replicas)}
 	if g.RegistryID == (common.Hash{}) {
 		errs = append(errs, errors.New("registry_id must not be zero"))
 	}

@@ -14,8 +14,8 @@ func newRotateCommand() *cobra.Command {
 	const installOnReplicas = "Copy each replica's files to its host, and restart the replicas one at a time."
 	const installGenesis = installOnReplicas + "\nGive genesis.json or ca.crt to every other daemon and client."
 	var layout provision.Layout
-	command := &cobra.Command{Use: "rotate", Short: "Replace the certificates, the certificate authority or the operator token"}
-	addStep := func(name, summary string, rotate func(provision.Layout) ([]string, error), nextStep string) {
+	command := &cobra.Command{Use: "rotate", Short: "Replace the TLS certificates, their authority, the signing keys or the operator token"}
+	addStep := func(name, summary string, rotate func(provision.Layout) ([]string, error), nextStep string) *cobra.Command {
 		step := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 			paths, err := rotate(layout)
 			if err != nil {
@@ -30,11 +30,23 @@ func newRotateCommand() *cobra.Command {
 		step.Flags().StringVar((*string)(&layout), "dir", "", "cluster `directory` that bcr init wrote (required)")
 		requireFlags(step, "dir")
 		command.AddCommand(step)
+		return step
 	}
 	addStep("token", "Replace the operator token", provision.RotateOperatorToken, installOnReplicas)
 	addStep("certificates", "Replace every certificate and its key, using the newest authority", provision.RotateCertificates, installOnReplicas)
 	addStep("add-authority", "Create a certificate authority, and trust it beside the current one", provision.AddAuthority,
 		installGenesis+"\nOnly then run bcr rotate certificates.")
 	addStep("retire-authority", "Trust only the newest certificate authority", provision.RetireAuthorities, installGenesis)
+	var voterIDs []uint
+	signers := addStep("signers", "Create new keys for signing verdicts; lenders must then trust the new genesis file",
+		func(layout provision.Layout) ([]string, error) {
+			var ids []uint64
+			for _, id := range voterIDs {
+				ids = append(ids, uint64(id))
+			}
+			return provision.RotateSigners(layout, ids)
+		}, installOnReplicas+"\nGive genesis.json to every lender. Earlier certificates verify only with the earlier file.")
+	signers.Flags().UintSliceVar(&voterIDs, "voters", nil, "`ids` of the voters that bcr cluster status shows (required)")
+	requireFlags(signers, "voters")
 	return command
 }

@@ -182,6 +182,8 @@ func (t *transaction) applyCommand(entry *statemachine.Entry) (Result, error) {
 		return Result{}, t.applyDesignatedAccounts(kind.DesignatedAccounts)
 	case *registrypb.Command_OversizedBlock:
 		return Result{}, t.applyOversizedBlock(kind.OversizedBlock)
+	case *registrypb.Command_SignerChange:
+		return Result{}, t.applySignerChange(kind.SignerChange)
 	case *registrypb.Command_PinState:
 		return Result{}, nil
 	default:

@@ -13,6 +13,7 @@ type table byte
 const (
 	appliedTable     table = 'A' // () -> statemachine.Applied
 	countersTable    table = 'C' // () -> counters
+	signerTable      table = 'G' // hash of the genesis signers, sequence -> SignerChange
 	settingsTable    table = 'S' // () -> Settings
 	seriesTable      table = 'T' // series id -> Series
 	balanceTable     table = 'a' // account -> Balance

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -54,6 +55,8 @@ func (s Summary) GetWorstKind() bcrv1.VerdictKind {
 type Underwriter struct {
 	Registry bcrv1connect.RegistryServiceClient
 	Policy   *bcrv1.Policy
+	// Certifier, unless nil, requests the verdicts in place of Registry. Its wallets are the valid entries.
+	Certifier *client.BookCertifier
 	// KeptColumns is the Columns.Kept with which the entries were read.
 	KeptColumns []string
 	// JSONLines selects JSON Lines as the output format instead of CSV.
@@ -71,17 +74,16 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 	// A batch owns output and summary from when its predecessor is written until it is written itself.
 	lastWritten := make(chan struct{})
 	close(lastWritten)
-	for start := 0; start < len(entries); start += batchSize {
+	for batchIndex, batch := range u.splitBatches(entries) {
 		previousWritten, written := lastWritten, make(chan struct{})
 		lastWritten = written
 		group.Go(func() error {
-			batch := entries[start:min(start+batchSize, len(entries))]
-			results, err := u.fetchResults(ctx, batch)
+			results, err := u.fetchResults(ctx, batchIndex, batch)
 			if err != nil {
 				return err
 			}
 			var encoded bytes.Buffer
-			if err := u.encodeResults(&encoded, batch, results, start == 0); err != nil {
+			if err := u.encodeResults(&encoded, batch, results, batchIndex == 0); err != nil {
 				return err
 			}
 			select {
@@ -103,7 +105,32 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 	return summary, group.Wait()
 }
 
-func (u Underwriter) fetchResults(ctx context.Context, entries []Entry) ([]result, error) {
+func (u Underwriter) splitBatches(entries []Entry) (batches [][]Entry) {
+	if u.Certifier == nil {
+		return slices.Collect(slices.Chunk(entries, batchSize))
+	}
+	sizes := u.Certifier.ListBatchSizes()
+	for _, walletCount := range sizes[:len(sizes)-1] {
+		end := 0
+		for ; walletCount > 0; end++ {
+			if entries[end].Err == nil {
+				walletCount--
+			}
+		}
+		batches, entries = append(batches, entries[:end]), entries[end:]
+	}
+	return append(batches, entries)
+}
+
+func (u Underwriter) fetchVerdicts(ctx context.Context, batchIndex int, request *bcrv1.BatchGetVerdictsRequest) (*bcrv1.BatchGetVerdictsResponse, error) {
+	if u.Certifier == nil {
+		return u.Registry.BatchGetVerdicts(ctx, request)
+	}
+	response, err := u.Certifier.CertifyBatch(ctx, batchIndex, &bcrv1.CertifyBookRequest{Wallets: request.GetWallets(), Policy: request.GetPolicy()})
+	return &bcrv1.BatchGetVerdictsResponse{CommitIndex: response.GetCommitIndex(), Verdicts: response.GetVerdicts()}, err
+}
+
+func (u Underwriter) fetchResults(ctx context.Context, batchIndex int, entries []Entry) ([]result, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -113,11 +140,11 @@ func (u Underwriter) fetchResults(ctx context.Context, entries []Entry) ([]resul
 			request.Wallets = append(request.Wallets, ledger.FormatAddress(entry.Wallet))
 		}
 	}
-	response, err := u.Registry.BatchGetVerdicts(ctx, request)
+	response, err := u.fetchVerdicts(ctx, batchIndex, request)
 	// Wallets with many claims can make the response too large.
-	if middle := len(entries) / 2; middle > 0 && apierror.ReasonOf(err) == apierror.LimitExceeded {
-		firstHalf, firstErr := u.fetchResults(ctx, entries[:middle])
-		secondHalf, secondErr := u.fetchResults(ctx, entries[middle:])
+	if middle := len(entries) / 2; middle > 0 && u.Certifier == nil && apierror.ReasonOf(err) == apierror.LimitExceeded {
+		firstHalf, firstErr := u.fetchResults(ctx, batchIndex, entries[:middle])
+		secondHalf, secondErr := u.fetchResults(ctx, batchIndex, entries[middle:])
 		return append(firstHalf, secondHalf...), cmp.Or(firstErr, secondErr)
 	}
 	if err != nil {

@@ -32,11 +32,17 @@ func (s *Server) AddReplica(ctx context.Context, request *bcrv1.AddReplicaReques
 	}
 	member := replica.Member{ID: added.ID, PeerAddress: added.PeerAddress, ClientURL: added.ClientURL}
 	commitIndex, err := s.config.Replica.AddMember(ctx, member)
+	if err == nil {
+		err = s.certifier.AddSigner(ctx, added.ID)
+	}
 	return &bcrv1.AddReplicaResponse{CommitIndex: uint64(commitIndex)}, err
 }
 
 // RemoveReplica implements AdminService.
 func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplicaRequest) (*bcrv1.RemoveReplicaResponse, error) {
+	if err := s.certifier.RemoveSigner(ctx, request.GetReplicaId()); err != nil {
+		return nil, err
+	}
 	commitIndex, err := s.config.Replica.RemoveMember(ctx, request.GetReplicaId())
 	return &bcrv1.RemoveReplicaResponse{CommitIndex: uint64(commitIndex)}, err
 }

@@ -25,7 +25,7 @@ func (s *Server) newGate() *admission.Gate {
 	})
 }
 
-// Register adds both services to mux. Call it once, before IsAcceptingRefutations.
+// Register adds the services to mux. Call it once, before IsAcceptingRefutations.
 func (s *Server) Register(mux *http.ServeMux) {
 	addService := func(path string, next http.Handler) {
 		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
@@ -36,6 +36,7 @@ func (s *Server) Register(mux *http.ServeMux) {
 	}
 	options := httpserver.WithDefaults(s.metrics.observeUnary)
 	addService(s.gate.WrapService(bcrv1connect.NewRegistryServiceHandler(s, options)))
+	addService(s.gate.WrapService(bcrv1connect.NewCertificateServiceHandler(certificateService{s.certifier}, options)))
 	addService(s.gate.WrapService(bcrv1connect.NewAdminServiceHandler(s, options)))
 }
 

@@ -1,4 +1,4 @@
-// Package api implements RegistryService and AdminService on one replica.
+// Package api implements RegistryService, CertificateService and AdminService on one replica.
 //
 // A request passes through the admission gate of its class, is checked against the local state on that
 // class's workers, and, if it is a write that changes something, is proposed to the log. Only
@@ -7,6 +7,7 @@ package api
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"sync"
 	"time"
 
@@ -18,11 +19,13 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
+	"github.com/wuyan-lending/bcr/internal/node/certify"
 	"github.com/wuyan-lending/bcr/internal/node/feeds"
 	"github.com/wuyan-lending/bcr/internal/node/headers"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 )
 
 var errDraining = apierror.New(apierror.Unavailable, "the replica is shutting down")
@@ -34,6 +37,9 @@ type Config struct {
 	State   *registry.Store
 	Bodies  *bodysync.Syncer
 	Headers *headers.Store
+	// Transport carries certificate proposals. SignerKey signs them, and is nil if Genesis has no signers.
+	Transport *transport.Transport
+	SignerKey *ecdsa.PrivateKey
 	// UploadMemoryBytes bounds the claims and transfers in progress.
 	UploadMemoryBytes int
 	// InlineBodyBytes is the size of the largest compressed body that travels in its seal record.
@@ -49,6 +55,7 @@ type Server struct {
 	metrics           *metrics
 	gate              *admission.Gate
 	verdicts          *verdict.Evaluator
+	certifier         *certify.Certifier
 	feeds             *feeds.Feeds
 	transferQuota     *admission.Quota
 	evidenceQuota     *admission.Quota
@@ -75,6 +82,9 @@ func New(config Config) *Server {
 	server.verdicts = verdict.NewEvaluator(server.loadMembers)
 	server.outcomes, _ = lru.New[common.Hash, sharedOutcome](maxSharedOutcomes) // Only a size below 1 fails.
 	server.gate = server.newGate()
+	server.certifier = certify.New(certify.Config{
+		Genesis: config.Genesis, Key: config.SignerKey, Replica: certifyingReplica{server}, Transport: config.Transport, Gate: server.gate,
+	})
 	return server
 }
 

@@ -46,7 +46,7 @@ type RestoreConfig struct {
 }
 
 // Restore makes the cluster in config.Layout the successor of the registry in the backup. The cluster keeps its
-// replicas, certificate authority and operator token, so no replica of the old cluster can connect to it.
+// replicas, signers, certificate authority and operator token, so no replica of the old cluster can connect to it.
 func Restore(ctx context.Context, config RestoreConfig) (*bcrv1.BackupReport, error) {
 	cluster, err := genesis.Load(config.Layout.GenesisPath())
 	if err != nil {
@@ -180,6 +180,7 @@ func (r *restoration) readGenesis(stream io.Reader) error {
 		return errors.New("backup is of this cluster directory, whose replicas could rejoin: create a new one with bcr init")
 	}
 	r.document.Replicas, r.document.CACertificate, r.document.OperatorTokenHash = r.cluster.Replicas, r.cluster.CACertificate, r.cluster.OperatorTokenHash
+	r.document.Signers = r.cluster.Signers
 	return nil
 }
 

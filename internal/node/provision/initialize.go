@@ -92,12 +92,15 @@ func Initialize(layout Layout, config Config) (*genesis.Genesis, error) {
 	); err != nil {
 		return nil, err
 	}
+	var replicaIDs []uint64
 	for _, replica := range config.Replicas {
 		if err := AddReplica(layout, replica); err != nil {
 			return nil, err
 		}
+		replicaIDs = append(replicaIDs, replica.ID)
 	}
-	return document, nil
+	document.Signers, _, err = publishSigners(layout, replicaIDs)
+	return document, err
 }
 
 func addAccounts(layout Layout, config Config, document *genesis.Genesis) error {

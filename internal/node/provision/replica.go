@@ -2,12 +2,14 @@ package provision
 
 import (
 	"cmp"
+	"crypto/ecdsa"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/rpc/pki"
@@ -29,6 +31,8 @@ type Replica struct {
 	APICertificatePath string
 	APIKeyPath         string
 	DataDirectory      string
+	// SignerKey is nil if Genesis has no signers.
+	SignerKey *ecdsa.PrivateKey
 }
 
 // LoadReplica reads a replica directory and checks that its files belong together.
@@ -53,6 +57,12 @@ func LoadReplica(directory string) (*Replica, error) {
 		return nil, fmt.Errorf("%s: %s names replica %d, but the peer certificate names replica %d",
 			directory, replicaFile, settings.ID, identity.ReplicaID)
 	}
+	var signerKey *ecdsa.PrivateKey
+	if document.Signers != nil {
+		if signerKey, err = client.LoadKey(filepath.Join(directory, signerKeyFile)); err != nil {
+			return nil, err
+		}
+	}
 	return &Replica{
 		Replica:            settings.Replica,
 		Genesis:            document,
@@ -60,6 +70,7 @@ func LoadReplica(directory string) (*Replica, error) {
 		APICertificatePath: filepath.Join(directory, apiName+certificateExtension),
 		APIKeyPath:         filepath.Join(directory, apiName+keyExtension),
 		DataDirectory:      GetDataDirectory(directory),
+		SignerKey:          signerKey,
 	}, nil
 }
 
@@ -101,7 +112,9 @@ func AddReplica(layout Layout, replica genesis.Replica) error {
 		return err
 	}
 	issuePeer := func(authority *pki.Authority) (pki.KeyPair, error) { return authority.IssuePeer(replica.ID) }
+	_, signerKeyErr := client.CreateKey(layout.getSignerKeyPath(replica.ID))
 	if err := cmp.Or(
+		signerKeyErr,
 		document.Save(filepath.Join(directory, genesisFile)),
 		issueKeyPair(layout, filepath.Join(directory, peerName), issuePeer),
 		IssueServerCertificate(layout, filepath.Join(directory, apiName), clientURL.Hostname()),

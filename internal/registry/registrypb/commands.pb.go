@@ -43,6 +43,7 @@ type Command struct {
 	//	*Command_RetireSeries
 	//	*Command_DesignatedAccounts
 	//	*Command_OversizedBlock
+	//	*Command_SignerChange
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -229,6 +230,15 @@ func (x *Command) GetOversizedBlock() *OversizedBlock {
 	return nil
 }
 
+func (x *Command) GetSignerChange() *SignerChange {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SignerChange); ok {
+			return x.SignerChange
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -298,6 +308,10 @@ type Command_OversizedBlock struct {
 	OversizedBlock *OversizedBlock `protobuf:"bytes,16,opt,name=oversized_block,json=oversizedBlock,proto3,oneof"`
 }
 
+type Command_SignerChange struct {
+	SignerChange *SignerChange `protobuf:"bytes,20,opt,name=signer_change,json=signerChange,proto3,oneof"`
+}
+
 func (*Command_Seal) isCommand_Kind() {}
 
 func (*Command_Refutation) isCommand_Kind() {}
@@ -329,6 +343,8 @@ func (*Command_RetireSeries) isCommand_Kind() {}
 func (*Command_DesignatedAccounts) isCommand_Kind() {}
 
 func (*Command_OversizedBlock) isCommand_Kind() {}
+
+func (*Command_SignerChange) isCommand_Kind() {}
 
 // Seal is a claim whose signature and members the proposer has verified.
 type Seal struct {
@@ -799,7 +815,7 @@ var File_bcr_internal_registry_v1_commands_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\n" +
-	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xe4\a\n" +
+	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xb3\b\n" +
 	"\aCommand\x124\n" +
 	"\x04seal\x18\x01 \x01(\v2\x1e.bcr.internal.registry.v1.SealH\x00R\x04seal\x12D\n" +
 	"\n" +
@@ -822,7 +838,8 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"add_series\x18\r \x01(\v2\x18.bcr.v1.SeriesDefinitionH\x00R\taddSeries\x12%\n" +
 	"\rretire_series\x18\x0e \x01(\tH\x00R\fretireSeries\x12M\n" +
 	"\x13designated_accounts\x18\x0f \x01(\v2\x1a.bcr.v1.DesignatedAccountsH\x00R\x12designatedAccounts\x12S\n" +
-	"\x0foversized_block\x18\x10 \x01(\v2(.bcr.internal.registry.v1.OversizedBlockH\x00R\x0eoversizedBlockB\x06\n" +
+	"\x0foversized_block\x18\x10 \x01(\v2(.bcr.internal.registry.v1.OversizedBlockH\x00R\x0eoversizedBlock\x12M\n" +
+	"\rsigner_change\x18\x14 \x01(\v2&.bcr.internal.registry.v1.SignerChangeH\x00R\fsignerChangeB\x06\n" +
 	"\x04kind\"\xc6\x03\n" +
 	"\x04Seal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12\x1f\n" +
@@ -893,10 +910,11 @@ var file_bcr_internal_registry_v1_commands_proto_goTypes = []any{
 	(*v1.Limits)(nil),             // 12: bcr.v1.Limits
 	(*v1.SeriesDefinition)(nil),   // 13: bcr.v1.SeriesDefinition
 	(*v1.DesignatedAccounts)(nil), // 14: bcr.v1.DesignatedAccounts
-	(*Claim)(nil),                 // 15: bcr.internal.registry.v1.Claim
-	(*v1.EventProof)(nil),         // 16: bcr.v1.EventProof
-	(*v1.SignedCheckpoint)(nil),   // 17: bcr.v1.SignedCheckpoint
-	(*v1.AttestorSet)(nil),        // 18: bcr.v1.AttestorSet
+	(*SignerChange)(nil),          // 15: bcr.internal.registry.v1.SignerChange
+	(*Claim)(nil),                 // 16: bcr.internal.registry.v1.Claim
+	(*v1.EventProof)(nil),         // 17: bcr.v1.EventProof
+	(*v1.SignedCheckpoint)(nil),   // 18: bcr.v1.SignedCheckpoint
+	(*v1.AttestorSet)(nil),        // 19: bcr.v1.AttestorSet
 }
 var file_bcr_internal_registry_v1_commands_proto_depIdxs = []int32{
 	1,  // 0: bcr.internal.registry.v1.Command.seal:type_name -> bcr.internal.registry.v1.Seal
@@ -914,17 +932,18 @@ var file_bcr_internal_registry_v1_commands_proto_depIdxs = []int32{
 	13, // 12: bcr.internal.registry.v1.Command.add_series:type_name -> bcr.v1.SeriesDefinition
 	14, // 13: bcr.internal.registry.v1.Command.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	2,  // 14: bcr.internal.registry.v1.Command.oversized_block:type_name -> bcr.internal.registry.v1.OversizedBlock
-	15, // 15: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
-	16, // 16: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
-	17, // 17: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	17, // 18: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
-	17, // 19: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
-	18, // 20: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 15: bcr.internal.registry.v1.Command.signer_change:type_name -> bcr.internal.registry.v1.SignerChange
+	16, // 16: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
+	17, // 17: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
+	18, // 18: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	18, // 19: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
+	18, // 20: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
+	19, // 21: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_commands_proto_init() }
@@ -950,6 +969,7 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 		(*Command_RetireSeries)(nil),
 		(*Command_DesignatedAccounts)(nil),
 		(*Command_OversizedBlock)(nil),
+		(*Command_SignerChange)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

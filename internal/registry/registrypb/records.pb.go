@@ -993,6 +993,77 @@ func (x *FeedRecord) GetRefuted() bool {
 	return false
 }
 
+// SignerChange is a set of certificate signers, with the signatures of its predecessor.
+type SignerChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of set 0, which is in the genesis file.
+	GenesisSet []byte `protobuf:"bytes,1,opt,name=genesis_set,json=genesisSet,proto3" json:"genesis_set,omitempty"`
+	Sequence   uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The signing address of each replica id.
+	Signers       map[uint64][]byte `protobuf:"bytes,3,rep,name=signers,proto3" json:"signers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Signatures    [][]byte          `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignerChange) Reset() {
+	*x = SignerChange{}
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignerChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignerChange) ProtoMessage() {}
+
+func (x *SignerChange) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignerChange.ProtoReflect.Descriptor instead.
+func (*SignerChange) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SignerChange) GetGenesisSet() []byte {
+	if x != nil {
+		return x.GenesisSet
+	}
+	return nil
+}
+
+func (x *SignerChange) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SignerChange) GetSigners() map[uint64][]byte {
+	if x != nil {
+		return x.Signers
+	}
+	return nil
+}
+
+func (x *SignerChange) GetSignatures() [][]byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 var File_bcr_internal_registry_v1_records_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
@@ -1094,7 +1165,18 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\btransfer\x18\x03 \x01(\v2\x17.bcr.v1.AppliedTransferR\btransfer\x12,\n" +
 	"\bevidence\x18\x04 \x01(\v2\x10.bcr.v1.EvidenceR\bevidence\x12+\n" +
 	"\x11settled_sequences\x18\x05 \x03(\x04R\x10settledSequences\x12\x18\n" +
-	"\arefuted\x18\x06 \x01(\bR\arefutedB;Z9github.com/wuyan-lending/bcr/internal/registry/registrypbb\x06proto3"
+	"\arefuted\x18\x06 \x01(\bR\arefuted\"\xf6\x01\n" +
+	"\fSignerChange\x12\x1f\n" +
+	"\vgenesis_set\x18\x01 \x01(\fR\n" +
+	"genesisSet\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12M\n" +
+	"\asigners\x18\x03 \x03(\v23.bcr.internal.registry.v1.SignerChange.SignersEntryR\asigners\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x04 \x03(\fR\n" +
+	"signatures\x1a:\n" +
+	"\fSignersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B;Z9github.com/wuyan-lending/bcr/internal/registry/registrypbb\x06proto3"
 
 var (
 	file_bcr_internal_registry_v1_records_proto_rawDescOnce sync.Once
@@ -1108,7 +1190,7 @@ func file_bcr_internal_registry_v1_records_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_registry_v1_records_proto_rawDescData
 }
 
-var file_bcr_internal_registry_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_bcr_internal_registry_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_bcr_internal_registry_v1_records_proto_goTypes = []any{
 	(*Settings)(nil),              // 0: bcr.internal.registry.v1.Settings
 	(*Revocation)(nil),            // 1: bcr.internal.registry.v1.Revocation
@@ -1120,37 +1202,40 @@ var file_bcr_internal_registry_v1_records_proto_goTypes = []any{
 	(*Balance)(nil),               // 7: bcr.internal.registry.v1.Balance
 	(*ProvenEvents)(nil),          // 8: bcr.internal.registry.v1.ProvenEvents
 	(*FeedRecord)(nil),            // 9: bcr.internal.registry.v1.FeedRecord
-	(*v1.SourceDescriptor)(nil),   // 10: bcr.v1.SourceDescriptor
-	(*v1.Checkpoint)(nil),         // 11: bcr.v1.Checkpoint
-	(*v1.Limits)(nil),             // 12: bcr.v1.Limits
-	(*v1.SweepQuorum)(nil),        // 13: bcr.v1.SweepQuorum
-	(*v1.DesignatedAccounts)(nil), // 14: bcr.v1.DesignatedAccounts
-	(v1.ClaimStatus)(0),           // 15: bcr.v1.ClaimStatus
-	(*v1.EventProof)(nil),         // 16: bcr.v1.EventProof
-	(v1.Reason)(0),                // 17: bcr.v1.Reason
-	(*v1.Balance)(nil),            // 18: bcr.v1.Balance
-	(*v1.AppliedTransfer)(nil),    // 19: bcr.v1.AppliedTransfer
-	(*v1.Evidence)(nil),           // 20: bcr.v1.Evidence
+	(*SignerChange)(nil),          // 10: bcr.internal.registry.v1.SignerChange
+	nil,                           // 11: bcr.internal.registry.v1.SignerChange.SignersEntry
+	(*v1.SourceDescriptor)(nil),   // 12: bcr.v1.SourceDescriptor
+	(*v1.Checkpoint)(nil),         // 13: bcr.v1.Checkpoint
+	(*v1.Limits)(nil),             // 14: bcr.v1.Limits
+	(*v1.SweepQuorum)(nil),        // 15: bcr.v1.SweepQuorum
+	(*v1.DesignatedAccounts)(nil), // 16: bcr.v1.DesignatedAccounts
+	(v1.ClaimStatus)(0),           // 17: bcr.v1.ClaimStatus
+	(*v1.EventProof)(nil),         // 18: bcr.v1.EventProof
+	(v1.Reason)(0),                // 19: bcr.v1.Reason
+	(*v1.Balance)(nil),            // 20: bcr.v1.Balance
+	(*v1.AppliedTransfer)(nil),    // 21: bcr.v1.AppliedTransfer
+	(*v1.Evidence)(nil),           // 22: bcr.v1.Evidence
 }
 var file_bcr_internal_registry_v1_records_proto_depIdxs = []int32{
-	10, // 0: bcr.internal.registry.v1.Settings.source:type_name -> bcr.v1.SourceDescriptor
-	11, // 1: bcr.internal.registry.v1.Settings.checkpoint:type_name -> bcr.v1.Checkpoint
+	12, // 0: bcr.internal.registry.v1.Settings.source:type_name -> bcr.v1.SourceDescriptor
+	13, // 1: bcr.internal.registry.v1.Settings.checkpoint:type_name -> bcr.v1.Checkpoint
 	1,  // 2: bcr.internal.registry.v1.Settings.revocations:type_name -> bcr.internal.registry.v1.Revocation
-	12, // 3: bcr.internal.registry.v1.Settings.limits:type_name -> bcr.v1.Limits
-	13, // 4: bcr.internal.registry.v1.Settings.sweep:type_name -> bcr.v1.SweepQuorum
-	14, // 5: bcr.internal.registry.v1.Settings.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	14, // 3: bcr.internal.registry.v1.Settings.limits:type_name -> bcr.v1.Limits
+	15, // 4: bcr.internal.registry.v1.Settings.sweep:type_name -> bcr.v1.SweepQuorum
+	16, // 5: bcr.internal.registry.v1.Settings.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	4,  // 6: bcr.internal.registry.v1.Series.runs:type_name -> bcr.internal.registry.v1.Run
-	15, // 7: bcr.internal.registry.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
-	16, // 8: bcr.internal.registry.v1.Settlement.omission:type_name -> bcr.v1.EventProof
-	17, // 9: bcr.internal.registry.v1.Outcome.reason:type_name -> bcr.v1.Reason
-	18, // 10: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
-	19, // 11: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
-	20, // 12: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 7: bcr.internal.registry.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
+	18, // 8: bcr.internal.registry.v1.Settlement.omission:type_name -> bcr.v1.EventProof
+	19, // 9: bcr.internal.registry.v1.Outcome.reason:type_name -> bcr.v1.Reason
+	20, // 10: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
+	21, // 11: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
+	22, // 12: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
+	11, // 13: bcr.internal.registry.v1.SignerChange.signers:type_name -> bcr.internal.registry.v1.SignerChange.SignersEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_records_proto_init() }
@@ -1165,7 +1250,7 @@ func file_bcr_internal_registry_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_registry_v1_records_proto_rawDesc), len(file_bcr_internal_registry_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

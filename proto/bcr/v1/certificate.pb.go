@@ -767,6 +767,170 @@ func (x *MergeBooksResponse) GetCertificate() *Certificate {
 	return nil
 }
 
+// CertificateRequirements is what a verifier trusts and accepts. `bcr certificate requirements` prints it.
+type CertificateRequirements struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	RegistryId       string                 `protobuf:"bytes,1,opt,name=registry_id,json=registryId,proto3" json:"registry_id,omitempty"`
+	ChainId          uint64                 `protobuf:"varint,2,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	SignerSet        *SignerSet             `protobuf:"bytes,3,opt,name=signer_set,json=signerSet,proto3" json:"signer_set,omitempty"`
+	PolicyHash       string                 `protobuf:"bytes,4,opt,name=policy_hash,json=policyHash,proto3" json:"policy_hash,omitempty"`
+	MinRegistryEpoch uint64                 `protobuf:"varint,5,opt,name=min_registry_epoch,json=minRegistryEpoch,proto3" json:"min_registry_epoch,omitempty"`
+	MinAttestorEpoch uint64                 `protobuf:"varint,6,opt,name=min_attestor_epoch,json=minAttestorEpoch,proto3" json:"min_attestor_epoch,omitempty"`
+	MaxAgeSeconds    uint64                 `protobuf:"varint,7,opt,name=max_age_seconds,json=maxAgeSeconds,proto3" json:"max_age_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CertificateRequirements) Reset() {
+	*x = CertificateRequirements{}
+	mi := &file_bcr_v1_certificate_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateRequirements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateRequirements) ProtoMessage() {}
+
+func (x *CertificateRequirements) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_certificate_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateRequirements.ProtoReflect.Descriptor instead.
+func (*CertificateRequirements) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CertificateRequirements) GetRegistryId() string {
+	if x != nil {
+		return x.RegistryId
+	}
+	return ""
+}
+
+func (x *CertificateRequirements) GetChainId() uint64 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
+}
+
+func (x *CertificateRequirements) GetSignerSet() *SignerSet {
+	if x != nil {
+		return x.SignerSet
+	}
+	return nil
+}
+
+func (x *CertificateRequirements) GetPolicyHash() string {
+	if x != nil {
+		return x.PolicyHash
+	}
+	return ""
+}
+
+func (x *CertificateRequirements) GetMinRegistryEpoch() uint64 {
+	if x != nil {
+		return x.MinRegistryEpoch
+	}
+	return 0
+}
+
+func (x *CertificateRequirements) GetMinAttestorEpoch() uint64 {
+	if x != nil {
+		return x.MinAttestorEpoch
+	}
+	return 0
+}
+
+func (x *CertificateRequirements) GetMaxAgeSeconds() uint64 {
+	if x != nil {
+		return x.MaxAgeSeconds
+	}
+	return 0
+}
+
+// CertificateReport is the result of `bcr certificate verify`.
+type CertificateReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent for a whole book.
+	Verdict *CertifiedVerdict `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The number of verdicts of each kind, by its name in VerdictKind.
+	VerdictCounts map[string]uint64 `protobuf:"bytes,2,rep,name=verdict_counts,json=verdictCounts,proto3" json:"verdict_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RegistryEpoch uint64            `protobuf:"varint,3,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
+	AttestorEpoch uint64            `protobuf:"varint,4,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateReport) Reset() {
+	*x = CertificateReport{}
+	mi := &file_bcr_v1_certificate_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateReport) ProtoMessage() {}
+
+func (x *CertificateReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_certificate_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateReport.ProtoReflect.Descriptor instead.
+func (*CertificateReport) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CertificateReport) GetVerdict() *CertifiedVerdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *CertificateReport) GetVerdictCounts() map[string]uint64 {
+	if x != nil {
+		return x.VerdictCounts
+	}
+	return nil
+}
+
+func (x *CertificateReport) GetRegistryEpoch() uint64 {
+	if x != nil {
+		return x.RegistryEpoch
+	}
+	return 0
+}
+
+func (x *CertificateReport) GetAttestorEpoch() uint64 {
+	if x != nil {
+		return x.AttestorEpoch
+	}
+	return 0
+}
+
 var File_bcr_v1_certificate_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_certificate_proto_rawDesc = "" +
@@ -833,7 +997,26 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"\x11MergeBooksRequest\x12)\n" +
 	"\x05books\x18\x01 \x03(\v2\x13.bcr.v1.CertificateR\x05books\"K\n" +
 	"\x12MergeBooksResponse\x125\n" +
-	"\vcertificate\x18\x01 \x01(\v2\x13.bcr.v1.CertificateR\vcertificate2\x81\x02\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x13.bcr.v1.CertificateR\vcertificate\"\xac\x02\n" +
+	"\x17CertificateRequirements\x12\x1f\n" +
+	"\vregistry_id\x18\x01 \x01(\tR\n" +
+	"registryId\x12\x19\n" +
+	"\bchain_id\x18\x02 \x01(\x04R\achainId\x120\n" +
+	"\n" +
+	"signer_set\x18\x03 \x01(\v2\x11.bcr.v1.SignerSetR\tsignerSet\x12\x1f\n" +
+	"\vpolicy_hash\x18\x04 \x01(\tR\n" +
+	"policyHash\x12,\n" +
+	"\x12min_registry_epoch\x18\x05 \x01(\x04R\x10minRegistryEpoch\x12,\n" +
+	"\x12min_attestor_epoch\x18\x06 \x01(\x04R\x10minAttestorEpoch\x12&\n" +
+	"\x0fmax_age_seconds\x18\a \x01(\x04R\rmaxAgeSeconds\"\xac\x02\n" +
+	"\x11CertificateReport\x122\n" +
+	"\averdict\x18\x01 \x01(\v2\x18.bcr.v1.CertifiedVerdictR\averdict\x12S\n" +
+	"\x0everdict_counts\x18\x02 \x03(\v2,.bcr.v1.CertificateReport.VerdictCountsEntryR\rverdictCounts\x12%\n" +
+	"\x0eregistry_epoch\x18\x03 \x01(\x04R\rregistryEpoch\x12%\n" +
+	"\x0eattestor_epoch\x18\x04 \x01(\x04R\rattestorEpoch\x1a@\n" +
+	"\x12VerdictCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x81\x02\n" +
 	"\x12CertificateService\x12T\n" +
 	"\x0eCertifyVerdict\x12\x1d.bcr.v1.CertifyVerdictRequest\x1a\x1e.bcr.v1.CertifyVerdictResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\vCertifyBook\x12\x1a.bcr.v1.CertifyBookRequest\x1a\x1b.bcr.v1.CertifyBookResponse\"\x03\x90\x02\x01\x12H\n" +
@@ -852,49 +1035,55 @@ func file_bcr_v1_certificate_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_certificate_proto_rawDescData
 }
 
-var file_bcr_v1_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_bcr_v1_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_bcr_v1_certificate_proto_goTypes = []any{
-	(*CertifiedPolicy)(nil),        // 0: bcr.v1.CertifiedPolicy
-	(*CertifiedVerdict)(nil),       // 1: bcr.v1.CertifiedVerdict
-	(*SignerSet)(nil),              // 2: bcr.v1.SignerSet
-	(*Succession)(nil),             // 3: bcr.v1.Succession
-	(*Certificate)(nil),            // 4: bcr.v1.Certificate
-	(*CertifyVerdictRequest)(nil),  // 5: bcr.v1.CertifyVerdictRequest
-	(*CertifyVerdictResponse)(nil), // 6: bcr.v1.CertifyVerdictResponse
-	(*CertifyBookRequest)(nil),     // 7: bcr.v1.CertifyBookRequest
-	(*CertifyBookResponse)(nil),    // 8: bcr.v1.CertifyBookResponse
-	(*MergeBooksRequest)(nil),      // 9: bcr.v1.MergeBooksRequest
-	(*MergeBooksResponse)(nil),     // 10: bcr.v1.MergeBooksResponse
-	(VerdictKind)(0),               // 11: bcr.v1.VerdictKind
-	(*Policy)(nil),                 // 12: bcr.v1.Policy
-	(*Verdict)(nil),                // 13: bcr.v1.Verdict
+	(*CertifiedPolicy)(nil),         // 0: bcr.v1.CertifiedPolicy
+	(*CertifiedVerdict)(nil),        // 1: bcr.v1.CertifiedVerdict
+	(*SignerSet)(nil),               // 2: bcr.v1.SignerSet
+	(*Succession)(nil),              // 3: bcr.v1.Succession
+	(*Certificate)(nil),             // 4: bcr.v1.Certificate
+	(*CertifyVerdictRequest)(nil),   // 5: bcr.v1.CertifyVerdictRequest
+	(*CertifyVerdictResponse)(nil),  // 6: bcr.v1.CertifyVerdictResponse
+	(*CertifyBookRequest)(nil),      // 7: bcr.v1.CertifyBookRequest
+	(*CertifyBookResponse)(nil),     // 8: bcr.v1.CertifyBookResponse
+	(*MergeBooksRequest)(nil),       // 9: bcr.v1.MergeBooksRequest
+	(*MergeBooksResponse)(nil),      // 10: bcr.v1.MergeBooksResponse
+	(*CertificateRequirements)(nil), // 11: bcr.v1.CertificateRequirements
+	(*CertificateReport)(nil),       // 12: bcr.v1.CertificateReport
+	nil,                             // 13: bcr.v1.CertificateReport.VerdictCountsEntry
+	(VerdictKind)(0),                // 14: bcr.v1.VerdictKind
+	(*Policy)(nil),                  // 15: bcr.v1.Policy
+	(*Verdict)(nil),                 // 16: bcr.v1.Verdict
 }
 var file_bcr_v1_certificate_proto_depIdxs = []int32{
-	11, // 0: bcr.v1.CertifiedVerdict.kind:type_name -> bcr.v1.VerdictKind
+	14, // 0: bcr.v1.CertifiedVerdict.kind:type_name -> bcr.v1.VerdictKind
 	2,  // 1: bcr.v1.Succession.next_set:type_name -> bcr.v1.SignerSet
 	2,  // 2: bcr.v1.Certificate.signer_set:type_name -> bcr.v1.SignerSet
 	0,  // 3: bcr.v1.Certificate.policy:type_name -> bcr.v1.CertifiedPolicy
 	1,  // 4: bcr.v1.Certificate.verdict:type_name -> bcr.v1.CertifiedVerdict
 	3,  // 5: bcr.v1.Certificate.successions:type_name -> bcr.v1.Succession
-	12, // 6: bcr.v1.CertifyVerdictRequest.policy:type_name -> bcr.v1.Policy
-	13, // 7: bcr.v1.CertifyVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	15, // 6: bcr.v1.CertifyVerdictRequest.policy:type_name -> bcr.v1.Policy
+	16, // 7: bcr.v1.CertifyVerdictResponse.verdict:type_name -> bcr.v1.Verdict
 	4,  // 8: bcr.v1.CertifyVerdictResponse.certificate:type_name -> bcr.v1.Certificate
-	12, // 9: bcr.v1.CertifyBookRequest.policy:type_name -> bcr.v1.Policy
-	13, // 10: bcr.v1.CertifyBookResponse.verdicts:type_name -> bcr.v1.Verdict
+	15, // 9: bcr.v1.CertifyBookRequest.policy:type_name -> bcr.v1.Policy
+	16, // 10: bcr.v1.CertifyBookResponse.verdicts:type_name -> bcr.v1.Verdict
 	4,  // 11: bcr.v1.CertifyBookResponse.certificate:type_name -> bcr.v1.Certificate
 	4,  // 12: bcr.v1.MergeBooksRequest.books:type_name -> bcr.v1.Certificate
 	4,  // 13: bcr.v1.MergeBooksResponse.certificate:type_name -> bcr.v1.Certificate
-	5,  // 14: bcr.v1.CertificateService.CertifyVerdict:input_type -> bcr.v1.CertifyVerdictRequest
-	7,  // 15: bcr.v1.CertificateService.CertifyBook:input_type -> bcr.v1.CertifyBookRequest
-	9,  // 16: bcr.v1.CertificateService.MergeBooks:input_type -> bcr.v1.MergeBooksRequest
-	6,  // 17: bcr.v1.CertificateService.CertifyVerdict:output_type -> bcr.v1.CertifyVerdictResponse
-	8,  // 18: bcr.v1.CertificateService.CertifyBook:output_type -> bcr.v1.CertifyBookResponse
-	10, // 19: bcr.v1.CertificateService.MergeBooks:output_type -> bcr.v1.MergeBooksResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 14: bcr.v1.CertificateRequirements.signer_set:type_name -> bcr.v1.SignerSet
+	1,  // 15: bcr.v1.CertificateReport.verdict:type_name -> bcr.v1.CertifiedVerdict
+	13, // 16: bcr.v1.CertificateReport.verdict_counts:type_name -> bcr.v1.CertificateReport.VerdictCountsEntry
+	5,  // 17: bcr.v1.CertificateService.CertifyVerdict:input_type -> bcr.v1.CertifyVerdictRequest
+	7,  // 18: bcr.v1.CertificateService.CertifyBook:input_type -> bcr.v1.CertifyBookRequest
+	9,  // 19: bcr.v1.CertificateService.MergeBooks:input_type -> bcr.v1.MergeBooksRequest
+	6,  // 20: bcr.v1.CertificateService.CertifyVerdict:output_type -> bcr.v1.CertifyVerdictResponse
+	8,  // 21: bcr.v1.CertificateService.CertifyBook:output_type -> bcr.v1.CertifyBookResponse
+	10, // 22: bcr.v1.CertificateService.MergeBooks:output_type -> bcr.v1.MergeBooksResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_certificate_proto_init() }
@@ -909,7 +1098,7 @@ func file_bcr_v1_certificate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_certificate_proto_rawDesc), len(file_bcr_v1_certificate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

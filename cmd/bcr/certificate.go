@@ -1,0 +1,181 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/certificate"
+	"github.com/wuyan-lending/bcr/cmd/internal/book"
+	"github.com/wuyan-lending/bcr/cmd/internal/certificatefile"
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func init() { register(newCertificateCommand) }
+
+func newCertificateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "certificate", Short: "Check the signed verdicts of bcr verdict --certificate, offline"}
+	command.AddCommand(newVerifyCertificateCommand(), newExtractCertificateCommand(), newCertificateRequirementsCommand())
+	return command
+}
+
+// trustFlags are what the consumer of a certificate accepts.
+type trustFlags struct {
+	connectionFlags
+	requirementFlags
+	maxCertificateAge                  time.Duration
+	minRegistryEpoch, minAttestorEpoch uint64
+}
+
+func bindTrustFlags(command *cobra.Command) *trustFlags {
+	f := new(trustFlags)
+	f.bind(command)
+	cobra.CheckErr(command.PersistentFlags().MarkHidden("registry"))
+	f.bindRequirement(command)
+	command.Flags().DurationVar(&f.maxCertificateAge, "max-certificate-age", certificate.DefaultMaxAge, "the swept block of a CLEAN verdict must be at most this `duration` old")
+	command.Flags().Uint64Var(&f.minRegistryEpoch, "min-registry-epoch", 0, "refuse a registry `epoch` below this; raise it after a restore")
+	command.Flags().Uint64Var(&f.minAttestorEpoch, "min-attestor-epoch", 0, "refuse an attestor `epoch` below this; raise it after an unfreeze")
+	return f
+}
+
+func (f *trustFlags) loadRequirements(command *cobra.Command) (required certificate.Requirements, _ error) {
+	initial, err := f.loadGenesis()
+	switch {
+	case err != nil:
+		return required, err
+	case initial.Signers == nil:
+		return required, fmt.Errorf("%s has no signers: ask the registry's operator for the current genesis file", f.genesisPath)
+	case f.maxCertificateAge < time.Second:
+		return required, fmt.Errorf("--max-certificate-age must be at least 1s, got %s", f.maxCertificateAge)
+	}
+	lenderPolicy, err := loadChainPolicy(initial.Source.ChainID, f.nameOrPath)
+	if err != nil {
+		return required, err
+	}
+	overrideIfSet(command, "first-height", &lenderPolicy.FirstHeight, f.firstHeight)
+	requirement, err := f.buildRequirement(command, lenderPolicy)
+	if err != nil {
+		return required, err
+	}
+	certified, err := policy.ResolveCertified(requirement, lenderPolicy.Filter)
+	required = initial.BuildRequirements(certified)
+	required.MaxAge, required.MinRegistryEpoch, required.MinAttestorEpoch = f.maxCertificateAge, f.minRegistryEpoch, f.minAttestorEpoch
+	return required, err
+}
+
+func newCertificateRequirementsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "requirements", Short: "Print, as JSON, the values that another verifier or a contract needs", Args: cobra.NoArgs}
+	flags := bindTrustFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		required, err := flags.loadRequirements(command)
+		if err != nil {
+			return err
+		}
+		return writeJSON(command.OutOrStdout(), &bcrv1.CertificateRequirements{
+			RegistryId: required.RegistryID.Hex(), ChainId: required.ChainID, SignerSet: required.SignerSet.ToProto(), PolicyHash: required.PolicyHash.Hex(),
+			MinRegistryEpoch: required.MinRegistryEpoch, MinAttestorEpoch: required.MinAttestorEpoch, MaxAgeSeconds: uint64(required.MaxAge / time.Second),
+		})
+	}
+	return command
+}
+
+func newVerifyCertificateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Verify the certificate of a wallet or a book from the genesis file; exit 0 only for CLEAN",
+		Long: `Verify the certificate of a wallet or a book from the genesis file.
+
+Give the policy flags with which it was requested. The exit code is that of bcr verdict, and 1 for an invalid certificate.`,
+		Example: "  bcr certificate verify loan-17.json --genesis genesis.json --wallet 0x... --policy lender.yaml",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := bindTrustFlags(command)
+	bindJSONFlag(command)
+	wallet := command.Flags().String("wallet", "", "the `address` that the certificate must be about (default: every wallet in it)")
+	now := command.Flags().Time("at", time.Time{}, []string{time.RFC3339}, "check the age as of this RFC 3339 `time`, such as that of a past loan (default: now)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		required, err := flags.loadRequirements(command)
+		if err != nil {
+			return err
+		}
+		required.Now = *now
+		signed, leaves, err := loadCertificate(command, arguments[0], *wallet)
+		if err != nil {
+			return err
+		}
+		if signed.Verdict == nil {
+			err = signed.VerifyBook(required, leaves)
+		} else {
+			leaves, err = []certificate.Verdict{*signed.Verdict}, signed.Verify(required, signed.Verdict.Wallet)
+		}
+		switch {
+		case errors.Is(err, certificate.ErrPolicy):
+			return fmt.Errorf("%w; --policy and its overrides must match what it states: %+v", err, signed.Policy)
+		case err != nil && !errors.Is(err, certificate.ErrNotClean):
+			return err
+		}
+		return printCertificateReport(command, signed, leaves)
+	}
+	return command
+}
+
+func printCertificateReport(command *cobra.Command, signed *certificate.Certificate, verdicts []certificate.Verdict) error {
+	report := &bcrv1.CertificateReport{RegistryEpoch: signed.RegistryEpoch, AttestorEpoch: signed.AttestorEpoch, VerdictCounts: map[string]uint64{}}
+	summary := book.Summary{}
+	for _, verdict := range verdicts {
+		summary[verdict.Kind]++
+	}
+	for kind, count := range summary {
+		report.VerdictCounts[kind.String()] = uint64(count)
+	}
+	text := summary.String()
+	if verdict := signed.Verdict; verdict != nil {
+		report.Verdict, text = verdict.ToProto(), display.FormatVerdictKind(verdict.Kind)+" "+ledger.FormatAddress(verdict.Wallet)
+		if verdict.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
+			text += fmt.Sprintf(": final through height %d, swept through height %d (%s)",
+				verdict.FinalHeight, verdict.SweptHeight, time.Unix(int64(verdict.SweptTimestamp), 0).UTC().Format(time.RFC3339))
+		}
+	}
+	text += fmt.Sprintf("\nSigned by %d of %d replicas in registry epoch %d and attestor epoch %d",
+		len(signed.Signatures), len(signed.SignerSet.Signers), signed.RegistryEpoch, signed.AttestorEpoch)
+	if err := printResult(command, report, text); err != nil {
+		return err
+	}
+	return requireClean(summary.GetWorstKind())
+}
+
+func newExtractCertificateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "extract BOOK_FILE --wallet ADDRESS", Short: "Print one wallet's certificate, with its proof, from a book's", Args: cobra.ExactArgs(1)}
+	wallet := command.Flags().String("wallet", "", "the wallet's `address` (required)")
+	requireFlags(command, "wallet")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		signed, _, err := loadCertificate(command, arguments[0], *wallet)
+		if err != nil {
+			return err
+		}
+		return certificatefile.Write(command.OutOrStdout(), signed.ToProto(), nil)
+	}
+	return command
+}
+
+// loadCertificate reads the file at path. If --wallet is set, it returns the certificate of walletText alone.
+func loadCertificate(command *cobra.Command, path, walletText string) (_ *certificate.Certificate, leaves []certificate.Verdict, _ error) {
+	signed, err := readTextInput(command, path, func(input io.Reader) (signed *certificate.Certificate, err error) {
+		signed, leaves, err = certificatefile.Read(input)
+		return signed, err
+	})
+	if err != nil || !command.Flags().Changed("wallet") {
+		return signed, leaves, err
+	}
+	wallet, err := ledger.ParseAddress("--wallet", walletText)
+	if err == nil {
+		signed, err = signed.ExtractWallet(leaves, wallet)
+	}
+	return signed, nil, err
+}

@@ -1,0 +1,190 @@
+// Package certify implements CertificateService on one replica.
+//
+// The replica that gets a request proposes the statement to the other signers, and returns the first majority of
+// signatures. Each signer builds the statement from its own linearizable read. Only a change of signers writes to the log.
+package certify
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/eip712"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+	"github.com/wuyan-lending/bcr/internal/rpc/transport"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	// peerTimeout bounds a call to another signer, at both ends.
+	peerTimeout = 5 * time.Second
+	// maxForwardBytes keeps large proposals off the lane on which followers forward writes.
+	maxForwardBytes = 16 << 10
+)
+
+// A method between replicas is named after the procedure whose admission class it uses.
+const (
+	verdictMethod    = bcrv1connect.CertificateServiceCertifyVerdictProcedure
+	bookMethod       = bcrv1connect.CertificateServiceCertifyBookProcedure
+	mergeMethod      = bcrv1connect.CertificateServiceMergeBooksProcedure
+	successionMethod = "certify.SignSuccession"
+	addressMethod    = "certify.GetSignerAddress"
+)
+
+// Replica is what a Certifier needs from the replica that it runs on.
+type Replica interface {
+	// ReadState calls read with the state after a linearizable read.
+	ReadState(ctx context.Context, read func(*registry.View) error) error
+	// ReadVerdicts is ReadState, and then returns the verdicts on wallets in that state.
+	ReadVerdicts(ctx context.Context, policy *verdict.Policy, wallets []common.Address, read func(*registry.View) error) ([]*bcrv1.Verdict, error)
+	CommitCommand(ctx context.Context, command []byte) error
+	ListVoters() []uint64
+}
+
+// Config configures a Certifier. Key is nil if Genesis has no signers; the other fields are required.
+type Config struct {
+	Genesis   *genesis.Genesis
+	Key       *ecdsa.PrivateKey
+	Replica   Replica
+	Transport *transport.Transport
+	Gate      *admission.Gate
+}
+
+// Certifier proposes and signs certificates. It is safe for concurrent use.
+type Certifier struct {
+	config     Config
+	genesisSet common.Hash
+}
+
+// New returns a Certifier that answers its peers once config.Transport starts.
+func New(config Config) *Certifier {
+	c := &Certifier{config: config, genesisSet: config.Genesis.Signers.BuildSet(0).Hash()}
+	handleProposals(c, verdictMethod, c.checkVerdicts)
+	handleProposals(c, bookMethod, c.checkVerdicts)
+	handleProposals(c, mergeMethod, c.checkMerge)
+	handleProposals(c, successionMethod, c.checkSuccession)
+	config.Transport.HandleCall(addressMethod, func(context.Context, uint64, []byte) ([]byte, error) { return c.getAddress() })
+	return c
+}
+
+// handleProposals answers each call of method with a signature over the digest that check returns.
+func handleProposals[Message any, Pointer interface {
+	*Message
+	proto.Message
+}](c *Certifier, method string, check func(context.Context, Pointer) (common.Hash, error)) {
+	c.config.Transport.HandleCall(method, func(ctx context.Context, peerID uint64, request []byte) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+		defer cancel()
+		return c.config.Gate.AdmitPeerCall(ctx, method, peerID, len(request), func(ctx context.Context) ([]byte, error) {
+			proposal := Pointer(new(Message))
+			if err := admission.RunTask(ctx, func() error { return proto.Unmarshal(request, proposal) }); err != nil {
+				return nil, err
+			}
+			digest, err := check(ctx, proposal)
+			if err != nil {
+				return nil, err
+			}
+			return c.signDigest(ctx, digest)
+		})
+	})
+}
+
+func (c *Certifier) getAddress() ([]byte, error) {
+	if c.config.Key == nil {
+		return nil, errNoSigners
+	}
+	return crypto.PubkeyToAddress(c.config.Key.PublicKey).Bytes(), nil
+}
+
+func (c *Certifier) signDigest(ctx context.Context, digest common.Hash) ([]byte, error) {
+	return admission.RunOnWorker(ctx, func() ([]byte, error) {
+		signature, err := eip712.Sign(digest, c.config.Key)
+		return signature[:], err
+	})
+}
+
+type reply struct {
+	replicaID uint64
+	payload   []byte
+	err       error
+}
+
+// callSigners sends request to each of signers at once, and returns a channel that gets one reply from each. getOwnReply
+// answers for this replica. The calls end with ctx.
+func (c *Certifier) callSigners(ctx context.Context, signers genesis.Signers, method string, request []byte, getOwnReply func() ([]byte, error)) <-chan reply {
+	lane := lanes.Forward
+	if len(request) > maxForwardBytes {
+		lane = lanes.Body
+	}
+	replies := make(chan reply, len(signers))
+	for id := range signers {
+		go func() {
+			result := reply{replicaID: id}
+			if id == c.config.Transport.ID() {
+				result.payload, result.err = getOwnReply()
+			} else {
+				result.payload, result.err = c.config.Transport.Call(ctx, id, lane, method, request)
+			}
+			replies <- result
+		}()
+	}
+	return replies
+}
+
+// collectSignatures returns the signatures of a majority of current's signers over digest, which this replica has checked.
+func (c *Certifier) collectSignatures(ctx context.Context, current *statement, method string, proposal proto.Message, digest common.Hash) ([]claim.Signature, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	request, err := admission.RunOnWorker(ctx, func() ([]byte, error) { return proto.Marshal(proposal) })
+	if err != nil {
+		return nil, err
+	}
+	replies := c.callSigners(ctx, current.signers, method, request, func() ([]byte, error) { return c.signDigest(ctx, digest) })
+	collected, threshold := map[common.Address]claim.Signature{}, current.SignerSet.Threshold()
+	for refusals := []error(nil); len(collected) < threshold; {
+		if len(current.signers)-len(refusals) < threshold {
+			return nil, apierror.New(apierror.Unavailable, "fewer than %d of %d signers signed: %v", threshold, len(current.signers), errors.Join(refusals...))
+		}
+		next := <-replies
+		signer := current.signers[next.replicaID]
+		if next.err == nil {
+			next.err = admission.RunTask(ctx, func() error { return checkSignature(next.payload, digest, signer) })
+		}
+		if next.err != nil {
+			refusals = append(refusals, fmt.Errorf("replica %d: %w", next.replicaID, next.err))
+		} else {
+			collected[signer] = claim.Signature(next.payload)
+		}
+	}
+	var signatures []claim.Signature
+	for _, signer := range slices.SortedFunc(maps.Keys(collected), common.Address.Cmp) {
+		signatures = append(signatures, collected[signer])
+	}
+	return signatures, nil
+}
+
+func checkSignature(payload []byte, digest common.Hash, signer common.Address) error {
+	if len(payload) != crypto.SignatureLength {
+		return fmt.Errorf("the signature has %d bytes", len(payload))
+	}
+	if recovered, err := eip712.RecoverSigner(digest, claim.Signature(payload)); recovered != signer {
+		return cmp.Or(err, fmt.Errorf("it has another epoch or signer set, or its signer.key is not that of %s", signer))
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package certify
+
+import (
+	"context"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/certificate"
+	"github.com/wuyan-lending/bcr/internal/node/certify/certifypb"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// bytesPerWallet is the memory of one wallet in a proposal, in its encoding and in the tree.
+const bytesPerWallet = 384
+
+// CertifyWallets returns the verdicts on wallets with their certificate. Without isBook there must be one wallet.
+func (c *Certifier) CertifyWallets(ctx context.Context, requested *bcrv1.Policy, wallets []common.Address, isBook bool) (*bcrv1.CertifyBookResponse, error) {
+	proposal := &certifypb.Proposal{Policy: removeCallerClock(requested), IsBook: isBook}
+	current, messages, err := c.readVerdicts(ctx, proposal.GetPolicy(), wallets)
+	if err != nil {
+		return nil, err
+	}
+	digest, err := admission.RunOnWorker(ctx, func() (common.Hash, error) {
+		verdicts, err := certificate.VerdictsFromProto(messages)
+		if err != nil {
+			return common.Hash{}, err
+		}
+		for _, signed := range verdicts {
+			proposal.Verdicts = append(proposal.Verdicts, signed.ToProto())
+		}
+		return current.setVerdicts(verdicts, isBook), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	method := verdictMethod
+	if isBook {
+		method = bookMethod
+	}
+	if current.Signatures, err = c.collectSignatures(ctx, current, method, proposal, digest); err != nil {
+		return nil, err
+	}
+	return &bcrv1.CertifyBookResponse{CommitIndex: current.commitIndex, Verdicts: messages, Certificate: current.ToProto()}, nil
+}
+
+// removeCallerClock returns a copy of requested that each signer evaluates on its own clock. Otherwise a caller could
+// backdate the verdict without changing the policy hash.
+func removeCallerClock(requested *bcrv1.Policy) *bcrv1.Policy {
+	message := new(bcrv1.Policy)
+	proto.Merge(message, requested)
+	message.NowTimestamp = 0
+	if _, isDerived := message.GetTarget().(*bcrv1.Policy_ThroughTimestamp); isDerived && message.GetMaxAgeMs() != 0 {
+		message.Target = nil
+	}
+	return message
+}
+
+// readVerdicts returns this replica's verdicts, and the statement of the same state with its policy set.
+func (c *Certifier) readVerdicts(ctx context.Context, message *bcrv1.Policy, wallets []common.Address) (*statement, []*bcrv1.Verdict, error) {
+	if len(wallets) == 0 {
+		return nil, nil, apierror.New(apierror.InvalidArgument, "wallets must not be empty")
+	}
+	if err := admission.ReserveMemory(ctx, len(wallets)*bytesPerWallet+2*proto.Size(message)); err != nil {
+		return nil, nil, err
+	}
+	required, err := verdict.PolicyFromProto(message, c.config.Genesis.Source, time.Now())
+	if err != nil {
+		return nil, nil, err
+	}
+	required.OmitFullGapTerms = true
+	current := new(statement)
+	if current.Policy, err = policy.ResolveCertified(message, required.Filter); err != nil {
+		return nil, nil, err
+	}
+	verdicts, err := c.config.Replica.ReadVerdicts(ctx, required, wallets, func(view *registry.View) error { return c.loadStatement(view, current) })
+	return current, verdicts, err
+}
+
+// setVerdicts completes s and returns its digest.
+func (s *statement) setVerdicts(verdicts []certificate.Verdict, isBook bool) common.Hash {
+	if isBook {
+		s.BookRoot = certificate.NewBookTree(verdicts).Root()
+	} else {
+		s.Verdict = &verdicts[0]
+	}
+	return s.ComputeDigest()
+}
+
+// checkVerdicts returns the digest of proposal if this replica's own read supports every verdict in it.
+func (c *Certifier) checkVerdicts(ctx context.Context, proposal *certifypb.Proposal) (common.Hash, error) {
+	proposed, err := admission.RunOnWorker(ctx, func() ([]certificate.Verdict, error) { return certificate.VerdictsFromProto(proposal.GetVerdicts()) })
+	if err != nil {
+		return common.Hash{}, err
+	}
+	wallets := make([]common.Address, len(proposed))
+	for i := range proposed {
+		wallets[i] = proposed[i].Wallet
+	}
+	current, own, err := c.readVerdicts(ctx, proposal.GetPolicy(), wallets)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return admission.RunOnWorker(ctx, func() (common.Hash, error) {
+		for i := range proposed {
+			if !isSupported(proposed[i], own[i]) {
+				return common.Hash{}, apierror.New(apierror.Unavailable, "the verdict on %s is %s through height %d here, not %s through height %d",
+					wallets[i], own[i].GetKind(), own[i].GetSweptHeight(), proposed[i].Kind, proposed[i].SweptHeight)
+			}
+		}
+		return current.setVerdicts(proposed, proposal.GetIsBook()), nil
+	})
+}
+
+// isSupported reports whether own, which is read after proposed, is the same verdict or differs only by added coverage.
+// Requiring equality would fail at every block, and for a large book at every claim.
+func isSupported(proposed certificate.Verdict, own *bcrv1.Verdict) bool {
+	const clean, pending, unknown = bcrv1.VerdictKind_VERDICT_KIND_CLEAN, bcrv1.VerdictKind_VERDICT_KIND_PENDING, bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
+	hasAdvanced := own.GetKind() == clean && (proposed.Kind == pending || proposed.Kind == unknown) || own.GetKind() == pending && proposed.Kind == unknown
+	return (own.GetKind() == proposed.Kind || hasAdvanced) && own.GetFinalHeight() >= proposed.FinalHeight &&
+		own.GetSweptHeight() >= proposed.SweptHeight && own.GetSweptTimestamp() >= proposed.SweptTimestamp
+}
