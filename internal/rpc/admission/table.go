@@ -78,7 +78,7 @@ var table = []*limits{claims, {
 	procedures: []string{
 		api.RegistryServiceGetRegistryProcedure, api.RegistryServiceGetCheckpointProcedure, api.RegistryServiceGetBalanceProcedure,
 		api.RegistryServiceGetSupplyProcedure, api.RegistryServiceGetClaimProcedure, api.RegistryServiceGetVerdictProcedure,
-		api.RegistryServiceGetGapsProcedure, api.RegistryServiceListSeriesProcedure,
+		api.RegistryServiceGetGapsProcedure, api.RegistryServiceListSeriesProcedure, api.CertificateServiceCertifyVerdictProcedure,
 	},
 }, {
 	name: "multiplexed", capacityBytes: 128 * mib, overheadBytes: multiplex.MaxRequestBytes, maxRequestBytes: multiplex.MaxRequestBytes, isMultiplexed: true,
@@ -90,6 +90,7 @@ var table = []*limits{claims, {
 		api.RegistryServiceListClaimsProcedure, api.RegistryServiceListMembersProcedure, api.RegistryServiceStreamMembersProcedure,
 		api.RegistryServiceGetBodyProcedure,
 		api.RegistryServiceGetAbsenceProofProcedure, api.RegistryServiceBatchGetVerdictsProcedure,
+		api.CertificateServiceCertifyBookProcedure, api.CertificateServiceMergeBooksProcedure,
 	},
 }, {
 	name: "bulk", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, maxConcurrency: 128, hasLargeResponses: true,
