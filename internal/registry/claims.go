@@ -128,13 +128,13 @@ func (l *claimLoader) loadClaim(sequence Sequence) (storedClaim, error) {
 	if err != nil {
 		return storedClaim{}, err
 	}
-	encoded, settledWith, err := findSettlement(&l.settlements, sequence)
-	loaded := storedClaim{sequence: sequence, record: record, settledWith: settledWith}
-	if encoded == nil || err != nil {
+	loaded := storedClaim{sequence: sequence, record: record}
+	key, value, err := l.settlements.seekKey(settlementTable.makeKey(uint64(sequence)))
+	if key == nil || err != nil || decodeSettlementKey(key).first > sequence {
 		return loaded, err
 	}
-	loaded.settlement = new(registrypb.Settlement)
-	return loaded, l.decodeValue(settledWith.makeSettlementKey(), encoded, loaded.settlement)
+	loaded.settlement, loaded.settledWith = new(registrypb.Settlement), decodeSettlementKey(key)
+	return loaded, l.decodeValue(key, value, loaded.settlement)
 }
 
 // loadDeadline returns the end of the window of stored, or 0 if no tick has started the window.

@@ -22,14 +22,42 @@ func decodeSettlementKey(key []byte) sequenceRange {
 	return sequenceRange{first: Sequence(readNumber(key[len(key)-numberSize:], 0)), last: Sequence(readNumber(key[1:], 0))}
 }
 
-// findSettlement returns the encoded settlement of the claim with sequence and the claims that share it, or nil if the
-// claim is open. settlements is a cursor of settlementTable.
-func findSettlement(settlements *tableCursor, sequence Sequence) ([]byte, sequenceRange, error) {
-	key, value, err := settlements.seekKey(settlementTable.makeKey(uint64(sequence)))
-	if key == nil || decodeSettlementKey(key).first > sequence {
-		return nil, sequenceRange{}, err
+const sequencesPerWord = 64
+
+// settledSet is a bitmap of the settled claims of one state, whose words are loaded on demand. Spans are not in seal
+// order, so a seek for each would cost ten times as much as their scan.
+type settledSet struct {
+	cursor tableCursor
+	words  map[Sequence]uint64
+}
+
+func (s *settledSet) containsClaim(sequence Sequence) (_ bool, err error) {
+	first := sequence - sequence%sequencesPerWord
+	word, isLoaded := s.words[first]
+	if !isLoaded {
+		if word, err = s.loadWord(first); err != nil {
+			return false, err
+		}
+		if s.words == nil {
+			s.words = make(map[Sequence]uint64)
+		}
+		s.words[first] = word
 	}
-	return value, decodeSettlementKey(key), err
+	return word>>(sequence-first)&1 != 0, nil
+}
+
+func (s *settledSet) loadWord(first Sequence) (word uint64, _ error) {
+	for next, end := first, first+sequencesPerWord; next < end; {
+		key, _, err := s.cursor.seekKey(settlementTable.makeKey(uint64(next)))
+		if key == nil || err != nil {
+			return word, err
+		}
+		settled := decodeSettlementKey(key)
+		for next = max(next, settled.first); next <= settled.last && next < end; next++ {
+			word |= 1 << (next - first)
+		}
+	}
+	return word, nil
 }
 
 // settleClaims is the only way out of the open status. It completes and stores settlement, and moves the bonds. The

@@ -149,7 +149,7 @@ func (w *WalletReader) findStage(sequence Sequence) (Stage, error) {
 		return StageOpen, nil
 	}
 	if sequence > w.view.counters.SettledThrough {
-		if settlement, _, err := findSettlement(&w.settlements, sequence); settlement == nil || err != nil {
+		if isSettled, err := w.settled.containsClaim(sequence); !isSettled || err != nil {
 			return StageOpen, err
 		}
 	}

@@ -22,9 +22,10 @@ type WalletReader struct {
 	iterator *pebble.Iterator
 	wallet   common.Address
 	// isPositioned reports whether the iterator has sought into wallet.
-	isPositioned         bool
-	target               []byte
-	filters, settlements tableCursor
+	isPositioned bool
+	target       []byte
+	filters      tableCursor
+	settled      settledSet
 }
 
 // NewWalletReader returns a reader of v.
@@ -40,7 +41,8 @@ func (v *View) NewWalletReader() (*WalletReader, error) {
 	}
 	return &WalletReader{
 		view: v, iterator: iterator, target: make([]byte, 0, matchKeySize),
-		filters: tableCursor{reader: &v.reader, table: filterTable}, settlements: tableCursor{reader: &v.reader, table: settlementTable},
+		filters: tableCursor{reader: &v.reader, table: filterTable},
+		settled: settledSet{cursor: tableCursor{reader: &v.reader, table: settlementTable}},
 	}, nil
 }
 
@@ -66,7 +68,7 @@ func (v *View) discardIdleReaders() {
 
 func (w *WalletReader) closeIterators() {
 	w.filters.closeIterator()
-	w.settlements.closeIterator()
+	w.settled.cursor.closeIterator()
 	_ = w.iterator.Close()
 }
 
