@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 
 	"github.com/wuyan-lending/bcr/genesis"
 )
 
-// The blocks lie below the ephemeral port range, so no outgoing connection takes the port of a stopped process.
+// A cluster uses a block outside the ephemeral port range, so no outgoing connection takes the port of a stopped process.
 const (
 	firstBlockPort = 10000
 	portBlockCount = 110
@@ -32,12 +33,28 @@ func reserveFreePorts(preferredBasePort int) (block *portBlock, err error) {
 			return block, nil
 		}
 	}
-	for _, blockIndex := range rand.Perm(portBlockCount) {
-		if block, err = reservePorts(firstBlockPort + blockIndex*portsPerBlock); err == nil {
+	ephemeralRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Other systems' ranges lie above every block.
+	for _, basePort := range listBasePorts(string(ephemeralRange)) {
+		if block, err = reservePorts(basePort); err == nil {
 			return block, nil
 		}
 	}
 	return nil, fmt.Errorf("no block of %d loopback ports is free: %w", portsPerBlock, err)
+}
+
+// listBasePorts returns the blocks in random order, except that those that overlap ephemeralRange come last.
+func listBasePorts(ephemeralRange string) []int {
+	var firstEphemeral, lastEphemeral int
+	_, _ = fmt.Sscan(ephemeralRange, &firstEphemeral, &lastEphemeral) // An empty range overlaps nothing.
+	var outside, overlapping []int
+	for _, blockIndex := range rand.Perm(portBlockCount) {
+		if basePort := firstBlockPort + blockIndex*portsPerBlock; basePort+portsPerBlock > firstEphemeral && basePort <= lastEphemeral {
+			overlapping = append(overlapping, basePort)
+		} else {
+			outside = append(outside, basePort)
+		}
+	}
+	return append(outside, overlapping...)
 }
 
 func reservePorts(basePort int) (*portBlock, error) {

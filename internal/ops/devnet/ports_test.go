@@ -15,3 +15,9 @@ func TestReservedPortsAreNotHandedOutAgain(t *testing.T) {
 	defer second.reservation.Close()
 	require.NotEqual(t, first.basePort, second.basePort)
 }
+
+func TestBlocksOutsideTheEphemeralRangeComeFirst(t *testing.T) {
+	basePorts := listBasePorts("10500\t31799\n")
+	require.Len(t, basePorts, portBlockCount)
+	require.ElementsMatch(t, []int{10000, 10200, 31800}, basePorts[:3])
+}
