@@ -222,7 +222,6 @@ func (s *Store) publishView(view *View) {
 	s.highestIndex.Store(uint64(max(CommitIndex(s.highestIndex.Load()), view.CommitIndex())))
 	if previous != nil {
 		close(previous.superseded)
-		previous.discardIdleReaders() // They would pin obsolete files for as long as the view is pinned.
 	}
 	if s.database != nil {
 		previous.Release()

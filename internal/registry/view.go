@@ -16,10 +16,8 @@ import (
 // concurrent use. It pins a Pebble snapshot, so a caller releases it before waiting for a client.
 type View struct {
 	reader
-	references atomic.Int64
-	superseded chan struct{}
-	// idleReaders holds closed readers for reuse, with their files still open.
-	idleReaders       chan *WalletReader
+	references        atomic.Int64
+	superseded        chan struct{}
 	getSeriesCoverage func() ([]SeriesCoverage, error)
 	getSweptSequence  func() (Sequence, error)
 }
@@ -28,9 +26,8 @@ type View struct {
 func newView(db *database, committed state) *View {
 	db.references.Add(1)
 	view := &View{
-		reader:      reader{state: committed, database: db, tables: db.pebble.NewSnapshot()},
-		superseded:  make(chan struct{}),
-		idleReaders: make(chan *WalletReader, maxIdleReaders),
+		reader:     reader{state: committed, database: db, tables: db.pebble.NewSnapshot()},
+		superseded: make(chan struct{}),
 	}
 	view.getSeriesCoverage = sync.OnceValues(view.loadSeriesCoverage)
 	view.getSweptSequence = sync.OnceValues(view.findSweptSequence)
@@ -51,7 +48,6 @@ func (v *View) tryAcquire() bool {
 // Release ends the caller's use of v. The methods that cannot return an error stay usable.
 func (v *View) Release() {
 	if v.references.Add(-1) == 0 {
-		v.discardIdleReaders()
 		_ = v.tables.Close() // Closing a snapshot cannot fail.
 		v.database.releaseReference()
 	}

@@ -11,9 +11,6 @@ import (
 // level again, and costs about as much as this many steps.
 const maxStepsBeforeSeek = 12
 
-// maxIdleReaders bounds View.idleReaders.
-const maxIdleReaders = 16
-
 // WalletReader reads what a verdict needs about one wallet after another. For each wallet, call FindEvent
 // and ScanSpans in this order, each at most once after SelectWallet: they share one forward pass over the wallet's
 // keys. Ascending wallets are fastest. One goroutine owns the reader, and closes it before releasing its View.
@@ -30,11 +27,6 @@ type WalletReader struct {
 
 // NewWalletReader returns a reader of v.
 func (v *View) NewWalletReader() (*WalletReader, error) {
-	select {
-	case idle := <-v.idleReaders:
-		return idle, nil
-	default:
-	}
 	iterator, err := v.tables.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, v.database.recordFailure(err)
@@ -48,25 +40,6 @@ func (v *View) NewWalletReader() (*WalletReader, error) {
 
 // Close releases the reader. Errors have been returned by the reads.
 func (w *WalletReader) Close() {
-	select {
-	case w.view.idleReaders <- w:
-	default:
-		w.closeIterators()
-	}
-}
-
-func (v *View) discardIdleReaders() {
-	for {
-		select {
-		case idle := <-v.idleReaders:
-			idle.closeIterators()
-		default:
-			return
-		}
-	}
-}
-
-func (w *WalletReader) closeIterators() {
 	w.filters.closeIterator()
 	w.settled.cursor.closeIterator()
 	_ = w.iterator.Close()
