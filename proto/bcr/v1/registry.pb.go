@@ -3312,6 +3312,469 @@ func (x *GetGapsResponse) GetProvenPositions() []*Position {
 	return nil
 }
 
+type GetHistoryRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	Wallet      string                 `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	// Only its filter, first_height, through_height, min_bond and min_window_ms apply.
+	Policy *Policy `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Default 1,000, at most 2,000.
+	PageSize uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// next_page_token of the previous page.
+	PageToken     []byte `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryRequest) Reset() {
+	*x = GetHistoryRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryRequest) ProtoMessage() {}
+
+func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
+func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *GetHistoryRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *GetHistoryRequest) GetWallet() string {
+	if x != nil {
+		return x.Wallet
+	}
+	return ""
+}
+
+func (x *GetHistoryRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *GetHistoryRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *GetHistoryRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
+type HistoryEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Event *Event                 `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
+	// Of the event's block, in Unix seconds.
+	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryEvent) Reset() {
+	*x = HistoryEvent{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryEvent) ProtoMessage() {}
+
+func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
+func (*HistoryEvent) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *HistoryEvent) GetEvent() *Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *HistoryEvent) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+// All fields but events describe this page and the earlier ones together, so the last page has the totals.
+type GetHistoryResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// Ascending, and each once. A page can be short, or empty, before the last one.
+	Events     []*HistoryEvent `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	EventCount uint64          `protobuf:"varint,3,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	// Of the first and last event. 0 without events.
+	FirstTimestamp uint64 `protobuf:"varint,4,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
+	LastTimestamp  uint64 `protobuf:"varint,5,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
+	// The heights that final claims cover for every term, with the policy's bond and window. The history has every matching
+	// event at these heights, and says nothing about others. Ascending and not adjacent. It ends after 1,024 ranges.
+	CompleteRanges []*HeightRange `protobuf:"bytes,6,rep,name=complete_ranges,json=completeRanges,proto3" json:"complete_ranges,omitempty"`
+	// Empty on the last page.
+	NextPageToken []byte `protobuf:"bytes,7,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryResponse) Reset() {
+	*x = GetHistoryResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryResponse) ProtoMessage() {}
+
+func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
+func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *GetHistoryResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetEvents() []*HistoryEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetEventCount() uint64 {
+	if x != nil {
+		return x.EventCount
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetFirstTimestamp() uint64 {
+	if x != nil {
+		return x.FirstTimestamp
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetLastTimestamp() uint64 {
+	if x != nil {
+		return x.LastTimestamp
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetCompleteRanges() []*HeightRange {
+	if x != nil {
+		return x.CompleteRanges
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
+type StreamVerdictsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000 distinct wallets. Follow a larger book with several streams.
+	Wallets []string `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
+	// A now_timestamp is the lender's clock at the start of the stream, and advances from there.
+	Policy *Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Empty, or for each wallet the cursor of the last change that you processed, or 0. The stream starts with the current
+	// verdict on each wallet for which that is outdated.
+	Cursors       []uint64 `protobuf:"varint,3,rep,packed,name=cursors,proto3" json:"cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamVerdictsRequest) Reset() {
+	*x = StreamVerdictsRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamVerdictsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamVerdictsRequest) ProtoMessage() {}
+
+func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamVerdictsRequest.ProtoReflect.Descriptor instead.
+func (*StreamVerdictsRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *StreamVerdictsRequest) GetWallets() []string {
+	if x != nil {
+		return x.Wallets
+	}
+	return nil
+}
+
+func (x *StreamVerdictsRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *StreamVerdictsRequest) GetCursors() []uint64 {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+// VerdictChange is the new verdict on one or more wallets. GetVerdict returns its heights, coverage and gaps.
+type VerdictChange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Wallets []string               `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
+	// Store it for each of the wallets. It identifies the verdict, so it is valid on every replica, in any set of wallets
+	// and after a restore. Cursors have no order.
+	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// These are as in Verdict.
+	Kind          VerdictKind   `protobuf:"varint,3,opt,name=kind,proto3,enum=bcr.v1.VerdictKind" json:"kind,omitempty"`
+	Reason        VerdictReason `protobuf:"varint,4,opt,name=reason,proto3,enum=bcr.v1.VerdictReason" json:"reason,omitempty"`
+	Remedy        string        `protobuf:"bytes,5,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	Event         *Event        `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
+	EventClaimId  string        `protobuf:"bytes,7,opt,name=event_claim_id,json=eventClaimId,proto3" json:"event_claim_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerdictChange) Reset() {
+	*x = VerdictChange{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerdictChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerdictChange) ProtoMessage() {}
+
+func (x *VerdictChange) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerdictChange.ProtoReflect.Descriptor instead.
+func (*VerdictChange) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *VerdictChange) GetWallets() []string {
+	if x != nil {
+		return x.Wallets
+	}
+	return nil
+}
+
+func (x *VerdictChange) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *VerdictChange) GetKind() VerdictKind {
+	if x != nil {
+		return x.Kind
+	}
+	return VerdictKind_VERDICT_KIND_UNSPECIFIED
+}
+
+func (x *VerdictChange) GetReason() VerdictReason {
+	if x != nil {
+		return x.Reason
+	}
+	return VerdictReason_VERDICT_REASON_UNSPECIFIED
+}
+
+func (x *VerdictChange) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+func (x *VerdictChange) GetEvent() *Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *VerdictChange) GetEventClaimId() string {
+	if x != nil {
+		return x.EventClaimId
+	}
+	return ""
+}
+
+// StreamVerdictsResponse follows a linearizable read, and is sent about every 250 ms, if need be without changes. If the
+// stream ends, or is silent for 2 s, no verdict is current: resume on another replica.
+type StreamVerdictsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	RegistryEpoch uint64                 `protobuf:"varint,2,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
+	// In order. A verdict that lasts less than the time between two responses can be skipped. A proven event lasts until an
+	// unfreeze revokes it or a restore loses it.
+	Changes []*VerdictChange `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The number of wallets that have yet to be evaluated. If it is 0, every verdict is current at commit_index.
+	PendingCount  uint32 `protobuf:"varint,4,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamVerdictsResponse) Reset() {
+	*x = StreamVerdictsResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamVerdictsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamVerdictsResponse) ProtoMessage() {}
+
+func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamVerdictsResponse.ProtoReflect.Descriptor instead.
+func (*StreamVerdictsResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *StreamVerdictsResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *StreamVerdictsResponse) GetRegistryEpoch() uint64 {
+	if x != nil {
+		return x.RegistryEpoch
+	}
+	return 0
+}
+
+func (x *StreamVerdictsResponse) GetChanges() []*VerdictChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *StreamVerdictsResponse) GetPendingCount() uint32 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
 type GetReplicaStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3320,7 +3783,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3795,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3808,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
 }
 
 type GetReplicaStatusResponse struct {
@@ -3375,7 +3838,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3850,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3863,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -3510,7 +3973,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3985,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3998,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReplicaReport) GetClientUrl() string {
@@ -3585,7 +4048,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +4060,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +4073,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
@@ -3639,7 +4102,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +4114,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +4127,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -3693,7 +4156,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +4168,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +4181,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -3751,7 +4214,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +4226,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +4239,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -3818,7 +4281,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[60]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +4293,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[60]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +4306,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -3890,7 +4353,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[61]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +4365,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[61]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +4378,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -4219,7 +4682,43 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0fGetGapsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\x12;\n" +
-	"\x10proven_positions\x18\x03 \x03(\v2\x10.bcr.v1.PositionR\x0fprovenPositions\"\x19\n" +
+	"\x10proven_positions\x18\x03 \x03(\v2\x10.bcr.v1.PositionR\x0fprovenPositions\"\xc6\x01\n" +
+	"\x11GetHistoryRequest\x125\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
+	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
+	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x1b\n" +
+	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\fR\tpageToken\"Q\n" +
+	"\fHistoryEvent\x12#\n" +
+	"\x05event\x18\x01 \x01(\v2\r.bcr.v1.EventR\x05event\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xbc\x02\n" +
+	"\x12GetHistoryResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12,\n" +
+	"\x06events\x18\x02 \x03(\v2\x14.bcr.v1.HistoryEventR\x06events\x12\x1f\n" +
+	"\vevent_count\x18\x03 \x01(\x04R\n" +
+	"eventCount\x12'\n" +
+	"\x0ffirst_timestamp\x18\x04 \x01(\x04R\x0efirstTimestamp\x12%\n" +
+	"\x0elast_timestamp\x18\x05 \x01(\x04R\rlastTimestamp\x12<\n" +
+	"\x0fcomplete_ranges\x18\x06 \x03(\v2\x13.bcr.v1.HeightRangeR\x0ecompleteRanges\x12&\n" +
+	"\x0fnext_page_token\x18\a \x01(\fR\rnextPageToken\"s\n" +
+	"\x15StreamVerdictsRequest\x12\x18\n" +
+	"\awallets\x18\x01 \x03(\tR\awallets\x12&\n" +
+	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
+	"\acursors\x18\x03 \x03(\x04R\acursors\"\xfc\x01\n" +
+	"\rVerdictChange\x12\x18\n" +
+	"\awallets\x18\x01 \x03(\tR\awallets\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12'\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x13.bcr.v1.VerdictKindR\x04kind\x12-\n" +
+	"\x06reason\x18\x04 \x01(\x0e2\x15.bcr.v1.VerdictReasonR\x06reason\x12\x16\n" +
+	"\x06remedy\x18\x05 \x01(\tR\x06remedy\x12#\n" +
+	"\x05event\x18\x06 \x01(\v2\r.bcr.v1.EventR\x05event\x12$\n" +
+	"\x0eevent_claim_id\x18\a \x01(\tR\feventClaimId\"\xb8\x01\n" +
+	"\x16StreamVerdictsResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
+	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12/\n" +
+	"\achanges\x18\x03 \x03(\v2\x15.bcr.v1.VerdictChangeR\achanges\x12#\n" +
+	"\rpending_count\x18\x04 \x01(\rR\fpendingCount\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"\xc0\x03\n" +
 	"\x18GetReplicaStatusResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
@@ -4281,7 +4780,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xbb\x10\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xd8\x11\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -4309,10 +4808,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"GetVerdict\x12\x19.bcr.v1.GetVerdictRequest\x1a\x1a.bcr.v1.GetVerdictResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x10BatchGetVerdicts\x12\x1f.bcr.v1.BatchGetVerdictsRequest\x1a .bcr.v1.BatchGetVerdictsResponse\"\x03\x90\x02\x01\x12]\n" +
 	"\x11ListVerdictClaims\x12 .bcr.v1.ListVerdictClaimsRequest\x1a!.bcr.v1.ListVerdictClaimsResponse\"\x03\x90\x02\x01\x12?\n" +
-	"\aGetGaps\x12\x16.bcr.v1.GetGapsRequest\x1a\x17.bcr.v1.GetGapsResponse\"\x03\x90\x02\x01\x12Z\n" +
+	"\aGetGaps\x12\x16.bcr.v1.GetGapsRequest\x1a\x17.bcr.v1.GetGapsResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\n" +
+	"GetHistory\x12\x19.bcr.v1.GetHistoryRequest\x1a\x1a.bcr.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x10GetReplicaStatus\x12\x1f.bcr.v1.GetReplicaStatusRequest\x1a .bcr.v1.GetReplicaStatusResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\tMultiplex\x12\x18.bcr.v1.MultiplexRequest\x1a\x19.bcr.v1.MultiplexResponse0\x01\x12T\n" +
-	"\x0fStreamDecisions\x12\x1e.bcr.v1.StreamDecisionsRequest\x1a\x1f.bcr.v1.StreamDecisionsResponse0\x01\x12H\n" +
+	"\x0fStreamDecisions\x12\x1e.bcr.v1.StreamDecisionsRequest\x1a\x1f.bcr.v1.StreamDecisionsResponse0\x01\x12Q\n" +
+	"\x0eStreamVerdicts\x12\x1d.bcr.v1.StreamVerdictsRequest\x1a\x1e.bcr.v1.StreamVerdictsResponse0\x01\x12H\n" +
 	"\vStreamSweep\x12\x1a.bcr.v1.StreamSweepRequest\x1a\x1b.bcr.v1.StreamSweepResponse0\x01B1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
 var (
@@ -4328,7 +4830,7 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(ReplicaRole)(0),                  // 0: bcr.v1.ReplicaRole
 	(*Consistency)(nil),               // 1: bcr.v1.Consistency
@@ -4384,162 +4886,184 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*ListVerdictClaimsResponse)(nil), // 51: bcr.v1.ListVerdictClaimsResponse
 	(*GetGapsRequest)(nil),            // 52: bcr.v1.GetGapsRequest
 	(*GetGapsResponse)(nil),           // 53: bcr.v1.GetGapsResponse
-	(*GetReplicaStatusRequest)(nil),   // 54: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),  // 55: bcr.v1.GetReplicaStatusResponse
-	(*ReplicaReport)(nil),             // 56: bcr.v1.ReplicaReport
-	(*ClusterStatus)(nil),             // 57: bcr.v1.ClusterStatus
-	(*StreamDecisionsRequest)(nil),    // 58: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),   // 59: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),        // 60: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),               // 61: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),       // 62: bcr.v1.StreamSweepResponse
-	(*ErrorReport)(nil),               // 63: bcr.v1.ErrorReport
-	(*Claim)(nil),                     // 64: bcr.v1.Claim
-	(*EventProof)(nil),                // 65: bcr.v1.EventProof
-	(*Settlement)(nil),                // 66: bcr.v1.Settlement
-	(*Transfer)(nil),                  // 67: bcr.v1.Transfer
-	(*Watermark)(nil),                 // 68: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),          // 69: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                  // 70: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),          // 71: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),                // 72: bcr.v1.Checkpoint
-	(*Limits)(nil),                    // 73: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),        // 74: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                    // 75: bcr.v1.Series
-	(*SealedClaim)(nil),               // 76: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                  // 77: bcr.v1.ClaimStatus
-	(*Event)(nil),                     // 78: bcr.v1.Event
-	(*Position)(nil),                  // 79: bcr.v1.Position
-	(*Policy)(nil),                    // 80: bcr.v1.Policy
-	(*Verdict)(nil),                   // 81: bcr.v1.Verdict
-	(*HeightRange)(nil),               // 82: bcr.v1.HeightRange
-	(*Replica)(nil),                   // 83: bcr.v1.Replica
-	(*Cursor)(nil),                    // 84: bcr.v1.Cursor
-	(*Decision)(nil),                  // 85: bcr.v1.Decision
+	(*GetHistoryRequest)(nil),         // 54: bcr.v1.GetHistoryRequest
+	(*HistoryEvent)(nil),              // 55: bcr.v1.HistoryEvent
+	(*GetHistoryResponse)(nil),        // 56: bcr.v1.GetHistoryResponse
+	(*StreamVerdictsRequest)(nil),     // 57: bcr.v1.StreamVerdictsRequest
+	(*VerdictChange)(nil),             // 58: bcr.v1.VerdictChange
+	(*StreamVerdictsResponse)(nil),    // 59: bcr.v1.StreamVerdictsResponse
+	(*GetReplicaStatusRequest)(nil),   // 60: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),  // 61: bcr.v1.GetReplicaStatusResponse
+	(*ReplicaReport)(nil),             // 62: bcr.v1.ReplicaReport
+	(*ClusterStatus)(nil),             // 63: bcr.v1.ClusterStatus
+	(*StreamDecisionsRequest)(nil),    // 64: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),   // 65: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),        // 66: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),               // 67: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),       // 68: bcr.v1.StreamSweepResponse
+	(*ErrorReport)(nil),               // 69: bcr.v1.ErrorReport
+	(*Claim)(nil),                     // 70: bcr.v1.Claim
+	(*EventProof)(nil),                // 71: bcr.v1.EventProof
+	(*Settlement)(nil),                // 72: bcr.v1.Settlement
+	(*Transfer)(nil),                  // 73: bcr.v1.Transfer
+	(*Watermark)(nil),                 // 74: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),          // 75: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                  // 76: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),          // 77: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                // 78: bcr.v1.Checkpoint
+	(*Limits)(nil),                    // 79: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),        // 80: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                    // 81: bcr.v1.Series
+	(*SealedClaim)(nil),               // 82: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                  // 83: bcr.v1.ClaimStatus
+	(*Event)(nil),                     // 84: bcr.v1.Event
+	(*Position)(nil),                  // 85: bcr.v1.Position
+	(*Policy)(nil),                    // 86: bcr.v1.Policy
+	(*Verdict)(nil),                   // 87: bcr.v1.Verdict
+	(*HeightRange)(nil),               // 88: bcr.v1.HeightRange
+	(VerdictKind)(0),                  // 89: bcr.v1.VerdictKind
+	(VerdictReason)(0),                // 90: bcr.v1.VerdictReason
+	(*Replica)(nil),                   // 91: bcr.v1.Replica
+	(*Cursor)(nil),                    // 92: bcr.v1.Cursor
+	(*Decision)(nil),                  // 93: bcr.v1.Decision
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
-	4,  // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
-	63, // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
-	64, // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	65, // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	66, // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	65, // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	67, // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	68, // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	69, // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	69, // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	69, // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	70, // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
-	1,  // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	71, // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	72, // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	73, // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
-	22, // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	74, // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
-	1,  // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	75, // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	72, // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	1,  // 21: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	69, // 22: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	70, // 23: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
-	1,  // 24: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	76, // 25: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
-	1,  // 26: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	77, // 27: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	76, // 28: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
-	1,  // 29: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	78, // 30: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
-	1,  // 31: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	78, // 32: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
-	1,  // 33: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 34: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	79, // 35: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	78, // 36: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
-	39, // 37: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
-	39, // 38: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
-	40, // 39: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
-	1,  // 40: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 41: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,  // 42: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	80, // 43: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	81, // 44: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
-	1,  // 45: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	80, // 46: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	81, // 47: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	1,  // 48: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	80, // 49: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
-	1,  // 50: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	80, // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	82, // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	79, // 53: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
-	0,  // 54: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	83, // 55: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	83, // 56: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	55, // 57: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	56, // 58: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
-	23, // 59: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	84, // 60: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	85, // 61: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	61, // 62: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	5,  // 63: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	7,  // 64: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	9,  // 65: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	11, // 66: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	13, // 67: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	15, // 68: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	17, // 69: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	19, // 70: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	21, // 71: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	24, // 72: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	26, // 73: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	28, // 74: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	30, // 75: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	32, // 76: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	34, // 77: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	36, // 78: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	38, // 79: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	42, // 80: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	44, // 81: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	46, // 82: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	48, // 83: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	50, // 84: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	52, // 85: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	54, // 86: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	2,  // 87: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	58, // 88: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	60, // 89: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	6,  // 90: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	8,  // 91: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	10, // 92: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	12, // 93: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	14, // 94: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	16, // 95: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	18, // 96: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	20, // 97: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	23, // 98: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	25, // 99: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	27, // 100: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	29, // 101: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	31, // 102: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	33, // 103: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	35, // 104: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	37, // 105: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	41, // 106: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	43, // 107: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	45, // 108: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	47, // 109: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	49, // 110: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	51, // 111: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	53, // 112: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	55, // 113: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	3,  // 114: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	59, // 115: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	62, // 116: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	90, // [90:117] is the sub-list for method output_type
-	63, // [63:90] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	4,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
+	69,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
+	70,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	71,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	72,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	71,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	73,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	74,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	75,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	75,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	75,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	76,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	1,   // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
+	77,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	78,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	79,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	22,  // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
+	80,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	1,   // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
+	81,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	78,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	1,   // 21: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
+	75,  // 22: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	76,  // 23: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	1,   // 24: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
+	82,  // 25: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	1,   // 26: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	83,  // 27: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	82,  // 28: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	1,   // 29: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	84,  // 30: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	1,   // 31: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	84,  // 32: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
+	1,   // 33: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
+	1,   // 34: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
+	85,  // 35: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	84,  // 36: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	39,  // 37: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
+	39,  // 38: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
+	40,  // 39: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
+	1,   // 40: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
+	1,   // 41: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
+	1,   // 42: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
+	86,  // 43: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	87,  // 44: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	1,   // 45: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
+	86,  // 46: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	87,  // 47: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	1,   // 48: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	86,  // 49: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	1,   // 50: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	86,  // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	88,  // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	85,  // 53: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
+	1,   // 54: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
+	86,  // 55: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
+	84,  // 56: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
+	55,  // 57: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
+	88,  // 58: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
+	86,  // 59: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	89,  // 60: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
+	90,  // 61: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
+	84,  // 62: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
+	58,  // 63: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	0,   // 64: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	91,  // 65: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	91,  // 66: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	61,  // 67: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	62,  // 68: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
+	23,  // 69: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
+	92,  // 70: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	93,  // 71: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	67,  // 72: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	5,   // 73: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	7,   // 74: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	9,   // 75: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	11,  // 76: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	13,  // 77: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	15,  // 78: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	17,  // 79: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	19,  // 80: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	21,  // 81: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	24,  // 82: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	26,  // 83: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	28,  // 84: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	30,  // 85: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	32,  // 86: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	34,  // 87: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	36,  // 88: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	38,  // 89: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	42,  // 90: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	44,  // 91: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	46,  // 92: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	48,  // 93: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	50,  // 94: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	52,  // 95: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	54,  // 96: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	60,  // 97: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	2,   // 98: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	64,  // 99: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	57,  // 100: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	66,  // 101: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	6,   // 102: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	8,   // 103: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	10,  // 104: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	12,  // 105: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	14,  // 106: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	16,  // 107: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	18,  // 108: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	20,  // 109: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	23,  // 110: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	25,  // 111: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	27,  // 112: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	29,  // 113: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	31,  // 114: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	33,  // 115: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	35,  // 116: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	37,  // 117: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	41,  // 118: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	43,  // 119: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	45,  // 120: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	47,  // 121: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	49,  // 122: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	51,  // 123: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	53,  // 124: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	56,  // 125: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	61,  // 126: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	3,   // 127: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	65,  // 128: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	59,  // 129: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	68,  // 130: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	102, // [102:131] is the sub-list for method output_type
+	73,  // [73:102] is the sub-list for method input_type
+	73,  // [73:73] is the sub-list for extension type_name
+	73,  // [73:73] is the sub-list for extension extendee
+	0,   // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -4563,7 +5087,7 @@ func file_bcr_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   62,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -99,6 +99,9 @@ const (
 	RegistryServiceListVerdictClaimsProcedure = "/bcr.v1.RegistryService/ListVerdictClaims"
 	// RegistryServiceGetGapsProcedure is the fully-qualified name of the RegistryService's GetGaps RPC.
 	RegistryServiceGetGapsProcedure = "/bcr.v1.RegistryService/GetGaps"
+	// RegistryServiceGetHistoryProcedure is the fully-qualified name of the RegistryService's
+	// GetHistory RPC.
+	RegistryServiceGetHistoryProcedure = "/bcr.v1.RegistryService/GetHistory"
 	// RegistryServiceGetReplicaStatusProcedure is the fully-qualified name of the RegistryService's
 	// GetReplicaStatus RPC.
 	RegistryServiceGetReplicaStatusProcedure = "/bcr.v1.RegistryService/GetReplicaStatus"
@@ -108,6 +111,9 @@ const (
 	// RegistryServiceStreamDecisionsProcedure is the fully-qualified name of the RegistryService's
 	// StreamDecisions RPC.
 	RegistryServiceStreamDecisionsProcedure = "/bcr.v1.RegistryService/StreamDecisions"
+	// RegistryServiceStreamVerdictsProcedure is the fully-qualified name of the RegistryService's
+	// StreamVerdicts RPC.
+	RegistryServiceStreamVerdictsProcedure = "/bcr.v1.RegistryService/StreamVerdicts"
 	// RegistryServiceStreamSweepProcedure is the fully-qualified name of the RegistryService's
 	// StreamSweep RPC.
 	RegistryServiceStreamSweepProcedure = "/bcr.v1.RegistryService/StreamSweep"
@@ -150,6 +156,8 @@ type RegistryServiceClient interface {
 	// Returns what series and a wallet's final and open claims leave uncovered up to the policy's target, whatever events
 	// they hold.
 	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
+	// Returns one page of a wallet's matching events at the heights that final claims and series cover.
+	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
 	// Runs independent calls of one method concurrently, at a lower cost than one request for each, and streams their results
@@ -158,6 +166,8 @@ type RegistryServiceClient interface {
 	Multiplex(context.Context, *v1.MultiplexRequest) (*connect.ServerStreamForClient[v1.MultiplexResponse], error)
 	// Streams every decision from a cursor.
 	StreamDecisions(context.Context, *v1.StreamDecisionsRequest) (*connect.ServerStreamForClient[v1.StreamDecisionsResponse], error)
+	// Streams each change of the verdicts on a set of wallets: another reason, or another latest event.
+	StreamVerdicts(context.Context, *v1.StreamVerdictsRequest) (*connect.ServerStreamForClient[v1.StreamVerdictsResponse], error)
 	// Streams the seals in the compact form that a watcher needs.
 	StreamSweep(context.Context, *v1.StreamSweepRequest) (*connect.ServerStreamForClient[v1.StreamSweepResponse], error)
 }
@@ -325,6 +335,13 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getHistory: connect.NewClient[v1.GetHistoryRequest, v1.GetHistoryResponse](
+			httpClient,
+			baseURL+RegistryServiceGetHistoryProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("GetHistory")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getReplicaStatus: connect.NewClient[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse](
 			httpClient,
 			baseURL+RegistryServiceGetReplicaStatusProcedure,
@@ -342,6 +359,12 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+RegistryServiceStreamDecisionsProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("StreamDecisions")),
+			connect.WithClientOptions(opts...),
+		),
+		streamVerdicts: connect.NewClient[v1.StreamVerdictsRequest, v1.StreamVerdictsResponse](
+			httpClient,
+			baseURL+RegistryServiceStreamVerdictsProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("StreamVerdicts")),
 			connect.WithClientOptions(opts...),
 		),
 		streamSweep: connect.NewClient[v1.StreamSweepRequest, v1.StreamSweepResponse](
@@ -378,9 +401,11 @@ type registryServiceClient struct {
 	batchGetVerdicts  *connect.Client[v1.BatchGetVerdictsRequest, v1.BatchGetVerdictsResponse]
 	listVerdictClaims *connect.Client[v1.ListVerdictClaimsRequest, v1.ListVerdictClaimsResponse]
 	getGaps           *connect.Client[v1.GetGapsRequest, v1.GetGapsResponse]
+	getHistory        *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	getReplicaStatus  *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
 	multiplex         *connect.Client[v1.MultiplexRequest, v1.MultiplexResponse]
 	streamDecisions   *connect.Client[v1.StreamDecisionsRequest, v1.StreamDecisionsResponse]
+	streamVerdicts    *connect.Client[v1.StreamVerdictsRequest, v1.StreamVerdictsResponse]
 	streamSweep       *connect.Client[v1.StreamSweepRequest, v1.StreamSweepResponse]
 }
 
@@ -587,6 +612,15 @@ func (c *registryServiceClient) GetGaps(ctx context.Context, req *v1.GetGapsRequ
 	return nil, err
 }
 
+// GetHistory calls bcr.v1.RegistryService.GetHistory.
+func (c *registryServiceClient) GetHistory(ctx context.Context, req *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
+	response, err := c.getHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetReplicaStatus calls bcr.v1.RegistryService.GetReplicaStatus.
 func (c *registryServiceClient) GetReplicaStatus(ctx context.Context, req *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error) {
 	response, err := c.getReplicaStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -604,6 +638,11 @@ func (c *registryServiceClient) Multiplex(ctx context.Context, req *v1.Multiplex
 // StreamDecisions calls bcr.v1.RegistryService.StreamDecisions.
 func (c *registryServiceClient) StreamDecisions(ctx context.Context, req *v1.StreamDecisionsRequest) (*connect.ServerStreamForClient[v1.StreamDecisionsResponse], error) {
 	return c.streamDecisions.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// StreamVerdicts calls bcr.v1.RegistryService.StreamVerdicts.
+func (c *registryServiceClient) StreamVerdicts(ctx context.Context, req *v1.StreamVerdictsRequest) (*connect.ServerStreamForClient[v1.StreamVerdictsResponse], error) {
+	return c.streamVerdicts.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // StreamSweep calls bcr.v1.RegistryService.StreamSweep.
@@ -648,6 +687,8 @@ type RegistryServiceHandler interface {
 	// Returns what series and a wallet's final and open claims leave uncovered up to the policy's target, whatever events
 	// they hold.
 	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
+	// Returns one page of a wallet's matching events at the heights that final claims and series cover.
+	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
 	// Runs independent calls of one method concurrently, at a lower cost than one request for each, and streams their results
@@ -656,6 +697,8 @@ type RegistryServiceHandler interface {
 	Multiplex(context.Context, *v1.MultiplexRequest, *connect.ServerStream[v1.MultiplexResponse]) error
 	// Streams every decision from a cursor.
 	StreamDecisions(context.Context, *v1.StreamDecisionsRequest, *connect.ServerStream[v1.StreamDecisionsResponse]) error
+	// Streams each change of the verdicts on a set of wallets: another reason, or another latest event.
+	StreamVerdicts(context.Context, *v1.StreamVerdictsRequest, *connect.ServerStream[v1.StreamVerdictsResponse]) error
 	// Streams the seals in the compact form that a watcher needs.
 	StreamSweep(context.Context, *v1.StreamSweepRequest, *connect.ServerStream[v1.StreamSweepResponse]) error
 }
@@ -819,6 +862,13 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	registryServiceGetHistoryHandler := connect.NewUnaryHandlerSimple(
+		RegistryServiceGetHistoryProcedure,
+		svc.GetHistory,
+		connect.WithSchema(registryServiceMethods.ByName("GetHistory")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	registryServiceGetReplicaStatusHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetReplicaStatusProcedure,
 		svc.GetReplicaStatus,
@@ -836,6 +886,12 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		RegistryServiceStreamDecisionsProcedure,
 		svc.StreamDecisions,
 		connect.WithSchema(registryServiceMethods.ByName("StreamDecisions")),
+		connect.WithHandlerOptions(opts...),
+	)
+	registryServiceStreamVerdictsHandler := connect.NewServerStreamHandlerSimple(
+		RegistryServiceStreamVerdictsProcedure,
+		svc.StreamVerdicts,
+		connect.WithSchema(registryServiceMethods.ByName("StreamVerdicts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	registryServiceStreamSweepHandler := connect.NewServerStreamHandlerSimple(
@@ -892,12 +948,16 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceListVerdictClaimsHandler.ServeHTTP(w, r)
 		case RegistryServiceGetGapsProcedure:
 			registryServiceGetGapsHandler.ServeHTTP(w, r)
+		case RegistryServiceGetHistoryProcedure:
+			registryServiceGetHistoryHandler.ServeHTTP(w, r)
 		case RegistryServiceGetReplicaStatusProcedure:
 			registryServiceGetReplicaStatusHandler.ServeHTTP(w, r)
 		case RegistryServiceMultiplexProcedure:
 			registryServiceMultiplexHandler.ServeHTTP(w, r)
 		case RegistryServiceStreamDecisionsProcedure:
 			registryServiceStreamDecisionsHandler.ServeHTTP(w, r)
+		case RegistryServiceStreamVerdictsProcedure:
+			registryServiceStreamVerdictsHandler.ServeHTTP(w, r)
 		case RegistryServiceStreamSweepProcedure:
 			registryServiceStreamSweepHandler.ServeHTTP(w, r)
 		default:
@@ -1001,6 +1061,10 @@ func (UnimplementedRegistryServiceHandler) GetGaps(context.Context, *v1.GetGapsR
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetGaps is not implemented"))
 }
 
+func (UnimplementedRegistryServiceHandler) GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetHistory is not implemented"))
+}
+
 func (UnimplementedRegistryServiceHandler) GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetReplicaStatus is not implemented"))
 }
@@ -1011,6 +1075,10 @@ func (UnimplementedRegistryServiceHandler) Multiplex(context.Context, *v1.Multip
 
 func (UnimplementedRegistryServiceHandler) StreamDecisions(context.Context, *v1.StreamDecisionsRequest, *connect.ServerStream[v1.StreamDecisionsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.StreamDecisions is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) StreamVerdicts(context.Context, *v1.StreamVerdictsRequest, *connect.ServerStream[v1.StreamVerdictsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.StreamVerdicts is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) StreamSweep(context.Context, *v1.StreamSweepRequest, *connect.ServerStream[v1.StreamSweepResponse]) error {
