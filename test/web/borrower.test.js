@@ -1,71 +1,176 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { readFileSync } from "node:fs";
-import { createServer } from "node:http";
 import { test } from "node:test";
-import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
-import { startBrowser } from "./browser.js";
-import { startCluster, twiceLiquidatedWallet } from "./cluster.js";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { getBuiltinPolicy, PrepareClaimResponseSchema } from "@wuyan-lending/bcr";
+import { clickButton, openBorrowerPage, requestReview, submitClaim, waitForTextInView } from "./borrower-page.js";
+import { saveScreenshot, startBrowser } from "./browser.js";
+import { onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
 
-const [cluster, { openPage }] = await Promise.all([startCluster(), startBrowser()]);
-const { runCommand, sourceUrl } = cluster;
-const [registryUrl] = cluster.replicaUrls;
+const [cluster, browser] = await Promise.all([startCluster("--replicas=3"), startBrowser()]);
+const openPage = (context, options) => openBorrowerPage(context, cluster, browser, options);
 
-const contentTypes = { "/index.html": "text/html", "/style.css": "text/css", "/dist/main.js": "text/javascript" };
-
-// The page has its own origin, so every API call is subject to CORS.
-const pageServer = createServer((request, response) => {
-  if (!(request.url in contentTypes)) return response.writeHead(404).end();
-  const content = readFileSync(new URL(`../../examples/borrower-web/public${request.url}`, import.meta.url));
-  response.writeHead(200, { "Content-Type": contentTypes[request.url] }).end(content);
-});
-await once(pageServer.listen(0, "127.0.0.1").unref(), "listening");
-
-/** Opens the page with an EIP-1193 wallet whose account has a balance of 5000. */
-async function openBorrowerPage(context) {
-  const account = privateKeyToAccount(generatePrivateKey());
-  runCommand("account", "transfer", "--to", account.address, "--amount=5000");
-  const page = await openPage(context);
-  await page.exposeFunction("handleWalletRequest", ({ method, params }) => {
-    if (method === "eth_requestAccounts") return [account.address];
-    assert.equal(method, "eth_signTypedData_v4");
-    return account.signTypedData(JSON.parse(params[1]));
+/** Makes the source dishonest: editResponse changes each of its prepared claims. */
+function interceptSource(page, editResponse) {
+  return page.route("**/PrepareClaim", async (route) => {
+    const response = await route.fetch();
+    const prepared = fromBinary(PrepareClaimResponseSchema, await response.body());
+    editResponse(prepared);
+    await route.fulfill({ response, body: Buffer.from(toBinary(PrepareClaimResponseSchema, prepared)) });
   });
-  await page.addInitScript("window.ethereum = { request: (request) => handleWalletRequest(request) }");
-  await page.goto(`http://127.0.0.1:${pageServer.address().port}/index.html`);
-  await page.getByLabel("Registry URL").fill(registryUrl);
-  await page.getByLabel("Source URL").fill(sourceUrl);
-  return { page, account };
 }
 
-async function submitForm(page) {
-  await page.getByRole("button").click();
-  return page.locator("output:not(:empty)").innerText();
+function removeMembers(prepared) {
+  prepared.provenMembers = new Uint8Array();
 }
 
-test("an empty claim reaches CLEAN and returns the bond", async (context) => {
-  const { page, account } = await openBorrowerPage(context);
-  assert.equal(await submitForm(page), "Verdict: CLEAN");
-  assert.match(await page.getByRole("list").innerText(), /Members: 0.*is FINAL/s);
-  assert.equal(runCommand("account", "balance", account.address).available, "5000");
+test("an empty claim is reviewed before the wallet opens, reaches CLEAN and returns the bond", async (context) => {
+  const { page, wallet } = await openPage(context);
+  await waitForTextInView(page, "Connect wallet");
+  await saveScreenshot(page, "borrower introduction");
+  await clickButton(page, "Connect wallet");
+  await waitForTextInView(page, "Verdict: UNKNOWN");
+  await saveScreenshot(page, "borrower form");
+  await clickButton(page, "Review");
+  await waitForTextInView(page, "Sign and submit");
+  const review = await page.getByRole("region", { name: "Review" }).innerText();
+  assert.match(
+    review,
+    /Your balance\s+5,000\s+Bond\s+1,000\s+Locked for\s+at least 1 s\s+Possible loss\s+1,000.*disclose: none/s,
+  );
+  assert.equal(wallet.promptCount, 0);
+  await clickButton(page, "Sign and submit");
+  for (const text of ["Verdict: CLEAN", "Your bond of 1,000 came back.", "5,000 available, 0 locked"])
+    await waitForTextInView(page, text);
 });
 
-test("a claim with members becomes final and gives EVENTS_FOUND", async (context) => {
-  const { page } = await openBorrowerPage(context);
-  await page.getByLabel("Wallet").fill(twiceLiquidatedWallet);
-  assert.equal(await submitForm(page), "Verdict: EVENTS_FOUND");
-  assert.match(await page.getByRole("list").innerText(), /Members: 2.*is FINAL/s);
+test("the review lists the events to disclose, and their claim becomes final", async (context) => {
+  const { page } = await openPage(context);
+  await requestReview(page, { wallet: twiceLiquidatedWallet });
+  await waitForTextInView(page, "Aave v2 LiquidationCall in block 100");
+  await waitForTextInView(page, "Compound v2 LiquidateBorrow in block 200");
+  await saveScreenshot(page, "borrower review");
+  await clickButton(page, "Sign and submit");
+  await waitForTextInView(page, "Verdict: EVENTS FOUND");
+  await waitForTextInView(page, "came back");
 });
+
+test("a lender's policy sets the filter and the minimum bond and window", async (context) => {
+  const policy = {
+    ...cluster.runCommand("policy", "show", "aave-v3"),
+    name: "<b>strict</b>",
+    min_bond: "3000",
+    min_window_ms: "90000",
+  };
+  const { page, listClaims } = await openPage(context, { config: { policies: [policy] } });
+  await requestReview(page);
+  await waitForTextInView(page, /3,000\s+\(raised to the minimum/);
+  await waitForTextInView(page, "<b>strict</b>");
+  await clickButton(page, "Sign and submit");
+  await waitForTextInView(page, "Verdict: PENDING");
+  const [{ claim }] = listClaims();
+  assert.deepEqual([claim.bond, claim.window_ms, claim.scope.filter], ["3000", "90000", policy.filter]);
+});
+
+// No series covers "borrows", so each new block opens a gap.
+for (const policy of ["never-liquidated", "borrows"]) {
+  test(`after a reload the page follows the open ${policy} claim and offers no second bond`, async (context) => {
+    const { page, listClaims } = await openPage(context);
+    await submitClaim(page, { policy, windowMs: "1 h" });
+    await waitForTextInView(page, /59 min \d+ s left/);
+    await page.reload();
+    await waitForTextInView(page, /59 min ([0-4]?\d|5[0-7]) s left/);
+    await saveScreenshot(page, `borrower pending ${policy}`);
+    await page.getByLabel("Bond").fill("2000");
+    await clickButton(page, "Review");
+    await waitForTextInView(page, "No new claim");
+    assert.equal(listClaims().length, 1);
+  });
+}
+
+for (const [lostMessage, forwardRequest] of Object.entries({ request: () => {}, response: (route) => route.fetch() })) {
+  test(`after a lost ${lostMessage} and a reload the page resends the same signed claim`, async (context) => {
+    const { page, wallet, listClaims } = await openPage(context);
+    const firstAttempt = new Promise((resolve) => page.route("**/SubmitClaim", resolve));
+    await submitClaim(page);
+    const route = await firstAttempt;
+    await forwardRequest(route);
+    const url = page.url();
+    await page.goto("about:blank");
+    const resend = new Promise((resolve) => page.route("**/SubmitClaim", (next) => next.continue().then(() => resolve(next))));
+    await page.goto(url);
+    await waitForTextInView(page, "Verdict: CLEAN");
+    assert.deepEqual((await resend).request().postDataBuffer(), route.request().postDataBuffer());
+    assert.deepEqual([wallet.promptCount, listClaims().length], [1, 1]);
+  });
+}
 
 test("a lost response is retried without a second claim", async (context) => {
-  const { page, account } = await openBorrowerPage(context);
+  const { page, listClaims } = await openPage(context);
   await page.route("**/SubmitClaim", (route) => route.fetch().then(() => route.abort()), { times: 1 });
-  assert.equal(await submitForm(page), "Verdict: CLEAN");
-  assert.equal(runCommand("claim", "list", "--account", account.address).claims.length, 1);
+  await submitClaim(page);
+  await waitForTextInView(page, "Verdict: CLEAN");
+  assert.equal(listClaims().length, 1);
 });
 
-test("a refusal shows its cause", async (context) => {
-  const { page } = await openBorrowerPage(context);
-  await page.getByLabel("Bond").fill("5001");
-  assert.match(await submitForm(page), /^Error: .*5001/);
+test("two tabs that submit at once lock one bond", async (context) => {
+  const { page, wallet, listClaims } = await openPage(context);
+  await requestReview(page, { windowMs: "1 h" });
+  await waitForTextInView(page, "Sign and submit");
+  const secondTab = await page.context().newPage();
+  await secondTab.goto(page.url());
+  await clickButton(secondTab, "Review");
+  wallet.approveSignature = async () => {
+    await clickButton(secondTab, "Sign and submit");
+    await waitForTextInView(secondTab, "Waiting for another tab");
+    return true;
+  };
+  await clickButton(page, "Sign and submit");
+  await waitForTextInView(secondTab, "no second bond was locked");
+  for (const tab of [page, secondTab]) await waitForTextInView(tab, "4,000 available, 1,000 locked");
+  assert.deepEqual([wallet.promptCount, listClaims().length], [1, 1]);
 });
+
+test("a source that substitutes the filter gets no signature", async (context) => {
+  const { page, wallet } = await openPage(context);
+  await interceptSource(page, ({ claim }) => Object.assign(claim.scope, { filter: getBuiltinPolicy("borrows", 1n).filter }));
+  await requestReview(page);
+  await waitForTextInView(page, "a filter other than the policy's");
+  assert.equal(wallet.promptCount, 0);
+});
+
+test("a refuted claim shows the lost bond, and the same omission is then refused", async (context) => {
+  const { page, wallet } = await openPage(context);
+  await interceptSource(page, removeMembers);
+  await submitClaim(page, { wallet: onceLiquidatedWallet, windowMs: "1 h" });
+  await waitForTextInView(page, "Your bond of 1,000 was lost: the claim omitted Aave v2 LiquidationCall in block 300.");
+  await clickButton(page, "Review");
+  await waitForTextInView(page, /omitted the event at height 300.*already holds/);
+  assert.equal(wallet.promptCount, 1);
+});
+
+test("a bond above the balance cannot be signed until the account is funded", async (context) => {
+  const { page, wallet } = await openPage(context);
+  await requestReview(page, { bond: "5001" });
+  await waitForTextInView(page, `send 1 to ${wallet.account.address}`);
+  await saveScreenshot(page, "borrower low balance");
+  assert.ok(await page.getByRole("button", { name: "Sign and submit" }).isDisabled());
+  cluster.runCommand("account", "transfer", "--to", wallet.account.address, "--amount=1");
+  await clickButton(page, "Sign and submit");
+  await waitForTextInView(page, "Your bond of 5,001");
+});
+
+test("a declined signature submits nothing", async (context) => {
+  const { page, wallet, listClaims } = await openPage(context);
+  wallet.approveSignature = () => false;
+  await submitClaim(page);
+  await waitForTextInView(page, "You declined");
+  assert.equal(listClaims().length, 0);
+});
+
+for (const [name, value] of Object.entries({ wallet: "0x12", bond: "1e3" })) {
+  test(`an invalid ${name} shows its error in view`, async (context) => {
+    const { page } = await openPage(context);
+    await requestReview(page, { [name]: value });
+    await waitForTextInView(page, `The ${name} must be`);
+  });
+}

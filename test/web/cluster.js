@@ -1,7 +1,7 @@
 // Runs `bcr dev` on free ports, and injects faults into its processes. scripts/test-web builds the executable.
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -25,6 +25,13 @@ export async function startCluster(...devArguments) {
   return cluster;
 }
 
+/** Writes a file for --extra-events, with an Aave v2 liquidation of wallet for each {height, data} of liquidations. */
+export function writeLiquidations(path, wallet, liquidations) {
+  const { contract, topics } = JSON.parse(readFileSync(extraEventsPath, "utf8").split("\n")[0]);
+  topics[3] = `0x${wallet.slice(2).padStart(64, "0")}`;
+  writeFileSync(path, liquidations.map((liquidation) => `${JSON.stringify({ contract, topics, ...liquidation })}\n`).join(""));
+}
+
 /** A process name is "source", "replica-N", "watcher-N" or "keeper-N", with N from 1. */
 class Cluster {
   dataDirectory = mkdtempSync(join(tmpdir(), "bcr-web-"));
@@ -35,6 +42,9 @@ class Cluster {
   #children = [];
 
   constructor(devArguments) {
+    process.on("exit", () => {
+      for (const { child } of this.#children) child.kill("SIGKILL");
+    });
     const chainArguments = ["--extra-events", extraEventsPath, "--source-arg=--blocks=1000"];
     this.#spawnChild(
       ["dev", "--data-dir", this.dataDirectory, "--base-port=0", ...chainArguments, ...devArguments],
@@ -45,7 +55,6 @@ class Cluster {
 
   #spawnChild(args, stdout, stderr) {
     const child = spawn(executablePath, args, { env: baseVariables, stdio: ["ignore", stdout, stderr] });
-    process.on("exit", () => child.kill("SIGKILL"));
     this.#children.push({ child, exited: once(child, "exit") });
     return child;
   }
@@ -98,6 +107,45 @@ class Cluster {
     const entry = this.#processes.get(name);
     const logFile = openSync(join(this.dataDirectory, "logs", `${name}.log`), "a");
     entry.pid = this.#spawnChild([...entry.args, ...extraArguments], logFile, logFile).pid;
+  }
+
+  async waitForSource() {
+    const { pid } = this.#processes.get("source");
+    const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: "{}" };
+    while (!(await fetch(`${this.sourceUrl}/bcr.v1.SourceService/GetSource`, request).catch(() => undefined))?.ok) {
+      if (!existsSync(`/proc/${pid}`))
+        throw new Error(`the source exited: ${readFileSync(join(this.dataDirectory, "logs/source.log"))}`);
+      await sleep(50);
+    }
+  }
+
+  /** Restarts the source with a liquidation of wallet in a block that is not attested yet, and returns its height. */
+  async liquidateWallet(wallet) {
+    await this.killProcess("source");
+    const { config } = JSON.parse(readFileSync(join(this.dataDirectory, "source/simulated.json")));
+    const height = Math.floor((Date.now() - config.genesis_time_ms) / config.block_interval_ms) + 1;
+    const eventsPath = join(this.dataDirectory, "liquidation.jsonl");
+    writeLiquidations(eventsPath, wallet, [{ height }]);
+    this.startProcess("source", "--extra-events", eventsPath);
+    await this.waitForSource();
+    return height;
+  }
+
+  /** Restarts every process with TLS on the replicas and the source, and returns their certificate and key. */
+  async restartWithTls() {
+    const pathPrefix = join(this.dataDirectory, "loopback");
+    this.runTextCommand("init", "certificate", "--dir", this.dataDirectory, "--output", pathPrefix, "127.0.0.1");
+    const useHttps = (text) => text.replaceAll("http://", "https://");
+    for (const name of this.#processes.keys()) await this.killProcess(name);
+    writeFileSync(this.genesisPath, useHttps(readFileSync(this.genesisPath, "utf8")));
+    this.replicaUrls = this.replicaUrls.map(useHttps);
+    this.sourceUrl = this.#variables.BCR_SOURCE = useHttps(this.sourceUrl);
+    const tlsArguments = [`--tls-certificate=${pathPrefix}.crt`, `--tls-key=${pathPrefix}.key`];
+    for (const [name, entry] of this.#processes) {
+      entry.args = [...entry.args.map(useHttps), ...(/source|replica/.test(name) ? tlsArguments : [])];
+      this.startProcess(name);
+    }
+    return { cert: readFileSync(`${pathPrefix}.crt`), key: readFileSync(`${pathPrefix}.key`) };
   }
 
   async stop() {

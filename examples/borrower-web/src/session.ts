@@ -1,0 +1,216 @@
+// The state of the page, and the actions that change it.
+import {
+  Account,
+  type ClaimPlan,
+  ClaimStatus,
+  Client,
+  createSource,
+  type GetBalanceResponse,
+  type Limits,
+  listBuiltinPolicies,
+  type Policy,
+  parsePolicy,
+  type SealedClaim,
+  type Source,
+  type Verdict,
+} from "@wuyan-lending/bcr";
+import { del, get, set } from "idb-keyval";
+import { isAddress } from "viem";
+import { describeError } from "./text";
+import { getSigner } from "./wallet";
+
+const pollIntervalMs = 1000;
+const shownClaimCount = 5;
+const defaultPolicyName = "never-liquidated";
+
+/** The content of config.json. */
+export interface Config {
+  replicaUrls: string[];
+  sourceUrls: string[];
+  /** Outputs of `bcr policy show --json`. Each replaces the built-in policy of the same name. */
+  policies?: Parameters<typeof parsePolicy>[0][];
+}
+
+export type Fields = Record<"policy" | "wallet" | "bond" | "windowMs", string>;
+
+/** What the registry holds about the selected wallet and policy. */
+export interface Status {
+  verdict: Verdict;
+  balance: GetBalanceResponse;
+  /** The account's open and most recent claims about the wallet, oldest first. */
+  claims: SealedClaim[];
+}
+
+export class Session {
+  readonly client: Client;
+  readonly #source: Source;
+  policies: Policy[] = [];
+  limits?: Limits;
+  account?: Account;
+  fields: Fields = { policy: "", wallet: "", bond: "1000", windowMs: "" };
+  plan?: ClaimPlan;
+  status?: Status;
+  /** Describes the running action; empty if there is none. */
+  activity = "";
+  notice = "";
+  actionError = "";
+  statusError = "";
+  #polling = new AbortController();
+
+  constructor(
+    readonly config: Config,
+    readonly onChange: () => void,
+  ) {
+    this.client = new Client({ replicaUrls: config.replicaUrls, retryTimeoutMs: 5000 });
+    this.#source = createSource(config.sourceUrls, { retryTimeoutMs: 5000 });
+  }
+
+  get policy(): Policy {
+    return this.policies.find(({ name }) => name === this.fields.policy) ?? this.policies[0];
+  }
+
+  /** The shortest window that the policy and the registry allow, and some longer ones. */
+  get windowChoices(): bigint[] {
+    const { minWindowMs = 0n, maxWindowMs = 0n } = this.limits ?? {};
+    const shortestMs = minWindowMs > this.policy.minWindowMs ? minWindowMs : this.policy.minWindowMs;
+    const commonChoices = [1, 10, 60, 120, 360, 720, 1440, 4320, 10_080].map((minutes) => BigInt(minutes) * 60_000n);
+    return [shortestMs, ...commonChoices.filter((windowMs) => shortestMs < windowMs && windowMs <= maxWindowMs)];
+  }
+
+  get windowMs(): bigint {
+    return this.windowChoices.find((windowMs) => String(windowMs) === this.fields.windowMs) ?? this.windowChoices[0];
+  }
+
+  /** Connects the wallet, restores the account's form, and resends a claim that was signed before a reload. */
+  connectWallet(method: Parameters<typeof getSigner>[0]): Promise<void> {
+    return this.#runAction("Connecting…", async () => {
+      const signer = await getSigner(method);
+      if (!signer && method === "getAddresses") return;
+      if (!signer)
+        throw new Error("This browser has no Ethereum wallet. Install one, or open this page in your wallet's browser.");
+      await this.#loadPolicies();
+      const account = new Account(this.client, signer, { get, set, delete: del });
+      this.account = account;
+      this.updateFields({ wallet: signer.address, ...JSON.parse(localStorage.getItem(signer.address) ?? "{}") });
+      await this.#sendExclusively("Checking for a claim that you signed earlier…", () =>
+        account.resendStoredClaim(this.fields.wallet),
+      );
+    });
+  }
+
+  async #loadPolicies(): Promise<void> {
+    const { source, limits } = await this.client.registry.getRegistry({});
+    const builtins = listBuiltinPolicies(source?.chainId ?? 0n);
+    const candidates = [
+      ...(this.config.policies ?? []).map(parsePolicy),
+      ...builtins.filter(({ name }) => name === defaultPolicyName),
+      ...builtins,
+    ];
+    if (candidates.length === 0) throw new Error(`Chain ${source?.chainId} has no built-in policy, and config.json lists none.`);
+    this.policies = candidates.filter((policy, index) => candidates.findIndex(({ name }) => name === policy.name) === index);
+    this.limits = limits;
+  }
+
+  updateFields(changes: Partial<Fields>): void {
+    this.fields = { ...this.fields, ...changes };
+    this.notice = this.actionError = "";
+    if ("wallet" in changes || "policy" in changes) this.#restartPolling();
+    this.onChange();
+  }
+
+  reviewClaims(account: Account): Promise<void> {
+    return this.#runAction("Reading the wallet's history…", async () => {
+      const { wallet, bond } = this.fields;
+      if (!isAddress(wallet))
+        throw new Error("The wallet must be 0x and 40 hex digits, with a valid checksum if it has capitals.");
+      if (!/^\d+$/.test(bond)) throw new Error("The bond must be a whole number, such as 1000.");
+      localStorage.setItem(account.signer.address, JSON.stringify(this.fields));
+      const plan = await account.planClaims(this.#source, {
+        wallet,
+        policy: this.policy,
+        bond: BigInt(bond),
+        windowMs: this.windowMs,
+      });
+      if (plan.claims.length > 0) this.plan = plan;
+      else this.notice = "No new claim is needed: existing claims cover this wallet's history.";
+      scrollTo(0, 0);
+    });
+  }
+
+  cancelPlan(): void {
+    this.plan = undefined;
+    this.updateFields({});
+  }
+
+  submitPlan(account: Account, plan: ClaimPlan): Promise<void> {
+    return this.#runAction("Submitting…", async () => {
+      const seals = await this.#sendExclusively(
+        "Sign in your wallet. The page then submits the claim, and it is safe to reload.",
+        () => account.submitPlan(plan),
+      );
+      if (seals.length === 0) this.notice = "This history was claimed in the meantime, so no second bond was locked.";
+      this.plan = undefined;
+      this.#restartPolling();
+      scrollTo(0, 0);
+    });
+  }
+
+  /** Runs send under a lock that all tabs share. */
+  #sendExclusively<Result>(activity: string, send: () => Promise<Result>): Promise<Result> {
+    this.#setActivity("Waiting for another tab of this page to finish its claim…");
+    return navigator.locks.request("bcr-claim", () => {
+      this.#setActivity(activity);
+      return send();
+    });
+  }
+
+  async #runAction(activity: string, action: () => Promise<void>): Promise<void> {
+    this.notice = this.actionError = "";
+    this.#setActivity(activity);
+    try {
+      await action();
+    } catch (error) {
+      this.actionError = describeError(error);
+    }
+    this.#setActivity("");
+  }
+
+  #setActivity(activity: string): void {
+    this.activity = activity;
+    this.onChange();
+  }
+
+  #restartPolling(): void {
+    this.#polling.abort();
+    this.#polling = new AbortController();
+    this.status = undefined;
+    this.statusError = "";
+    if (isAddress(this.fields.wallet)) void this.#pollStatus(this.#polling.signal);
+  }
+
+  async #pollStatus(signal: AbortSignal): Promise<void> {
+    while (!signal.aborted) {
+      const update = await this.#readStatus(signal).then(
+        (status) => ({ status, statusError: "" }),
+        (error) => ({ status: undefined, statusError: describeError(error) }),
+      );
+      if (signal.aborted) return;
+      Object.assign(this, update);
+      this.onChange();
+      await new Promise((resolve) => setTimeout(resolve, pollIntervalMs));
+    }
+  }
+
+  async #readStatus(signal: AbortSignal): Promise<Status> {
+    const { wallet } = this.fields;
+    const account = this.account?.signer.address;
+    const [verdict, balance, claims] = await Promise.all([
+      this.client.getVerdict(wallet, this.policy, { signal }),
+      this.client.registry.getBalance({ account }, { signal }),
+      this.client.listClaims({ subject: wallet, account, fromSequence: this.status?.claims[0]?.sequence }, { signal }),
+    ]);
+    const isShown = (claim: SealedClaim, index: number) =>
+      claim.status === ClaimStatus.OPEN || index >= claims.length - shownClaimCount;
+    return { verdict, balance, claims: claims.filter(isShown) };
+  }
+}

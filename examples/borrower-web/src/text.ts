@@ -1,0 +1,109 @@
+// The sentences that explain verdicts, claims and errors to a borrower.
+import {
+  ClaimStatus,
+  type Event,
+  getEventName,
+  Reason,
+  RegistryError,
+  type Scope,
+  type SealedClaim,
+  type Verdict,
+  VerdictKind,
+  VerdictReason,
+} from "@wuyan-lending/bcr";
+import { BaseError, UserRejectedRequestError } from "viem";
+
+export interface Summary {
+  title: string;
+  detail: string;
+  className: "success" | "warning" | "failure";
+}
+
+const secondsByUnit = { d: 86_400, h: 3600, min: 60, s: 1 };
+
+export function formatNumber(value: bigint | number = 0): string {
+  return value.toLocaleString("en-US");
+}
+
+export function formatDuration(durationMs: bigint): string {
+  let seconds = Math.max(Math.ceil(Number(durationMs) / 1000), 1);
+  const components = [];
+  for (const [unit, unitSeconds] of Object.entries(secondsByUnit)) {
+    if (seconds >= unitSeconds) components.push(`${Math.floor(seconds / unitSeconds)} ${unit}`);
+    seconds %= unitSeconds;
+  }
+  return components.slice(0, 2).join(" ");
+}
+
+export function formatRange(scope?: Scope): string {
+  return `${formatNumber(scope?.fromHeight)} to ${formatNumber(scope?.throughHeight)}`;
+}
+
+export function describeEvent(event?: Event): string {
+  if (!event) return "an event";
+  const name = getEventName(event) ?? `event ${event.topics[0]?.slice(0, 10)}… of ${event.contract}`;
+  return `${name} in block ${formatNumber(event.position?.height)}`;
+}
+
+const verdictDetails: Partial<Record<VerdictReason, string>> = {
+  [VerdictReason.HISTORY_UNCLAIMED]: "Part of this wallet's history has no claim that meets the policy. Submit one below.",
+  [VerdictReason.HISTORY_OPEN]: "The history is claimed. Lenders can rely on it once the claim is final.",
+  [VerdictReason.TAIL_UNSWEPT]: "The watchers have not checked the latest blocks yet. You need to do nothing.",
+  [VerdictReason.TAIL_UNCLAIMED]:
+    "Recent blocks have no claim under this policy. If Review finds nothing to claim, the registry's operator must cover them.",
+  [VerdictReason.FROZEN]:
+    "The registry is frozen until its operator resolves conflicting chain data. Open claims wait until then.",
+};
+
+export function summarizeVerdict({ kind, reason, event, sweptHeight, finalHeight }: Verdict): Summary {
+  if (kind === VerdictKind.CLEAN) {
+    const detail = `Lenders see no event of this policy through block ${formatNumber(sweptHeight ?? finalHeight)}.`;
+    return { title: "CLEAN", detail, className: "success" };
+  }
+  if (kind === VerdictKind.EVENTS_FOUND) {
+    return { title: "EVENTS FOUND", detail: `Lenders see ${describeEvent(event)}.`, className: "failure" };
+  }
+  const detail = verdictDetails[reason] ?? "The registry is behind the chain. Only its operator can fix that.";
+  return { title: VerdictKind[kind], detail, className: "warning" };
+}
+
+export function summarizeClaim(sealed: SealedClaim, isFrozen: boolean): Summary {
+  const bond = `Your bond of ${formatNumber(sealed.claim?.bond)}`;
+  if (sealed.status === ClaimStatus.OPEN) {
+    return { title: "PENDING", detail: `${describeWait(sealed, isFrozen)} ${bond} is locked.`, className: "warning" };
+  }
+  if (sealed.status === ClaimStatus.REFUTED) {
+    const detail = `${bond} was lost: the claim omitted ${describeEvent(sealed.settlement?.omission?.event)}.`;
+    return { title: "REFUTED", detail, className: "failure" };
+  }
+  if (sealed.hasLateEvidence) {
+    const detail = `${bond} came back, but the claim no longer counts: it omitted ${describeEvent(sealed.lateEvidence?.event)}.`;
+    return { title: "DISPROVED", detail, className: "failure" };
+  }
+  if (sealed.status === ClaimStatus.VOID) {
+    return {
+      title: "VOID",
+      detail: `${bond} came back. The operator revoked the claim's chain data, so claim again.`,
+      className: "warning",
+    };
+  }
+  return { title: "FINAL", detail: `${bond} came back.`, className: "success" };
+}
+
+function describeWait({ awaitingSweep, laggingWatchers, remainingWindowMs }: SealedClaim, isFrozen: boolean): string {
+  if (isFrozen) return "Waiting for the operator to unfreeze the registry.";
+  if (awaitingSweep) return `The window has ended. Waiting for watchers to check the claim (${laggingWatchers.length} behind).`;
+  return `${formatDuration(remainingWindowMs)} left in the challenge window.`;
+}
+
+export function describeError(error: unknown): string {
+  if (error instanceof UserRejectedRequestError) return "You declined the request in your wallet.";
+  if (error instanceof BaseError) return `The wallet failed: ${error.details || error.shortMessage}`;
+  if (!(error instanceof RegistryError)) return error instanceof Error ? error.message : String(error);
+  if (error.reason === Reason.OUTCOME_UNKNOWN) {
+    return `Your signed claim is not confirmed. Reload to resend it; it locks at most one bond. (${error.message})`;
+  }
+  return error.retryable
+    ? `The service is unavailable. Your funds are not affected. (${error.message})`
+    : `Refused: ${error.message}.`;
+}

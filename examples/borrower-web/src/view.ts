@@ -1,0 +1,140 @@
+import { type Account, type ClaimPlan, hashFilter, type SealedClaim } from "@wuyan-lending/bcr";
+import { html, nothing } from "lit-html";
+import { guard } from "lit-html/directives/guard.js";
+import type { Session, Status } from "./session";
+import { describeEvent, formatDuration, formatNumber, formatRange, summarizeClaim, summarizeVerdict } from "./text";
+
+export function renderPage(session: Session) {
+  const message = session.activity || session.notice;
+  const error = session.actionError || session.statusError;
+  return html`
+    <main>${renderContent(session)}</main>
+    <footer>
+      <p role="status" ?hidden=${!message}>${message}</p>
+      <p role="alert" class="failure" ?hidden=${!error}>${error}</p>
+    </footer>`;
+}
+
+function renderContent(session: Session) {
+  const { account, plan } = session;
+  if (!account) return renderIntroduction(session);
+  return plan ? renderReview(session, account, plan) : [renderStatus(session), renderForm(session, account)];
+}
+
+function renderIntroduction(session: Session) {
+  return html`
+    <section>
+      <p>Lenders ask whether your wallet was ever liquidated. You answer with a <b>claim</b>: the list of all such events, which is usually empty.</p>
+      <p>You back the claim with a <b>bond</b>. It comes back after the challenge window, unless someone proves that the list omits an event.</p>
+      <button class="primary" ?disabled=${!!session.activity} @click=${() => session.connectWallet("requestAddresses")}>Connect wallet</button>
+    </section>`;
+}
+
+function renderStatus(session: Session) {
+  const placeholder = html`<h2>${session.statusError ? "No verdict is available" : "Verdict: …"}</h2>`;
+  return html`<section aria-label="Status">${session.status ? renderVerdict(session, session.status) : placeholder}</section>`;
+}
+
+function renderVerdict(session: Session, { verdict, claims, balance }: Status) {
+  const { title, detail, className } = summarizeVerdict(verdict);
+  return html`
+    <h2 aria-live="polite">Verdict: <span class=${className}>${title}</span></h2>
+    <p>${detail}</p>
+    <small>${session.policy.name}, wallet ${verdict.wallet}</small>
+    ${claims.toReversed().map((claim) => renderClaim(session, claim, verdict.frozen))}
+    <article>Your balance: ${formatNumber(balance.available)} available, ${formatNumber(balance.escrowed)} locked.</article>`;
+}
+
+function renderClaim({ client, policies }: Session, sealed: SealedClaim, isFrozen: boolean) {
+  const { title, detail, className } = summarizeClaim(sealed, isFrozen);
+  const scope = sealed.claim?.scope;
+  const filterHash = hashFilter(scope?.filter);
+  const policyName = policies.find((policy) => policy.filterHash === filterHash)?.name ?? "Another policy";
+  return html`
+    <article>
+      <h3>Claim ${sealed.sequence}: <span class=${className}>${title}</span></h3>
+      <p>${detail}</p>
+      <small>
+        ${policyName}, blocks ${formatRange(scope)}.
+        <a href="${client.currentUrl}/#/claim/${sealed.claimId}" target="_blank">Details</a>
+      </small>
+    </article>`;
+}
+
+function renderForm(session: Session, account: Account) {
+  const { fields, policy, windowMs } = session;
+  const handleInput = ({ target }: { target: HTMLInputElement }) => session.updateFields({ [target.name]: target.value.trim() });
+  const handleSubmit = (event: SubmitEvent) => {
+    event.preventDefault();
+    void session.reviewClaims(account);
+  };
+  return html`
+    <section aria-label="New claim">
+      <h2>New claim</h2>
+      <form @input=${handleInput} @submit=${handleSubmit}>
+        <fieldset ?disabled=${!!session.activity}>
+          <label>Wallet <input name="wallet" .value=${fields.wallet} autocomplete="off" spellcheck="false"></label>
+          <label>Policy
+            <select name="policy">${session.policies.map(({ name }) => renderOption(name, name, name === policy.name))}</select>
+          </label>
+          <small>${policy.description}</small>
+          <div class="row">
+            <label>Bond <input name="bond" .value=${fields.bond} inputmode="numeric" autocomplete="off"></label>
+            <label>Challenge window
+              <select name="windowMs">
+                ${session.windowChoices.map((choice) => renderOption(String(choice), formatDuration(choice), choice === windowMs))}
+              </select>
+            </label>
+          </div>
+          <small>Ask your lender which policy, bond and window it requires.</small>
+          <button class="primary">Review</button>
+        </fieldset>
+      </form>
+    </section>`;
+}
+
+function renderOption(value: string, label: string, isSelected: boolean) {
+  return html`<option value=${value} .selected=${isSelected}>${label}</option>`;
+}
+
+function renderReview(session: Session, account: Account, plan: ClaimPlan) {
+  const { terms, claims, totalBond } = plan;
+  const balance = session.status?.balance.available ?? plan.availableBalance;
+  const isBusy = !!session.activity;
+  const lacksFunds = balance < totalBond && !isBusy;
+  const isRaised = claims.some(({ bond }) => bond > BigInt(session.fields.bond));
+  const fundingAdvice = `Your balance is too low. Ask your lender or the registry's operator to send ${formatNumber(totalBond - balance)} to ${account.signer.address}.`;
+  return html`
+    <section aria-label="Review">
+      <h2>Review before you sign</h2>
+      <small>${terms.policy.name}, wallet ${terms.wallet}</small>
+      <dl>
+        <dt>Blocks</dt><dd>${claims.map(({ scope }) => formatRange(scope)).join("; ")}</dd>
+        <dt>Your balance</dt><dd>${formatNumber(balance)}</dd>
+        <dt>Bond</dt>
+        <dd>
+          ${formatNumber(totalBond)}${claims.length > 1 ? ` in ${claims.length} claims, each with its own signature` : ""}
+          ${isRaised ? html`<span class="warning">(raised to the minimum for this claim)</span>` : nothing}
+        </dd>
+        <dt>Locked for</dt><dd>at least ${formatDuration(terms.windowMs)}</dd>
+        <dt>Possible loss</dt><dd><b>${formatNumber(totalBond)}</b>, if someone proves an event that is not listed here</dd>
+      </dl>
+      ${guard([plan], () => renderDisclosure(plan))}
+      ${lacksFunds ? html`<p class="failure">${fundingAdvice}</p>` : nothing}
+      <div class="row">
+        <button ?disabled=${isBusy} @click=${() => session.cancelPlan()}>Back</button>
+        <button class="primary" ?disabled=${isBusy || lacksFunds} @click=${() => session.submitPlan(account, plan)}>Sign and submit</button>
+      </div>
+    </section>`;
+}
+
+function renderDisclosure({ claims }: ClaimPlan) {
+  const events = claims.flatMap(({ members }) => members.events);
+  const eventList = html`<ul tabindex="0">${events.map((event) => html`<li>${describeEvent(event)}</li>`)}</ul>`;
+  return html`
+    <article>
+      <h3>Events to disclose: ${events.length > 0 ? formatNumber(events.length) : "none"}</h3>
+      ${events.length > 0 ? html`${eventList}<p class="warning">Lenders will see EVENTS FOUND.</p>` : nothing}
+      <small>The claim is public and permanent, and links your account to the wallet.</small>
+    </article>`;
+}

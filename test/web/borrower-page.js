@@ -1,0 +1,91 @@
+// Serves and operates examples/borrower-web.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import http from "node:http";
+import https from "node:https";
+import { join } from "node:path";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { phoneViewport } from "./browser.js";
+import { repositoryDirectory } from "./cluster.js";
+
+const contentTypes = {
+  "/index.html": "text/html",
+  "/style.css": "text/css",
+  "/dist/main.js": "text/javascript",
+  "/config.json": "application/json",
+};
+
+/** The page has its own origin, so every API call is subject to CORS. */
+async function servePage(testContext, config, tlsOptions) {
+  const server = (tlsOptions ? https : http).createServer(tlsOptions ?? {}, ({ url }, response) => {
+    if (!(url in contentTypes)) return response.writeHead(404).end();
+    const path = join(repositoryDirectory, "examples/borrower-web/public", url);
+    response
+      .writeHead(200, { "Content-Type": contentTypes[url] })
+      .end(url === "/config.json" ? JSON.stringify(config) : readFileSync(path));
+  });
+  testContext.after(() => void server.close());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return `${tlsOptions ? "https" : "http"}://127.0.0.1:${server.address().port}/index.html`;
+}
+
+/** Installs an EIP-1193 wallet in every tab. A test may replace approveSignature, which stands for the user. */
+async function installWallet(profile) {
+  const account = privateKeyToAccount(generatePrivateKey());
+  const wallet = { account, promptCount: 0, approveSignature: () => true };
+  let connectedAddresses = [];
+  await profile.exposeFunction("handleWalletRequest", async ({ method, params }) => {
+    if (method === "eth_requestAccounts") connectedAddresses = [account.address];
+    if (method === "eth_requestAccounts" || method === "eth_accounts") return connectedAddresses;
+    assert.equal(method, "eth_signTypedData_v4");
+    wallet.promptCount++;
+    return (await wallet.approveSignature()) ? account.signTypedData(JSON.parse(params[1])) : null;
+  });
+  await profile.addInitScript(`window.ethereum = {
+    on() {},
+    request: async (request) => (await handleWalletRequest(request)) ?? Promise.reject({ code: 4001, message: "rejected" }),
+  }`);
+  return wallet;
+}
+
+/** Opens the page on a 390 px screen, with a new account that has a balance of 5000. */
+export async function openBorrowerPage(testContext, cluster, browser, { config, tlsOptions } = {}) {
+  const page = await browser.openPage(testContext, { viewport: phoneViewport });
+  const wallet = await installWallet(page.context());
+  const { address } = wallet.account;
+  cluster.runCommand("account", "transfer", "--to", address, "--amount=5000");
+  await page.goto(
+    await servePage(testContext, { replicaUrls: cluster.replicaUrls, sourceUrls: [cluster.sourceUrl], ...config }, tlsOptions),
+  );
+  return { page, wallet, listClaims: () => cluster.runCommand("claim", "list", "--account", address).claims };
+}
+
+export function clickButton(page, name) {
+  return page.getByRole("button", { name }).click();
+}
+
+/** Connects the wallet, fills in the form by field name, and submits it for review. */
+export async function requestReview(page, fields = {}) {
+  await clickButton(page, "Connect wallet");
+  for (const [name, value] of Object.entries(fields)) {
+    const field = page.locator(`[name=${name}]`);
+    await (name === "policy" || name === "windowMs" ? field.selectOption(value) : field.fill(value));
+  }
+  await clickButton(page, "Review");
+}
+
+export async function submitClaim(page, fields) {
+  await requestReview(page, fields);
+  await clickButton(page, "Sign and submit");
+}
+
+/** Waits for text, and asserts that all of it is on the screen without scrolling. */
+export async function waitForTextInView(page, text) {
+  const element = page.getByText(text).first();
+  await element.waitFor();
+  const { x, y, width, height } = await element.boundingBox();
+  const isInView = x >= 0 && y >= 0 && x + width <= phoneViewport.width && y + height <= phoneViewport.height + 1;
+  assert.ok(isInView, `${text} is at ${x},${y} with size ${width}x${height}, outside the viewport`);
+  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), phoneViewport.width);
+}

@@ -1,0 +1,115 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { cpSync, mkdtempSync, readdirSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { Account, ClaimStatus, Client, createSource, getBuiltinPolicy, Reason, VerdictKind } from "@wuyan-lending/bcr";
+import { numberToHex } from "viem";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { repositoryDirectory, startCluster, writeLiquidations } from "./cluster.js";
+
+const temporaryDirectory = mkdtempSync(join(tmpdir(), "bcr-package-"));
+after(() => rmSync(temporaryDirectory, { recursive: true }));
+
+const busyWallet = `0x${"7".repeat(40)}`;
+const eventsPath = join(temporaryDirectory, "events.jsonl");
+const busyEventCount = 10_021;
+const describeLiquidation = (_, index) => ({ height: index % 900, data: `0x${"ab".repeat(index % 300)}` });
+writeLiquidations(eventsPath, busyWallet, Array.from({ length: busyEventCount }, describeLiquidation));
+
+const cluster = await startCluster("--replicas=3", "--extra-events", eventsPath);
+const client = new Client(cluster);
+const source = createSource([cluster.sourceUrl]);
+const policy = getBuiltinPolicy("never-liquidated", 1n);
+
+function createFundedSigner() {
+  const signer = privateKeyToAccount(generatePrivateKey());
+  cluster.runCommand("account", "transfer", "--to", signer.address, "--amount=5000");
+  return signer;
+}
+
+test("a program outside the workspace compiles and runs against the packed archive", () => {
+  const runProgram = (name, ...args) => execFileSync(name, args, { cwd: temporaryDirectory, encoding: "utf8", stdio: "pipe" });
+  cpSync(join(import.meta.dirname, "testdata/consumer"), temporaryDirectory, { recursive: true });
+  runProgram("npm", "pack", join(repositoryDirectory, "typescript"));
+  const archiveName = readdirSync(temporaryDirectory).find((name) => name.endsWith(".tgz"));
+  runProgram("npm", "install", "--prefix=.", "--prefer-offline", "--no-audit", `./${archiveName}`);
+  runProgram(
+    join(repositoryDirectory, "node_modules/.bin/tsc"),
+    "--strict",
+    "--skipLibCheck",
+    "--module",
+    "nodenext",
+    "consumer.ts",
+  );
+  const key = generatePrivateKey();
+  cluster.runCommand("account", "transfer", "--to", privateKeyToAccount(key).address, "--amount=5000");
+  const script = 'import("./consumer.js").then((consumer) => consumer.proveClean(...process.argv.slice(1))).then(console.log)';
+  assert.equal(runProgram("node", "--eval", script, JSON.stringify(cluster.genesis), cluster.sourceUrl, key), "CLEAN\n");
+});
+
+test("a history of over 10,000 events becomes two claims, each with its minimum bond", async () => {
+  const account = new Account(client, createFundedSigner());
+  const plan = await account.planClaims(source, { wallet: busyWallet, policy });
+  const [first, second] = plan.claims;
+  assert.equal(first.members.events.length + second.members.events.length, busyEventCount);
+  await assert.rejects(account.submitPlan({ ...plan, claims: [{ ...first, bond: first.bond - 1n }] }), {
+    reason: Reason.BOND_OUT_OF_RANGE,
+  });
+  const seals = await account.submitPlan(plan);
+  assert.deepEqual((await client.registry.listMembers({ claimId: seals[0].claimId })).members, first.members.events);
+  for (const { claimId } of seals) {
+    cluster.runCommand("claim", "wait", claimId);
+    assert.equal((await client.registry.getClaim({ claimId })).claim.status, ClaimStatus.FINAL);
+  }
+});
+
+test("a claim that another device seals during the wallet's prompt is not bonded again", async () => {
+  const signer = createFundedSigner();
+  const otherDevice = new Account(client, signer);
+  const plan = await otherDevice.planClaims(source, { policy, bond: 1000n, windowMs: 3_600_000n });
+  const signTypedData = (typedData) => otherDevice.submitPlan(plan).then(() => signer.signTypedData(typedData));
+  assert.deepEqual(await new Account(client, { address: signer.address, signTypedData }).submitPlan(plan), []);
+  assert.equal((await client.registry.getBalance({ account: signer.address })).escrowed, 1000n);
+});
+
+test("a refused claim is not kept for a resend", async () => {
+  const store = new Map();
+  const account = new Account(client, createFundedSigner(), store);
+  const plan = await account.planClaims(source, { policy, bond: 5001n });
+  await assert.rejects(account.submitPlan(plan), { reason: Reason.INSUFFICIENT_FUNDS });
+  assert.equal(store.size, 0);
+});
+
+test("a transfer whose responses are lost moves funds once", async () => {
+  let lostCount = 0;
+  const loseResponses = async (url, request) => {
+    const response = await fetch(url, request);
+    if (url.endsWith("SubmitTransfer") && lostCount++ < 4) throw new TypeError("connection reset");
+    return response;
+  };
+  const signer = createFundedSigner();
+  await new Account(new Client({ replicaUrls: cluster.replicaUrls, fetch: loseResponses, retryTimeoutMs: 1 }), signer).transfer(
+    busyWallet,
+    700n,
+  );
+  assert.equal((await client.registry.getBalance({ account: signer.address })).available, 4300n);
+});
+
+test("getVerdicts keeps the order of more wallets than one request takes", async () => {
+  const wallets = Array.from({ length: 10_001 }, (_, index) => numberToHex(2n ** 159n - BigInt(index), { size: 20 }));
+  assert.deepEqual(
+    (await client.getVerdicts(wallets, policy)).map(({ wallet }) => wallet),
+    wallets,
+  );
+});
+
+test("a verdict ages on the lender's clock", async (context) => {
+  const { address } = createFundedSigner();
+  cluster.runCommand("claim", "submit", "--wallet", address, "--wait");
+  assert.equal((await client.getVerdict(address, policy)).kind, VerdictKind.CLEAN);
+  const twoHoursLater = Date.now() + 7_200_000;
+  context.mock.method(Date, "now", () => twoHoursLater);
+  assert.equal((await client.getVerdict(address, policy)).kind, VerdictKind.UNKNOWN);
+});

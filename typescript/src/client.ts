@@ -1,0 +1,78 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { type CallOptions, createClient, type Client as ServiceClient } from "@connectrpc/connect";
+import { requireField } from "./errors.js";
+import { type FailoverOptions, FailoverTransport } from "./failover.js";
+import { type Certificate, CertificateService } from "./generated/bcr/v1/certificate_pb.js";
+import type { SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
+import { type ListClaimsRequestSchema, RegistryService } from "./generated/bcr/v1/registry_pb.js";
+import type { Policy, Verdict } from "./generated/bcr/v1/verdict_pb.js";
+import { applyLocalClock } from "./policy.js";
+
+/** Keeps a response of the largest verdicts within a replica's limit. */
+const verdictBatchSize = 2000;
+
+export interface ClientOptions extends FailoverOptions {
+  replicaUrls: readonly string[];
+}
+
+/**
+ * A registry client. Unary calls fail over between the replicas, and reject with a RegistryError. A write that is
+ * aborted, or fails with Reason.OUTCOME_UNKNOWN, may have been applied: resend the same request.
+ */
+export class Client {
+  readonly registry: ServiceClient<typeof RegistryService>;
+  readonly certificates: ServiceClient<typeof CertificateService>;
+  readonly #transport: FailoverTransport;
+
+  constructor(options: ClientOptions) {
+    this.#transport = new FailoverTransport(options.replicaUrls, options);
+    this.registry = createClient(RegistryService, this.#transport);
+    this.certificates = createClient(CertificateService, this.#transport);
+  }
+
+  /** The replica that gets the next call. */
+  get currentUrl(): string {
+    return this.#transport.currentUrl;
+  }
+
+  /** Returns the claims of all pages, oldest first. */
+  async listClaims(request: MessageInitShape<typeof ListClaimsRequestSchema>, options?: CallOptions): Promise<SealedClaim[]> {
+    const claims: SealedClaim[] = [];
+    let fromSequence = request.fromSequence ?? 0n;
+    do {
+      const page = await this.registry.listClaims({ ...request, fromSequence }, options);
+      claims.push(...page.claims);
+      fromSequence = page.nextSequence;
+    } while (fromSequence > 0n);
+    return claims;
+  }
+
+  /** A linearizable read, with ages on the local clock. */
+  async getVerdict(wallet: string, policy: Policy, options?: CallOptions): Promise<Verdict> {
+    const { verdict } = await this.registry.getVerdict(
+      { wallet, policy: applyLocalClock(policy), omitFullGapTerms: true },
+      options,
+    );
+    return requireField(verdict, "verdict");
+  }
+
+  /** getVerdict for any number of wallets, in their order. */
+  async getVerdicts(wallets: readonly string[], policy: Policy, options?: CallOptions): Promise<Verdict[]> {
+    const verdicts: Verdict[] = [];
+    for (let offset = 0; offset < wallets.length; offset += verdictBatchSize) {
+      const request = { wallets: wallets.slice(offset, offset + verdictBatchSize), policy: applyLocalClock(policy) };
+      verdicts.push(...(await this.registry.batchGetVerdicts(request, options)).verdicts);
+    }
+    return verdicts;
+  }
+
+  /** Returns a verdict of any kind, signed by a majority of the replicas. Pass the certificate to verifyCertificate. */
+  async certifyVerdict(
+    wallet: string,
+    policy: Policy,
+    options?: CallOptions,
+  ): Promise<{ verdict: Verdict; certificate: Certificate }> {
+    const { verdict, certificate } = await this.certificates.certifyVerdict({ wallet, policy }, options);
+    return { verdict: requireField(verdict, "verdict"), certificate: requireField(certificate, "certificate") };
+  }
+}

@@ -1,0 +1,18 @@
+export * from "./account.js";
+export * from "./certificate.js";
+export * from "./client.js";
+export type { TypedData } from "./eip712.js";
+export { RegistryError } from "./errors.js";
+export type { FailoverOptions, RetryOptions } from "./failover.js";
+export * from "./generated/bcr/v1/certificate_pb.js";
+export * from "./generated/bcr/v1/decisions_pb.js";
+export * from "./generated/bcr/v1/errors_pb.js";
+export * from "./generated/bcr/v1/registry_pb.js";
+export * from "./generated/bcr/v1/series_pb.js";
+export * from "./generated/bcr/v1/source_pb.js";
+export * from "./generated/bcr/v1/types_pb.js";
+export * from "./generated/bcr/v1/verdict_pb.js";
+export * from "./genesis.js";
+export type { Members } from "./members.js";
+export type { ClaimPlan, ClaimTerms, PreparedClaim, Source } from "./plan.js";
+export { getBuiltinPolicy, getEventName, hashFilter, listBuiltinPolicies, parsePolicy } from "./policy.js";

@@ -1,0 +1,175 @@
+// Decides which claims a wallet needs, and checks what the untrusted source returns for them.
+import { create } from "@bufbuild/protobuf";
+import type { Client as ServiceClient } from "@connectrpc/connect";
+import type { Client } from "./client.js";
+import { RegistryError, requireField } from "./errors.js";
+import { ClaimStatus, type SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
+import { Reason } from "./generated/bcr/v1/errors_pb.js";
+import type { GetRegistryResponse } from "./generated/bcr/v1/registry_pb.js";
+import type { SourceService } from "./generated/bcr/v1/source_pb.js";
+import { type Authorization, type Limits, type Position, type Scope, ScopeSchema } from "./generated/bcr/v1/types_pb.js";
+import type { Policy } from "./generated/bcr/v1/verdict_pb.js";
+import { decodeMembers, type Members, maxMemberCount } from "./members.js";
+import { defaultMaxAgeMs, encodeFilter, getUnixTime, hashFilter } from "./policy.js";
+
+/** A claim locks the registry's min_bond for each so many bytes of its members and filter. */
+const bytesPerMinBond = 4096;
+const maxBond = 2n ** 64n - 1n;
+
+export type Source = ServiceClient<typeof SourceService>;
+
+export interface ClaimTerms {
+  wallet: string;
+  policy: Policy;
+  /** Of each claim. It is raised to the minimum of the policy and of the registry, which grows with the claim's size. */
+  bond: bigint;
+  windowMs: bigint;
+}
+
+/** A claim that is ready to sign. Sealing it discloses members.events, and a refutation costs the whole bond. */
+export interface PreparedClaim {
+  scope: Scope;
+  bond: bigint;
+  members: Members;
+  provenMembers: Uint8Array;
+}
+
+/** What to show a borrower before signing. */
+export interface ClaimPlan {
+  terms: ClaimTerms;
+  /** Empty if the wallet needs no new claim. */
+  claims: PreparedClaim[];
+  totalBond: bigint;
+  availableBalance: bigint;
+}
+
+interface Range {
+  fromHeight: bigint;
+  throughHeight: bigint;
+}
+
+export interface Gaps {
+  ranges: Range[];
+  /** Events in ranges that the registry already holds. */
+  provenPositions: Position[];
+}
+
+export function resolveTerms(
+  wallet: string,
+  { policy, bond = 0n, windowMs }: Partial<ClaimTerms> & { policy: Policy },
+  limits: Limits,
+): ClaimTerms {
+  const minWindowMs = getMaximum(limits.minWindowMs, policy.minWindowMs);
+  windowMs ??= minWindowMs;
+  if (windowMs < minWindowMs || windowMs > limits.maxWindowMs) {
+    throw new RegistryError(
+      Reason.WINDOW_OUT_OF_RANGE,
+      `windowMs is ${windowMs}; expected ${minWindowMs} to ${limits.maxWindowMs}`,
+    );
+  }
+  if (bond < 0n || bond > maxBond) throw new RegistryError(Reason.BOND_OUT_OF_RANGE, `bond is ${bond}; expected 0 to ${maxBond}`);
+  return { wallet, policy, bond: getMaximum(bond, policy.minBond, limits.minBond), windowMs };
+}
+
+/** Returns the ranges on which account should post a new bond. */
+export async function findGaps(client: Client, account: string, terms: ClaimTerms, state: GetRegistryResponse): Promise<Gaps> {
+  if (!state.checkpoint)
+    throw new RegistryError(Reason.HEADERS_MISSING, "the registry has no checkpoint yet", { retryable: true });
+  const { wallet } = terms;
+  const headHeight = state.checkpoint.height;
+  const firstHeight = getMaximum(terms.policy.firstHeight, requireField(state.source, "source").firstHeight);
+  const policy = {
+    ...terms.policy,
+    firstHeight,
+    minBond: terms.bond,
+    minWindowMs: terms.windowMs,
+    maxAgeMs: 0n,
+    maxLagMs: 0n,
+    maxLagOff: true,
+  };
+  const getGaps = (target: Policy["target"]) => client.registry.getGaps({ wallet, account, policy: { ...policy, target } });
+  const renewalAgeMs = getMaximum((terms.policy.maxAgeMs || defaultMaxAgeMs) / 2n, terms.windowMs);
+  const [gaps, overdueGaps, openClaims] = await Promise.all([
+    getGaps({ case: "throughHeight", value: headHeight }),
+    getGaps({ case: "throughTimestamp", value: getMaximum(getUnixTime() - renewalAgeMs / 1000n, 1n) }),
+    client.listClaims({ subject: wallet, account, status: ClaimStatus.OPEN }),
+  ]);
+  // Each new block opens a gap at the head. It is worth a bond only if no claim or series is more recent than renewalAgeMs.
+  const isRecent = (range: Range) =>
+    range.throughHeight === headHeight && !overdueGaps.ranges.some((overdue) => hasOverlap(overdue, range));
+  // GetGaps ignores an open claim with a smaller bond or window.
+  const isBonded = (range: Range) => openClaims.some((sealed) => coversPartOf(sealed, range, policy));
+  return { ranges: gaps.ranges.filter((range) => !isRecent(range) && !isBonded(range)), provenPositions: gaps.provenPositions };
+}
+
+function coversPartOf({ claim }: SealedClaim, range: Range, policy: Policy): boolean {
+  const scope = requireField(claim?.scope, "scope");
+  return hasOverlap(scope, range) && hashFilter(scope.filter) === hashFilter(policy.filter);
+}
+
+/** Prepares claims over adjacent ranges that cover range. The source chooses only the members and where range is split. */
+export async function prepareClaims(
+  source: Source,
+  authorization: Authorization,
+  terms: ClaimTerms,
+  state: GetRegistryResponse,
+  { fromHeight, throughHeight }: Range,
+): Promise<PreparedClaim[]> {
+  const { sourceId } = requireField(state.source, "source");
+  const encoded = encodeFilter(terms.policy.filter);
+  const claims: PreparedClaim[] = [];
+  while (fromHeight <= throughHeight) {
+    const scope = create(ScopeSchema, { sourceId, fromHeight, throughHeight, subject: terms.wallet, filter: { encoded } });
+    const draft = { authorization, scope, bond: terms.bond, windowMs: terms.windowMs };
+    const { claim, provenMembers } = await source.prepareClaim({ claim: draft, omitTypedData: true });
+    const returned = requireField(claim?.scope, "claim.scope");
+    checkReturnedScope(returned, scope);
+    scope.throughHeight = returned.throughHeight;
+    const members = decodeMembers(provenMembers);
+    if ((claims.at(-1)?.members.events.length ?? Infinity) + members.events.length <= maxMemberCount) {
+      throw createSourceError(`split the range at height ${fromHeight} without need, which would lock another bond`);
+    }
+    const sizeBond =
+      requireField(state.limits, "limits").minBond * BigInt(Math.floor((encoded.length + members.packedSize) / bytesPerMinBond));
+    claims.push({ scope, bond: getMaximum(terms.bond, sizeBond), members, provenMembers });
+    fromHeight = scope.throughHeight + 1n;
+  }
+  return claims;
+}
+
+function checkReturnedScope(returned: Scope, requested: Scope): void {
+  if (hashFilter(returned.filter) !== hashFilter(requested.filter)) {
+    throw createSourceError("returned a filter other than the policy's");
+  }
+  if (returned.subject.toLowerCase() !== requested.subject.toLowerCase()) {
+    throw createSourceError(`returned a claim about "${returned.subject}" instead of ${requested.subject}`);
+  }
+  if (returned.fromHeight !== requested.fromHeight || !containsHeight(requested, returned.throughHeight)) {
+    throw createSourceError(`returned heights ${returned.fromHeight} to ${returned.throughHeight}, which were not requested`);
+  }
+}
+
+/** Throws if the claim lacks one of provenPositions that lies in its range. */
+export function checkProvenEvents({ scope, members }: PreparedClaim, provenPositions: Position[]): void {
+  for (const { height, logIndex } of provenPositions.filter((position) => containsHeight(scope, position.height))) {
+    if (!members.events.some(({ position }) => position?.height === height && position.logIndex === logIndex)) {
+      throw createSourceError(`omitted the event at height ${height}, log ${logIndex}, which the registry already holds`);
+    }
+  }
+}
+
+function createSourceError(fault: string): RegistryError {
+  return new RegistryError(Reason.MEMBERS_MISMATCH, `the source ${fault}, so the claim was not submitted: use another source`);
+}
+
+export function containsHeight(range: Range, height: bigint): boolean {
+  return range.fromHeight <= height && height <= range.throughHeight;
+}
+
+function hasOverlap(left: Range, right: Range): boolean {
+  return left.fromHeight <= right.throughHeight && right.fromHeight <= left.throughHeight;
+}
+
+function getMaximum(...values: bigint[]): bigint {
+  return values.reduce((maximum, value) => (value > maximum ? value : maximum));
+}

@@ -1,0 +1,87 @@
+import { fromJson, type JsonValue } from "@bufbuild/protobuf";
+import { concat, getAddress, type Hex, hexToBytes, isHash, numberToHex, sha256 } from "viem";
+import { RegistryError } from "./errors.js";
+import { Reason } from "./generated/bcr/v1/errors_pb.js";
+import type { Clause, Event, Filter } from "./generated/bcr/v1/types_pb.js";
+import { type Policy, PolicySchema } from "./generated/bcr/v1/verdict_pb.js";
+import { catalog } from "./generated/catalog.js";
+
+export const defaultMaxAgeMs = 86_400_000n;
+export const defaultMaxLagMs = 10_000n;
+export const defaultMaxHeadAgeMs = 3_600_000n;
+
+/** In the order of their bits in a slot mask, from bit 1. */
+const slotNames = ["topic1", "topic2", "topic3", "data0", "data1", "data2", "data3", "data4", "data5", "data6", "data7"];
+
+/** Parses the output of `bcr policy show --json`. */
+export function parsePolicy(json: JsonValue): Policy {
+  return fromJson(PolicySchema, json);
+}
+
+/** Each policy has its filter, so its meaning does not depend on the release of a replica or source. */
+export function listBuiltinPolicies(chainId: bigint): Policy[] {
+  return catalog.policies.map(parsePolicy).filter((policy) => policy.chainId === BigInt(chainId));
+}
+
+export function getBuiltinPolicy(name: string, chainId: bigint): Policy {
+  const policies = listBuiltinPolicies(chainId);
+  const policy = policies.find((candidate) => candidate.name === name);
+  if (policy) return policy;
+  const names = policies.map((candidate) => candidate.name).join(", ") || "it has none";
+  throw new RegistryError(Reason.INVALID_ARGUMENT, `"${name}" is not a built-in policy of chain ${chainId} (${names})`);
+}
+
+/** Returns policy with the local clock, unless it has a nowTimestamp. */
+export function applyLocalClock(policy: Policy): Policy {
+  return { ...policy, nowTimestamp: policy.nowTimestamp || getUnixTime() };
+}
+
+export function getUnixTime(): bigint {
+  return BigInt(Math.floor(Date.now() / 1000));
+}
+
+/** Returns a name such as "Aave v2 LiquidationCall" for an event of a built-in policy. */
+export function getEventName(event: Event): string | undefined {
+  return catalog.eventNames[`${event.contract} ${event.topics[0]}`];
+}
+
+export function hashFilter(filter: Filter | undefined): Hex {
+  return sha256(encodeFilter(filter));
+}
+
+/** Returns the canonical encoding of docs/formats.md. */
+export function encodeFilter(filter: Filter | undefined): Uint8Array {
+  if (!filter) throw new RegistryError(Reason.INVALID_ARGUMENT, "filter is not set: use getBuiltinPolicy or parsePolicy");
+  if (filter.clauses.length === 0) return filter.encoded;
+  // Keys are lowercase hex of a fixed length, so their string order is their byte order.
+  const slotMasks = new Map<string, number>();
+  for (const clause of filter.clauses) {
+    for (const key of listGroupKeys(clause)) slotMasks.set(key, (slotMasks.get(key) ?? 0) | getSlotMask(clause));
+  }
+  const contractsByPrefix = new Map<Hex, Hex[]>();
+  for (const [key, slotMask] of slotMasks) {
+    const [topic0, contract] = key.split(" ") as Hex[];
+    const prefix = concat([topic0, numberToHex(slotMask, { size: 2 })]);
+    contractsByPrefix.set(prefix, [...(contractsByPrefix.get(prefix) ?? []), contract]);
+  }
+  const clauses = [...contractsByPrefix].map(([prefix, contracts]) =>
+    concat([prefix, numberToHex(contracts.length, { size: 2 }), ...contracts.sort()]),
+  );
+  return hexToBytes(concat(clauses.sort()));
+}
+
+function listGroupKeys({ topic0s, contracts }: Clause): string[] {
+  return topic0s.flatMap((topic0) => {
+    if (!isHash(topic0)) throw new RegistryError(Reason.INVALID_SCOPE, `topic0 "${topic0}" is not 0x and 64 hex digits`);
+    return contracts.map((contract) => `${topic0} ${getAddress(contract)}`.toLowerCase());
+  });
+}
+
+function getSlotMask({ slots }: Clause): number {
+  let slotMask = 0;
+  for (const slot of slots) {
+    if (!slotNames.includes(slot)) throw new RegistryError(Reason.INVALID_SCOPE, `filter has the unknown slot "${slot}"`);
+    slotMask |= 2 << slotNames.indexOf(slot);
+  }
+  return slotMask || 1;
+}
