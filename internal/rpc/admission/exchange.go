@@ -137,6 +137,10 @@ func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
 	e.buffer = getBuffer(bufferBytes)
 	body, err := e.readBody(request.Body)
 	if !e.memory.setAbort(nil, false) {
+		// If the abort followed the last read, net/http has canceled the context of every later request on the connection.
+		if request.ProtoMajor == 1 {
+			e.Header().Set("Connection", "close")
+		}
 		return nil, errStalled
 	}
 	return body, err

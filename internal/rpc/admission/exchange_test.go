@@ -96,3 +96,19 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+// readerFunc is an io.Reader.
+type readerFunc func() error
+
+func (r readerFunc) Read([]byte) (int, error) { return 0, r() }
+
+func TestUploadThatIsRevokedAfterItsLastReadClosesItsConnection(t *testing.T) {
+	response := httptest.NewRecorder()
+	revoked := &exchange{ResponseWriter: response, gate: NewGate(Config{}), class: &class{limits: defaultUnary, memory: newResource(mib)}}
+	body := readerFunc(func() error {
+		revoked.memory.revokeLocked()
+		return io.EOF
+	})
+	require.ErrorIs(t, revoked.serveRequest(httptest.NewRequest(http.MethodPost, "/", body), false, echoBody), errStalled)
+	require.Equal(t, "close", response.Header().Get("Connection"))
+}
