@@ -16,6 +16,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
@@ -82,7 +83,9 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	replicas := &replicaSet{httpClient: httpClient, load: balancer{replicas: make([]replicaLoad, len(config.ReplicaURLs))}}
+	replicas := &replicaSet{
+		httpClient: httpClient, load: balancer{replicas: make([]replicaLoad, len(config.ReplicaURLs))}, resendSlots: semaphore.NewWeighted(maxResentClaims),
+	}
 	if !config.StartsAtFirstReplica {
 		replicas.currentIndex.Store(rand.Int64N(int64(len(config.ReplicaURLs))))
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
@@ -27,6 +28,9 @@ const (
 	minBackoff, maxBackoff = 20 * time.Millisecond, 200 * time.Millisecond
 	// A claim backs off longer after OVERLOADED, because each refused attempt takes capacity from a replica.
 	minOverloadBackoff, maxOverloadBackoff = 80 * time.Millisecond, 640 * time.Millisecond
+	// maxResentClaims of one client are resent at a time after OVERLOADED, and the others wait in order. That bounds the
+	// refused attempts of each second, whatever the backlog.
+	maxResentClaims = 256
 )
 
 type attemptURLKey struct{}
@@ -40,6 +44,7 @@ type replicaSet struct {
 	credentials  *credential.Issuer
 	currentIndex atomic.Int64
 	load         balancer
+	resendSlots  *semaphore.Weighted
 }
 
 func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
@@ -71,6 +76,13 @@ func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
 	}
 	response.Body = upload.WatchResponse(response.Body, func() { upload.ExtendTimeout(request.Context(), 0) })
 	return response, nil
+}
+
+// acquireResendSlot returns false once ctx has ended or deadline has passed.
+func (s *replicaSet) acquireResendSlot(ctx context.Context, deadline time.Time) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return s.resendSlots.Acquire(ctx, 1) == nil
 }
 
 // proxyRefusal is the HTTP status with which something other than a replica's API refused a request.
@@ -171,8 +183,10 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 		}
 		failure := convertError(err, target.getURL().Host)
 		if isClaim && failure.Reason == apierror.Overloaded {
-			if wasOverloaded { // The first refusal fails over at once, since another replica may be idle.
+			if wasOverloaded { // The first refusal fails over without a backoff, since another replica may be idle.
 				_ = overloadBackoff.Sleep(ctx) // selectNextReplica checks ctx.
+			} else if r.replicas.acquireResendSlot(ctx, retryDeadline) {
+				defer r.replicas.resendSlots.Release(1)
 			}
 			wasOverloaded = true
 		}
