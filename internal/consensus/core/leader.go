@@ -121,8 +121,11 @@ func (c *Core) appendProposals() {
 	}
 	leader := c.leadership
 	var entries []*raftpb.Entry
-	for queue := &leader.queues[pb.Queue_QUEUE_REFUTATION]; queue.bytes > 0; {
-		entries = append(entries, &raftpb.Entry{Data: queue.pop()})
+	// Under load, a refutation waits for the next batch of normal commands, but never for their backpressure.
+	if queue := &leader.queues[pb.Queue_QUEUE_REFUTATION]; queue.bytes > 0 && (leader.isTickDue || c.isDue(leader.lastAppendAt+appendInterval)) {
+		for queue.bytes > 0 {
+			entries = append(entries, &raftpb.Entry{Data: queue.pop()})
+		}
 	}
 	if queue := &leader.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && c.canChangeMembership() {
 		entry := c.createChangeEntry(queue.pop())

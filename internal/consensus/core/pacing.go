@@ -8,7 +8,7 @@ import (
 )
 
 // A batch costs several messages, and an append also an fsync on every replica, whatever its size. Each kind of
-// batch therefore has a least interval. An idle replica never waits for it, and refutations are exempt. The
+// batch therefore has a least interval. An idle replica never waits for it. The
 // measurements are in journal/replication-batching.md.
 const (
 	forwardInterval   = 2 * time.Millisecond
