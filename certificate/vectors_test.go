@@ -136,6 +136,13 @@ var vectorCases = []struct {
 }{
 	{"valid wallet", "", func(*vectorBuilder) {}},
 	{"valid book", "", (*vectorBuilder).signBook},
+	{"valid book of two million wallets", "", func(b *vectorBuilder) {
+		for depth := range byte(21) {
+			b.Proof = append(b.Proof, crypto.Keccak256Hash([]byte{depth}))
+		}
+		b.BookRoot = computeProofRoot(b.Verdict.HashLeaf(), b.Proof)
+		b.signStatement()
+	}},
 	{"valid book of one wallet", "", func(b *vectorBuilder) { b.BookRoot = b.Verdict.HashLeaf(); b.signStatement() }},
 	{"valid with every signer", "", func(b *vectorBuilder) { b.Signatures = b.signDigest(b.ComputeDigest(), b.SignerSet.Signers) }},
 	{"valid at the maximum age", "", func(b *vectorBuilder) { b.required.NowTimestamp = sweptTimestamp + 3600 }},
