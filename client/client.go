@@ -64,7 +64,7 @@ type Config struct {
 //
 // Its unary methods retry on other replicas and return *apierror.Error. A write that fails with the reason
 // OutcomeUnknown may have been applied: resend the same request. With any other reason it was not applied.
-// For streams use FollowDecisions and FollowSweep, which resume after a failure.
+// For streams use FollowVerdicts, FollowDecisions and FollowSweep, which resume after a failure.
 //
 // Concurrent small calls of SubmitClaim, GetVerdict, GetGaps and GetRegistry share HTTP requests, which delays one by at
 // most 4 ms. Each keeps its own result, timeout and retries.

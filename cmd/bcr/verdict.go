@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -26,6 +27,8 @@ type verdictFlags struct {
 	columns         book.Columns
 	outputPath      string
 	certificatePath string
+	shouldFollow    bool
+	cursorPath      string
 }
 
 func newVerdictCommand() *cobra.Command {
@@ -36,9 +39,13 @@ func newVerdictCommand() *cobra.Command {
 		Long: `Evaluate a wallet, or a book of wallets, under a policy.
 
 The exit code is 0 for CLEAN, 2 for EVENTS_FOUND, 3 for PENDING, 4 for UNKNOWN and 1 for an error.
-A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is CLEAN.`,
+A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is CLEAN.
+
+With --follow, a book gives a row for each wallet and then for each change of its verdict, until it is interrupted.
+It exits 1 if no replica has answered for 15 s.`,
 		Example: `  bcr verdict --wallet 0x... --policy never-liquidated --min-bond 1000 --max-age 6h
-  bcr verdict --wallets book.csv --policy lender.yaml --output verdicts.csv`,
+  bcr verdict --wallets book.csv --policy lender.yaml --output verdicts.csv
+  bcr verdict --wallets book.csv --follow --cursor book.cursor --output changes.jsonl`,
 		Args: cobra.NoArgs,
 	}
 	command.RunE = bindClientFlags(command).withClient(flags.printVerdicts)
@@ -49,15 +56,21 @@ A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is C
 	command.Flags().StringSliceVar(&flags.columns.Kept, "keep-columns", nil, "`headers` or numbers of input columns to copy to the output, as text")
 	command.Flags().StringVarP(&flags.outputPath, "output", "o", "", "`file` for a book's verdicts; JSON Lines if it ends in .jsonl (default: standard output)")
 	command.Flags().StringVar(&flags.certificatePath, "certificate", "", "`file` for the signed verdict or book; see bcr certificate")
+	command.Flags().BoolVar(&flags.shouldFollow, "follow", false, "report each change of the book's verdicts")
+	command.Flags().StringVar(&flags.cursorPath, "cursor", "", "`file` that lets --follow resume: it then reports only what changed, and appends to --output")
+	command.MarkFlagsMutuallyExclusive("follow", "certificate")
 	cliflag.BindForce(command)
 	command.MarkFlagsOneRequired("wallet", "wallets")
-	for _, name := range []string{"wallets", "column", "keep-columns", "output"} {
+	for _, name := range []string{"wallets", "column", "keep-columns", "output", "follow"} {
 		command.MarkFlagsMutuallyExclusive("wallet", name)
 	}
 	return command
 }
 
 func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Client, _ []string) error {
+	if f.cursorPath != "" && !f.shouldFollow {
+		return errors.New("--cursor requires --follow")
+	}
 	lenderPolicy, err := f.loadPolicy(command, registry)
 	if err != nil {
 		return err
@@ -87,6 +100,9 @@ func (f *verdictFlags) underwriteBook(command *cobra.Command, registry *client.C
 	if err != nil {
 		return err
 	}
+	if f.shouldFollow {
+		return f.followBook(command, registry, requirement, entries)
+	}
 	progress := progressbar.DefaultSilent(int64(len(entries)))
 	if term.IsTerminal(int(os.Stderr.Fd())) && (f.outputPath != "" || !term.IsTerminal(int(os.Stdout.Fd()))) {
 		progress = progressbar.Default(int64(len(entries)), "wallets")
@@ -94,8 +110,7 @@ func (f *verdictFlags) underwriteBook(command *cobra.Command, registry *client.C
 	underwriter := book.Underwriter{
 		Registry:       registry,
 		Policy:         requirement,
-		KeptColumns:    f.columns.Kept,
-		JSONLines:      isJSONRequested(command) || filepath.Ext(f.outputPath) == ".jsonl",
+		Format:         f.getFormat(command),
 		ReportProgress: func(rowCount int) { _ = progress.Add(rowCount) },
 	}
 	var summary book.Summary
@@ -118,6 +133,10 @@ func (f *verdictFlags) underwriteBook(command *cobra.Command, registry *client.C
 		}
 	}
 	return requireClean(summary.GetWorstKind())
+}
+
+func (f *verdictFlags) getFormat(command *cobra.Command) book.Format {
+	return book.Format{KeptColumns: f.columns.Kept, JSONLines: isJSONRequested(command) || filepath.Ext(f.outputPath) == ".jsonl"}
 }
 
 // requireClean makes the number of any other kind the exit code.

@@ -37,21 +37,26 @@ type ProvenEvent struct {
 	ClaimID common.Hash
 }
 
-// FindEvent returns a proven event of the wallet that matches query at or after firstHeight, or nil. It
+// FindEvent returns the latest proven event of the wallet that matches query at or after firstHeight, or nil. It
 // alternates between the query and the wallet's keys, so the smaller of the two bounds its cost. A seal records
 // only its last matches, so with hasRevokedMatch the event may still be one that View.FindUnrevokedMember finds.
 func (w *WalletReader) FindEvent(query EventQuery, firstHeight uint64) (proven *ProvenEvent, hasRevokedMatch bool, _ error) {
 	w.target = matchSection.appendKey(w.target[:0], w.wallet)
+	// latestPosition is inverted, as in the key.
+	var latestPosition, latestValue []byte
 	for {
 		key, value, err := w.advanceToTarget(matchSection, matchKeySize, matchValueSize)
+		if err != nil {
+			return nil, false, err
+		}
 		if key == nil {
-			return nil, hasRevokedMatch, err
+			break
 		}
 		index, isQueried := slices.BinarySearchFunc(query, key[:eventKindSize], func(kind queryKind, stored []byte) int {
 			return bytes.Compare(kind.key, stored)
 		})
 		if query = query[index:]; len(query) == 0 {
-			return nil, hasRevokedMatch, nil
+			break
 		}
 		slots, height := claim.SlotMask(binary.BigEndian.Uint16(key[eventKindSize:])), ^readNumber(key[matchGroupSize:], 0)
 		switch {
@@ -63,10 +68,17 @@ func (w *WalletReader) FindEvent(query EventQuery, firstHeight uint64) (proven *
 			hasRevokedMatch = true
 			w.skipPrefix(len(key))
 		default:
-			proven, err = w.view.loadProvenEvent(CommitIndex(readNumber(value, 1)), readNumber(value, 2))
-			return proven, hasRevokedMatch, err
+			if position := key[matchGroupSize:]; latestPosition == nil || bytes.Compare(position, latestPosition) < 0 {
+				latestPosition, latestValue = bytes.Clone(position), bytes.Clone(value)
+			}
+			w.skipPrefix(matchGroupSize)
 		}
 	}
+	if latestValue == nil {
+		return nil, hasRevokedMatch, nil
+	}
+	proven, err := w.view.loadProvenEvent(CommitIndex(readNumber(latestValue, 1)), readNumber(latestValue, 2))
+	return proven, hasRevokedMatch, err
 }
 
 // FindUnrevokedMember searches the claims on wallet whose range an unfreeze has partly revoked. It returns a member

@@ -85,6 +85,7 @@ func (t *transaction) deleteSpan(stored storedClaim, stage Stage) {
 }
 
 func (t *transaction) recordSpanChange(subject common.Address, change SpanChange) {
+	t.recordWalletChange(subject)
 	if isSimulation := t.writes == nil; !isSimulation {
 		change.commitIndex = t.counters.CommitIndex
 		t.database.spanTracker.recordChange(subject, change)

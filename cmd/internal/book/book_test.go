@@ -164,7 +164,7 @@ func TestNoOutputCellIsAFormula(t *testing.T) {
 }
 
 func TestKeptColumnsStayText(t *testing.T) {
-	underwriter := book.Underwriter{Registry: cleanRegistry{}, KeptColumns: []string{"Loan", "Detail"}, ReportProgress: func(int) {}}
+	underwriter := book.Underwriter{Registry: cleanRegistry{}, Format: book.Format{KeptColumns: []string{"Loan", "Detail"}}, ReportProgress: func(int) {}}
 	entries, err := readBook("Loan,Wallet,Detail\n007,$1,=1+1\nL-2,n/a,a;@b\n3,$2\n", "", underwriter.KeptColumns...)
 	require.NoError(t, err)
 	var output bytes.Buffer

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"io"
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,9 +19,23 @@ var csvHeader = []string{
 	"reason", "final_height", "swept_height", "required_height", "bonds_returned", "chain_id",
 }
 
+// changeHeader is the columns of a Follower's output.
+var changeHeader = []string{"time", "line", "wallet", "verdict", "reason", "commit_index", "detail"}
+
+// Format selects the encoding of results.
+type Format struct {
+	// KeptColumns is the Columns.Kept with which the entries were read.
+	KeptColumns []string
+	// JSONLines selects JSON Lines instead of CSV.
+	JSONLines bool
+
+	isChangeLog bool
+}
+
 // result is one output row. A 64-bit integer is a decimal string, as in the API's JSON, and is empty where it
 // does not apply. Only Input can start with text from the input.
 type result struct {
+	Time             string `json:"time,omitempty"`
 	Line             int    `json:"line"`
 	Wallet           string `json:"wallet,omitempty"`
 	Verdict          string `json:"verdict"`
@@ -36,10 +51,21 @@ type result struct {
 	RequiredHeight   string `json:"required_height,omitempty"`
 	BondsReturned    *bool  `json:"bonds_returned,omitempty"`
 	ChainID          string `json:"chain_id,omitempty"`
-	// Input maps each of Underwriter.KeptColumns to its cell. Only JSON Lines uses it.
+	// Input maps each of Format.KeptColumns to its cell. Only JSON Lines uses it.
 	Input map[string]string `json:"input,omitempty"`
 
-	kind bcrv1.VerdictKind
+	kind      bcrv1.VerdictKind
+	keptCells []string
+}
+
+// forEntry returns r as the result of entry.
+func (r result) forEntry(entry *Entry) result {
+	r.Line, r.keptCells = entry.Line, entry.KeptCells
+	return r
+}
+
+func newInvalidResult(entry *Entry) result {
+	return result{Verdict: formatKind(Invalid), Detail: entry.Err.Error()}.forEntry(entry)
 }
 
 func formatKind(kind bcrv1.VerdictKind) string {
@@ -49,9 +75,8 @@ func formatKind(kind bcrv1.VerdictKind) string {
 	return display.FormatVerdictKind(kind)
 }
 
-func newResult(line int, commitIndex uint64, verdict *bcrv1.Verdict) result {
+func newResult(commitIndex uint64, verdict *bcrv1.Verdict) result {
 	row := result{
-		Line:           line,
 		Wallet:         verdict.GetWallet(),
 		Verdict:        formatKind(verdict.GetKind()),
 		CommitIndex:    strconv.FormatUint(commitIndex, 10),
@@ -85,49 +110,65 @@ func newResult(line int, commitIndex uint64, verdict *bcrv1.Verdict) result {
 	return row
 }
 
-func (u Underwriter) encodeResults(output io.Writer, entries []Entry, results []result, isFirstBatch bool) error {
-	if u.JSONLines {
-		encoder := json.NewEncoder(output)
-		for i := range results {
-			if len(u.KeptColumns) > 0 {
-				results[i].Input = make(map[string]string)
-			}
-			for column, cell := range entries[i].KeptCells {
-				results[i].Input[u.KeptColumns[column]] = cell
-			}
-			if err := encoder.Encode(&results[i]); err != nil {
-				return err
-			}
+func (f Format) encodeResults(output io.Writer, results iter.Seq[result], needsHeader bool) error {
+	if f.JSONLines {
+		return f.encodeJSONLines(output, results)
+	}
+	writer := csv.NewWriter(output) // Its Error method reports a failed write.
+	if needsHeader {
+		_ = writer.Write(f.buildCSVHeader())
+	}
+	var record []string
+	for row := range results {
+		record = f.appendCells(record[:0], &row)
+		_ = writer.Write(record)
+	}
+	writer.Flush()
+	return writer.Error()
+}
+
+func (f Format) encodeJSONLines(output io.Writer, results iter.Seq[result]) error {
+	encoder, input := json.NewEncoder(output), make(map[string]string)
+	var row result
+	for row = range results {
+		row.Input = input
+		clear(input)
+		for column, cell := range row.keptCells {
+			input[f.KeptColumns[column]] = cell
 		}
-		return nil
+		if err := encoder.Encode(&row); err != nil {
+			return err
+		}
 	}
-	records := make([][]string, 0, 1+len(results))
-	if isFirstBatch {
-		records = append(records, u.buildCSVHeader())
-	}
-	for i, row := range results {
+	return nil
+}
+
+func (f Format) appendCells(record []string, row *result) []string {
+	// Where the semicolon is the list separator, a spreadsheet starts a new cell after one.
+	line, detail := strconv.Itoa(row.Line), strings.ReplaceAll(row.Detail, ";", `\x3b`)
+	if f.isChangeLog {
+		record = append(record, row.Time, line, row.Wallet, row.Verdict, row.Reason, row.CommitIndex, detail)
+	} else {
 		var bondsReturned string
 		if row.BondsReturned != nil {
 			bondsReturned = strconv.FormatBool(*row.BondsReturned)
 		}
-		record := []string{
-			strconv.Itoa(row.Line), row.Wallet, row.Verdict, row.FromHeight, row.ThroughHeight, row.ThroughTimestamp, row.BurnIfRefuted, row.CommitIndex,
-			// Where the semicolon is the list separator, a spreadsheet starts a new cell after one.
-			strings.ReplaceAll(row.Detail, ";", `\x3b`),
-			row.Reason, row.FinalHeight, row.SweptHeight, row.RequiredHeight, bondsReturned, row.ChainID,
-		}
-		for _, cell := range entries[i].KeptCells {
-			record = append(record, escapeFormula(cell))
-		}
-		records = append(records, record)
+		record = append(record, line, row.Wallet, row.Verdict, row.FromHeight, row.ThroughHeight, row.ThroughTimestamp, row.BurnIfRefuted,
+			row.CommitIndex, detail, row.Reason, row.FinalHeight, row.SweptHeight, row.RequiredHeight, bondsReturned, row.ChainID)
 	}
-	return csv.NewWriter(output).WriteAll(records)
+	for _, cell := range row.keptCells {
+		record = append(record, escapeFormula(cell))
+	}
+	return record
 }
 
 // buildCSVHeader prefixes the name of a kept column with "input_" if another column has that name.
-func (u Underwriter) buildCSVHeader() []string {
+func (f Format) buildCSVHeader() []string {
 	header := slices.Clone(csvHeader)
-	for _, name := range u.KeptColumns {
+	if f.isChangeLog {
+		header = slices.Clone(changeHeader)
+	}
+	for _, name := range f.KeptColumns {
 		for slices.ContainsFunc(header, func(existing string) bool { return strings.EqualFold(existing, name) }) {
 			name = "input_" + name
 		}

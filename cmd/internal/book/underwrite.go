@@ -57,10 +57,7 @@ type Underwriter struct {
 	Policy   *bcrv1.Policy
 	// Certifier, unless nil, requests the verdicts in place of Registry. Its wallets are the valid entries.
 	Certifier *client.BookCertifier
-	// KeptColumns is the Columns.Kept with which the entries were read.
-	KeptColumns []string
-	// JSONLines selects JSON Lines as the output format instead of CSV.
-	JSONLines bool
+	Format
 	// ReportProgress is called with the row count of each batch that is written, never concurrently.
 	ReportProgress func(rowCount int)
 }
@@ -83,7 +80,7 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 				return err
 			}
 			var encoded bytes.Buffer
-			if err := u.encodeResults(&encoded, batch, results, batchIndex == 0); err != nil {
+			if err := u.encodeResults(&encoded, slices.Values(results), batchIndex == 0); err != nil {
 				return err
 			}
 			select {
@@ -157,10 +154,10 @@ func (u Underwriter) fetchResults(ctx context.Context, batchIndex int, entries [
 	results := make([]result, len(entries))
 	for i, entry := range entries {
 		if entry.Err != nil {
-			results[i] = result{Line: entry.Line, Verdict: formatKind(Invalid), Detail: entry.Err.Error()}
+			results[i] = newInvalidResult(&entry)
 			continue
 		}
-		results[i], verdicts = newResult(entry.Line, response.GetCommitIndex(), verdicts[0]), verdicts[1:]
+		results[i], verdicts = newResult(response.GetCommitIndex(), verdicts[0]).forEntry(&entry), verdicts[1:]
 	}
 	return results, nil
 }

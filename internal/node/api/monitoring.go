@@ -2,21 +2,73 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	// Streams update at the multiples of verdictUpdateInterval, so that they share a read barrier and a view.
+	verdictUpdateInterval = 250 * time.Millisecond
+	// bytesPerFilterTerm is an upper bound on the memory of a decoded filter.
+	bytesPerFilterTerm = 256
 )
 
 // StreamVerdicts implements RegistryService.
 func (s *Server) StreamVerdicts(
-	ctx context.Context, request *bcrv1.StreamVerdictsRequest, stream *connect.ServerStream[bcrv1.StreamVerdictsResponse],
+	ctx context.Context, request *bcrv1.StreamVerdictsRequest, output *connect.ServerStream[bcrv1.StreamVerdictsResponse],
 ) error {
-	return bcrv1connect.UnimplementedRegistryServiceHandler{}.StreamVerdicts(ctx, request, stream)
+	admission.FinishDecoding(ctx)
+	policy, err := s.parsePolicy(request.GetPolicy())
+	if err != nil {
+		return err
+	}
+	monitor, err := s.newMonitor(ctx, request, policy)
+	if err != nil {
+		return err
+	}
+	request.Reset() // Connect retains it until the stream ends.
+	for {
+		if err := s.CheckReady(); err != nil {
+			return err
+		}
+		response, err := readVerdicts(ctx, s, nil, func(view *registry.View, getTime func() time.Time) (*bcrv1.StreamVerdictsResponse, error) {
+			now := getTime()
+			policy.AdvanceClock(time.Now())
+			return runEvaluation(ctx, func() (*bcrv1.StreamVerdictsResponse, error) { return monitor.Update(ctx, view, policy, now) })
+		})
+		if err != nil {
+			return err
+		}
+		if err := output.Send(response); err != nil {
+			return err
+		}
+		if response.GetPendingCount() > 0 {
+			continue
+		}
+		if err := wait.Sleep(ctx, time.Until(time.Now().Truncate(verdictUpdateInterval).Add(verdictUpdateInterval))); err != nil {
+			return apierror.New(apierror.Unavailable, "the stream ended: %v", err)
+		}
+	}
 }
 
-// GetHistory implements RegistryService.
-func (s *Server) GetHistory(ctx context.Context, request *bcrv1.GetHistoryRequest) (*bcrv1.GetHistoryResponse, error) {
-	return bcrv1connect.UnimplementedRegistryServiceHandler{}.GetHistory(ctx, request)
+func (s *Server) newMonitor(ctx context.Context, request *bcrv1.StreamVerdictsRequest, policy *verdict.Policy) (*verdict.Monitor, error) {
+	request.Policy = nil // Its decoded form can be far larger than what the request is charged.
+	return admission.RunOnWorker(ctx, func() (*verdict.Monitor, error) {
+		wallets, err := parseWallets(request.GetWallets())
+		if err == nil {
+			err = admission.ReserveMemory(ctx, len(wallets)*verdict.MonitorBytesPerWallet+len(policy.Filter.Terms())*bytesPerFilterTerm)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return s.verdicts.NewMonitor(wallets, request.GetCursors())
+	})
 }

@@ -81,6 +81,20 @@ type coverage struct {
 	// classes holds the other spans. It partitions the terms, or is empty if there are no such spans.
 	classes []termClass
 	maxBond uint64
+	// claims is set by joinCoverage, to the part that is not from a series.
+	claims *coverage
+}
+
+// visitEnvelopes visits each envelope of a layer, whatever its terms.
+func (c *coverage) visitEnvelopes(selected layer, visit func(*envelope)) {
+	for _, source := range c.full {
+		visit(&source[selected])
+	}
+	for i := range c.classes {
+		for _, source := range c.classes[i].partial {
+			visit(&source[selected])
+		}
+	}
 }
 
 // termClass is a set of terms of which each span covers all or none, with the partial spans that cover it.
@@ -108,9 +122,9 @@ func buildClasses(allTerms *termSet, partialSpans []*span, minWindowMs uint64) (
 	return classes
 }
 
-// joinCoverage returns the coverage of the spans of both arguments.
+// joinCoverage returns the coverage of the spans of the series (left) and of the claims on a wallet (right).
 func joinCoverage(left, right *coverage) coverage {
-	joined := coverage{full: slices.Concat(left.full, right.full), maxBond: max(left.maxBond, right.maxBond)}
+	joined := coverage{full: slices.Concat(left.full, right.full), maxBond: max(left.maxBond, right.maxBond), claims: right}
 	switch {
 	case len(left.classes) == 0:
 		joined.classes = right.classes

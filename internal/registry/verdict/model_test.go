@@ -339,38 +339,43 @@ func (m *model) checkVerdict(t *rapid.T, wallet common.Address, required *verdic
 	}
 }
 
+func (m *model) listActions() map[string]func(*rapid.T) {
+	return map[string]func(*rapid.T){
+		"event":    m.addEvent,
+		"seal":     m.sealClaims,
+		"series":   m.extendSeries,
+		"advance":  m.advanceHead,
+		"sweep":    func(t *rapid.T) { m.reportSweep(rapid.Bool().Draw(t, "isSeriesOnly")) },
+		"omission": m.proveOmission,
+		"revoke":   m.revokeCheckpoints,
+		"tick":     func(*rapid.T) { m.AdvanceClock(100) },
+		"flush":    func(t *rapid.T) { require.NoError(t, m.Store.Sync()) },
+	}
+}
+
 func TestVerdictsMatchANaiveModel(t *testing.T) {
 	reasonCounts := make(map[bcrv1.VerdictReason]int)
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t)
-		t.Repeat(map[string]func(*rapid.T){
-			"event":    m.addEvent,
-			"seal":     m.sealClaims,
-			"series":   m.extendSeries,
-			"advance":  m.advanceHead,
-			"sweep":    func(t *rapid.T) { m.reportSweep(rapid.Bool().Draw(t, "isSeriesOnly")) },
-			"omission": m.proveOmission,
-			"revoke":   m.revokeCheckpoints,
-			"tick":     func(*rapid.T) { m.AdvanceClock(100) },
-			"flush":    func(t *rapid.T) { require.NoError(t, m.Store.Sync()) },
-			"": func(t *rapid.T) {
-				required := &verdict.Policy{
-					Filter:      m.drawFilter(t),
-					FirstHeight: rapid.Uint64Range(0, m.Chain.Head()).Draw(t, "firstHeight"),
-					MinBond:     rapid.Uint64Range(0, 6).Draw(t, "minBond"),
-					MinWindowMs: 100 * rapid.Uint64Range(0, 2).Draw(t, "minWindow"),
-					MaxLag:      rapid.SampledFrom([]time.Duration{time.Nanosecond, 0}).Draw(t, "maxLag"),
-				}
-				required.TargetHeight = rapid.Uint64Range(required.FirstHeight, m.Chain.Head()).Draw(t, "targetHeight")
-				uncached := verdict.NewEvaluator(loadInlineMembers)
-				for _, wallet := range modelWallets {
-					actual := readLinearizably(t, m.evaluator, m.Registry, required, wallet)
-					m.checkVerdict(t, wallet, required, actual)
-					require.True(t, proto.Equal(readLinearizably(t, uncached, m.Registry, required, wallet), actual), "the cache changed the verdict")
-					reasonCounts[actual.GetReason()]++
-				}
-			},
-		})
+		actions := m.listActions()
+		actions[""] = func(t *rapid.T) {
+			required := &verdict.Policy{
+				Filter:      m.drawFilter(t),
+				FirstHeight: rapid.Uint64Range(0, m.Chain.Head()).Draw(t, "firstHeight"),
+				MinBond:     rapid.Uint64Range(0, 6).Draw(t, "minBond"),
+				MinWindowMs: 100 * rapid.Uint64Range(0, 2).Draw(t, "minWindow"),
+				MaxLag:      rapid.SampledFrom([]time.Duration{time.Nanosecond, 0}).Draw(t, "maxLag"),
+			}
+			required.TargetHeight = rapid.Uint64Range(required.FirstHeight, m.Chain.Head()).Draw(t, "targetHeight")
+			uncached := verdict.NewEvaluator(loadInlineMembers)
+			for _, wallet := range modelWallets {
+				actual := readLinearizably(t, m.evaluator, m.Registry, required, wallet)
+				m.checkVerdict(t, wallet, required, actual)
+				require.True(t, proto.Equal(readLinearizably(t, uncached, m.Registry, required, wallet), actual), "the cache changed the verdict")
+				reasonCounts[actual.GetReason()]++
+			}
+		}
+		t.Repeat(actions)
 	})
 	t.Log("verdicts checked:", reasonCounts)
 	require.Len(t, reasonCounts, 6)

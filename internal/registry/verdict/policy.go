@@ -27,7 +27,14 @@ type Policy struct {
 	MinHeadTimestamp uint64
 	// OmitFullGapTerms leaves out the terms of a gap if they are all the terms of Filter.
 	OmitFullGapTerms bool
+
+	// An age is 0 if it does not apply. clockOffset is the lender's clock minus the replica's, in seconds modulo 2^64.
+	maxAge, maxHeadAge          time.Duration
+	clockOffset, fixedTimestamp uint64
 }
+
+// minTargetTimestamp is not 0, which would select TargetHeight as the end of the gaps.
+const minTargetTimestamp = 1
 
 // policyKey is the part of a policy that envelopes depend on.
 type policyKey struct {
@@ -53,25 +60,37 @@ func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time)
 		MinBond:     message.GetMinBond(),
 		MinWindowMs: message.GetMinWindowMs(),
 	}
-	nowTimestamp := cmp.Or(message.GetNowTimestamp(), uint64(now.Unix()))
-	subtractAge := func(ageMs uint64, defaultAge time.Duration) uint64 {
-		return nowTimestamp - min(uint64(convertDuration(ageMs, defaultAge)/time.Second), nowTimestamp)
+	if message.GetNowTimestamp() != 0 {
+		required.clockOffset = message.GetNowTimestamp() - uint64(now.Unix())
 	}
 	switch target := message.GetTarget().(type) {
 	case *bcrv1.Policy_ThroughHeight:
 		required.TargetHeight = target.ThroughHeight
 		return required, nil
 	case *bcrv1.Policy_ThroughTimestamp:
-		required.TargetTimestamp = target.ThroughTimestamp
+		required.fixedTimestamp, required.maxAge = max(target.ThroughTimestamp, minTargetTimestamp), convertDuration(message.GetMaxAgeMs(), 0)
 	default:
-		required.TargetTimestamp = subtractAge(message.GetMaxAgeMs(), policy.DefaultMaxAge)
+		required.maxAge = convertDuration(message.GetMaxAgeMs(), policy.DefaultMaxAge)
 	}
-	required.TargetTimestamp = max(required.TargetTimestamp, 1) // 0 would select TargetHeight as the end of the gaps.
 	if !message.GetMaxLagOff() {
 		required.MaxLag = convertDuration(message.GetMaxLagMs(), policy.DefaultMaxLag)
-		required.MinHeadTimestamp = subtractAge(message.GetMaxHeadAgeMs(), policy.DefaultMaxHeadAge)
+		required.maxHeadAge = convertDuration(message.GetMaxHeadAgeMs(), policy.DefaultMaxHeadAge)
 	}
+	required.AdvanceClock(now)
+	required.TargetTimestamp = cmp.Or(required.fixedTimestamp, required.TargetTimestamp)
 	return required, nil
+}
+
+// AdvanceClock sets the timestamps that the lender gave as ages. now is on the clock that PolicyFromProto received.
+func (p *Policy) AdvanceClock(now time.Time) {
+	nowTimestamp := uint64(now.Unix()) + p.clockOffset
+	subtractAge := func(age time.Duration) uint64 { return nowTimestamp - min(uint64(age/time.Second), nowTimestamp) }
+	if p.maxAge != 0 {
+		p.TargetTimestamp = max(subtractAge(p.maxAge), p.fixedTimestamp, minTargetTimestamp)
+	}
+	if p.maxHeadAge != 0 {
+		p.MinHeadTimestamp = subtractAge(p.maxHeadAge)
+	}
 }
 
 func checkPolicy(message *bcrv1.Policy, filter *claim.Filter) error {

@@ -27,7 +27,9 @@ func TestEveryFormOfAPolicyHasTheSameDefaults(t *testing.T) {
 		actual, err := verdict.PolicyFromProto(message, mainnet, now)
 		require.NoError(t, err, name)
 		require.Equal(t, builtin.Filter.Hash(), actual.Filter.Hash(), name)
-		require.Equal(t, &verdict.Policy{Filter: actual.Filter, TargetTimestamp: 13_600, MaxLag: 10 * time.Second, MinHeadTimestamp: 96_400}, actual, name)
+		require.EqualExportedValues(t, &verdict.Policy{Filter: actual.Filter, TargetTimestamp: 13_600, MaxLag: 10 * time.Second, MinHeadTimestamp: 96_400}, actual, name)
+		actual.AdvanceClock(now.Add(time.Minute))
+		require.Equal(t, []uint64{13_660, 96_460}, []uint64{actual.TargetTimestamp, actual.MinHeadTimestamp}, name)
 	}
 }
 

@@ -72,12 +72,8 @@ func (e *Evaluator) evaluatePage(
 		return nil, err
 	}
 	defer run.reader.Close()
-	run.page, run.head = page, e.heads.findRequiredHead(view, required, now)
-	prepared, isCached := e.recentPolicies.Get(required.getKey())
-	if !isCached {
-		prepared = preparedPolicy{policy: required, query: registry.NewEventQuery(required.Filter)}
-		e.recentPolicies.Add(required.getKey(), prepared)
-	}
+	run.prepareVerdicts(now)
+	run.page = page
 	order := make([]int, len(wallets))
 	for i := range order {
 		order[i] = i
@@ -86,7 +82,7 @@ func (e *Evaluator) evaluatePage(
 	verdicts := make([]*bcrv1.Verdict, len(wallets))
 	for _, i := range order {
 		verdicts[i] = &bcrv1.Verdict{Wallet: ledger.FormatAddress(wallets[i]), Frozen: view.IsFrozen(), ChainId: view.Source().ChainID}
-		if err := run.evaluateWallet(ctx, prepared.query, wallets[i], verdicts[i]); err != nil {
+		if err := run.evaluateWallet(ctx, wallets[i], verdicts[i]); err != nil {
 			return nil, err
 		}
 		explainReason(verdicts[i])
@@ -102,6 +98,7 @@ type evaluation struct {
 	reader   *registry.WalletReader
 	allTerms termSet
 	head     requiredHead
+	query    registry.EventQuery
 	page     Page
 
 	// These are the results of the latest loadSeriesCoverage and buildGapFilter.
@@ -119,9 +116,19 @@ func (e *Evaluator) beginEvaluation(view *registry.View, required *Policy) (*eva
 	return &evaluation{Evaluator: e, view: view, policy: required, reader: reader, allTerms: allTerms, series: e.lastSeries.Load()}, nil
 }
 
+// prepareVerdicts sets the head that is required at now, and the query for events.
+func (e *evaluation) prepareVerdicts(now time.Time) {
+	prepared, isCached := e.recentPolicies.Get(e.policy.getKey())
+	if !isCached {
+		prepared = preparedPolicy{policy: e.policy, query: registry.NewEventQuery(e.policy.Filter)}
+		e.recentPolicies.Add(e.policy.getKey(), prepared)
+	}
+	e.head, e.query = e.heads.findRequiredHead(e.view, e.policy, now), prepared.query
+}
+
 // findEvent returns a proven event of wallet that the policy matches, or nil.
-func (e *evaluation) findEvent(ctx context.Context, query registry.EventQuery, wallet common.Address) (*registry.ProvenEvent, error) {
-	proven, hasRevokedMatch, err := e.reader.FindEvent(query, e.policy.FirstHeight)
+func (e *evaluation) findEvent(ctx context.Context, wallet common.Address) (*registry.ProvenEvent, error) {
+	proven, hasRevokedMatch, err := e.reader.FindEvent(e.query, e.policy.FirstHeight)
 	if proven != nil || err != nil || !hasRevokedMatch {
 		return proven, err
 	}
@@ -145,9 +152,9 @@ func (e *evaluation) loadCoverage(wallet common.Address, minSeriesStage registry
 
 // evaluateWallet sets the reason of verdict, and its event or else its heights and its coverage or gaps. A claim that
 // holds a match has recorded it as a proven event, so once no event is found, every claim is free of matches.
-func (e *evaluation) evaluateWallet(ctx context.Context, query registry.EventQuery, wallet common.Address, verdict *bcrv1.Verdict) error {
+func (e *evaluation) evaluateWallet(ctx context.Context, wallet common.Address, verdict *bcrv1.Verdict) error {
 	e.reader.SelectWallet(wallet)
-	proven, err := e.findEvent(ctx, query, wallet)
+	proven, err := e.findEvent(ctx, wallet)
 	if err != nil {
 		return err
 	}
@@ -164,36 +171,54 @@ func (e *evaluation) evaluateWallet(ctx context.Context, query registry.EventQue
 }
 
 func (e *evaluation) evaluateCoverage(covered *coverage, verdict *bcrv1.Verdict) error {
-	selected, history := finalLayer, covered.buildChain(e.policy, finalLayer, e.policy.MinBond)
-	swept, err := e.findSweptFrontier(covered, history.frontier)
+	a, err := e.assessCoverage(covered)
 	if err != nil {
 		return err
 	}
-	head := e.applyHeadAge(covered, swept)
-	verdict.FinalHeight, verdict.SweptHeight, verdict.RequiredHeight = history.getLastHeight(), swept.getLastHeight(), head.height
-	if swept.last != nil {
-		verdict.SweptTimestamp = swept.last.ThroughTimestamp
+	verdict.Reason, verdict.FinalHeight, verdict.SweptHeight, verdict.RequiredHeight = a.reason, a.final.getLastHeight(), a.swept.getLastHeight(), a.head.height
+	if a.swept.last != nil {
+		verdict.SweptTimestamp = a.swept.last.ThroughTimestamp
 	}
-	if !e.policy.isReachedBy(history.frontier) {
-		selected, history = claimedLayer, covered.buildChain(e.policy, claimedLayer, e.policy.MinBond)
+	if explanations[a.reason].kind == bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN {
+		return e.describeGaps(e.listGaps(covered, a.history.frontier, claimedLayer, a.head), verdict)
 	}
-	switch {
-	case head.refusal != bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED:
-		verdict.Reason = head.refusal
-	case !e.policy.isReachedBy(history.frontier):
-		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED
-	case !head.isReachedBy(swept) && !head.isReachedBy(covered.extendChain(chain{frontier: swept}, tailLayer, unsweptRank).frontier):
-		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED
-	case selected == claimedLayer:
-		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_OPEN
-	case !head.isReachedBy(swept):
-		verdict.Reason = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNSWEPT
-	}
-	if explanations[verdict.GetReason()].kind == bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN {
-		return e.describeGaps(e.listGaps(covered, history.frontier, claimedLayer, head), verdict)
-	}
-	verdict.Coverage = covered.describeCoverage(e.policy, selected, history, e.page)
+	verdict.Coverage = covered.describeCoverage(e.policy, a.historyLayer, a.history, e.page)
 	return nil
+}
+
+// assessment is the reason of a verdict on a wallet without a proven event, with what it follows from.
+type assessment struct {
+	reason       bcrv1.VerdictReason
+	final, swept frontier
+	head         requiredHead
+	// history is the chain of finalLayer if that reaches the target, and otherwise that of claimedLayer.
+	history      chain
+	historyLayer layer
+}
+
+// assessCoverage decides the reason. findDependencies must account for every comparison that it makes.
+func (e *evaluation) assessCoverage(covered *coverage) (a assessment, err error) {
+	a.historyLayer, a.history = finalLayer, covered.buildChain(e.policy, finalLayer, e.policy.MinBond)
+	a.final = a.history.frontier
+	if a.swept, err = e.findSweptFrontier(covered, a.final); err != nil {
+		return a, err
+	}
+	if !e.policy.isReachedBy(a.final) {
+		a.historyLayer, a.history = claimedLayer, covered.buildChain(e.policy, claimedLayer, e.policy.MinBond)
+	}
+	switch a.head = e.applyHeadAge(covered, a.swept); {
+	case a.head.refusal != bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED:
+		a.reason = a.head.refusal
+	case !e.policy.isReachedBy(a.history.frontier):
+		a.reason = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED
+	case !a.head.isReachedBy(a.swept) && !a.head.isReachedBy(covered.extendChain(chain{frontier: a.swept}, tailLayer, unsweptRank).frontier):
+		a.reason = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED
+	case a.historyLayer == claimedLayer:
+		a.reason = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_OPEN
+	case !a.head.isReachedBy(a.swept):
+		a.reason = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNSWEPT
+	}
+	return a, nil
 }
 
 // findSweptFrontier returns how far swept claims continue from start.

@@ -26,6 +26,9 @@ func GetAccount(ctx context.Context) (common.Address, bool) {
 // GetPayload returns the payload of Config.SplitBody, which is valid until the handler returns.
 func GetPayload(ctx context.Context) []byte { return getExchange(ctx).payload }
 
+// FinishDecoding must be the first call of a stream's handler, if its request can exceed progressBytes.
+func FinishDecoding(ctx context.Context) { getExchange(ctx).releaseWorker() }
+
 // RunOnWorker calls a CPU-bound task on a worker of the request's class, unless the client has gone by then.
 func RunOnWorker[T any](ctx context.Context, task func() (T, error)) (T, error) {
 	e := getExchange(ctx)

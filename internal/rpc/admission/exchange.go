@@ -74,7 +74,8 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 		defer cancel()
 		e.abortStream = func() { cancel(); e.abortRead(); e.abortWrite() }
 		e.memory.setAbort(e.abortStream, false)
-	} else if len(body) > progressBytes {
+	}
+	if len(body) > progressBytes {
 		if err := e.holdWorker(ctx, decodeWorkers); err != nil {
 			return err
 		}

@@ -86,12 +86,16 @@ var table = []*limits{claims, {
 }, {
 	name: "bulk_reads", capacityBytes: 256 * mib, overheadBytes: 2 * mib, maxRequestBytes: MaxMessageBytes, hasLargeResponses: true, queuesDownloads: true,
 	procedures: []string{
-		api.RegistryServiceListVerdictClaimsProcedure,
+		api.RegistryServiceListVerdictClaimsProcedure, api.RegistryServiceGetHistoryProcedure,
 		api.RegistryServiceListClaimsProcedure, api.RegistryServiceListMembersProcedure, api.RegistryServiceStreamMembersProcedure,
 		api.RegistryServiceGetBodyProcedure,
 		api.RegistryServiceGetAbsenceProofProcedure, api.RegistryServiceBatchGetVerdictsProcedure,
 		api.CertificateServiceCertifyBookProcedure, api.CertificateServiceMergeBooksProcedure,
 	},
+}, {
+	// One host can follow 2M wallets on one replica.
+	name: "monitors", capacityBytes: 768 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes,
+	procedures: []string{api.RegistryServiceStreamVerdictsProcedure},
 }, {
 	name: "bulk", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, maxConcurrency: 128, hasLargeResponses: true,
 	procedures: []string{api.SourceServicePrepareClaimProcedure, api.SourceServiceGetHeadersProcedure, api.SourceServiceGetBlocksProcedure},

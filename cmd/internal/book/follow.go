@@ -1,0 +1,163 @@
+package book
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// Follower reports the changes of the verdicts of a book under one policy.
+type Follower struct {
+	// FollowVerdicts is that of a client.Client.
+	FollowVerdicts func(context.Context, *bcrv1.StreamVerdictsRequest, func(*bcrv1.StreamVerdictsResponse) error) error
+	Policy         *bcrv1.Policy
+	Format
+	// CursorPath, unless empty, is the file from which a later run knows what this one has reported.
+	CursorPath string
+	// SyncOutput, unless nil, makes the output durable. It is called concurrently.
+	SyncOutput func() error
+	// OmitsHeader continues the CSV of an earlier run.
+	OmitsHeader bool
+}
+
+// changeWriter is one run of a Follower.
+type changeWriter struct {
+	Follower
+	*walletIndex
+	cursors *cursorTable
+	// mutex guards output.
+	mutex  sync.Mutex
+	output io.Writer
+}
+
+// WriteChanges writes a result for each invalid entry, and then for each entry whenever its verdict differs from the last
+// that was written, until an error occurs or ctx ends. After a crash, a result may be repeated but is never missing.
+func (f Follower) WriteChanges(ctx context.Context, entries []Entry, output io.Writer) (err error) {
+	writer := &changeWriter{Follower: f, walletIndex: newWalletIndex(entries), output: output}
+	writer.isChangeLog = true
+	if writer.cursors, err = openCursorTable(f.CursorPath, writer.wallets); err != nil {
+		return err
+	}
+	defer writer.cursors.closeFile()
+	var invalid []result
+	for i := range entries {
+		if entries[i].Err != nil {
+			invalid = append(invalid, newInvalidResult(&entries[i]))
+		}
+	}
+	if err := writer.encodeResults(output, slices.Values(invalid), !f.OmitsHeader); err != nil {
+		return err
+	}
+	request := &bcrv1.StreamVerdictsRequest{Policy: f.Policy, Wallets: make([]string, len(writer.wallets)), Cursors: make([]uint64, len(writer.wallets))}
+	for i, wallet := range writer.wallets {
+		request.Wallets[i], request.Cursors[i] = ledger.FormatAddress(wallet), writer.cursors.getCursor(i)
+	}
+	return f.FollowVerdicts(ctx, request, writer.writeResponse)
+}
+
+// walletChange is a change of the wallet at an index of walletIndex.wallets.
+type walletChange struct {
+	index int
+	*bcrv1.VerdictChange
+}
+
+// writeResponse clears the cursors before it writes. Otherwise a crash could leave the cursor of a verdict that the output
+// has superseded, and a return to that verdict would go unreported.
+func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) error {
+	var changes []walletChange
+	for _, change := range response.GetChanges() {
+		for _, text := range change.GetWallets() {
+			wallet, err := ledger.ParseAddress("wallet", text)
+			index, isInBook := slices.BinarySearchFunc(w.wallets, wallet, common.Address.Cmp)
+			if err != nil || !isInBook {
+				return fmt.Errorf("the registry reported the wallet %.50q, which is not in the book", text)
+			}
+			changes = append(changes, walletChange{index, change})
+			w.cursors.setCursor(index, 0)
+		}
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	var encoded bytes.Buffer
+	if err := cmp.Or(w.encodeChanges(&encoded, response.GetCommitIndex(), changes), w.cursors.syncFile()); err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	_, err := encoded.WriteTo(w.output)
+	w.mutex.Unlock()
+	if err == nil && w.SyncOutput != nil {
+		err = w.SyncOutput()
+	}
+	if err != nil {
+		return err
+	}
+	for _, change := range changes {
+		w.cursors.setCursor(change.index, change.GetCursor())
+	}
+	return nil
+}
+
+func (w *changeWriter) encodeChanges(output io.Writer, commitIndex uint64, changes []walletChange) error {
+	return w.encodeResults(output, func(yield func(result) bool) {
+		var row result
+		for i, change := range changes {
+			if i == 0 || change.VerdictChange != changes[i-1].VerdictChange {
+				row = newResult(commitIndex, &bcrv1.Verdict{Kind: change.GetKind(), Reason: change.GetReason(), Event: change.GetEvent()})
+				row.Time = time.Now().UTC().Format(time.RFC3339)
+			}
+			row.Wallet = ledger.FormatAddress(w.wallets[change.index])
+			for _, entry := range w.listEntries(change.index) {
+				if !yield(row.forEntry(entry)) {
+					return
+				}
+			}
+		}
+	}, false)
+}
+
+// walletIndex maps the distinct wallets of a book to their entries.
+type walletIndex struct {
+	// wallets ascends. The entries of wallets[i] are entries[starts[i]:starts[i+1]].
+	wallets []common.Address
+	starts  []int
+	entries []*Entry
+}
+
+func newWalletIndex(entries []Entry) *walletIndex {
+	type sortedEntry struct {
+		wallet common.Address
+		index  int32
+	}
+	sorted := make([]sortedEntry, 0, len(entries))
+	for i := range entries {
+		if entries[i].Err == nil {
+			sorted = append(sorted, sortedEntry{entries[i].Wallet, int32(i)})
+		}
+	}
+	slices.SortFunc(sorted, func(left, right sortedEntry) int {
+		return cmp.Or(left.wallet.Cmp(right.wallet), cmp.Compare(left.index, right.index))
+	})
+	index := &walletIndex{entries: make([]*Entry, len(sorted))}
+	for i, next := range sorted {
+		if index.entries[i] = &entries[next.index]; i == 0 || next.wallet != sorted[i-1].wallet {
+			index.wallets, index.starts = append(index.wallets, next.wallet), append(index.starts, i)
+		}
+	}
+	index.starts = append(index.starts, len(sorted))
+	return index
+}
+
+func (x *walletIndex) listEntries(index int) []*Entry {
+	return x.entries[x.starts[index]:x.starts[index+1]]
+}

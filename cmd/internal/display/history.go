@@ -1,0 +1,33 @@
+package display
+
+import (
+	"strings"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// FormatHistory describes a wallet's whole history under the named policy.
+func FormatHistory(history *bcrv1.GetHistoryResponse, wallet, policyName string) string {
+	var rows table
+	rows.addRow("Wallet\t%s", wallet)
+	rows.addRow("Policy\t%s", policyName)
+	rows.addRow("Commit index\t%d", history.GetCommitIndex())
+	var ranges []string
+	for _, heights := range history.GetCompleteRanges() {
+		ranges = append(ranges, formatHeights(heights))
+	}
+	if len(ranges) == 0 {
+		rows.addRow("Events\tunknown: no final claim meets this policy (bcr claim submit)")
+		return rows.String()
+	}
+	rows.addRow("Complete\tat heights %s; unknown at others", strings.Join(ranges, ", "))
+	rows.addRow("Events\t%d", history.GetEventCount())
+	if history.GetEventCount() > 0 {
+		rows.addRow("First\t%s", formatTimestamp(history.GetFirstTimestamp()))
+		rows.addRow("Last\t%s\n", formatTimestamp(history.GetLastTimestamp()))
+	}
+	for _, event := range history.GetEvents() {
+		rows.addRow("%s  %s", formatTimestamp(event.GetTimestamp()), FormatEvent(event.GetEvent()))
+	}
+	return rows.String()
+}

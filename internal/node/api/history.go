@@ -1,0 +1,98 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	defaultHistoryPageSize, maxHistoryPageSize = 1000, 2000
+	maxHistoryRanges                           = 1024
+	// A page token is the height and log index at which the page starts, followed by the totals of the earlier pages.
+	tokenPositionBytes, maxTokenBytes = 8 + 4, 32 * maxHistoryRanges
+)
+
+// GetHistory implements RegistryService.
+func (s *Server) GetHistory(ctx context.Context, request *bcrv1.GetHistoryRequest) (*bcrv1.GetHistoryResponse, error) {
+	wallet, policy, err := s.parseWalletQuery(request.GetWallet(), request.GetPolicy())
+	if err != nil {
+		return nil, err
+	}
+	pageSize := int(cmp.Or(request.GetPageSize(), defaultHistoryPageSize))
+	if pageSize > maxHistoryPageSize {
+		return nil, apierror.New(apierror.LimitExceeded, "page_size %d exceeds the limit of %d", pageSize, maxHistoryPageSize)
+	}
+	start, response, err := decodeHistoryToken(request.GetPageToken())
+	if err != nil {
+		return nil, err
+	}
+	page, err := readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (verdict.HistoryPage, error) {
+		response.CommitIndex = uint64(view.CommitIndex())
+		return runEvaluation(ctx, func() (verdict.HistoryPage, error) {
+			return s.verdicts.ReadHistory(ctx, view, policy, wallet, start, pageSize)
+		})
+	})
+	if err == nil {
+		err = s.addHistoryEvents(ctx, response, page.Events)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if ranges := response.GetCompleteRanges(); len(ranges) > 0 && page.Heights != nil && page.Heights.GetFromHeight() <= ranges[len(ranges)-1].GetThroughHeight()+1 {
+		ranges[len(ranges)-1].ThroughHeight = page.Heights.GetThroughHeight()
+	} else if page.Heights != nil {
+		response.CompleteRanges = append(response.CompleteRanges, page.Heights)
+	}
+	if page.Next != nil && len(response.GetCompleteRanges()) < maxHistoryRanges {
+		response.NextPageToken, err = encodeHistoryToken(*page.Next, response)
+	}
+	return response, err
+}
+
+func (s *Server) addHistoryEvents(ctx context.Context, response *bcrv1.GetHistoryResponse, events []ledger.Event) error {
+	if len(events) == 0 {
+		return nil
+	}
+	headers, err := s.config.Headers.WaitForHeight(ctx, events[len(events)-1].Height)
+	if err != nil {
+		return err
+	}
+	for i := range events {
+		if response.LastTimestamp, err = headers.GetTimestamp(events[i].Height); err != nil {
+			return err
+		}
+		if response.EventCount++; response.GetEventCount() == 1 {
+			response.FirstTimestamp = response.GetLastTimestamp()
+		}
+		response.Events = append(response.Events, &bcrv1.HistoryEvent{Event: events[i].ToProto(), Timestamp: response.GetLastTimestamp()})
+	}
+	return nil
+}
+
+func encodeHistoryToken(next ledger.Position, response *bcrv1.GetHistoryResponse) ([]byte, error) {
+	position := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, next.Height), next.LogIndex)
+	return proto.MarshalOptions{}.MarshalAppend(position, &bcrv1.GetHistoryResponse{
+		EventCount: response.GetEventCount(), FirstTimestamp: response.GetFirstTimestamp(), LastTimestamp: response.GetLastTimestamp(),
+		CompleteRanges: response.GetCompleteRanges(),
+	})
+}
+
+func decodeHistoryToken(token []byte) (start ledger.Position, totals *bcrv1.GetHistoryResponse, _ error) {
+	if totals = new(bcrv1.GetHistoryResponse); len(token) == 0 {
+		return start, totals, nil
+	}
+	if len(token) < tokenPositionBytes || len(token) > maxTokenBytes || binary.BigEndian.Uint64(token) > ledger.MaxHeight ||
+		proto.Unmarshal(token[tokenPositionBytes:], totals) != nil {
+		return start, nil, apierror.New(apierror.InvalidArgument, "page_token is not the next_page_token of a GetHistory response")
+	}
+	return ledger.Position{Height: binary.BigEndian.Uint64(token), LogIndex: binary.BigEndian.Uint32(token[8:])}, totals, nil
+}

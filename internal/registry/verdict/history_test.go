@@ -1,0 +1,119 @@
+package verdict_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// history is the positions of a wallet's events, and the heights at which they are complete.
+type history struct {
+	positions []ledger.Position
+	heights   []uint64
+}
+
+func readHistory(t require.TestingT, state *registrytest.Registry, required *verdict.Policy, wallet common.Address, pageSize int) (read history, pageCount int) {
+	evaluator := verdict.NewEvaluator(loadInlineMembers)
+	for start := new(ledger.Position); start != nil; pageCount++ {
+		page, err := evaluator.ReadHistory(context.Background(), state.View(), required, wallet, *start, pageSize)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(page.Events), pageSize)
+		for _, event := range page.Events {
+			read.positions = append(read.positions, event.Position)
+		}
+		for height := page.Heights.GetFromHeight(); page.Heights != nil && height <= page.Heights.GetThroughHeight(); height++ {
+			read.heights = append(read.heights, height)
+		}
+		start = page.Next
+	}
+	return read, pageCount
+}
+
+// checkHistory allows any real event at a covered height, because a final claim can be false, but requires those that every
+// final claim on them has as a member.
+func (m *model) checkHistory(t *rapid.T, wallet common.Address, required *verdict.Policy, actual history) {
+	final := m.listCoverage(wallet, required, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
+	var expected history
+	for height := required.FirstHeight; height <= required.TargetHeight; height++ {
+		if !slices.ContainsFunc(required.Filter.Terms(), func(term claim.Term) bool { return !isCovered(final, term, height) }) {
+			expected.heights = append(expected.heights, height)
+		}
+	}
+	for _, event := range m.events {
+		isOmitted := slices.ContainsFunc(final, func(seal *registry.Seal) bool { return seal.Claim.CheckOmission(seal.Members.Positions, &event) == nil })
+		if slices.Contains(expected.heights, event.Height) && required.Filter.Matches(&event, &wallet) && (!isOmitted || slices.Contains(actual.positions, event.Position)) {
+			expected.positions = append(expected.positions, event.Position)
+		}
+	}
+	require.Equal(t, expected, actual)
+}
+
+func TestHistoryMatchesANaiveModel(t *testing.T) {
+	var eventCount int
+	rapid.Check(t, func(t *rapid.T) {
+		m := newModel(t)
+		for range 6 {
+			m.addEvent(t)
+		}
+		actions := m.listActions()
+		actions[""] = func(t *rapid.T) {
+			required := &verdict.Policy{
+				Filter: m.drawFilter(t), FirstHeight: rapid.Uint64Range(0, 8).Draw(t, "firstHeight"), TargetHeight: m.Chain.Head() - rapid.Uint64Range(0, 4).Draw(t, "depth"),
+				MinBond: rapid.Uint64Range(0, 6).Draw(t, "minBond"), MinWindowMs: 100 * rapid.Uint64Range(0, 2).Draw(t, "minWindow"),
+			}
+			for _, wallet := range modelWallets {
+				actual, _ := readHistory(t, m.Registry, required, wallet, rapid.IntRange(1, 4).Draw(t, "pageSize"))
+				m.checkHistory(t, wallet, required, actual)
+				eventCount += len(actual.positions)
+			}
+		}
+		t.Repeat(actions)
+	})
+	require.Greater(t, eventCount, 500)
+}
+
+func TestHistoryPagesWithinABlockThatAClaimAndASeriesBothHold(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(1)
+	state.AddSeries(2)
+	for range 3 {
+		state.AddBlocks(1, liquidation, liquidation, liquidation)
+	}
+	state.Seal(state.NewClaim(0, 2))
+	state.Seal(state.NewSeriesClaim(2, 3))
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}
+	whileOpen, _ := readHistory(t, state, required, registrytest.Borrower, 2)
+	require.Zero(t, whileOpen)
+
+	state.AdvanceClock(registrytest.WindowMs)
+	actual, pageCount := readHistory(t, state, required, registrytest.Borrower, 2)
+	require.Equal(t, []uint64{0, 1, 2, 3}, actual.heights)
+	require.Equal(t, []int{9, 9, 5}, []int{len(actual.positions), len(slices.Compact(actual.positions)), pageCount})
+}
+
+func TestHistoryPageReadsABoundedNumberOfClaims(t *testing.T) {
+	const claimCount = 2500
+	state := registrytest.New(t)
+	state.AddBlocks(claimCount)
+	var height uint64
+	state.Append(state.BuildSealEntries(state.NewClaim(0, 0), claimCount, func(statement *claim.Claim) {
+		statement.Subject, statement.FromHeight, statement.ThroughHeight = &registrytest.Borrower, height, height
+		height++
+	})...)
+	for state.View().GetRegistry().GetOpenClaimCount() > 0 {
+		state.AdvanceClock(registrytest.WindowMs)
+	}
+	actual, pageCount := readHistory(t, state, &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}, registrytest.Borrower, 10)
+	require.Equal(t, []int{claimCount, 3}, []int{len(actual.heights), pageCount})
+}
