@@ -35,3 +35,6 @@ Violations of `P6`, and of `verdicts` in parentheses. Without a bug both runs ha
 - A wrong guess of the checker: that `HISTORY_UNCLAIMED` is wrong if claims reach `required_height`. In seed 8, replicas whose
   clocks were days ahead put the target above the head, for policies without `now_timestamp`. Four of seven reads now carry the
   lender's clock, and that one rule applies only to them.
+- In the first run of 100 seeds, 14 failed because a replica could not bind its port: those hosts' ephemeral range overlapped the
+  cluster's ports. After that fix, 99 passed. In seed 81, one copy of a duplicated claim was refused for funds, a bond returned,
+  and the other copy was sealed. That refusal is no longer stored, so the API allows this; the checker now reads `stored`.

@@ -194,3 +194,15 @@ func TestVerdictOnASubjectWithForeignClaimsIsSkipped(t *testing.T) {
 	run.Decisions = append(run.Decisions, history.Decision{Kind: history.Seal, CommitIndex: 40, ID: common.Hash{9}, Counterparty: run.Claims[0].Subject})
 	require.Empty(t, listFailedChecks(run))
 }
+
+func TestOnlyAnUnstoredRefusalForFundsAllowsALaterSeal(t *testing.T) {
+	listFailures := func(commitIndex uint64, isStored bool) []string {
+		run, refusal := newLegalHistory(), history.Write{Call: newCall(0, 10, commitIndex, apierror.InsufficientFunds)}
+		refusal.IsStored = isStored
+		run.SealWrites = append(run.SealWrites, refusal)
+		return listFailedChecks(run)
+	}
+	require.NotContains(t, listFailures(9, false), "P5")
+	require.Contains(t, listFailures(9, true), "P5")
+	require.Contains(t, listFailures(10, false), "P5")
+}

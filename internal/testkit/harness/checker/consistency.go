@@ -99,7 +99,10 @@ func (a *Analysis) checkRequests(result *Result, writes []history.Write, request
 			result.require(decision != nil && decision.CommitIndex == write.CommitIndex,
 				"request %v was acknowledged by %+v, but the feed has %+v", id, write, decision)
 		case !write.IsRetryable():
-			result.require(isLegalRefusal(write) && decision == nil, "request %v was refused by %+v, and the feed has %+v", id, write, decision)
+			// A refusal for funds that is not stored covers only its own attempt: another may find funds later.
+			allowsLaterSeal := write.Reason == apierror.InsufficientFunds && !write.IsStored
+			isUnapplied := decision == nil || (allowsLaterSeal && decision.CommitIndex > write.CommitIndex)
+			result.require(isLegalRefusal(write) && isUnapplied, "request %v was refused by %+v, and the feed has %+v", id, write, decision)
 		}
 	}
 	for index, summary := range summarizeAttempts(writes, requestCount) {

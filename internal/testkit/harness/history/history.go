@@ -178,6 +178,8 @@ type Call struct {
 	// Reason is 0 on success. It is OutcomeUnknown if the request may have been sent and no answer arrived.
 	Reason       apierror.Reason `json:"reason,omitzero"`
 	ReplicaIndex uint8           `json:"replica_index"`
+	// IsStored is set for a refusal that the registry stored under the request's id.
+	IsStored bool `json:"is_stored,omitzero"`
 }
 
 // IsSuccess reports whether the call returned no error.

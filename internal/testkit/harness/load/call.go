@@ -62,7 +62,7 @@ func (d *Driver) interceptAttempts(next connect.UnaryFunc) connect.UnaryFunc {
 			answer = result.Any().(response)
 			attempt.CommitIndex = answer.GetCommitIndex()
 		} else {
-			attempt.Reason, attempt.CommitIndex = classifyError(err)
+			attempt.Reason, attempt.CommitIndex, attempt.IsStored = classifyError(err)
 			d.handleFailure(target, attempt, err)
 		}
 		ctx.Value(attemptObserverKey{}).(attemptObserver)(request.Any(), answer, attempt)
@@ -70,14 +70,14 @@ func (d *Driver) interceptAttempts(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-func classifyError(err error) (reason apierror.Reason, commitIndex uint64) {
+func classifyError(err error) (reason apierror.Reason, commitIndex uint64, isStored bool) {
 	if answer := connecterror.Decode(err); answer != nil {
-		return answer.Reason, answer.CommitIndex
+		return answer.Reason, answer.CommitIndex, answer.Stored
 	}
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
-		return apierror.Unavailable, 0
+		return apierror.Unavailable, 0, false
 	}
-	return apierror.OutcomeUnknown, 0
+	return apierror.OutcomeUnknown, 0, false
 }
 
 func (d *Driver) handleFailure(target *replica, attempt history.Call, err error) {
