@@ -86,7 +86,7 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 	if err := describeEVMSource(command.Context(), config.SourceDirectory, config.SourceArgs); err != nil {
 		return err
 	}
-	if err := addChainIDToGenesis(provision.Layout(config.Directory), config.SourceDirectory); err != nil {
+	if err := cmp.Or(addChainIDToGenesis(provision.Layout(config.Directory), config.SourceDirectory), addSignersToGenesis(provision.Layout(config.Directory))); err != nil {
 		return err
 	}
 	fmt.Fprintln(command.OutOrStdout(), "Starting a cluster in", config.Directory)

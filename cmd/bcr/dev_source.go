@@ -69,3 +69,19 @@ func addChainIDToGenesis(layout provision.Layout, sourceDirectory string) error 
 	}
 	return provision.ReplaceGenesis(layout, document)
 }
+
+// addSignersToGenesis creates the signing keys of a directory that v0.2.0 created.
+func addSignersToGenesis(layout provision.Layout) error {
+	document, err := genesis.Load(layout.GenesisPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || document.Signers != nil {
+		return err
+	}
+	var voterIDs []uint64
+	for _, replica := range document.Replicas {
+		voterIDs = append(voterIDs, replica.ID)
+	}
+	_, err = provision.RotateSigners(layout, voterIDs)
+	return err
+}

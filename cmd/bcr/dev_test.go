@@ -84,7 +84,7 @@ func TestClaimThatEndsBeforeALiquidationIsNotClean(t *testing.T) {
 	require.NoError(t, dev.Wait())
 }
 
-func TestDevAddsKeepersAndAChainIDToAnOlderDirectory(t *testing.T) {
+func TestDevAddsKeepersSignersAndAChainIDToAnOlderDirectory(t *testing.T) {
 	t.Parallel()
 	layout := provision.Layout(t.TempDir())
 	dev, _ := startDev(t, string(layout), "--keepers=0")
@@ -92,11 +92,14 @@ func TestDevAddsKeepersAndAChainIDToAnOlderDirectory(t *testing.T) {
 	require.NoError(t, dev.Wait())
 	document, err := genesis.Load(layout.GenesisPath())
 	require.NoError(t, err)
-	document.Source.ChainID = 0
+	document.Source.ChainID, document.Signers = 0, nil
 	require.NoError(t, provision.ReplaceGenesis(layout, document))
 
 	dev, suggestions := startDev(t, string(layout))
 	require.Regexp(t, `(?s)never-liquidated +active.*Verdict +CLEAN`, runShell(t, suggestions))
+	document, err = genesis.Load(layout.GenesisPath())
+	require.NoError(t, err)
+	require.Len(t, document.Signers, len(document.Replicas))
 	require.NoError(t, dev.Process.Signal(os.Interrupt))
 	require.NoError(t, dev.Wait())
 }

@@ -16,7 +16,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // newLargestFilter returns a filter of claim.MaxTerms clauses.
@@ -60,6 +62,12 @@ var floods = map[string]func(*testCluster) (clientCount int, send func(context.C
 		c.sealLargestFilters()
 		request := &bcrv1.ListClaimsRequest{PageSize: 1000}
 		return 200, func(ctx context.Context) error { return getError(c.GetReplica(1).Client.ListClaims(ctx, request)) }
+	},
+	"certified books": func(c *testCluster) (int, func(context.Context) error) {
+		c.sealClaim(c.draftClaim(inlineHistory))
+		request := &bcrv1.CertifyBookRequest{Wallets: slices.Repeat([]string{inlineHistory.wallet.Hex()}, 10_000), Policy: pastPolicy}
+		service := bcrv1connect.NewCertificateServiceClient(http.DefaultClient, c.GetReplica(1).ClientURL, client.WithDefaults())
+		return 200, func(ctx context.Context) error { return getError(service.CertifyBook(ctx, request)) }
 	},
 	"verdict batches": func(c *testCluster) (int, func(context.Context) error) {
 		c.sealClaim(c.draftClaim(inlineHistory))

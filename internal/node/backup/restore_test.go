@@ -139,6 +139,17 @@ func TestRestoreFillsEveryReplica(t *testing.T) {
 	require.Equal(t, readFiles(1), readFiles(2))
 }
 
+func TestRestoreKeepsTheSignersOfTheNewCluster(t *testing.T) {
+	stream, _ := buildStream(t)
+	layout, initialized := initializeCluster(t)
+	_, err := Restore(t.Context(), RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2})
+	require.NoError(t, err)
+	restored, err := genesis.Load(layout.GenesisPath())
+	require.NoError(t, err)
+	require.NotEmpty(t, restored.Signers)
+	require.Equal(t, initialized.Signers, restored.Signers)
+}
+
 func TestRestoreDoesNotOverwriteData(t *testing.T) {
 	stream, _ := buildStream(t)
 	layout, _ := initializeCluster(t)

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/genesis"
@@ -61,4 +62,23 @@ func TestRotationRefusesOtherDirectories(t *testing.T) {
 	files, err := os.ReadDir(empty)
 	require.NoError(t, err)
 	require.Empty(t, files)
+}
+
+func TestSignerRotationGivesTheVotersNewKeys(t *testing.T) {
+	layout := initializeLayout(t)
+	loadSecond := func() *provision.Replica {
+		loaded, err := provision.LoadReplica(layout.ReplicaDirectory(2))
+		require.NoError(t, err)
+		return loaded
+	}
+	originalKey := loadSecond().SignerKey
+	_, err := provision.RotateSigners(layout, []uint64{2, 9})
+	require.ErrorContains(t, err, "replica 9")
+	require.True(t, originalKey.Equal(loadSecond().SignerKey))
+
+	_, err = provision.RotateSigners(layout, []uint64{2})
+	require.NoError(t, err)
+	rotated := loadSecond()
+	require.False(t, originalKey.Equal(rotated.SignerKey))
+	require.Equal(t, genesis.Signers{2: crypto.PubkeyToAddress(rotated.SignerKey.PublicKey)}, rotated.Genesis.Signers)
 }

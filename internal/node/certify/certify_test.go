@@ -1,0 +1,75 @@
+package certify
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/internal/testkit/transporttest"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// fixedReplica reads one kind of verdict for every wallet.
+type fixedReplica struct {
+	Replica
+	view *registry.View
+	kind bcrv1.VerdictKind
+}
+
+func (r fixedReplica) ReadVerdicts(_ context.Context, _ *verdict.Policy, wallets []common.Address, read func(*registry.View) error) ([]*bcrv1.Verdict, error) {
+	return []*bcrv1.Verdict{{Wallet: wallets[0].Hex(), Kind: r.kind}}, read(r.view)
+}
+
+// certifyWithReads has the first of len(kinds) signers propose its verdict.
+func certifyWithReads(t *testing.T, kinds ...bcrv1.VerdictKind) error {
+	state := registrytest.New(t)
+	view, initial := state.View(), *state.Config.Genesis
+	initial.Signers = genesis.Signers{}
+	var keys []*ecdsa.PrivateKey
+	for i := range kinds {
+		keys = append(keys, crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{byte(i)})))
+		initial.Signers[uint64(i+1)] = crypto.PubkeyToAddress(keys[i].PublicKey)
+	}
+	gate := admission.NewGate(admission.Config{})
+	gate.WrapProcedure(verdictMethod, false, nil)
+	var certifiers []*Certifier
+	for i, endpoint := range transporttest.NewCluster(t, len(kinds)) {
+		certifiers = append(certifiers, New(Config{&initial, keys[i], fixedReplica{view: view, kind: kinds[i]}, endpoint, gate}))
+	}
+	_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
+		_, err := certifiers[0].CertifyWallets(ctx, &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()}, []common.Address{{1}}, false)
+		return nil, err
+	})
+	return err
+}
+
+func TestCertificateNeedsTheOwnReadsOfAMajority(t *testing.T) {
+	const clean, eventsFound = bcrv1.VerdictKind_VERDICT_KIND_CLEAN, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
+	require.NoError(t, certifyWithReads(t, clean, eventsFound, eventsFound, clean, clean))
+	err := certifyWithReads(t, clean, eventsFound, eventsFound, clean, eventsFound)
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+	require.ErrorContains(t, err, "is VERDICT_KIND_EVENTS_FOUND")
+}
+
+func TestOnlyOneSuccessorOfASignerSetCommits(t *testing.T) {
+	state := registrytest.New(t)
+	encodeChange := func(genesisSet byte, sequence uint64) []byte {
+		return registry.EncodeSignerChange(&registrypb.SignerChange{GenesisSet: []byte{genesisSet}, Sequence: sequence})
+	}
+	state.MustApply(encodeChange(1, 1))
+	require.NotNil(t, state.Apply(encodeChange(1, 1)).Err)
+	require.NotNil(t, state.Apply(encodeChange(1, 3)).Err)
+	state.MustApply(encodeChange(1, 2))
+	state.MustApply(encodeChange(2, 1))
+}
