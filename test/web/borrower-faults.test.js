@@ -25,7 +25,7 @@ async function submitDuringFault(context, injectFault) {
   );
   await submitClaim(page);
   const route = await firstAttempt;
-  await injectFault(`replica-${cluster.replicaUrls.indexOf(new URL(route.request().url()).origin) + 1}`, async () => {
+  await injectFault(cluster.getReplicaName(route.request().url()), async () => {
     await route.continue();
     await waitForTextInView(page, "Verdict: CLEAN");
   });

@@ -33,10 +33,7 @@ test("an empty claim is reviewed before the wallet opens, reaches CLEAN and retu
   await clickButton(page, "Review");
   await waitForTextInView(page, "Sign and submit");
   const review = await page.getByRole("region", { name: "Review" }).innerText();
-  assert.match(
-    review,
-    /Your balance\s+5,000\s+Bond\s+1,000\s+Locked for\s+at least 1 s\s+Possible loss\s+1,000.*disclose: none/s,
-  );
+  assert.match(review, /Your balance\s+5,000\s+Bond\s+1,000\s+Window\s+1 s;.*Possible loss\s+1,000.*disclose: none/s);
   assert.equal(wallet.promptCount, 0);
   await clickButton(page, "Sign and submit");
   for (const text of ["Verdict: CLEAN", "Your bond of 1,000 came back.", "5,000 available, 0 locked"])

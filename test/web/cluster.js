@@ -87,6 +87,10 @@ class Cluster {
 
   runTextCommand = (...args) => execFileSync(executablePath, args, { env: this.#variables, stdio: "pipe", encoding: "utf8" });
 
+  getReplicaName(url) {
+    return `replica-${this.replicaUrls.indexOf(new URL(url).origin) + 1}`;
+  }
+
   pauseProcess(name) {
     process.kill(this.#processes.get(name).pid, "SIGSTOP");
   }

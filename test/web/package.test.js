@@ -4,6 +4,7 @@ import { cpSync, mkdtempSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Account, ClaimStatus, Client, createSource, getBuiltinPolicy, Reason, VerdictKind } from "@wuyan-lending/bcr";
 import { numberToHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
@@ -22,6 +23,7 @@ const cluster = await startCluster("--replicas=3", "--extra-events", eventsPath)
 const client = new Client(cluster);
 const source = createSource([cluster.sourceUrl]);
 const policy = getBuiltinPolicy("never-liquidated", 1n);
+const manyWallets = Array.from({ length: 10_001 }, (_, index) => numberToHex(2n ** 159n - BigInt(index), { size: 20 }));
 
 function createFundedSigner() {
   const signer = privateKeyToAccount(generatePrivateKey());
@@ -74,6 +76,50 @@ test("a claim that another device seals during the wallet's prompt is not bonded
   assert.equal((await client.registry.getBalance({ account: signer.address })).escrowed, 1000n);
 });
 
+test("blocks that the keepers have not claimed yet cost the borrower no second bond", async (context) => {
+  const getHeadHeight = async () => (await client.registry.getRegistry({})).checkpoint.height;
+  for (const name of ["keeper-1", "keeper-2"]) {
+    cluster.pauseProcess(name);
+    context.after(() => cluster.resumeProcess(name));
+  }
+  const claimedHeight = await getHeadHeight();
+  while ((await getHeadHeight()) === claimedHeight) await sleep(100);
+  const { claims } = await new Account(client, createFundedSigner()).planClaims(source, { policy });
+  assert.deepEqual(
+    claims.map(({ scope }) => scope.fromHeight),
+    [0n],
+  );
+});
+
+test("followVerdicts reports each wallet of several streams once, and a rejected change again", async () => {
+  const cursors = new Map();
+  async function listChangedWallets() {
+    const following = new AbortController();
+    const changed = [];
+    const onChange = (change) => changed.push(...change.wallets);
+    // A fixed height keeps the verdicts constant.
+    const fixedPolicy = { ...policy, target: { case: "throughHeight", value: 10n } };
+    await client.followVerdicts(manyWallets, fixedPolicy, {
+      cursors,
+      onChange,
+      onCurrent: () => following.abort(),
+      signal: following.signal,
+    });
+    return changed.sort();
+  }
+  const rejectChange = () => Promise.reject(new Error("the database is down"));
+  await assert.rejects(client.followVerdicts(manyWallets, policy, { cursors, onChange: rejectChange }), /database is down/);
+  assert.equal(cursors.size, 0);
+  assert.deepEqual(await listChangedWallets(), manyWallets.toSorted());
+  assert.deepEqual(await listChangedWallets(), []);
+});
+
+test("followVerdicts rejects an invalid wallet", async () => {
+  for (const wallet of ["0x12", `0x${"aB".repeat(20)}`]) {
+    await assert.rejects(client.followVerdicts([wallet], policy, { onChange() {} }), { reason: Reason.INVALID_ARGUMENT });
+  }
+});
+
 test("a refused claim is not kept for a resend", async () => {
   const store = new Map();
   const account = new Account(client, createFundedSigner(), store);
@@ -98,10 +144,9 @@ test("a transfer whose responses are lost moves funds once", async () => {
 });
 
 test("getVerdicts keeps the order of more wallets than one request takes", async () => {
-  const wallets = Array.from({ length: 10_001 }, (_, index) => numberToHex(2n ** 159n - BigInt(index), { size: 20 }));
   assert.deepEqual(
-    (await client.getVerdicts(wallets, policy)).map(({ wallet }) => wallet),
-    wallets,
+    (await client.getVerdicts(manyWallets, policy)).map(({ wallet }) => wallet),
+    manyWallets,
   );
 });
 

@@ -2,6 +2,7 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { type CallOptions, createClient, type Client as ServiceClient } from "@connectrpc/connect";
 import { requireField } from "./errors.js";
 import { type FailoverOptions, FailoverTransport } from "./failover.js";
+import { type FollowOptions, followVerdicts } from "./follow.js";
 import { type Certificate, CertificateService } from "./generated/bcr/v1/certificate_pb.js";
 import type { SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
 import { type ListClaimsRequestSchema, RegistryService } from "./generated/bcr/v1/registry_pb.js";
@@ -64,6 +65,14 @@ export class Client {
       verdicts.push(...(await this.registry.batchGetVerdicts(request, options)).verdicts);
     }
     return verdicts;
+  }
+
+  /**
+   * Reports the changes of the verdicts on any number of wallets until options.signal aborts, and resumes on another replica
+   * after a failure. It rejects if the request is invalid or onChange fails.
+   */
+  followVerdicts(wallets: readonly string[], policy: Policy, options: FollowOptions): Promise<void> {
+    return followVerdicts(this.#transport, wallets, policy, options);
   }
 
   /** Returns a verdict of any kind, signed by a majority of the replicas. Pass the certificate to verifyCertificate. */

@@ -126,6 +126,7 @@ export class FailoverTransport implements Transport {
           timeoutMs = this.#attemptTimeoutMs;
           timer = setTimeout(expireAttempt, timeoutMs);
         }
+        throw new Error("the stream ended");
       } catch (error) {
         signal?.throwIfAborted();
         const { failure } = convertError(error, url);

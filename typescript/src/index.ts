@@ -4,6 +4,7 @@ export * from "./client.js";
 export type { TypedData } from "./eip712.js";
 export { RegistryError } from "./errors.js";
 export type { FailoverOptions, RetryOptions } from "./failover.js";
+export type { FollowOptions } from "./follow.js";
 export * from "./generated/bcr/v1/certificate_pb.js";
 export * from "./generated/bcr/v1/decisions_pb.js";
 export * from "./generated/bcr/v1/errors_pb.js";

@@ -132,7 +132,7 @@ export class Session {
         windowMs: this.windowMs,
       });
       if (plan.claims.length > 0) this.plan = plan;
-      else this.notice = "No new claim is needed: existing claims cover this wallet's history.";
+      else this.notice = "No new claim is needed now: the history is covered, or your open claim must settle first.";
       scrollTo(0, 0);
     });
   }

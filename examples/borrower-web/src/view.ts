@@ -77,7 +77,11 @@ function renderForm(session: Session, account: Account) {
           <label>Policy
             <select name="policy">${session.policies.map(({ name }) => renderOption(name, name, name === policy.name))}</select>
           </label>
-          <small>${policy.description}</small>
+          <details>
+            <summary>What this policy covers</summary>
+            <p>${policy.description}</p>
+            ${policy.exclusions.map((exclusion) => html`<p><small>Not covered: ${exclusion}.</small></p>`)}
+          </details>
           <div class="row">
             <label>Bond <input name="bond" .value=${fields.bond} inputmode="numeric" autocomplete="off"></label>
             <label>Challenge window
@@ -116,7 +120,7 @@ function renderReview(session: Session, account: Account, plan: ClaimPlan) {
           ${formatNumber(totalBond)}${claims.length > 1 ? ` in ${claims.length} claims, each with its own signature` : ""}
           ${isRaised ? html`<span class="warning">(raised to the minimum for this claim)</span>` : nothing}
         </dd>
-        <dt>Locked for</dt><dd>at least ${formatDuration(terms.windowMs)}</dd>
+        <dt>Window</dt><dd>${formatDuration(terms.windowMs)}; the bond is locked at least that long</dd>
         <dt>Possible loss</dt><dd><b>${formatNumber(totalBond)}</b>, if someone proves an event that is not listed here</dd>
       </dl>
       ${guard([plan], () => renderDisclosure(plan))}

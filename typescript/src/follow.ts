@@ -1,0 +1,76 @@
+import { createClient, type Transport } from "@connectrpc/connect";
+import { isAddress } from "viem";
+import { RegistryError } from "./errors.js";
+import type { FailoverTransport, RetryOptions } from "./failover.js";
+import { Reason } from "./generated/bcr/v1/errors_pb.js";
+import { RegistryService, type VerdictChange } from "./generated/bcr/v1/registry_pb.js";
+import type { Policy } from "./generated/bcr/v1/verdict_pb.js";
+import { getUnixTime } from "./policy.js";
+
+const maxWalletsPerStream = 10_000;
+
+/** From a call of onRetry until the next call of onCurrent, a verdict may be outdated. */
+export interface FollowOptions extends RetryOptions {
+  /** Gets each wallet's first verdict and each change of it. Calls for different wallets can overlap. */
+  onChange(change: VerdictChange): unknown;
+  /** Called when onChange has processed the current verdict on every wallet: at the start, and after each failure. */
+  onCurrent?(): void;
+  /** By lowercase wallet, the cursor of the last change that onChange has processed. It is read and updated: keep it to resume. */
+  cursors?: Map<string, bigint>;
+}
+
+/** Implements Client.followVerdicts. */
+export async function followVerdicts(
+  servers: FailoverTransport,
+  wallets: readonly string[],
+  policy: Policy,
+  options: FollowOptions,
+): Promise<void> {
+  const { signal, cursors = new Map<string, bigint>() } = options;
+  // A replica cannot verify the checksum of an address that is already in lowercase.
+  const invalidWallet = wallets.find((wallet) => wallet !== wallet.toLowerCase() && !isAddress(wallet));
+  if (invalidWallet) throw new RegistryError(Reason.INVALID_ARGUMENT, `wallet "${invalidWallet}" has no valid EIP-55 checksum`);
+  const distinctWallets = [...new Set(wallets.map((wallet) => wallet.toLowerCase()))];
+  if (distinctWallets.length === 0) throw new RegistryError(Reason.INVALID_ARGUMENT, "wallets is empty");
+  const streams = Array.from({ length: Math.ceil(distinctWallets.length / maxWalletsPerStream) }, () => new AbortController());
+  const outdatedStreams = new Set(streams);
+  const clockOffset = policy.nowTimestamp && policy.nowTimestamp - getUnixTime();
+
+  async function followBatch(stream: AbortController, batchIndex: number): Promise<void> {
+    const batch = distinctWallets.slice(batchIndex * maxWalletsPerStream, (batchIndex + 1) * maxWalletsPerStream);
+    const openStream = (transport: Transport, signal: AbortSignal) => {
+      const request = {
+        wallets: batch,
+        policy: { ...policy, nowTimestamp: getUnixTime() + clockOffset },
+        cursors: batch.map((wallet) => cursors.get(wallet) ?? 0n),
+      };
+      return createClient(RegistryService, transport).streamVerdicts(request, { signal });
+    };
+    const onRetry = (failure: RegistryError) => {
+      outdatedStreams.add(stream);
+      options.onRetry?.(failure);
+    };
+    for await (const { changes, pendingCount } of servers.followStream(openStream, { signal: stream.signal, onRetry })) {
+      for (const change of changes) {
+        await options.onChange(change);
+        for (const wallet of change.wallets) cursors.set(wallet, change.cursor);
+      }
+      if (pendingCount === 0 && outdatedStreams.delete(stream) && outdatedStreams.size === 0) options.onCurrent?.();
+    }
+  }
+
+  function abortStreams(): void {
+    for (const stream of streams) stream.abort(signal?.reason);
+  }
+
+  if (signal?.aborted) return;
+  signal?.addEventListener("abort", abortStreams);
+  try {
+    await Promise.all(streams.map(followBatch));
+  } catch (error) {
+    if (!signal?.aborted || error !== signal.reason) throw error;
+  } finally {
+    signal?.removeEventListener("abort", abortStreams);
+    abortStreams();
+  }
+}
