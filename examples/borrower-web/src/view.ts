@@ -111,6 +111,7 @@ function renderReview(session: Session, account: Account, plan: ClaimPlan) {
   return html`
     <section aria-label="Review">
       <h2>Review before you sign</h2>
+      ${lacksFunds ? html`<p class="failure">${fundingAdvice}</p>` : nothing}
       <small>${terms.policy.name}, wallet ${terms.wallet}</small>
       <dl>
         <dt>Blocks</dt><dd>${claims.map(({ scope }) => formatRange(scope)).join("; ")}</dd>
@@ -124,7 +125,6 @@ function renderReview(session: Session, account: Account, plan: ClaimPlan) {
         <dt>Possible loss</dt><dd><b>${formatNumber(totalBond)}</b>, if someone proves an event that is not listed here</dd>
       </dl>
       ${guard([plan], () => renderDisclosure(plan))}
-      ${lacksFunds ? html`<p class="failure">${fundingAdvice}</p>` : nothing}
       <div class="row">
         <button ?disabled=${isBusy} @click=${() => session.cancelPlan()}>Back</button>
         <button class="primary" ?disabled=${isBusy || lacksFunds} @click=${() => session.submitPlan(account, plan)}>Sign and submit</button>
