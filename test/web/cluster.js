@@ -126,7 +126,7 @@ class Cluster {
   /** Restarts the source with a liquidation of wallet in a block that is not attested yet, and returns its height. */
   async liquidateWallet(wallet) {
     await this.killProcess("source");
-    const { config } = JSON.parse(readFileSync(join(this.dataDirectory, "source/simulated.json")));
+    const { config } = JSON.parse(readFileSync(join(this.dataDirectory, "source/simulated.json"))).content;
     const height = Math.floor((Date.now() - config.genesis_time_ms) / config.block_interval_ms) + 1;
     const eventsPath = join(this.dataDirectory, "liquidation.jsonl");
     writeLiquidations(eventsPath, wallet, [{ height }]);

@@ -4,7 +4,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { Client, formatCertificate, getBuiltinPolicy, parseGenesis, VerdictKind } from "@wuyan-lending/bcr";
-import { borrow, deployLoan, startEvm } from "bcr-contracts/evm.js";
+import { borrow, deployLoan, startEvm } from "bcr-contracts";
 import { Underwriter } from "bcr-underwriting";
 import { parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
@@ -66,7 +66,7 @@ test("an applicant goes from the browser to a certificate, a loan, and an alert 
   const report = cluster.runCommand("certificate", "verify", certificatePath, "--wallet", address, ...policyFlags);
   assert.equal(report.verdict.kind, "VERDICT_KIND_CLEAN");
 
-  const requirements = cluster.runCommand("certificate", "requirements", ...policyFlags);
+  const requirements = JSON.parse(cluster.runTextCommand("certificate", "requirements", ...policyFlags));
   const takeLoan = async (proof) =>
     borrow(evm.client, await deployLoan(evm.client, requirements), JSON.parse(formatCertificate(proof)), account);
   const gasBudget = parseEther("0.01");
