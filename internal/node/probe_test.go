@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -43,4 +44,15 @@ func TestProbeFailsWhileHandshakesAreRefused(t *testing.T) {
 	require.Error(t, probe.connect())
 	isAdmitting.Store(true)
 	require.Eventually(t, func() bool { return probe.connect() == nil }, time.Minute, time.Millisecond)
+}
+
+func TestProbeFailsWhileARefutationWouldWaitForAWorker(t *testing.T) {
+	server := httptest.NewServer(nil)
+	defer server.Close()
+	probe := &listenerProbe{dial: new(net.Dialer).DialContext, address: server.Listener.Addr().String()}
+	probe.probeWorkers = func(context.Context) error { return nil }
+	require.Eventually(t, func() bool { probe.poll(t.Context()); return probe.isServing.Load() }, time.Minute, time.Millisecond)
+	probe.probeWorkers = func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+	probe.poll(t.Context())
+	require.False(t, probe.isServing.Load())
 }

@@ -4,12 +4,19 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/consensus/clock"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // measureDirectories returns the total size of one subdirectory of the data of all replicas.
@@ -44,6 +51,43 @@ func TestUnfundedAccountStoresNothing(t *testing.T) {
 		}
 	}
 	require.Equal(t, initialSize, cluster.measureDirectories("bodies"))
+}
+
+// An overdraft is not stored, so only REASON_EXPIRED ends the unknown outcome of an unfunded transfer.
+func TestFloodOfOverdraftsReachesNoLogAndWithholdsNoOtherAnswer(t *testing.T) {
+	t.Parallel()
+	const floodCount = 2000
+	cluster := startCluster(t)
+	replica, draft := cluster.GetReplica(1), cluster.draftClaim(emptyHistory)
+	cluster.client = cluster.newClient(client.Config{ReplicaURLs: []string{replica.ClientURL}, RetryTimeout: waitTimeout})
+	draft.key = cluster.fundAccount(1)
+	draft.Authorization = cluster.newAuthorization(draft.key)
+	cluster.waitForClock(2)
+	expired := claim.Transfer{Authorization: draft.Authorization, Recipient: common.HexToAddress(testPayee), Amount: 2}
+	expired.ExpiryClockMs = 1
+	signature, err := expired.Sign(draft.key)
+	require.NoError(t, err)
+
+	var refusedCount atomic.Int64
+	startTime, startIndex := time.Now(), cluster.getRegistry().GetCommitIndex()
+	repeatInBackground(t, 16, func(int) {
+		request, _ := draft.sign()
+		for _, err := range []error{
+			getError(replica.Client.SubmitClaim(t.Context(), request)),
+			getError(replica.Client.SubmitTransfer(t.Context(), cluster.signTransfer(draft.key, 2))),
+		} {
+			if apierror.ReasonOf(err) == apierror.InsufficientFunds {
+				refusedCount.Add(1)
+			}
+		}
+	})
+	cluster.waitUntil(func() bool { return refusedCount.Load() > floodCount })
+	cluster.sealClaim(cluster.draftClaim(emptyHistory))
+	cluster.fundAccount(1)
+	requireReason(t, apierror.Expired,
+		getError(cluster.client.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{Transfer: expired.ToProto(), Signature: signature.Hex()})))
+	entryCount := int(cluster.getRegistry().GetCommitIndex() - startIndex)
+	require.Less(t, entryCount-int(time.Since(startTime)/clock.TickInterval), floodCount/20)
 }
 
 func TestMinimumBondGrowsWithTheSizeOfAClaim(t *testing.T) {

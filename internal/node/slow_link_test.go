@@ -95,7 +95,7 @@ func TestUploadQueueAdmitsABoundedBacklogOnASaturatedLink(t *testing.T) {
 
 func TestQueuedUploadFailsOverToAnIdleReplica(t *testing.T) {
 	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
-		cluster.fillUploadQueue()
+		cluster.fillUploadQueue(func() net.Conn { return cluster.dialReplica(cluster.urls[0]) })
 		sender := cluster.newClient(client.Config{ReplicaURLs: cluster.urls[:2], DialContext: cluster.network.DialContext, StartsAtFirstReplica: true})
 		request, _ := cluster.draftClaim(largestHistory).sign()
 		_, err := sender.SubmitClaim(t.Context(), request)
@@ -103,9 +103,9 @@ func TestQueuedUploadFailsOverToAnIdleReplica(t *testing.T) {
 	})
 }
 
-// fillUploadQueue starts an upload to replica 1 that takes about 100 s.
-func (c *memoryCluster) fillUploadQueue() {
-	admitted, _ := c.announceUpload(http.StatusContinue)
+// fillUploadQueue starts an upload that takes about 100 s.
+func (c *testCluster) fillUploadQueue(dial func() net.Conn) {
+	admitted, _ := c.announceUpload(dial, http.StatusContinue)
 	repeatInBackground(c.t, 1, func(int) {
 		_, _ = admitted.Write(make([]byte, 16<<10))
 		time.Sleep(100 * time.Millisecond)
@@ -114,9 +114,9 @@ func (c *memoryCluster) fillUploadQueue() {
 
 // announceUpload sends the header of a claim that fills its host's upload queue. It returns once the replica has
 // answered with expectedStatus.
-func (c *memoryCluster) announceUpload(expectedStatus int) (connection net.Conn, responses *bufio.Reader) {
+func (c *testCluster) announceUpload(dial func() net.Conn, expectedStatus int) (connection net.Conn, responses *bufio.Reader) {
 	c.waitUntil(func() bool {
-		connection = c.dialReplica(c.urls[0])
+		connection = dial()
 		responses = bufio.NewReader(connection)
 		fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: replica\r\nContent-Type: application/proto\r\nContent-Length: 16000000\r\n"+
 			"Expect: 100-continue\r\nPrefer: processing\r\n\r\n", bcrv1connect.RegistryServiceSubmitClaimProcedure)
@@ -128,21 +128,36 @@ func (c *memoryCluster) announceUpload(expectedStatus int) (connection net.Conn,
 	return connection, responses
 }
 
-func TestQueuedUploadIsRefusedWhenItsReplicaCannotSeal(t *testing.T) {
+func (c *testCluster) requireQueuedUploadRefused(dial func() net.Conn, injectFault func()) {
+	c.fillUploadQueue(dial)
+	_, responses := c.announceUpload(dial, http.StatusProcessing)
+	injectFault()
+	received, err := io.ReadAll(responses)
+	require.NoError(c.t, err)
+	require.Contains(c.t, string(received), `{"code":`)
+	require.NotContains(c.t, string(received), "this host", "the request waited until the queue's timeout")
+}
+
+func TestQueuedUploadIsRefusedWhenItsReplicaShutsDown(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(_ *testing.T, cluster *memoryCluster) {
+		cluster.requireQueuedUploadRefused(func() net.Conn { return cluster.dialReplica(cluster.urls[0]) }, cluster.stopReplica[0])
+	})
+}
+
+// A shutdown hands over leadership, so this test needs processes that it can kill.
+func TestQueuedUploadIsRefusedWhenAMajorityIsKilled(t *testing.T) {
 	t.Parallel()
-	for name, stoppedIndexes := range map[string][]int{"shutdown": {0}, "no quorum": {2, 3, 4}} {
-		t.Run(name, func(t *testing.T) {
-			runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
-				cluster.fillUploadQueue()
-				_, responses := cluster.announceUpload(http.StatusProcessing)
-				runConcurrently(len(stoppedIndexes), func(i int) { cluster.stopReplica[stoppedIndexes[i]]() })
-				received, err := io.ReadAll(responses)
-				require.NoError(t, err)
-				require.Contains(t, string(received), `{"code":`)
-				require.NotContains(t, string(received), "this host", "the request waited until the queue's timeout")
-			})
-		})
-	}
+	cluster := startCluster(t, "--memory-disk")
+	cluster.requireQueuedUploadRefused(func() net.Conn {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(cluster.GetReplica(1).ClientURL, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		return connection
+	}, func() {
+		for _, replica := range cluster.ListReplicas()[2:] {
+			replica.Kill()
+		}
+	})
 }
 
 func TestUnreadLargeResponsesReachTheBoundOfTheirHost(t *testing.T) {
