@@ -1,0 +1,197 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const followTimeout = 2 * time.Minute
+
+// followedBook is `bcr verdict --follow` on a cluster whose series covers every wallet from height 0.
+type followedBook struct {
+	*devnet.Cluster
+	t         testing.TB
+	directory string
+	filter    *claim.Filter
+	command   *exec.Cmd
+	stderr    bytes.Buffer
+	output    *bufio.Reader
+	// partialRow is the output after its last line break.
+	partialRow string
+	// verdicts has the last reported verdict of each line of the book, and verdictCounts their frequencies.
+	verdicts      []string
+	verdictCounts map[string]int
+	eventRowCount int
+}
+
+func startFollowedBook(t testing.TB, config devnet.Config, walletCount int) *followedBook {
+	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
+	require.NoError(t, err)
+	config.KeeperCount, config.SourceArgs = 1, []string{"--blocks=200"}
+	config.Series = []claim.SeriesDefinition{{Name: "book", Filter: builtin.Filter, Bond: 1_000_000, WindowMs: 1000, FirstHeight: new(uint64)}}
+	f := &followedBook{
+		Cluster: devnettest.Start(t, config), t: t, directory: t.TempDir(), filter: builtin.Filter,
+		verdicts: make([]string, 1+walletCount), verdictCounts: make(map[string]int),
+	}
+	require.NoError(t, f.WaitForSeries(t.Context()))
+	var rows bytes.Buffer
+	for i := range walletCount {
+		fmt.Fprintln(&rows, ledger.FormatAddress(registrytest.DeriveWallet(i)))
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(f.directory, "book.csv"), rows.Bytes(), 0o600))
+	output, err := os.Create(filepath.Join(f.directory, "changes.csv"))
+	require.NoError(t, err)
+	t.Cleanup(func() { output.Close() })
+	f.output = bufio.NewReaderSize(output, 1<<20)
+	return f
+}
+
+func (f *followedBook) startCommand() {
+	f.command = exec.CommandContext(f.t.Context(), devnettest.BuildBinary(f.t),
+		"verdict", "--wallets", "book.csv", "--follow", "--cursor", "book.cursor", "--output", "changes.csv")
+	f.command.Dir, f.command.Env, f.command.Stderr = f.directory, devnettest.ListClientVariables(f.Cluster), &f.stderr
+	require.NoError(f.t, f.command.Start())
+}
+
+// waitForRows reads the output until walletCount wallets have verdict.
+func (f *followedBook) waitForRows(verdict string, walletCount int) {
+	for deadline := time.Now().Add(followTimeout); f.verdictCounts[verdict] != walletCount; {
+		text, err := f.output.ReadString('\n')
+		if f.partialRow += text; err != nil {
+			require.True(f.t, time.Now().Before(deadline), "expected %d %s, but the wallets are %v", walletCount, verdict, f.verdictCounts)
+			time.Sleep(time.Millisecond)
+			continue
+		}
+		if cells := strings.SplitN(f.partialRow, ",", 7); len(cells) == 7 && cells[0] != "time" {
+			line, _ := strconv.Atoi(cells[1])
+			f.verdictCounts[f.verdicts[line]]--
+			f.verdicts[line] = cells[3]
+			if f.verdictCounts[cells[3]]++; cells[3] == "EVENTS_FOUND" {
+				f.eventRowCount++
+			}
+		}
+		f.partialRow = ""
+	}
+}
+
+// waitForVerdict polls the registry until a wallet has kind.
+func (f *followedBook) waitForVerdict(walletIndex int, kind bcrv1.VerdictKind) {
+	registry := devnettest.NewClient(f.t, f.Cluster)
+	request := &bcrv1.GetVerdictRequest{Wallet: registrytest.DeriveWallet(walletIndex).Hex(), Policy: &bcrv1.Policy{Builtin: policy.NeverLiquidated}}
+	require.Eventually(f.t, func() bool {
+		response, _ := registry.GetVerdict(f.t.Context(), request)
+		return response.GetVerdict().GetKind() == kind
+	}, followTimeout, 5*time.Millisecond)
+}
+
+func (f *followedBook) liquidateWallet(walletIndex int) {
+	terms := f.filter.Terms()
+	term := terms[slices.IndexFunc(terms, func(term claim.Term) bool { return term.Slot < claim.Data0 })]
+	event := ledgertest.NewEvent(term, registrytest.DeriveWallet(walletIndex))
+	_, err := f.AddEvents(f.t.Context(), simulated.ExtraEvent{Contract: event.Contract, Topics: event.Topics})
+	require.NoError(f.t, err)
+	f.waitForVerdict(walletIndex, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND)
+}
+
+func TestFollowMissesNoChangeAcrossFailures(t *testing.T) {
+	t.Parallel()
+	const walletCount = 21_000 // One stream for each replica.
+	f := startFollowedBook(t, devnet.Config{ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1}, walletCount)
+	f.startCommand()
+	f.waitForRows("CLEAN", walletCount)
+
+	require.NoError(t, f.GetReplica(1).Pause())
+	f.liquidateWallet(0)
+	f.waitForRows("EVENTS_FOUND", 1)
+	f.Keepers[0].Kill()
+	f.waitForRows("UNKNOWN", walletCount-1)
+	require.Equal(t, 1, f.eventRowCount)
+
+	require.NoError(t, f.command.Process.Kill())
+	require.Error(t, f.command.Wait())
+	require.NoError(t, f.Keepers[0].Start())
+	f.GetReplica(1).Kill()
+	f.liquidateWallet(1)
+	f.startCommand()
+	f.waitForRows("CLEAN", walletCount-2)
+	f.waitForRows("EVENTS_FOUND", 2)
+	require.Equal(t, 2, f.eventRowCount, "the cursor file suppresses the first event")
+
+	f.GetReplica(2).Kill()
+	require.Error(t, f.command.Wait())
+	require.Equal(t, 1, f.command.ProcessState.ExitCode())
+	require.Contains(t, f.stderr.String(), "the book is not monitored")
+}
+
+// BenchmarkFollowBook measures the time from when GetVerdict shows a change until the output file has its last row.
+func BenchmarkFollowBook(b *testing.B) {
+	const liquidationCount, idleTime = 10, 10 * time.Second
+	f := startFollowedBook(b, devnet.Config{WatcherCount: 3, DesignatedCount: 3, SweepThreshold: 2}, *bookWalletCount)
+	measureRows := func(verdict string, walletCount int) float64 {
+		start := time.Now()
+		f.waitForRows(verdict, walletCount)
+		info, err := os.Stat(filepath.Join(f.directory, "changes.csv"))
+		require.NoError(b, err)
+		return info.ModTime().Sub(start).Seconds()
+	}
+	var replicaPIDs []int
+	for _, replica := range f.ListReplicas() {
+		replicaPIDs = append(replicaPIDs, replica.PID())
+	}
+	measureUsage := func(name string, pids ...int) {
+		startSeconds, _ := readUsage(b, pids)
+		time.Sleep(idleTime)
+		endSeconds, residentBytes := readUsage(b, pids)
+		b.ReportMetric((endSeconds-startSeconds)/idleTime.Seconds(), name+"-cores")
+		b.ReportMetric(float64(residentBytes>>20), name+"-MiB")
+	}
+	measureUsage("unfollowed-replicas", replicaPIDs...)
+	f.startCommand()
+	b.ReportMetric(measureRows("CLEAN", *bookWalletCount), "start-s")
+	measureUsage("replicas", replicaPIDs...)
+	measureUsage("command", f.command.Process.Pid)
+	var maxSeconds float64
+	for i := range liquidationCount {
+		f.liquidateWallet(i)
+		maxSeconds = max(maxSeconds, measureRows("EVENTS_FOUND", i+1))
+	}
+	b.ReportMetric(maxSeconds, "liquidation-max-s")
+	f.Keepers[0].Kill()
+	f.waitForVerdict(liquidationCount, bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN)
+	b.ReportMetric(measureRows("UNKNOWN", *bookWalletCount-liquidationCount), "stall-s")
+	require.NoError(b, f.command.Process.Signal(os.Interrupt))
+	require.NoError(b, f.command.Wait(), &f.stderr)
+}
+
+func readUsage(t testing.TB, pids []int) (cpuSeconds float64, residentBytes int) {
+	for _, pid := range pids {
+		process, err := procfs.NewProc(pid)
+		require.NoError(t, err)
+		status, err := process.Stat()
+		require.NoError(t, err)
+		cpuSeconds, residentBytes = cpuSeconds+status.CPUTime(), residentBytes+status.ResidentMemory()
+	}
+	return cpuSeconds, residentBytes
+}

@@ -1,0 +1,77 @@
+package book_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/cmd/internal/book"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const clean, unknown = bcrv1.VerdictKind_VERDICT_KIND_CLEAN, bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
+
+var changeRowPattern = regexp.MustCompile(`(?m)^[^,]*,(\d+),\w*,(\w+),`)
+
+// followBook runs follower against a registry in which every wallet has kind, and returns the line and verdict of each row.
+func followBook(t *testing.T, follower book.Follower, content string, kind bcrv1.VerdictKind) (rows []string, _ error) {
+	follower.FollowVerdicts = func(_ context.Context, request *bcrv1.StreamVerdictsRequest, handle func(*bcrv1.StreamVerdictsResponse) error) error {
+		change := &bcrv1.VerdictChange{Kind: kind, Cursor: uint64(kind)}
+		for i, wallet := range request.GetWallets() {
+			if request.GetCursors()[i] != change.GetCursor() {
+				change.Wallets = append(change.Wallets, wallet)
+			}
+		}
+		return handle(&bcrv1.StreamVerdictsResponse{Changes: []*bcrv1.VerdictChange{change}})
+	}
+	entries, err := readBook(content, "")
+	require.NoError(t, err)
+	var output strings.Builder
+	err = follower.WriteChanges(t.Context(), entries, &output)
+	for _, match := range changeRowPattern.FindAllStringSubmatch(output.String(), -1) {
+		rows = append(rows, match[1]+" "+match[2])
+	}
+	return rows, err
+}
+
+func TestResumedFollowerReportsOnlyNewWalletsAndInvalidRows(t *testing.T) {
+	follower := book.Follower{CursorPath: filepath.Join(t.TempDir(), "cursor")}
+	rows, err := followBook(t, follower, "Wallet\n$2\n$2\n", clean)
+	require.NoError(t, err)
+	require.Equal(t, []string{"2 CLEAN", "3 CLEAN"}, rows)
+
+	rows, err = followBook(t, follower, "Wallet\n$1\n$2\nTotal\n", clean)
+	require.NoError(t, err)
+	require.Equal(t, []string{"4 INVALID", "2 CLEAN"}, rows)
+}
+
+func TestVerdictThatRevertsAfterACrashIsReportedAgain(t *testing.T) {
+	follower := book.Follower{CursorPath: filepath.Join(t.TempDir(), "cursor")}
+	_, err := followBook(t, follower, "$1\n", unknown)
+	require.NoError(t, err)
+	crashing := follower
+	crashing.SyncOutput = func() error { return errors.New("the disk failed") }
+	rows, err := followBook(t, crashing, "$1\n", clean)
+	require.Error(t, err)
+	require.Equal(t, []string{"1 CLEAN"}, rows)
+
+	rows, err = followBook(t, follower, "$1\n", unknown)
+	require.NoError(t, err)
+	require.Equal(t, []string{"1 UNKNOWN"}, rows)
+}
+
+func TestFollowerReplacesNoOtherFileWithItsCursors(t *testing.T) {
+	follower, content := book.Follower{CursorPath: filepath.Join(t.TempDir(), "key")}, strings.Repeat("a", 64)
+	require.NoError(t, os.WriteFile(follower.CursorPath, []byte(content), 0o600))
+	_, err := followBook(t, follower, "$1\n", clean)
+	require.ErrorContains(t, err, "is not a cursor file")
+	actual, err := os.ReadFile(follower.CursorPath)
+	require.NoError(t, err)
+	require.Equal(t, content, string(actual))
+}
