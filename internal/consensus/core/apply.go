@@ -18,6 +18,8 @@ type state struct {
 	applied    raftlog.EntryID
 	membership Membership
 	hasBacklog bool
+	// appliedEntries counts the entries of the last applyRatePeriod.
+	appliedEntries decayingSum
 	// reportedBacklogBytes is the last Message.ApplyBacklogBytes that was sent.
 	reportedBacklogBytes uint64
 	// isHealthy reports that the replica has accepted refutations ever since it applied the last tick.
@@ -179,6 +181,7 @@ func (c *Core) finishApply(work *batch) {
 	previous := c.state.applied
 	c.state.applied, c.state.hasBacklog = work.entries[len(work.entries)-1].id, work.hasBacklog
 	c.state.membership = work.membership
+	c.state.appliedEntries.addValue(c.environment.Now(), float64(len(work.entries)))
 	for _, entry := range work.entries {
 		if entry.payload.GetOriginId() == c.config.ID {
 			c.resolveProposal(c.proposals.byID[entry.payload.GetProposalId()], entry.result, nil)

@@ -39,11 +39,16 @@ func (c *Core) getWindowBytes() uint64 {
 // and lagging.
 func (c *Core) getNextAppendTime() time.Duration {
 	earliest := c.leadership.lastAppendAt + appendInterval
+	if c.leadership.queues[pb.Queue_QUEUE_NORMAL].bytes < c.getMaxAppendBytes() { // A full batch cannot grow.
+		earliest = c.leadership.lastAppendAt + c.scaleInterval(appendInterval)
+	}
 	if c.log.GetSizeAfter(c.log.CommitIndex) < c.config.Limits.ApplyBacklogBytes {
 		return earliest
 	}
 	return max(earliest, c.leadership.pacedUntil)
 }
+
+func (c *Core) getMaxAppendBytes() uint64 { return c.config.Limits.ApplyBacklogBytes / 2 }
 
 func (c *Core) recordAppend(batchBytes uint64) {
 	leader, now := c.leadership, c.environment.Now()

@@ -68,6 +68,7 @@ func New(config Config) (*Core, error) {
 		log:         log,
 		quorum:      quorum{heardAt: map[uint64]time.Duration{}},
 		disk:        disk{writer: writer},
+		state:       state{appliedEntries: decayingSum{period: applyRatePeriod}},
 		startup:     startup{fencedAt: map[uint64]time.Duration{}},
 		proposals:   proposals{byID: map[uint64]*proposal{}},
 		compaction:  compaction{retentions: map[uint64]retention{}},

@@ -122,7 +122,7 @@ func (c *Core) appendProposals() {
 	leader := c.leadership
 	var entries []*raftpb.Entry
 	// Under load, a refutation waits for the next batch of normal commands, but never for their backpressure.
-	if queue := &leader.queues[pb.Queue_QUEUE_REFUTATION]; queue.bytes > 0 && (leader.isTickDue || c.isDue(leader.lastAppendAt+appendInterval)) {
+	if queue := &leader.queues[pb.Queue_QUEUE_REFUTATION]; queue.bytes > 0 && (leader.isTickDue || c.isDue(leader.lastAppendAt+c.scaleInterval(appendInterval))) {
 		for queue.bytes > 0 {
 			entries = append(entries, &raftpb.Entry{Data: queue.pop()})
 		}
@@ -149,13 +149,13 @@ func (c *Core) takeNormalCommands(sharesAppend bool) (entries []*raftpb.Entry) {
 	leader := c.leadership
 	queue, dueAt := &leader.queues[pb.Queue_QUEUE_NORMAL], c.getNextAppendTime()
 	if sharesAppend {
-		dueAt -= appendInterval
+		dueAt -= c.scaleInterval(appendInterval)
 	}
 	if queue.bytes == 0 || !c.isDue(dueAt) || !c.canAppendNormalCommands() {
 		return nil
 	}
 	initialBytes := queue.bytes
-	for queue.bytes > 0 && initialBytes-queue.bytes < c.config.Limits.ApplyBacklogBytes/2 {
+	for queue.bytes > 0 && initialBytes-queue.bytes < c.getMaxAppendBytes() {
 		entries = append(entries, &raftpb.Entry{Data: queue.pop()})
 	}
 	c.recordAppend(initialBytes - queue.bytes)

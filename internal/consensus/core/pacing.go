@@ -16,6 +16,21 @@ const (
 	readIndexInterval = time.Millisecond
 )
 
+// Near a replica's capacity, larger batches save more time in its run queues than they add. Between these rates of applied
+// entries a second, the intervals grow to maxIntervalScale times their size.
+const (
+	minBusyRate, maxBusyRate = 8_000, 12_000
+	maxIntervalScale         = 3
+	applyRatePeriod          = 500 * time.Millisecond
+)
+
+// scaleInterval returns the value of interval at the current load.
+func (c *Core) scaleInterval(interval time.Duration) time.Duration {
+	rate := c.state.appliedEntries.getSum(c.environment.Now()) / applyRatePeriod.Seconds()
+	busyShare := min(max(rate-minBusyRate, 0)/(maxBusyRate-minBusyRate), 1)
+	return interval + time.Duration(float64(interval)*busyShare*(maxIntervalScale-1))
+}
+
 // repeatedAppendInterval spaces the appends that tell a follower nothing new. Raft sends one after every heartbeat
 // response, and so in every read round, although it serves only to detect a lost message.
 const repeatedAppendInterval = 10 * time.Millisecond

@@ -101,7 +101,7 @@ func (c *Core) forwardProposals() {
 	c.forwardQueue(pb.Queue_QUEUE_MEMBERSHIP, lanes.Raft)
 	isLocal := c.leadership != nil
 	if len(c.proposals.unsent[pb.Queue_QUEUE_NORMAL]) > 0 && (isLocal || c.isDue(c.proposals.nextForwardAt)) {
-		c.proposals.nextForwardAt = c.environment.Now() + forwardInterval
+		c.proposals.nextForwardAt = c.environment.Now() + c.scaleInterval(forwardInterval)
 		c.forwardQueue(pb.Queue_QUEUE_NORMAL, lanes.Forward)
 	}
 }

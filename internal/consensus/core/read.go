@@ -53,7 +53,9 @@ func (c *Core) addRead(started func() int, done func(uint64, error)) {
 }
 
 func (c *Core) requestReadIndex() {
-	if c.election.leaderID == raft.None || !c.isDue(c.reads.rounds.getNextRoundTime()) {
+	// Only a busy replica paces its own rounds, whose readers then wait for Apply anyway.
+	earliest := c.reads.rounds.lastSentAt + c.scaleInterval(appendInterval) - appendInterval
+	if c.election.leaderID == raft.None || !c.isDue(max(c.reads.rounds.getNextRoundTime(), earliest)) {
 		return
 	}
 	for _, unsent := range c.reads.rounds.unsent {
