@@ -8,6 +8,7 @@ package api
 import (
 	"context"
 	"crypto/ecdsa"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,7 +79,7 @@ func New(config Config) *Server {
 		evidenceQuota:     admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
 		draining:          make(chan struct{}),
 	}
-	server.feeds = feeds.New(feeds.Config{State: config.State, CheckReady: server.CheckReady, RunRead: admission.RunTask})
+	server.feeds = feeds.New(feeds.Config{State: config.State, CheckReady: server.CheckReady, GetVoterIndex: server.getVoterIndex, RunRead: admission.RunTask})
 	server.verdicts = verdict.NewEvaluator(server.loadMembers)
 	server.outcomes, _ = lru.New[common.Hash, sharedOutcome](maxSharedOutcomes) // Only a size below 1 fails.
 	server.gate = server.newGate()
@@ -116,6 +117,12 @@ func (s *Server) CheckReady() error {
 		return errDraining
 	}
 	return s.config.Replica.GetStatus().Refusal
+}
+
+func (s *Server) getVoterIndex() (index, voterCount int) {
+	status := s.config.Replica.GetStatus()
+	voters := status.Membership.GetVoters()
+	return slices.Index(voters, status.ID), len(voters)
 }
 
 func (s *Server) isDraining() bool {

@@ -11,11 +11,13 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
-// Config holds the parts of the replica that the feeds use. All fields are required.
+// Config holds the parts of the replica that the feeds use.
 type Config struct {
 	State *registry.Store
 	// CheckReady returns the refusal of a replica that is recovering, shutting down or without a quorum.
 	CheckReady func() error
+	// GetVoterIndex returns the replica's index among the voters, or -1. Without it, the replica assigns every claim.
+	GetVoterIndex func() (index, voterCount int)
 	// RunRead calls read, which reads one page from the state, on a worker of the stream that ctx belongs to.
 	RunRead func(ctx context.Context, read func() error) error
 }
@@ -30,10 +32,12 @@ type Feeds struct {
 
 // New returns the feeds of a replica. Call Run.
 func New(config Config) *Feeds {
-	return &Feeds{
+	feeds := &Feeds{
 		config: config, throttle: newSealThrottle(),
 		fullFeed: newSweepFeed(config.State, false), seriesFeed: newSweepFeed(config.State, true),
 	}
+	feeds.fullFeed.getVoterIndex = config.GetVoterIndex
+	return feeds
 }
 
 // Run publishes new seals to the subscribers of the sweep feed until ctx ends.

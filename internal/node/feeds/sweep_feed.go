@@ -34,6 +34,15 @@ const (
 	maxSendInterval           = 100 * time.Millisecond
 )
 
+// Each replica that assigns a false claim causes one attempt to refute it. So on busy feeds, each block of
+// sequences is assigned by assigningVoterCount voters. See journal/refutation-stagger.md.
+const (
+	assigningVoterCount = 2
+	sequencesPerBlock   = 4096
+	// A feed is busy from this many subscribers, and as many seals in a message.
+	busyFeedThreshold = 32
+)
+
 // filterDefinition is a filter with its weight: about the bytes that it takes in a message and in a subscriber's table.
 // The weight also bounds the terms, which a short encoding can expand to.
 type filterDefinition struct {
@@ -77,6 +86,8 @@ type sweepFeed struct {
 	state *registry.Store
 	// isSeries restricts the feed to series claims. They are few, so it neither paces its messages nor lists refutations.
 	isSeries bool
+	// getVoterIndex is Config.GetVoterIndex, or nil for a feed that assigns every claim.
+	getVoterIndex func() (index, voterCount int)
 	// The goroutine in publishBatches is the only writer of latest, and owns announcedIndex: the commit index through
 	// which refutations have been published.
 	latest         atomic.Pointer[sweepBatch]
@@ -104,7 +115,7 @@ func (f *sweepFeed) drawSendInterval() time.Duration {
 }
 
 // assignClaims returns how many of the sequences from firstSequence to nextSequence-1, counted from the last,
-// no earlier call has covered.
+// no earlier call has covered, or 0 if other replicas assign them.
 func (f *sweepFeed) assignClaims(firstSequence, nextSequence registry.Sequence) uint32 {
 	for {
 		unassigned := f.unassignedSequence.Load()
@@ -112,9 +123,22 @@ func (f *sweepFeed) assignClaims(firstSequence, nextSequence registry.Sequence) 
 			return 0
 		}
 		if f.unassignedSequence.CompareAndSwap(unassigned, uint64(nextSequence)) {
-			return uint32(nextSequence - max(registry.Sequence(unassigned), firstSequence))
+			firstAssigned := max(registry.Sequence(unassigned), firstSequence)
+			isBusy := f.subscriberCount.Load() >= busyFeedThreshold && nextSequence-firstSequence >= busyFeedThreshold
+			if isBusy && !f.assignsBlockOf(firstAssigned) && !f.assignsBlockOf(nextSequence-1) {
+				return 0
+			}
+			return uint32(nextSequence - firstAssigned)
 		}
 	}
+}
+
+func (f *sweepFeed) assignsBlockOf(sequence registry.Sequence) bool {
+	if f.getVoterIndex == nil {
+		return true
+	}
+	index, voterCount := f.getVoterIndex()
+	return index < 0 || (int(sequence/sequencesPerBlock)+index)%voterCount < assigningVoterCount
 }
 
 func (f *sweepFeed) publishBatches(ctx context.Context) {
