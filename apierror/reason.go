@@ -62,7 +62,8 @@ const (
 	BondOutOfRange = bcrv1.Reason_REASON_BOND_OUT_OF_RANGE
 	// WindowOutOfRange means that the window is outside the registry's limits.
 	WindowOutOfRange = bcrv1.Reason_REASON_WINDOW_OUT_OF_RANGE
-	// InsufficientFunds means that the balance is too small. Fund the account and sign a new request.
+	// InsufficientFunds means that the balance is too small. Fund the account, and resend the same request. Sign a new one
+	// only if the refusal is Stored, because an earlier copy of the request can otherwise still be applied.
 	InsufficientFunds = bcrv1.Reason_REASON_INSUFFICIENT_FUNDS
 	// EventIsMember means that the event is a member of the claim, so it is not an omission.
 	EventIsMember = bcrv1.Reason_REASON_EVENT_IS_MEMBER
