@@ -51,6 +51,16 @@ that. Anonymous feeds now share 128 MiB/s for each processor, round-robin betwee
 The second did not finish either: the replicas used 1.4 of their 4 cores, and the generator spent half of its time buffering those streams in its HTTP/2
 client. It now discards raw frames.
 
+A third, at a load average of 141, left the generator 1.7 cores and did not finish. A smaller variant did: 3 replicas, 100 claims/s, 10 refuters, 8 s,
+and every hostile client. It had no violation, and every answered verdict on a clean wallet was `CLEAN`.
+
+| Processors for each process | Feed cost | Clock rate | Slowest detection, s |
+|---|---|---|---|
+| 1 | Bytes of large messages | 50%, 49% | 1.73, 1.76 |
+| 1 | Also 64 KiB for each message (chosen) | 88% | 0.78 |
+| 2 | Bytes of large messages | 98.7% | 0.34 |
+| 2 | Also 64 KiB for each message | 98.7% | 0.41 |
+
 My first test of held streams passed on v0.2.0, because it used few connections, which that release limited. Ten streams a connection reproduce the failure.
 
 ## Tests on injected time

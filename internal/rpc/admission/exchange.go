@@ -209,11 +209,8 @@ func (e *exchange) Write(data []byte) (written int, err error) {
 	if len(data) > progressBytes {
 		e.memory.charge(len(data))
 		defer e.memory.charge(-len(data))
-		// Each subscriber multiplies what is written to the registry.
-		if e.class.limits == defaultStream && !e.party.isDesignated {
-			if err := e.gate.feedBytes.waitForTokens(e.ctx, e.address, len(data)); err != nil {
-				return 0, err
-			}
+		if err := e.paceFeed(len(data)); err != nil {
+			return 0, err
 		}
 	}
 	e.finishProcessing()
@@ -230,6 +227,7 @@ func (e *exchange) Write(data []byte) (written int, err error) {
 
 // Flush implements http.Flusher. A failure surfaces in the next Write.
 func (e *exchange) Flush() {
+	_ = e.paceFeed(largeBytes) // A message costs as much CPU time as these bytes. Only an ended stream fails.
 	if e.class.isMultiplexed && e.runningCallCount.Load() == 0 {
 		return // The last results and the end of the stream then share one system call.
 	}
@@ -237,6 +235,14 @@ func (e *exchange) Flush() {
 	defer e.memory.setAbort(e.abortStream, false)
 	e.startWriteTimeout()
 	_ = http.NewResponseController(e.ResponseWriter).Flush()
+}
+
+// paceFeed waits until an anonymous feed may send byteCount bytes. Each subscriber multiplies what is written to the registry.
+func (e *exchange) paceFeed(byteCount int) error {
+	if e.class.limits != defaultStream || e.party.isDesignated {
+		return nil
+	}
+	return e.gate.feedBytes.waitForTokens(e.ctx, e.address, byteCount)
 }
 
 func (e *exchange) startWriteTimeout() {

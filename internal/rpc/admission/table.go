@@ -32,7 +32,7 @@ const (
 	maxCacheEntries = 1 << 14
 	// handshakesPerProcessor each second take about a seventh of it.
 	handshakesPerProcessor = 200
-	// feedBytesPerProcessor each second, in large messages of anonymous feeds, take about as much.
+	// feedBytesPerProcessor each second, in anonymous feeds, take about as much.
 	feedBytesPerProcessor = 128 * mib
 	// A client must send or receive progressBytes within stallTimeout, or within contendedStallTimeout if another request
 	// needs its capacity. The latter must outlast TCP retransmissions, or a congested link completes no upload.
