@@ -40,6 +40,9 @@ func printReport(output io.Writer, report *harness.Report) {
 		report.FaultCount, report.TermChangeCount, report.MaxWriteGapMs, 100*report.ClockRate)
 	printLatency(output, "seal", report.SealLatency)
 	printLatency(output, "detection", report.DetectionLatency)
+	if report.OverallDetectionLatency != report.DetectionLatency {
+		printLatency(output, "overall detection", report.OverallDetectionLatency)
+	}
 	printLatency(output, "verdict", report.VerdictLatency)
 	printLatency(output, "refutation", report.RefutationLatency)
 	printLatency(output, "invalid refutation", report.InvalidRefutationLatency)

@@ -7,11 +7,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // Report is the result of a run. docs/harness.md defines each field.
@@ -50,6 +53,7 @@ type Report struct {
 	SendDelay                Latency `json:"send_delay_ms"`
 	SealLatency              Latency `json:"seal_latency_ms"`
 	DetectionLatency         Latency `json:"detection_latency_ms"`
+	OverallDetectionLatency  Latency `json:"overall_detection_latency_ms"`
 	VerdictLatency           Latency `json:"verdict_latency_ms"`
 	RefutationLatency        Latency `json:"refutation_latency_ms,omitzero"`
 	LateRefutationLatency    Latency `json:"late_refutation_latency_ms,omitzero"`
@@ -131,9 +135,7 @@ func (r *Report) addOutcomes(analysis *checker.Analysis) {
 		scopes[planned.Scope] = struct{}{}
 		if outcome.IsRefuted() {
 			r.RefutedCount++
-			// The seal counts from the first response that shows it, which is no later than its acknowledgement.
-			sealTime := analysis.FindCommitInterval(outcome.Seal.CommitIndex).End
-			detectionLatencies = append(detectionLatencies, analysis.FindCommitInterval(outcome.Settlement.CommitIndex).End-sealTime)
+			detectionLatencies = append(detectionLatencies, measureDetection(analysis, outcome.Seal, outcome.Settlement))
 		}
 		if outcome.IsFinal() {
 			r.FinalCount++
@@ -143,6 +145,26 @@ func (r *Report) addOutcomes(analysis *checker.Analysis) {
 		}
 	}
 	r.DistinctScopeCount, r.DetectionLatency = len(scopes), SummarizeLatency(detectionLatencies)
+	r.OverallDetectionLatency = summarizeAllDetections(analysis)
+}
+
+// measureDetection counts from the first response that shows the seal, which is no later than its acknowledgement.
+func measureDetection(analysis *checker.Analysis, seal, refutation *history.Decision) time.Duration {
+	return analysis.FindCommitInterval(refutation.CommitIndex).End - analysis.FindCommitInterval(seal.CommitIndex).End
+}
+
+// summarizeAllDetections includes the false claims of hostile clients and keepers.
+func summarizeAllDetections(analysis *checker.Analysis) Latency {
+	var latencies []time.Duration
+	seals := map[common.Hash]*history.Decision{}
+	for i := range analysis.Decisions {
+		if decision := &analysis.Decisions[i]; decision.Kind == history.Seal {
+			seals[decision.ID] = decision
+		} else if seal := seals[decision.ID]; seal != nil && decision.Status == bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED {
+			latencies = append(latencies, measureDetection(analysis, seal, decision))
+		}
+	}
+	return SummarizeLatency(latencies)
 }
 
 // addSends measures how closely the first attempt of each claim followed the schedule.

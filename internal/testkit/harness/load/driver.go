@@ -168,6 +168,7 @@ func (d *Driver) SendLoad(ctx context.Context) {
 	}
 	var borrowers sync.WaitGroup
 	defer borrowers.Wait()
+	borrowers.Go(func() { d.sendEvidenceFlood(ctx) })
 	if d.workload.BorrowerCount > 0 {
 		borrowers.Go(func() { d.runBorrowers(ctx, claimStreams) })
 	} else {

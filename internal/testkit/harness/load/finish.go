@@ -48,6 +48,7 @@ func (d *Driver) WaitForSettlement(ctx context.Context) {
 // Unless agedCursor is nil, it skips the decisions between genesis and that cursor, which leave every balance unchanged.
 func (d *Driver) Finish(ctx context.Context, agedCursor *bcrv1.Cursor) *history.History {
 	defer d.client.Close()
+	d.RecordFailure("refute the flood of false claims", d.checkEvidenceFlood(ctx))
 	if d.history.Setup.HasBook {
 		d.RecordFailure("confirm that verdicts are current", d.confirmCurrentVerdicts(ctx))
 		d.stopProbes()

@@ -112,18 +112,23 @@ func (d *Driver) proveOmission(ctx context.Context, index int) (proof *bcrv1.Eve
 		return nil, 0, err
 	}
 	deadline := time.Now().Add(time.Duration(sealed.GetClaim().GetRemainingWindowMs()) * time.Millisecond)
-	omissions, err := d.source.FindOmissions(ctx, &bcrv1.FindOmissionsRequest{
+	proof, err = d.findOmission(ctx, &bcrv1.FindOmissionsRequest{
 		Scope:            sealed.GetClaim().GetClaim().GetScope(),
 		CheckpointHeight: sealed.GetClaim().GetCheckpoint().GetHeight(),
 		Positions:        sealed.GetPositions(),
 	})
+	return proof, time.Until(deadline), err
+}
+
+func (d *Driver) findOmission(ctx context.Context, request *bcrv1.FindOmissionsRequest) (*bcrv1.EventProof, error) {
+	omissions, err := d.source.FindOmissions(ctx, request)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	if len(omissions.GetProofs()) == 0 {
-		return nil, 0, errors.New("the source finds no omission")
+		return nil, errors.New("the source finds no omission")
 	}
-	return omissions.GetProofs()[0], time.Until(deadline), nil
+	return omissions.GetProofs()[0], nil
 }
 
 // submitInvalidRefutation sends an invented event against the latest claim, once.

@@ -65,6 +65,8 @@ type Plan struct {
 	OracleHeight uint64
 	// Book is empty unless the workload reads one.
 	Book Book
+	// EvidenceFlood is zero unless the workload has wide false claims or self-refutations.
+	EvidenceFlood EvidenceFlood
 
 	workload *workload.Workload
 	corpus   *Corpus
@@ -96,7 +98,7 @@ func New(ctx context.Context, corpus *Corpus, config *workload.Workload, registr
 	}
 	cryptorand.Read(plan.saltPrefix[:])
 	random := rand.New(rand.NewPCG(seed, claimStream))
-	if err := plan.createAccounts(); err != nil {
+	if err := plan.createAccounts(fundedAccountCount + overdraftAccountCount); err != nil {
 		return nil, err
 	}
 	if err := plan.drawClaims(random); err != nil {
@@ -110,6 +112,9 @@ func New(ctx context.Context, corpus *Corpus, config *workload.Workload, registr
 		return nil, err
 	}
 	if err := plan.drawTransfers(random); err != nil {
+		return nil, err
+	}
+	if err := plan.planEvidenceFlood(); err != nil {
 		return nil, err
 	}
 	return plan, parallel.ForEach(ctx, len(plan.Claims), plan.signClaim)
@@ -149,8 +154,8 @@ func (p *Plan) CountMemberSets(claimCount int) (setCount int) {
 	return setCount
 }
 
-func (p *Plan) createAccounts() error {
-	for range fundedAccountCount + overdraftAccountCount {
+func (p *Plan) createAccounts(accountCount int) error {
+	for range accountCount {
 		key, err := crypto.GenerateKey()
 		if err != nil {
 			return err

@@ -115,6 +115,10 @@ type HostileClients struct {
 	// These resend the largest claim with new salts, without funds or with a bond of 2.
 	UnfundedSenderCount int `json:"unfunded_senders"`
 	LowBondSenderCount  int `json:"low_bond_senders"`
+	// WideFalseClaimCount claims with 1,024 terms omit all events of the busiest wallet. SelfRefutationRate more false claims
+	// follow each second, which their sender refutes. Both are for the whole cluster.
+	WideFalseClaimCount int     `json:"wide_false_claims"`
+	SelfRefutationRate  float64 `json:"self_refutation_rate"`
 	// Nginx adds a client that follows both feeds and sends the largest claim through nginx.
 	Nginx bool `json:"nginx"`
 }
@@ -183,6 +187,8 @@ func (w *Workload) Validate() error {
 		checkRange("hostile.sweep_streams", w.Hostile.SweepStreamCount, 0, maxCount),
 		checkRange("hostile.unfunded_senders", w.Hostile.UnfundedSenderCount, 0, maxCount),
 		checkRange("hostile.low_bond_senders", w.Hostile.LowBondSenderCount, 0, maxCount),
+		checkRange("hostile.wide_false_claims", w.Hostile.WideFalseClaimCount, 0, maxCount),
+		checkRange("hostile.self_refutation_rate", w.Hostile.SelfRefutationRate, 0, maxRate),
 		checkRange("memory_limit_bytes", w.MemoryLimitBytes, 0, math.MaxInt),
 		checkRange("verdict_benchmark", w.VerdictBenchmark.Duration, 0, 10*time.Minute),
 		checkRange("audit_claims", w.AuditClaimCount, 1, MaxClaimCount),
