@@ -2,8 +2,8 @@ package feeds
 
 import (
 	"context"
+	"iter"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +18,9 @@ const (
 	maxSweepRecords        = 2048
 	maxMessageFilterWeight = 256 << 10
 )
+
+// Six chunks from firstChunkRecords hold just over maxSweepRecords.
+const firstChunkRecords = 33
 
 // maxLiveBacklog is the most seals that the feed publishes at once. More appear when a snapshot is installed.
 const maxLiveBacklog = 32 * maxSweepRecords
@@ -184,33 +187,26 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 // readBatch reads as many of the seals from firstSequence to endSequence-1 as one message holds. view must
 // contain all of them.
 func (f *sweepFeed) readBatch(view *registry.View, firstSequence, endSequence registry.Sequence) (*sweepBatch, error) {
-	appendRecords := view.AppendSweepRecords
-	if f.isSeries {
-		appendRecords = view.AppendSeriesSweepRecords
-	}
-	records, err := appendRecords(nil, firstSequence, int(min(endSequence-firstSequence, maxSweepRecords)))
-	if err != nil {
-		return nil, err
-	}
-	records = slices.DeleteFunc(records, func(record claim.SweepRecord) bool { return registry.Sequence(record.Sequence) >= endSequence })
 	batch := &sweepBatch{
 		commitIndex: view.CommitIndex(), registryEpoch: view.Epoch(), clockMs: view.ClockMs(),
 		unfreezeEpoch: view.UnfreezeEpoch(), firstSequence: firstSequence,
 	}
-	isFull, filterWeight, hasFilter := len(records) == maxSweepRecords, 0, map[uint64]bool{}
-	for i, record := range records {
-		if hasFilter[record.FilterID] {
-			continue
-		}
-		filter, err := view.GetFilter(record.FilterID)
+	var records []claim.SweepRecord
+	isFull, filterWeight, hasFilter := false, 0, map[uint64]bool{}
+	for record, err := range f.iterateRecords(view, firstSequence, endSequence) {
 		if err != nil {
 			return nil, err
 		}
-		hasFilter[record.FilterID] = true
-		definition := filterDefinition{&bcrv1.SweepFilter{FilterId: record.FilterID, Encoded: filter.Encode()}, getFilterWeight(filter)}
-		batch.filters = append(batch.filters, definition)
-		if filterWeight += definition.weight; filterWeight >= maxMessageFilterWeight {
-			records, isFull = records[:i+1], true
+		if records = append(records, *record); !hasFilter[record.FilterID] {
+			filter, err := view.GetFilter(record.FilterID)
+			if err != nil {
+				return nil, err
+			}
+			hasFilter[record.FilterID] = true
+			definition := filterDefinition{&bcrv1.SweepFilter{FilterId: record.FilterID, Encoded: filter.Encode()}, getFilterWeight(filter)}
+			batch.filters, filterWeight = append(batch.filters, definition), filterWeight+definition.weight
+		}
+		if isFull = len(records) == maxSweepRecords || filterWeight >= maxMessageFilterWeight; isFull {
 			break
 		}
 	}
@@ -227,4 +223,30 @@ func (f *sweepFeed) readBatch(view *registry.View, firstSequence, endSequence re
 		batch.commitIndex = registry.CommitIndex(last.CommitIndex)
 	}
 	return batch, nil
+}
+
+// iterateRecords yields the feed's records from firstSequence to endSequence-1. It reads chunks of doubling size, because large
+// filters fill a batch after a few records.
+func (f *sweepFeed) iterateRecords(view *registry.View, firstSequence, endSequence registry.Sequence) iter.Seq2[*claim.SweepRecord, error] {
+	appendRecords := view.AppendSweepRecords
+	if f.isSeries {
+		appendRecords = view.AppendSeriesSweepRecords
+	}
+	return func(yield func(*claim.SweepRecord, error) bool) {
+		for next, chunkSize := firstSequence, firstChunkRecords; next < endSequence; chunkSize *= 2 {
+			chunk, err := appendRecords(nil, next, min(int(endSequence-next), chunkSize))
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for i := range chunk {
+				if next = registry.Sequence(chunk[i].Sequence + 1); next > endSequence || !yield(&chunk[i], nil) {
+					return
+				}
+			}
+			if len(chunk) < chunkSize {
+				return
+			}
+		}
+	}
 }
