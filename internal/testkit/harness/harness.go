@@ -22,6 +22,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/hostile"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/plan"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
@@ -203,6 +204,10 @@ func (h *Harness) waitForStartTime(ctx context.Context) {
 // sendLoad runs the timed part: the load, the faults and the measurement of the processes.
 func (h *Harness) sendLoad(ctx context.Context, target *cluster, driver *load.Driver, config *workload.Workload, report *Report) (log faultLog) {
 	firstTerm := target.readTerm(ctx)
+	defer load.StartTask(ctx, func(ctx context.Context) {
+		held := hostile.HeldRequests{StalledRefutationCount: config.Hostile.StalledRefutationCount, SweepStreamCount: config.Hostile.SweepStreamCount}
+		driver.RecordFailure("hold hostile requests", held.RunInProcess(ctx, h.options.HarnessBinary, target.replicaURLs))
+	})()
 	tasks := []func(){
 		func() {
 			report.Processes = h.observeProcesses(ctx, target, "", config.Duration.Duration, func() { driver.SendLoad(ctx) })

@@ -34,7 +34,7 @@ func startDriver(t *testing.T, retryTimeout time.Duration, handler http.HandlerF
 		logger:   slog.New(slog.DiscardHandler),
 		history:  &history.History{Setup: history.Setup{StartTime: time.Now()}},
 	}
-	require.NoError(t, driver.createClient())
+	require.NoError(t, driver.createClients())
 	t.Cleanup(driver.client.Close)
 	return driver, server
 }

@@ -83,6 +83,7 @@ type Driver struct {
 	logger   *slog.Logger
 
 	accounts map[common.Address]*client.Account
+	refuters []refuter
 
 	// startedClaimCount counts the claims that closed-loop borrowers have taken.
 	startedClaimCount atomic.Int64
@@ -113,7 +114,7 @@ func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *wo
 			StartTime: time.Now(), WindowMs: uint64(config.Window.Milliseconds()), OracleHeight: planned.OracleHeight, HasBook: config.BookReadRate > 0,
 		},
 	}}
-	if err := driver.createClient(); err != nil {
+	if err := driver.createClients(); err != nil {
 		return nil, err
 	}
 	driver.accounts = make(map[common.Address]*client.Account, len(planned.Accounts))
@@ -127,12 +128,21 @@ func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *wo
 	return driver, nil
 }
 
-func (d *Driver) createClient() (err error) {
+func (d *Driver) createClients() (err error) {
 	config := d.config
 	config.RetryTimeout = max(d.workload.RetryTimeout.Duration, time.Nanosecond) // 0 would select the client's default.
 	config.Interceptors = []connect.Interceptor{connect.UnaryInterceptorFunc(d.interceptAttempts)}
-	d.client, err = client.New(config)
-	return err
+	if d.client, err = client.New(config); err != nil {
+		return err
+	}
+	return d.createRefuters(config)
+}
+
+func (d *Driver) closeClients() {
+	d.client.Close()
+	for _, sender := range d.refuters {
+		sender.client.Close()
+	}
 }
 
 // StartTask runs task in a goroutine. The returned function cancels the task's context and waits for it.

@@ -47,7 +47,7 @@ func (d *Driver) WaitForSettlement(ctx context.Context) {
 // Finish reads the claims, balances and decision feed back from every replica, and returns the complete history.
 // Unless agedCursor is nil, it skips the decisions between genesis and that cursor, which leave every balance unchanged.
 func (d *Driver) Finish(ctx context.Context, agedCursor *bcrv1.Cursor) *history.History {
-	defer d.client.Close()
+	defer d.closeClients()
 	d.RecordFailure("refute the flood of false claims", d.checkEvidenceFlood(ctx))
 	if d.history.Setup.HasBook {
 		d.RecordFailure("confirm that verdicts are current", d.confirmCurrentVerdicts(ctx))
@@ -84,8 +84,8 @@ func (d *Driver) auditReplica(ctx context.Context, target *replica) error {
 	for _, account := range d.plan.Accounts {
 		startRead(func() history.Call { return d.readBalance(ctx, target, scheduled, account.Address) })
 	}
-	for number := range d.workload.RefuterCount {
-		startRead(func() history.Call { return d.readBalance(ctx, target, scheduled, DerivePayee("refuter", number)) })
+	for _, sender := range d.refuters {
+		startRead(func() history.Call { return d.readBalance(ctx, target, scheduled, sender.payee) })
 	}
 	for _, index := range d.plan.ListAuditedClaims() {
 		if index >= len(d.history.Claims) {

@@ -49,9 +49,6 @@ func (d *Driver) runHostileClients(ctx context.Context) {
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	for _, target := range d.replicas {
-		clients.Go(func() { hostile.Host(1).HoldSweepStreams(ctx, target.url, config.SweepStreamCount/2) })
-		clients.Go(func() { hostile.Host(2).HoldSweepStreams(ctx, target.url, config.SweepStreamCount/2) })
-		clients.Go(func() { hostile.Host(3).StallRefutations(ctx, target.url, config.StalledRefutationCount) })
 		clients.Go(func() { d.resendClaim(ctx, target, config.UnfundedSenderCount, unfundedKey, largest, proven) })
 		clients.Go(func() {
 			d.resendClaim(ctx, target, config.LowBondSenderCount, d.plan.Accounts[0].Key, underbonded, proven)

@@ -94,12 +94,7 @@ func (d *Driver) refuteClaim(ctx context.Context, index int) {
 	scheduled := d.getElapsed()
 	d.deadlineOffset.Add(-int64(deadlineOffsetStep))
 	RunConcurrently(d.workload.RefuterCount, func(refuterNumber int) {
-		payee := DerivePayee("refuter", refuterNumber)
-		request := &bcrv1.RefuteRequest{ClaimId: d.plan.Claims[index].ID.Hex(), Payee: ledger.FormatAddress(payee), Proof: proof}
-		_, result := sendWithRetries(ctx, d, index+refuterNumber, scheduled, d.client.Refute, request, func(_ *bcrv1.RefuteResponse, attempt history.Call) {
-			record(d, &d.history.RefutationWrites, history.Write{Call: attempt, Target: index, Payee: payee})
-		})
-		if result.IsSuccess() {
+		if result := d.sendRefutation(ctx, refuterNumber, index, proof, scheduled); result.IsSuccess() {
 			d.deadlineOffset.Add(2 * int64(deadlineOffsetStep))
 		}
 	})
