@@ -76,7 +76,9 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 		e.memory.setAbort(e.abortStream, false)
 	}
 	if len(body) > progressBytes {
-		if err := e.holdWorker(ctx, decodeWorkers); err != nil {
+		queueCtx, cancel := context.WithTimeout(ctx, queueTimeout)
+		defer cancel()
+		if err := e.holdWorker(queueCtx, decodeWorkers); err != nil {
 			return err
 		}
 	}

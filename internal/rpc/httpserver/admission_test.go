@@ -158,9 +158,12 @@ func TestGateQueuesLargeBodiesBeforeDecodingThem(t *testing.T) {
 			decodedCount.Add(1)
 			<-t.Context().Done()
 		}}))
-		startRequests(func() { serveRequest(handler, newRequest(t, mebibyte-16)) })
+		activeCount := startRequests(func() { serveRequest(handler, newRequest(t, mebibyte-16)) })
 		require.Contains(t, []int32{1, 2}, decodedCount.Load())
 		require.Equal(t, http.StatusOK, serveRequest(handler, newRequest(t, 0)).Code)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Equal(t, decodedCount.Load(), activeCount.Load(), "the queued requests are refused")
 	})
 }
 
