@@ -37,7 +37,7 @@ func (s *Server) GetHistory(ctx context.Context, request *bcrv1.GetHistoryReques
 	}
 	page, err := readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (verdict.HistoryPage, error) {
 		response.CommitIndex = uint64(view.CommitIndex())
-		return runEvaluation(ctx, func() (verdict.HistoryPage, error) {
+		return runEvaluation(ctx, func(ctx context.Context) (verdict.HistoryPage, error) {
 			return s.verdicts.ReadHistory(ctx, view, policy, wallet, start, pageSize)
 		})
 	})

@@ -42,7 +42,9 @@ func (s *Server) StreamVerdicts(
 		response, err := readVerdicts(ctx, s, nil, func(view *registry.View, getTime func() time.Time) (*bcrv1.StreamVerdictsResponse, error) {
 			now := getTime()
 			policy.AdvanceClock(time.Now())
-			return runEvaluation(ctx, func() (*bcrv1.StreamVerdictsResponse, error) { return monitor.Update(ctx, view, policy, now) })
+			return runEvaluation(ctx, func(ctx context.Context) (*bcrv1.StreamVerdictsResponse, error) {
+				return monitor.Update(ctx, view, policy, now)
+			})
 		})
 		if err != nil {
 			return err

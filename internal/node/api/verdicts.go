@@ -26,7 +26,6 @@ const (
 	maxBatchWallets = 10_000
 	// walletsPerTask divides a batch, so that other clients get the worker in between.
 	walletsPerTask     = 64
-	busyRetryInterval  = 10 * time.Millisecond
 	maxTasksPerBatch   = 4
 	maxClaimIDsPerPage = 10_000
 	// headConfirmationInterval is how much of max_lag a verdict can lose on a replica without other linearizable verdicts.
@@ -63,14 +62,13 @@ func (s *Server) confirmHeads(ctx context.Context) {
 	}
 }
 
-// runEvaluation runs evaluate on a worker until the evaluator is not busy. It holds no worker in between.
-func runEvaluation[T any](ctx context.Context, evaluate func() (T, error)) (T, error) {
-	for {
-		if result, err := admission.RunOnWorker(ctx, evaluate); !errors.Is(err, verdict.ErrBusy) {
-			return result, err
-		}
-		_ = wait.Sleep(ctx, busyRetryInterval) // RunOnWorker refuses once ctx has ended.
+// runEvaluation runs evaluate on a worker. A stranger can force a large scan for each request, so those have a worker of their own.
+func runEvaluation[T any](ctx context.Context, evaluate func(context.Context) (T, error)) (T, error) {
+	result, err := admission.RunOnWorker(ctx, func() (T, error) { return evaluate(verdict.WithoutLargeScans(ctx)) })
+	if errors.Is(err, verdict.ErrLargeScan) {
+		return admission.RunOnScanWorker(ctx, func() (T, error) { return evaluate(ctx) })
 	}
+	return result, err
 }
 
 // GetVerdict implements RegistryService.
@@ -82,7 +80,7 @@ func (s *Server) GetVerdict(ctx context.Context, request *bcrv1.GetVerdictReques
 	policy.OmitFullGapTerms = request.GetOmitFullGapTerms()
 	return readVerdicts(ctx, s, request.GetConsistency(), func(view *registry.View, getTime func() time.Time) (*bcrv1.GetVerdictResponse, error) {
 		now := getTime()
-		verdicts, err := runEvaluation(ctx, func() ([]*bcrv1.Verdict, error) {
+		verdicts, err := runEvaluation(ctx, func(ctx context.Context) ([]*bcrv1.Verdict, error) {
 			return s.verdicts.Evaluate(ctx, view, policy, now, wallet)
 		})
 		if err != nil {
@@ -103,7 +101,7 @@ func (s *Server) ListVerdictClaims(ctx context.Context, request *bcrv1.ListVerdi
 		return nil, apierror.New(apierror.LimitExceeded, "page_size %d exceeds the limit of %d", page.Size, maxClaimIDsPerPage)
 	}
 	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.ListVerdictClaimsResponse, error) {
-		coverage, err := runEvaluation(ctx, func() (*bcrv1.Coverage, error) {
+		coverage, err := runEvaluation(ctx, func(ctx context.Context) (*bcrv1.Coverage, error) {
 			return s.verdicts.ListClaims(ctx, view, policy, wallet, page)
 		})
 		if err != nil {
@@ -128,12 +126,14 @@ func (s *Server) GetGaps(ctx context.Context, request *bcrv1.GetGapsRequest) (*b
 		return nil, err
 	}
 	return readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (*bcrv1.GetGapsResponse, error) {
-		return runEvaluation(ctx, func() (*bcrv1.GetGapsResponse, error) { return s.describeGaps(view, policy, wallet, account) })
+		return runEvaluation(ctx, func(ctx context.Context) (*bcrv1.GetGapsResponse, error) {
+			return s.describeGaps(ctx, view, policy, wallet, account)
+		})
 	})
 }
 
-func (s *Server) describeGaps(view *registry.View, policy *verdict.Policy, wallet common.Address, account *common.Address) (*bcrv1.GetGapsResponse, error) {
-	ranges, err := s.verdicts.GetGaps(view, policy, wallet, account)
+func (s *Server) describeGaps(ctx context.Context, view *registry.View, policy *verdict.Policy, wallet common.Address, account *common.Address) (*bcrv1.GetGapsResponse, error) {
+	ranges, err := s.verdicts.GetGaps(ctx, view, policy, wallet, account)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +174,7 @@ func (s *Server) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVe
 	}
 	policy.OmitFullGapTerms = true
 	return readVerdicts(ctx, s, request.GetConsistency(), func(view *registry.View, getTime func() time.Time) (*bcrv1.BatchGetVerdictsResponse, error) {
-		verdicts, err := evaluateBatch(ctx, wallets, func(chunk []common.Address) ([]*bcrv1.Verdict, error) {
+		verdicts, err := evaluateBatch(ctx, wallets, func(ctx context.Context, chunk []common.Address) ([]*bcrv1.Verdict, error) {
 			return s.verdicts.Evaluate(ctx, view, policy, getTime(), chunk...)
 		})
 		return &bcrv1.BatchGetVerdictsResponse{CommitIndex: uint64(view.CommitIndex()), Verdicts: verdicts}, err
@@ -182,7 +182,7 @@ func (s *Server) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVe
 }
 
 // evaluateBatch runs evaluateChunk on workers for each chunk of wallets, and reserves memory for the verdicts.
-func evaluateBatch(ctx context.Context, wallets []common.Address, evaluateChunk func([]common.Address) ([]*bcrv1.Verdict, error)) ([]*bcrv1.Verdict, error) {
+func evaluateBatch(ctx context.Context, wallets []common.Address, evaluateChunk func(context.Context, []common.Address) ([]*bcrv1.Verdict, error)) ([]*bcrv1.Verdict, error) {
 	verdicts := make([]*bcrv1.Verdict, len(wallets))
 	var (
 		// mutex guards responseBytes and the request's reservation.
@@ -193,8 +193,8 @@ func evaluateBatch(ctx context.Context, wallets []common.Address, evaluateChunk 
 	group.SetLimit(maxTasksPerBatch)
 	for start := 0; start < len(wallets); start += walletsPerTask {
 		group.Go(func() error {
-			chunk, err := runEvaluation(ctx, func() ([]*bcrv1.Verdict, error) {
-				return evaluateChunk(wallets[start:min(start+walletsPerTask, len(wallets))])
+			chunk, err := runEvaluation(ctx, func(ctx context.Context) ([]*bcrv1.Verdict, error) {
+				return evaluateChunk(ctx, wallets[start:min(start+walletsPerTask, len(wallets))])
 			})
 			if err != nil {
 				return err

@@ -1,11 +1,13 @@
 package verdict_test
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -97,6 +99,22 @@ func TestStrangersNeitherEnlargeNorWeakenAVerdict(t *testing.T) {
 	}
 }
 
+func TestOnlyAnUncachedLargeWalletNeedsALargeScan(t *testing.T) {
+	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
+	state.AddBlocks(5000)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 99}
+	sealOneHeightClaims(state, required.Filter, 5000, strangerPatterns["adjacent"])
+	evaluateWallet := func(ctx context.Context, wallet common.Address) error {
+		_, err := evaluator.Evaluate(ctx, state.View(), required, time.Now(), wallet)
+		return err
+	}
+	restricted := verdict.WithoutLargeScans(t.Context())
+	require.ErrorIs(t, evaluateWallet(restricted, registrytest.Borrower), verdict.ErrLargeScan)
+	require.NoError(t, evaluateWallet(restricted, common.Address{1}))
+	require.NoError(t, evaluateWallet(t.Context(), registrytest.Borrower))
+	require.NoError(t, evaluateWallet(restricted, registrytest.Borrower))
+}
+
 func TestLastRangeOfAFragmentedWalletSpansTheRest(t *testing.T) {
 	state := registrytest.New(t)
 	state.AddBlocks(200)
@@ -167,7 +185,7 @@ func TestLateEvidenceAndUnfreezeSplitCachedRenewals(t *testing.T) {
 	}
 	state.AdvanceClock(registrytest.WindowMs)
 	requireGaps := func(expected ...*bcrv1.HeightRange) {
-		actual, err := evaluator.GetGaps(state.View(), required, registrytest.Borrower, nil)
+		actual, err := evaluator.GetGaps(t.Context(), state.View(), required, registrytest.Borrower, nil)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"math"
 	"slices"
@@ -196,8 +197,8 @@ func (e *evaluation) buildGapFilter(set *termSet) (*claim.Filter, error) {
 
 // GetGaps returns the heights up to the target of required at which series and the claims on wallet leave a term
 // uncovered. It ignores proven events and the tail. Unless account is nil, it ignores other accounts' open claims on wallet.
-func (e *Evaluator) GetGaps(view *registry.View, required *Policy, wallet common.Address, account *common.Address) ([]*bcrv1.HeightRange, error) {
-	run, err := e.beginEvaluation(view, required)
+func (e *Evaluator) GetGaps(ctx context.Context, view *registry.View, required *Policy, wallet common.Address, account *common.Address) ([]*bcrv1.HeightRange, error) {
+	run, err := e.beginEvaluation(ctx, view, required)
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ type historyExtent struct {
 func (e *Evaluator) ReadHistory(
 	ctx context.Context, view *registry.View, required *Policy, wallet common.Address, start ledger.Position, pageSize int,
 ) (page HistoryPage, _ error) {
-	run, err := e.beginEvaluation(view, required)
+	run, err := e.beginEvaluation(ctx, view, required)
 	if err != nil {
 		return page, err
 	}

@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"context"
 	"flag"
 	"slices"
 	"testing"
@@ -277,7 +278,7 @@ func (m *model) checkGetGaps(t *rapid.T, wallet common.Address, required *verdic
 	counted = slices.DeleteFunc(slices.Clone(counted), func(seal *registry.Seal) bool {
 		return account != nil && seal.Claim.Subject != nil && seal.Claim.Account != *account && !slices.Contains(final, seal)
 	})
-	ranges, err := m.evaluator.GetGaps(m.View(), required, wallet, account)
+	ranges, err := m.evaluator.GetGaps(context.Background(), m.View(), required, wallet, account)
 	require.NoError(t, err)
 	for height := range m.Chain.Head() + 2 {
 		isMissing := slices.ContainsFunc(required.Filter.Terms(), func(term claim.Term) bool { return !isCovered(counted, term, height) })

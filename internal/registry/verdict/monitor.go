@@ -84,7 +84,7 @@ func (e *Evaluator) NewMonitor(wallets []common.Address, cursors []uint64) (*Mon
 // Update advances m to view, which must not precede that of an earlier call, and evaluates some of the pending wallets.
 // Only the timestamps of required may differ between calls. After an error, the next call returns the changes.
 func (m *Monitor) Update(ctx context.Context, view *registry.View, required *Policy, now time.Time) (*bcrv1.StreamVerdictsResponse, error) {
-	run, err := m.evaluator.beginEvaluation(view, required)
+	run, err := m.evaluator.beginEvaluation(ctx, view, required)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -19,15 +20,22 @@ const (
 	// maxUncachedKeys is the number of spans up to which a wallet is read from the state for each verdict.
 	maxUncachedKeys = 12
 	maxCacheBytes   = 256 << 20
-	// maxSmallScanKeys is the number of spans above which a scan needs summaryCache.largeScan.
+	// maxSmallScanKeys is the number of spans above which a scan is large.
 	maxSmallScanKeys = 4096
 	// An entry keeps a version that is at least versionRetention old, for the readers whose view is not the newest.
 	versionRetention = 2 * time.Second
 	maxVersionCount  = 3
 )
 
-// ErrBusy means that a wallet with many claims must be read while another such read is in progress. Retry shortly.
-var ErrBusy = errors.New("another large scan of spans is in progress")
+// ErrLargeScan is the result, under WithoutLargeScans, of a call that must read all claims of a wallet with thousands.
+var ErrLargeScan = errors.New("the wallet needs a large scan of spans")
+
+type withoutLargeScansKey struct{}
+
+// WithoutLargeScans makes the Evaluator's calls under ctx fail with ErrLargeScan instead of taking up to seconds.
+func WithoutLargeScans(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutLargeScansKey{}, true)
+}
 
 type summaryKey struct {
 	wallet common.Address
@@ -54,9 +62,6 @@ type summaryEntry struct {
 // summaryCache holds the summaries of wallets with many claims, so that a verdict reads only the spans that changed
 // since the previous one. It affects the cost of a verdict, never its content. See journal/bounded-verdicts.md.
 type summaryCache struct {
-	// largeScan bounds the workers and the memory that scans occupy.
-	largeScan sync.Mutex
-
 	mutex     sync.Mutex
 	entries   *simplelru.LRU[summaryKey, *summaryEntry]
 	byteCount int
@@ -168,10 +173,9 @@ func (e *evaluation) rescanSummary(wallet common.Address, entry *summaryEntry) (
 		}
 		entry.needsLargeScan.Store(true)
 	}
-	if !e.summaries.largeScan.TryLock() {
-		return nil, ErrBusy
+	if e.refusesLargeScans {
+		return nil, ErrLargeScan
 	}
-	defer e.summaries.largeScan.Unlock()
 	e.reader.SelectWallet(wallet)
 	return e.scanSummary(math.MaxInt)
 }

@@ -67,7 +67,7 @@ func (e *Evaluator) ListClaims(ctx context.Context, view *registry.View, require
 func (e *Evaluator) evaluatePage(
 	ctx context.Context, view *registry.View, required *Policy, now time.Time, page Page, wallets []common.Address,
 ) ([]*bcrv1.Verdict, error) {
-	run, err := e.beginEvaluation(view, required)
+	run, err := e.beginEvaluation(ctx, view, required)
 	if err != nil {
 		return nil, err
 	}
@@ -100,6 +100,8 @@ type evaluation struct {
 	head     requiredHead
 	query    registry.EventQuery
 	page     Page
+	// refusesLargeScans is set by WithoutLargeScans.
+	refusesLargeScans bool
 
 	// These are the results of the latest loadSeriesCoverage and buildGapFilter.
 	series        *seriesCoverage
@@ -107,13 +109,16 @@ type evaluation struct {
 	lastGapFilter *claim.Filter
 }
 
-func (e *Evaluator) beginEvaluation(view *registry.View, required *Policy) (*evaluation, error) {
+func (e *Evaluator) beginEvaluation(ctx context.Context, view *registry.View, required *Policy) (*evaluation, error) {
 	reader, err := view.NewWalletReader()
 	if err != nil {
 		return nil, err
 	}
 	allTerms := newFullTermSet(len(required.Filter.Terms()))
-	return &evaluation{Evaluator: e, view: view, policy: required, reader: reader, allTerms: allTerms, series: e.lastSeries.Load()}, nil
+	return &evaluation{
+		Evaluator: e, view: view, policy: required, reader: reader, allTerms: allTerms, series: e.lastSeries.Load(),
+		refusesLargeScans: ctx.Value(withoutLargeScansKey{}) != nil,
+	}, nil
 }
 
 // prepareVerdicts sets the head that is required at now, and the query for events.

@@ -24,7 +24,7 @@ func (e *Evaluator) WarmSummaries(ctx context.Context, store *registry.Store) {
 		select {
 		case wallet := <-store.SampleChangedWallets():
 			start := time.Now()
-			_ = e.warmWallet(store, wallet) // The store reports a storage failure to every reader.
+			_ = e.warmWallet(ctx, store, wallet) // The store reports a storage failure to every reader.
 			idleTime = warmingIdleRatio * time.Since(start)
 		case <-ctx.Done():
 			return
@@ -32,7 +32,7 @@ func (e *Evaluator) WarmSummaries(ctx context.Context, store *registry.Store) {
 	}
 }
 
-func (e *Evaluator) warmWallet(store *registry.Store, wallet common.Address) error {
+func (e *Evaluator) warmWallet(ctx context.Context, store *registry.Store, wallet common.Address) error {
 	view, err := store.View()
 	if err != nil {
 		return err
@@ -44,7 +44,7 @@ func (e *Evaluator) warmWallet(store *registry.Store, wallet common.Address) err
 		recent = append(recent, preparedPolicy{policy: &Policy{Filter: filter}})
 	}
 	for _, prepared := range recent {
-		run, err := e.beginEvaluation(view, prepared.policy)
+		run, err := e.beginEvaluation(ctx, view, prepared.policy)
 		if err != nil {
 			return err
 		}

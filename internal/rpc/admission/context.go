@@ -35,6 +35,12 @@ func RunOnWorker[T any](ctx context.Context, task func() (T, error)) (T, error) 
 	return runTask(ctx, e.gate.workers[e.class.workers], e.party, e.address, task)
 }
 
+// RunOnScanWorker is RunOnWorker for a task that can take seconds. It delays only other such tasks.
+func RunOnScanWorker[T any](ctx context.Context, task func() (T, error)) (T, error) {
+	e := getExchange(ctx)
+	return runTask(ctx, e.gate.workers[scanWorkers], e.party, e.address, task)
+}
+
 // RunTask is RunOnWorker for a task without a result.
 func RunTask(ctx context.Context, task func() error) error {
 	_, err := RunOnWorker(ctx, func() (any, error) { return nil, task() })

@@ -130,6 +130,7 @@ const (
 	largeTaskWorkers
 	// decodeWorkers verify credentials, and decode requests over progressBytes, which can grow 64-fold.
 	decodeWorkers
+	scanWorkers
 	workerGroupCount
 )
 
@@ -140,6 +141,7 @@ func newWorkers() [workerGroupCount]*scheduler {
 		refutationWorkers: newScheduler(processorCount / 2),
 		readWorkers:       newScheduler(processorCount),
 		controlWorkers:    newScheduler(1),
+		scanWorkers:       newScheduler(1),
 		largeTaskWorkers:  newScheduler(processorCount / 2),
 		decodeWorkers:     newScheduler(min(processorCount/2, 2)),
 	}
