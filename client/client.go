@@ -93,7 +93,7 @@ func New(config Config) (*Client, error) {
 		if config.RegistryID == (common.Hash{}) {
 			return nil, errors.New("Config.Key requires Config.RegistryID")
 		}
-		replicas.credentials = &credential.Issuer{Key: config.Key, RegistryID: config.RegistryID}
+		replicas.credentials = &credential.Issuer{Key: config.Key, Audience: config.RegistryID}
 	}
 	for _, text := range config.ReplicaURLs {
 		parsed, err := genesis.ParseURL(text)

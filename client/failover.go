@@ -56,12 +56,8 @@ func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host, request.Host = target.Scheme, target.Host, target.Host
 	request.URL.Path = strings.TrimSuffix(target.Path, "/") + request.URL.Path
-	if s.credentials != nil {
-		token, err := s.credentials.GetToken()
-		if err != nil {
-			return nil, err
-		}
-		request.Header.Set(credential.Header, token)
+	if err := s.credentials.SetHeader(request.Header); err != nil {
+		return nil, err
 	}
 	if request.ContentLength > upload.LargeBytes {
 		request = upload.AwaitAdmission(request)

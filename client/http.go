@@ -17,6 +17,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -124,8 +125,11 @@ func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServi
 // errors are *apierror.Error, with the reason Unavailable if the server did not answer. Send registry writes
 // through a Client, which tells a refusal from an unknown outcome.
 func WithDefaults() connect.ClientOption {
-	convertErrors := func(next connect.UnaryFunc) connect.UnaryFunc {
+	interceptCall := func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			if err := credential.GetSourceIssuer(ctx).SetHeader(request.Header()); err != nil {
+				return nil, apierror.From(err)
+			}
 			response, err := next(ctx, request)
 			if err != nil {
 				return nil, convertError(err, request.Peer().Addr)
@@ -136,7 +140,7 @@ func WithDefaults() connect.ClientOption {
 	return connect.WithClientOptions(
 		withoutCompression(),
 		connect.WithReadMaxBytes(maxResponseBytes),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(convertErrors)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptCall)),
 	)
 }
 

@@ -24,6 +24,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
@@ -74,6 +75,7 @@ func newKeeper(config Config, registerer prometheus.Registerer) *keeper {
 
 // Run keeps the registry's series current until ctx ends or the monitoring listener fails.
 func Run(ctx context.Context, config Config) error {
+	ctx = credential.WithSourceKey(ctx, config.Key, config.Genesis.Source.ID)
 	registerer := httpserver.NewMetrics()
 	monitor := &index.Monitor{Index: config.Index}
 	if config.Index != nil {

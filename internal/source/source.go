@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/index"
@@ -62,6 +64,8 @@ type Source struct {
 
 	collector attestor.Collector
 	attestors atomic.Pointer[ledger.AttestorSet]
+	// designated holds the []common.Address of SetDesignated.
+	designated atomic.Value
 	// checkpoint is the latest attested checkpoint, or nil.
 	checkpoint        atomic.Pointer[ledger.SignedCheckpoint]
 	checkpointUpdates chan struct{}
@@ -151,6 +155,15 @@ func (s *Source) CheckReady() error {
 		return apierror.New(apierror.Unavailable, "the source has no attested checkpoint yet")
 	}
 	return nil
+}
+
+// SetDesignated replaces the accounts for which the source reserves capacity.
+func (s *Source) SetDesignated(accounts []common.Address) { s.designated.Store(accounts) }
+
+// IsDesignated reports whether the latest call of SetDesignated named account.
+func (s *Source) IsDesignated(account common.Address) bool {
+	accounts, _ := s.designated.Load().([]common.Address)
+	return slices.Contains(accounts, account)
 }
 
 // signingDirectory is what a Source and a StandaloneAttestor share: a locked data directory with a header log

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -72,6 +73,7 @@ func New(config Config) *Watcher {
 
 // Run watches the registry until ctx ends, and then returns nil. It waits through every outage.
 func (w *Watcher) Run(ctx context.Context) error {
+	ctx = credential.WithSourceKey(ctx, w.Key, w.Genesis.Source.ID)
 	start, err := loadCursor(w.CursorPath, w.Genesis.RegistryID)
 	if err != nil {
 		w.Logger.Warn("cursor file is unusable; starting at the oldest open claim", "error", err)

@@ -13,13 +13,13 @@ import (
 func newIssuer(t *testing.T) *Issuer {
 	key, err := crypto.ToECDSA(crypto.Keccak256([]byte("watcher")))
 	require.NoError(t, err)
-	return &Issuer{Key: key, RegistryID: common.Hash{1}}
+	return &Issuer{Key: key, Audience: common.Hash{1}}
 }
 
-func issueAndParse(t *testing.T, issuer *Issuer, registryID common.Hash) Credential {
+func issueAndParse(t *testing.T, issuer *Issuer, audience common.Hash) Credential {
 	token, err := issuer.GetToken()
 	require.NoError(t, err)
-	parsed, err := Parse(token, registryID)
+	parsed, err := Parse(token, audience)
 	require.NoError(t, err)
 	return parsed
 }
@@ -27,19 +27,19 @@ func issueAndParse(t *testing.T, issuer *Issuer, registryID common.Hash) Credent
 func TestTokenNamesItsAccountOnlyOnItsRegistry(t *testing.T) {
 	issuer := newIssuer(t)
 	account := crypto.PubkeyToAddress(issuer.Key.PublicKey)
-	require.Equal(t, account, issueAndParse(t, issuer, issuer.RegistryID).Account)
+	require.Equal(t, account, issueAndParse(t, issuer, issuer.Audience).Account)
 	require.NotEqual(t, account, issueAndParse(t, issuer, common.Hash{2}).Account)
 }
 
 func TestTokenExpiresAndIsRenewed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		issuer := newIssuer(t)
-		first := issueAndParse(t, issuer, issuer.RegistryID)
+		first := issueAndParse(t, issuer, issuer.Audience)
 		time.Sleep(renewalInterval)
 		require.True(t, first.IsCurrent())
 		time.Sleep(renewalInterval)
 		require.False(t, first.IsCurrent())
-		require.True(t, issueAndParse(t, issuer, issuer.RegistryID).IsCurrent())
+		require.True(t, issueAndParse(t, issuer, issuer.Audience).IsCurrent())
 		require.False(t, Credential{expiry: time.Now().Add(maxLifetime + time.Second)}.IsCurrent())
 	})
 }

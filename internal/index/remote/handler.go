@@ -25,22 +25,13 @@ const (
 )
 
 type handler struct {
-	reader *index.Reader
-	// monitor wraps reader.
-	monitor index.Monitor
+	reader  *index.Reader
+	monitor *index.Monitor
 }
 
-func newHandler(reader *index.Reader) *handler {
-	return &handler{reader: reader, monitor: index.Monitor{Index: reader}}
-}
-
-// NewHandler returns the path and handler of an IndexService for reader.
-func NewHandler(reader *index.Reader) (string, http.Handler) {
-	return newHandler(reader).createRoute()
-}
-
-func (h *handler) createRoute() (string, http.Handler) {
-	return admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewIndexServiceHandler(h, httpserver.WithDefaults()))
+// NewHandler returns the path and handler of an IndexService for reader. Its queries go through monitor, which must wrap reader.
+func NewHandler(reader *index.Reader, monitor *index.Monitor, config admission.Config) (string, http.Handler) {
+	return admission.NewGate(config).WrapService(bcrv1connect.NewIndexServiceHandler(&handler{reader, monitor}, httpserver.WithDefaults()))
 }
 
 // CountEvents runs on a worker, which bounds the requests whose filters are decoded at one time.

@@ -18,6 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -68,7 +69,7 @@ func startServer(t *testing.T, handler http.Handler) *httptest.Server {
 }
 
 func serveIndex(t *testing.T, writer *index.Writer) (*httptest.Server, *Client) {
-	_, handler := NewHandler(writer.Reader)
+	_, handler := NewHandler(writer.Reader, &index.Monitor{Index: writer.Reader}, admission.Config{})
 	server := startServer(t, handler)
 	return server, NewClient(server.Client(), server.URL)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 )
 
@@ -20,12 +21,12 @@ func NewServerHandler(reader *index.Reader, metrics *prometheus.Registry) http.H
 			head, _ := getHeadHeight(reader) // Readiness reports the error.
 			return float64(head)
 		}))
-	service := newHandler(reader)
+	monitor := &index.Monitor{Index: reader}
 	mux := httpserver.NewMux(metrics, func() error {
 		_, err := getHeadHeight(reader)
-		return errors.Join(err, service.monitor.CheckIntact(context.Background()))
+		return errors.Join(err, monitor.CheckIntact(context.Background()))
 	})
-	mux.Handle(service.createRoute())
+	mux.Handle(NewHandler(reader, monitor, admission.Config{}))
 	return mux
 }
 

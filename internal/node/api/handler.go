@@ -19,7 +19,7 @@ const maxResponseBytes = 16 << 20
 func (s *Server) newGate() *admission.Gate {
 	return admission.NewGate(admission.Config{
 		UploadMemoryBytes: s.config.UploadMemoryBytes, Metrics: s.config.Metrics,
-		RegistryID: s.config.Genesis.RegistryID, IsDesignated: s.isDesignated,
+		Audience: s.config.Genesis.RegistryID, IsDesignated: s.isDesignated,
 		CheckRequest: s.checkRequest, SplitBody: splitBody,
 		CountRefusal: func(_, procedure string, refusal error) { s.metrics.countRequest(procedure, refusal) },
 	})

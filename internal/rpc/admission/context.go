@@ -15,10 +15,10 @@ type exchangeKey struct{}
 
 func getExchange(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
 
-// GetAccount returns the designated watcher, keeper or relay that authenticated the request, if any.
+// GetAccount returns the designated watcher, keeper or relay that authenticated the request, if any. It accepts any context.
 func GetAccount(ctx context.Context) (common.Address, bool) {
-	if caller := getExchange(ctx).party; caller.isDesignated {
-		return common.Address([]byte(caller.name)), true
+	if e, _ := ctx.Value(exchangeKey{}).(*exchange); e != nil && e.party.isDesignated {
+		return common.Address([]byte(e.party.name)), true
 	}
 	return common.Address{}, false
 }

@@ -27,9 +27,12 @@ const shedDuration = 500 * time.Millisecond
 type Config struct {
 	// UploadMemoryBytes replaces the capacity of the class of claims.
 	UploadMemoryBytes int
-	// IsDesignated reports whether an account with a credential for RegistryID has reserved capacity.
+	// IsDesignated reports whether an account with a credential for Audience has reserved capacity.
 	IsDesignated func(common.Address) bool
-	RegistryID   common.Hash
+	Audience     common.Hash
+	// SeparatesHosts gives a designated account a share on each host, for an Audience that includes untrusted servers,
+	// which can replay its token.
+	SeparatesHosts bool
 	// CheckRequest can refuse a request before its body is read, and while it is queued. It must not block.
 	CheckRequest func(*http.Request) error
 	// SplitBody divides a body into the message that the handler decodes, and a payload for GetPayload.

@@ -65,7 +65,7 @@ func TestOnlyADesignatedCredentialForThisRegistryHasReservedCapacity(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		watcherKey, otherKey := crypto.ToECDSAUnsafe([]byte{1}), crypto.ToECDSAUnsafe([]byte{2})
 		designated, registryID := crypto.PubkeyToAddress(watcherKey.PublicKey), common.Hash{1}
-		gate := NewGate(Config{RegistryID: registryID, IsDesignated: func(account common.Address) bool { return account == designated }})
+		gate := NewGate(Config{Audience: registryID, IsDesignated: func(account common.Address) bool { return account == designated }})
 		handler := gate.WrapProcedure("", true, waitForCancellation)
 		countAdmitted(handler, newRequest(t.Context(), "shared:1"))
 		isAdmitted := func(issuer *credential.Issuer, age time.Duration) bool {
@@ -77,14 +77,26 @@ func TestOnlyADesignatedCredentialForThisRegistryHasReservedCapacity(t *testing.
 			isAdmitted, _ := startRequest(handler, request)
 			return isAdmitted
 		}
-		watcher := &credential.Issuer{Key: watcherKey, RegistryID: registryID}
+		watcher := &credential.Issuer{Key: watcherKey, Audience: registryID}
 		require.True(t, isAdmitted(watcher, 0))
 		require.False(t, isAdmitted(watcher, 2*time.Hour), "expired")
-		require.False(t, isAdmitted(&credential.Issuer{Key: otherKey, RegistryID: registryID}, 0))
-		require.False(t, isAdmitted(&credential.Issuer{Key: watcherKey, RegistryID: common.Hash{2}}, 0))
+		require.False(t, isAdmitted(&credential.Issuer{Key: otherKey, Audience: registryID}, 0))
+		require.False(t, isAdmitted(&credential.Issuer{Key: watcherKey, Audience: common.Hash{2}}, 0))
 		require.True(t, isAdmitted(watcher, 0))
 		designated = common.Address{}
 		require.False(t, isAdmitted(watcher, 0), "no longer designated")
+	})
+}
+
+func TestReplayedCredentialLeavesTheShareOfItsOwnersHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{SeparatesHosts: true, IsDesignated: func(common.Address) bool { return true }})
+		handler, issuer := gate.WrapProcedure("", false, waitForCancellation), &credential.Issuer{Key: crypto.ToECDSAUnsafe([]byte{1})}
+		for _, address := range []string{"replayer:1", "keeper:1"} {
+			request := newRequest(t.Context(), address)
+			require.NoError(t, issuer.SetHeader(request.Header))
+			require.Positive(t, countAdmitted(handler, request), address)
+		}
 	})
 }
 

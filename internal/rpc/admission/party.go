@@ -14,7 +14,7 @@ const ipv6HostPrefixBits = 64
 
 // party is the unit by which clients share every limit.
 type party struct {
-	// name is an IPv4 address, an IPv6 subnet, or the bytes of a designated account's address.
+	// name is an IPv4 address or an IPv6 subnet, or starts with the bytes of a designated account's address.
 	name         string
 	isDesignated bool
 }
@@ -40,7 +40,7 @@ func (g *Gate) identifyParty(request *http.Request) party {
 		defer cancel()
 		var err error
 		parsed, err = runTask(ctx, g.workers[decodeWorkers], host, request.RemoteAddr, func() (credential.Credential, error) {
-			return credential.Parse(token, g.config.RegistryID)
+			return credential.Parse(token, g.config.Audience)
 		})
 		if err != nil {
 			return host
@@ -51,6 +51,9 @@ func (g *Gate) identifyParty(request *http.Request) party {
 		return host
 	}
 	account := party{name: string(parsed.Account[:]), isDesignated: true}
+	if g.config.SeparatesHosts {
+		account.name += host.name
+	}
 	if carrier, ok := request.Context().Value(connectionKey{}).(*connection); ok {
 		carrier.assignTo(account)
 	}

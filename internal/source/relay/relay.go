@@ -1,5 +1,5 @@
 // Package relay submits a source's checkpoints to a registry, and gives the source the registry's attestor
-// set.
+// set and designated accounts.
 package relay
 
 import (
@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -61,6 +62,7 @@ func relayCheckpoint(ctx context.Context, origin *source.Source, registry Regist
 		return fmt.Errorf("the source's chain is %d, but source.chain_id in the registry's genesis.json is %d", chainID, registrySource.ChainID)
 	}
 	origin.SetAttestors(attestors)
+	origin.SetDesignated(listKeepersAndWatchers(state))
 	if state.GetFrozen() {
 		return apierror.New(apierror.Frozen, "the registry is frozen")
 	}
@@ -77,6 +79,16 @@ func relayCheckpoint(ctx context.Context, origin *source.Source, registry Regist
 	}
 	_, err = registry.SubmitCheckpoint(ctx, request)
 	return err
+}
+
+func listKeepersAndWatchers(state *bcrv1.GetRegistryResponse) (accounts []common.Address) {
+	for _, keeper := range state.GetDesignatedAccounts().GetKeepers() {
+		accounts = append(accounts, common.HexToAddress(keeper))
+	}
+	for _, progress := range state.GetDesignatedWatchers() {
+		accounts = append(accounts, common.HexToAddress(progress.GetWatcher()))
+	}
+	return accounts
 }
 
 // buildSuccessor returns the request that takes the registry from its committed checkpoint to latest, or nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -54,6 +55,18 @@ func TestFirstCheckpointHasNoConsistencyProof(t *testing.T) {
 	require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
 	require.Zero(t, registry.requireSubmission(t).Height)
 	require.Empty(t, registry.submissions[0].GetConsistencyProof())
+}
+
+func TestSourceLearnsTheDesignatedKeepersAndWatchers(t *testing.T) {
+	origin := sourcetest.Build(t, t.TempDir(), sourcetest.NewChain(1))
+	registry, keeper, watcher := newRegistry(origin), common.Address{1}, common.Address{2}
+	registry.state.DesignatedAccounts = &bcrv1.DesignatedAccounts{Keepers: []string{keeper.Hex()}}
+	registry.state.DesignatedWatchers = []*bcrv1.WatcherProgress{{Watcher: watcher.Hex()}}
+	require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
+	require.True(t, origin.IsDesignated(keeper) && origin.IsDesignated(watcher))
+	registry.state.DesignatedAccounts = nil
+	require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
+	require.False(t, origin.IsDesignated(keeper))
 }
 
 func TestNewCheckpointExtendsCommittedOne(t *testing.T) {

@@ -2,16 +2,26 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 func TestEveryMethodRefusesAnOversizedBodyWithoutReadingIt(t *testing.T) {
@@ -28,4 +38,29 @@ func TestEveryMethodRefusesAnOversizedBodyWithoutReadingIt(t *testing.T) {
 			require.Contains(t, response.Body.String(), "REASON_LIMIT_EXCEEDED", procedure)
 		}
 	}
+}
+
+func TestKeeperIsServedWhileBorrowersSaturateTheSource(t *testing.T) {
+	fixture := newFixture(t, []ledger.Event{topicMatch})
+	key := crypto.ToECDSAUnsafe([]byte{1})
+	fixture.source.SetDesignated([]common.Address{crypto.PubkeyToAddress(key.PublicKey)})
+	synctest.Test(t, func(t *testing.T) {
+		service := newService(fixture.source)
+		service.prover.Workers = semaphore.NewWeighted(0)
+		caller := bcrv1connect.NewSourceServiceClient(handlerClient{service.newHandler(prometheus.NewRegistry())}, "http://source.invalid", client.WithDefaults())
+		prepareClaim := func(ctx context.Context) error {
+			_, err := caller.PrepareClaim(ctx, fixture.newPrepareRequest(0))
+			return err
+		}
+		for range 200 {
+			go func() { _ = prepareClaim(t.Context()) }()
+		}
+		synctest.Wait()
+		stranger := credential.WithSourceKey(t.Context(), crypto.ToECDSAUnsafe([]byte{2}), fixture.scope.SourceID)
+		require.Equal(t, apierror.Overloaded, apierror.ReasonOf(prepareClaim(stranger)))
+		keeper := credential.WithSourceKey(t.Context(), key, fixture.scope.SourceID)
+		require.NoError(t, prepareClaim(keeper))
+		_, err := caller.GetBlocks(keeper, &bcrv1.GetBlocksRequest{})
+		require.NoError(t, err)
+	})
 }

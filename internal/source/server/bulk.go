@@ -28,7 +28,7 @@ func (s *service) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimR
 	if err := statement.CheckAttested(log.Source(), log.NextHeight()-1); err != nil {
 		return nil, err
 	}
-	provenMembers, err := s.prover.CompleteClaim(ctx, &statement, request.GetCompressMembers())
+	provenMembers, err := s.getBulkProver(ctx).CompleteClaim(ctx, &statement, request.GetCompressMembers())
 	if err != nil {
 		return nil, err
 	}
@@ -100,9 +100,10 @@ func (s *service) GetBlocks(ctx context.Context, request *bcrv1.GetBlocksRequest
 
 // runOnWorker runs task once one of the prover's workers is free.
 func (s *service) runOnWorker(ctx context.Context, task func() error) error {
-	if err := s.prover.Workers.Acquire(ctx, 1); err != nil {
+	workers := s.getBulkProver(ctx).Workers
+	if err := workers.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.prover.Workers.Release(1)
+	defer workers.Release(1)
 	return task()
 }

@@ -2,10 +2,12 @@
 //
 // Requests fall in two classes with separate limits. Bulk requests (PrepareClaim, GetBlocks, GetHeaders)
 // share fewer workers than there are cores. Omission proofs, which race a challenge window, take no worker.
+// Designated keepers and watchers have capacity and workers of their own.
 package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"runtime"
 
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
@@ -25,7 +28,10 @@ import (
 
 type service struct {
 	source *source.Source
-	prover *prover.Prover
+	// monitor sees every query of the index.
+	monitor *index.Monitor
+	// reservedProver has the workers of designated accounts.
+	prover, reservedProver *prover.Prover
 
 	// omissionCalls coalesces the identical requests that the watchers send for one false claim.
 	omissionCalls singleflight.Group
@@ -33,27 +39,39 @@ type service struct {
 
 // NewHandler serves SourceService, IndexService, the metrics and the probes of a source.
 func NewHandler(served *source.Source, metrics *prometheus.Registry) http.Handler {
-	served.RegisterMetrics(metrics)
-	mux := httpserver.NewMux(metrics, served.CheckReady)
+	return newService(served).newHandler(metrics)
+}
+
+func (s *service) newHandler(metrics *prometheus.Registry) http.Handler {
+	s.source.RegisterMetrics(metrics)
+	mux := httpserver.NewMux(metrics, func() error { return errors.Join(s.source.CheckReady(), s.monitor.CheckIntact(context.Background())) })
 	refusals := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "bcr_source_refused_requests_total", Help: "Requests refused at the limit of their class.",
 	}, []string{"class"})
 	refusals.WithLabelValues("bulk")
 	refusals.WithLabelValues("omission")
-	gate := admission.NewGate(admission.Config{
-		Metrics: metrics, CountRefusal: func(className, _ string, _ error) { refusals.WithLabelValues(className).Inc() },
-	})
-	mux.Handle(gate.WrapService(bcrv1connect.NewSourceServiceHandler(newService(served), httpserver.WithDefaults())))
-	mux.Handle(remote.NewHandler(served.Index.Reader))
+	config := admission.Config{IsDesignated: s.source.IsDesignated, Audience: s.source.Headers.Source().ID, SeparatesHosts: true}
+	mux.Handle(remote.NewHandler(s.source.Index.Reader, s.monitor, config))
+	config.Metrics, config.CountRefusal = metrics, func(className, _ string, _ error) { refusals.WithLabelValues(className).Inc() }
+	mux.Handle(admission.NewGate(config).WrapService(bcrv1connect.NewSourceServiceHandler(s, httpserver.WithDefaults())))
 	return mux
 }
 
 func newService(served *source.Source) *service {
-	workers := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))
-	return &service{
-		source: served,
-		prover: &prover.Prover{Blocks: served.Chain, Headers: served.Headers, Index: served.Index, Groups: served.Groups, Workers: workers},
+	monitor := &index.Monitor{Index: served.Index.Reader}
+	newProver := func() *prover.Prover {
+		workers := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))
+		return &prover.Prover{Blocks: served.Chain, Headers: served.Headers, Index: monitor, Groups: served.Groups, Workers: workers}
 	}
+	return &service{source: served, monitor: monitor, prover: newProver(), reservedProver: newProver()}
+}
+
+// getBulkProver returns the prover whose workers the caller may use.
+func (s *service) getBulkProver(ctx context.Context) *prover.Prover {
+	if _, isDesignated := admission.GetAccount(ctx); isDesignated {
+		return s.reservedProver
+	}
+	return s.prover
 }
 
 func (s *service) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {

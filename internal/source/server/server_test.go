@@ -37,9 +37,10 @@ var (
 
 type fixture struct {
 	bcrv1connect.SourceServiceClient
-	chain      sourcetest.Chain
-	source     *source.Source
-	checkpoint ledger.Checkpoint
+	dataDirectory string
+	chain         sourcetest.Chain
+	source        *source.Source
+	checkpoint    ledger.Checkpoint
 	// scope has the wallet's events of both terms in the whole chain.
 	scope claim.Scope
 }
@@ -49,13 +50,15 @@ func newFixture(t testing.TB, blocks ...[]ledger.Event) *fixture {
 	for _, events := range blocks {
 		chain.AddBlock(events...)
 	}
-	built := sourcetest.Build(t, t.TempDir(), chain)
+	dataDirectory := t.TempDir()
+	built := sourcetest.Build(t, dataDirectory, chain)
 	server := httptest.NewServer(NewHandler(built, prometheus.NewRegistry()))
 	t.Cleanup(server.Close)
 	filter, err := claim.NewFilter(terms)
 	require.NoError(t, err)
 	return &fixture{
 		SourceServiceClient: bcrv1connect.NewSourceServiceClient(server.Client(), server.URL, client.WithDefaults()),
+		dataDirectory:       dataDirectory,
 		chain:               chain,
 		source:              built,
 		checkpoint:          built.GetCheckpoint().Checkpoint,
