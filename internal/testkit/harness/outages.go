@@ -20,6 +20,8 @@ const (
 	// A slow or crashing watcher runs for up to maxWatcherUptime, and is then down for up to maxWatcherDowntime.
 	maxWatcherUptime   = 500 * time.Millisecond
 	maxWatcherDowntime = 30 * time.Second
+	// A restarting watcher is never down for as long as the lag that default verdicts allow.
+	maxRestartInterval, maxRestartDowntime = 5 * time.Second, time.Second
 	// stalledWindowCount is the number of windows after the load for which the faulty watchers stay faulty.
 	stalledWindowCount = 2
 )
@@ -80,21 +82,25 @@ func (c *cluster) injectFaults(ctx context.Context, config *workload.Workload) (
 // injectWatcherFault keeps a fault in effect until ctx ends, and leaves the process running.
 func injectWatcherFault(ctx context.Context, process *devnet.Process, fault watcherFault) error {
 	interrupt, restore := process.Pause, process.Resume
+	maxUptime, maxDowntime := maxWatcherUptime, maxWatcherDowntime
 	switch fault {
 	case noWatcherFault, lossyIndexWatcher:
 		return nil
 	case stalledWatcher:
 		<-ctx.Done()
 		return restore()
+	case restartingWatcher:
+		maxUptime, maxDowntime = maxRestartInterval, maxRestartDowntime
+		fallthrough
 	case crashingWatcher:
 		interrupt, restore = func() error { process.Kill(); return nil }, process.Start
 	case slowWatcher:
 	}
-	for wait.Sleep(ctx, rand.N(maxWatcherUptime)) == nil {
+	for wait.Sleep(ctx, rand.N(maxUptime)) == nil {
 		if err := interrupt(); err != nil {
 			return err
 		}
-		_ = wait.Sleep(ctx, rand.N(maxWatcherDowntime)) // The process is restored at the end of ctx too.
+		_ = wait.Sleep(ctx, rand.N(maxDowntime)) // The process is restored at the end of ctx too.
 		if err := restore(); err != nil {
 			return err
 		}

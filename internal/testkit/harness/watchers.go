@@ -34,6 +34,7 @@ const (
 	noWatcherFault watcherFault = iota
 	slowWatcher
 	crashingWatcher
+	restartingWatcher
 	stalledWatcher
 	lossyIndexWatcher
 )
@@ -74,6 +75,7 @@ func (g *watcherGroup) configureProcesses(config *workload.Workload, sourceDirec
 	for index, fault := range slices.Concat(
 		slices.Repeat([]watcherFault{slowWatcher}, config.WatcherFaults.Slow),
 		slices.Repeat([]watcherFault{crashingWatcher}, config.WatcherFaults.Crashing),
+		slices.Repeat([]watcherFault{restartingWatcher}, config.WatcherFaults.Restarting),
 		slices.Repeat([]watcherFault{stalledWatcher}, config.WatcherFaults.Stalled),
 		slices.Repeat([]watcherFault{lossyIndexWatcher}, config.WatcherFaults.LossyIndex),
 		slices.Repeat([]watcherFault{noWatcherFault}, healthyCount),

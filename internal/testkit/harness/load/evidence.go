@@ -12,8 +12,8 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// selfRefuterCount bounds the self-refuted claims in flight.
-const selfRefuterCount = 1024
+// selfRefutersPerReplica bounds the self-refuted claims in flight.
+const selfRefutersPerReplica = 256
 
 // sendEvidenceFlood seals the plan's wide false claims, and then its self-refuted ones. The history has only their failures.
 func (d *Driver) sendEvidenceFlood(ctx context.Context) {
@@ -27,9 +27,15 @@ func (d *Driver) sendEvidenceFlood(ctx context.Context) {
 		d.RecordFailure("seal a wide false claim", err)
 	})
 	var proofs sync.Map
-	schedule := Schedule{Start: d.history.Setup.StartTime, Rate: rate, RequestCount: d.workload.CountRequests(rate), MaxInFlight: selfRefuterCount}
-	schedule.Run(ctx, func(index int, _ time.Duration) {
-		d.RecordFailure("seal and refute a claim", d.sealAndRefuteClaim(client.WithFirstReplica(ctx, index%len(d.replicas)), account, &proofs))
+	replicaCount := len(d.replicas)
+	RunConcurrently(replicaCount, func(replicaIndex int) {
+		schedule := Schedule{
+			Start: d.history.Setup.StartTime, Rate: rate / float64(replicaCount), MaxInFlight: selfRefutersPerReplica,
+			RequestCount: (d.workload.CountRequests(rate) + replicaIndex) / replicaCount,
+		}
+		schedule.Run(ctx, func(int, time.Duration) {
+			d.RecordFailure("seal and refute a claim", d.sealAndRefuteClaim(client.WithFirstReplica(ctx, replicaIndex), account, &proofs))
+		})
 	})
 }
 

@@ -127,12 +127,15 @@ type HostileClients struct {
 type WatcherFaults struct {
 	Slow       int `json:"slow"`
 	Crashing   int `json:"crashing"`
+	Restarting int `json:"restarting"`
 	Stalled    int `json:"stalled"`
 	LossyIndex int `json:"lossy_index"`
 }
 
 // Count returns the number of faulty watcher processes.
-func (f WatcherFaults) Count() int { return f.Slow + f.Crashing + f.Stalled + f.LossyIndex }
+func (f WatcherFaults) Count() int {
+	return f.Slow + f.Crashing + f.Restarting + f.Stalled + f.LossyIndex
+}
 
 // Duration is a time.Duration that JSON holds as text, such as "1.5s".
 type Duration struct{ time.Duration }
@@ -193,7 +196,7 @@ func (w *Workload) Validate() error {
 		checkRange("verdict_benchmark", w.VerdictBenchmark.Duration, 0, 10*time.Minute),
 		checkRange("audit_claims", w.AuditClaimCount, 1, MaxClaimCount),
 		checkRange("the smallest of watcher_faults",
-			min(w.WatcherFaults.Slow, w.WatcherFaults.Crashing, w.WatcherFaults.Stalled, w.WatcherFaults.LossyIndex), 0, maxCount),
+			min(w.WatcherFaults.Slow, w.WatcherFaults.Crashing, w.WatcherFaults.Restarting, w.WatcherFaults.Stalled, w.WatcherFaults.LossyIndex), 0, maxCount),
 		validateMix(w.Mix),
 		w.validateProving(),
 	)
