@@ -79,7 +79,7 @@ func New(config Config) *Server {
 		evidenceQuota:     admission.NewQuota(hostWritesPerSecond, hostWriteBurst),
 		draining:          make(chan struct{}),
 	}
-	server.feeds = feeds.New(feeds.Config{State: config.State, CheckReady: server.CheckReady, GetVoterIndex: server.getVoterIndex, RunRead: admission.RunTask})
+	server.feeds = feeds.New(feeds.Config{State: config.State, CheckReady: server.CheckReady, GetVoterIndex: server.getVoterIndex, RunRead: admission.RunFeedRead})
 	server.verdicts = verdict.NewEvaluator(server.loadMembers)
 	server.outcomes, _ = lru.New[common.Hash, sharedOutcome](maxSharedOutcomes) // Only a size below 1 fails.
 	server.gate = server.newGate()

@@ -35,6 +35,20 @@ func RunOnWorker[T any](ctx context.Context, task func() (T, error)) (T, error) 
 	return runTask(ctx, e.gate.workers[e.class.workers], e.party, e.address, task)
 }
 
+// RunFeedRead is RunTask for a read of a feed's backlog. It charges a host that holds more than its guaranteed share of
+// streams for the time, as for bytes that it sent.
+func RunFeedRead(ctx context.Context, read func() error) error {
+	var elapsed time.Duration
+	err := RunTask(ctx, func() error {
+		defer func(start time.Time) { elapsed = time.Since(start) }(time.Now())
+		return read()
+	})
+	if e := getExchange(ctx); e.memory.exceedsShare() {
+		_ = e.paceFeed(int(elapsed.Seconds() * feedBytesPerCPUSecond)) // Only an ended stream fails.
+	}
+	return err
+}
+
 // RunOnScanWorker is RunOnWorker for a task that can take seconds. It delays only other such tasks.
 func RunOnScanWorker[T any](ctx context.Context, task func() (T, error)) (T, error) {
 	e := getExchange(ctx)

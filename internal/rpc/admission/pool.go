@@ -94,6 +94,13 @@ func (p *pool) getUsage() (used int, lastShedTime time.Time) {
 
 func (p *pool) exceedsShare(amount int) bool { return amount > p.capacity/shareCount }
 
+// exceedsShare reports whether the lease's party holds more than its guaranteed share.
+func (l *lease) exceedsShare() bool {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	return l.pool.exceedsShare(l.holder.used)
+}
+
 // acquire adds amount to a new lease, and reports whether the pool admitted it.
 func (l *lease) acquire(amount int) bool {
 	p := l.pool

@@ -34,6 +34,7 @@ const (
 	handshakesPerProcessor = 200
 	// feedBytesPerProcessor each second, in anonymous feeds, take about as much.
 	feedBytesPerProcessor = 128 * mib
+	feedBytesPerCPUSecond = 7 * feedBytesPerProcessor
 	// A client must send or receive progressBytes within stallTimeout, or within contendedStallTimeout if another request
 	// needs its capacity. The latter must outlast TCP retransmissions, or a congested link completes no upload.
 	progressBytes, stallTimeout, contendedStallTimeout = 16 * kib, 5 * time.Second, time.Second
