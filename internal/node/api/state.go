@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -129,6 +130,9 @@ func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (regis
 			}
 		}
 		result, changesState, err := s.simulate(ctx, write)
+		if errors.Is(err, errSuperseded) {
+			continue
+		}
 		if err != nil || !changesState {
 			return write.publishResult(result, err)
 		}
@@ -146,9 +150,17 @@ func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (regis
 	}
 }
 
+// errSuperseded means that a write with the same key was proposed while the simulation waited for its worker.
+var errSuperseded = errors.New("another write with the same key was proposed")
+
 func (s *Server) simulate(ctx context.Context, write unbondedWrite) (result registry.Result, changesState bool, err error) {
+	isSuperseded := false
 	result, err = checkWrite(ctx, s, func(view *registry.View) (simulated registry.Result, err error) {
 		err = admission.RunTask(ctx, func() (err error) {
+			_, isProposed := s.proposals.Load(write.key)
+			if isSuperseded = isProposed || write.getSharedRefusal != nil && write.getSharedRefusal() != nil; isSuperseded {
+				return nil
+			}
 			simulated, changesState, err = view.Simulate(write.command)
 			return err
 		})
@@ -157,6 +169,9 @@ func (s *Server) simulate(ctx context.Context, write unbondedWrite) (result regi
 		}
 		return simulated, err
 	})
+	if isSuperseded {
+		err = errSuperseded
+	}
 	return result, changesState, err
 }
 
