@@ -5,10 +5,10 @@ import (
 	"math"
 )
 
-// A claim weighs claimWeight, and filterByteWeight for each byte of its encoded filter.
+// Weights approximate the bytes of a claim, and of a decoded filter with its terms.
 const (
-	claimWeight, filterByteWeight = 512, 4
-	// With open claims of maxOpenWeight unresolved, which take at most 16 MiB, the watcher stops reading the feed.
+	claimWeight, filterWeight, termWeight = 512, 1024, 256
+	// With open claims of maxOpenWeight unresolved, the watcher stops reading the feed.
 	maxOpenWeight = 64 << 20
 	// With settled claims of maxSettledWeight unresolved, it keeps only the range of the sequences of further ones.
 	maxSettledWeight = 8 << 20

@@ -150,19 +150,8 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []check
 	c.scopes, c.counts = resizeBuffer(c.scopes, len(claims)), resizeBuffer(c.counts, len(claims))
 	c.results = resizeBuffer(c.results, len(claims))
 	clear(c.results)
-	// Most claims share a few filters, so a direct-mapped table spares most lookups in the cache of claim.DecodeFilter.
-	var recent [64]struct {
-		filterID uint64
-		filter   *claim.Filter
-	}
 	for i := range claims {
-		sealed := &claims[i]
-		entry := &recent[sealed.FilterID%uint64(len(recent))]
-		if entry.filterID != sealed.FilterID {
-			entry.filterID = sealed.FilterID
-			entry.filter, _ = claim.DecodeFilter(sealed.encodedFilter) // Every index refuses a scope without a filter.
-		}
-		c.scopes[i] = sealed.getScope(c.sourceID, entry.filter)
+		c.scopes[i] = claims[i].getScope(c.sourceID)
 	}
 	for position, source := range c.indexes {
 		if source.isPaused.Load() {

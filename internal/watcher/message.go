@@ -19,14 +19,11 @@ const (
 	statusVoid    = bcrv1.ClaimStatus_CLAIM_STATUS_VOID
 )
 
-// From minSharedFilterBytes on, the watchers of a process keep the encoding in the cache of claim.DecodeFilter, not a copy each.
-const minSharedFilterBytes = 1024
-
 // sealedClaim is a sweep record with what the watcher knows about its claim.
 type sealedClaim struct {
 	claim.SweepRecord
-	// encodedFilter is decoded only for a count or a proof, because a decoded filter can be 400 times as large.
-	encodedFilter []byte
+	// filter comes from the cache of claim.DecodeFilter, so the watchers of a process share it.
+	filter *claim.Filter
 	// unfreezeEpoch is the lowest attestor epoch of an index that can show the claim complete.
 	unfreezeEpoch uint64
 	// surplus is the excess of an index's count over the member count.
@@ -39,8 +36,8 @@ type sealedClaim struct {
 func (c *sealedClaim) isSettled() bool { return c.status != statusOpen && c.status != statusUnknown }
 
 // getScope returns a scope that points into c.
-func (c *sealedClaim) getScope(sourceID common.Hash, filter *claim.Filter) claim.Scope {
-	scope := claim.Scope{SourceID: sourceID, FromHeight: c.FromHeight, ThroughHeight: c.ThroughHeight, Filter: filter}
+func (c *sealedClaim) getScope(sourceID common.Hash) claim.Scope {
+	scope := claim.Scope{SourceID: sourceID, FromHeight: c.FromHeight, ThroughHeight: c.ThroughHeight, Filter: c.filter}
 	if c.HasSubject {
 		scope.Subject = &c.Subject
 	}
@@ -59,7 +56,7 @@ var claimBufferPool = sync.Pool{New: func() any { return new(claimBuffer) }}
 // feedMessage is a response of the sweep feed, with the filter of each record and the tasks that count its claims.
 type feedMessage struct {
 	*bcrv1.StreamSweepResponse
-	filters []*bcrv1.SweepFilter
+	filters []*claim.Filter
 	tasks   []*task
 }
 
@@ -67,7 +64,7 @@ type feedMessage struct {
 func (m *feedMessage) appendClaims(claims []sealedClaim, records []claim.SweepRecord, firstIndex int) []sealedClaim {
 	for i := firstIndex; i < len(records); i++ {
 		claims = append(claims, sealedClaim{
-			SweepRecord: records[i], encodedFilter: m.filters[i].GetEncoded(), unfreezeEpoch: m.GetUnfreezeEpoch(),
+			SweepRecord: records[i], filter: m.filters[i], unfreezeEpoch: m.GetUnfreezeEpoch(),
 			status: statusOpen, isAssigned: i >= len(m.filters)-int(m.GetAssignedCount()),
 		})
 	}
@@ -75,29 +72,26 @@ func (m *feedMessage) appendClaims(claims []sealedClaim, records []claim.SweepRe
 }
 
 // filterTable has the filter definitions of one subscription, by id.
-type filterTable map[uint64]*bcrv1.SweepFilter
+type filterTable map[uint64]*claim.Filter
 
-// decodeMessage applies the definitions of response to t, and decodes its records into buffer.
+// decodeMessage moves the definitions of response to t, and decodes its records into buffer.
 func (t filterTable) decodeMessage(response *bcrv1.StreamSweepResponse, buffer *claimBuffer) (message feedMessage, err error) {
 	if response.GetResetsFilters() {
 		clear(t)
 	}
 	for _, definition := range response.GetFilters() {
-		if t[definition.GetFilterId()] = definition; len(definition.GetEncoded()) >= minSharedFilterBytes {
-			filter, err := claim.DecodeFilter(definition.GetEncoded())
-			if err != nil {
-				return message, err
-			}
-			definition.Encoded = filter.Encode()
+		if t[definition.GetFilterId()], err = claim.DecodeFilter(definition.GetEncoded()); err != nil {
+			return message, err
 		}
 	}
+	response.Filters = nil // The message can wait in a long backlog.
 	if buffer.records, err = claim.DecodeSweepRecords(buffer.records[:0], response.GetRecords()); err != nil {
 		return message, err
 	}
 	if int(response.GetAssignedCount()) > len(buffer.records) {
 		return message, fmt.Errorf("assigned_count %d exceeds the record count %d", response.GetAssignedCount(), len(buffer.records))
 	}
-	message = feedMessage{StreamSweepResponse: response, filters: make([]*bcrv1.SweepFilter, len(buffer.records))}
+	message = feedMessage{StreamSweepResponse: response, filters: make([]*claim.Filter, len(buffer.records))}
 	for i := range buffer.records {
 		record := &buffer.records[i]
 		if message.filters[i] = t[record.FilterID]; message.filters[i] == nil {
@@ -122,7 +116,7 @@ func (s *sweeper) prepareMessage(response *bcrv1.StreamSweepResponse, filters fi
 			return s.countPackedClaims(ctx, packed, message)
 		}, nil)
 		for i := range unassignedCount {
-			packed.includeRecord(&buffer.records[i], message.filters[i].GetEncoded())
+			packed.includeRecord(&buffer.records[i], message.filters[i])
 		}
 		message.tasks = append(message.tasks, packed)
 	}

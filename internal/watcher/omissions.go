@@ -41,15 +41,11 @@ func (w *Watcher) newOmissionFinder(ctx context.Context, sealed sealedClaim) (*o
 	if err != nil {
 		return nil, markOutage(err)
 	}
-	filter, err := claim.DecodeFilter(sealed.encodedFilter)
-	if err != nil {
-		return nil, err
-	}
 	finder := &omissionFinder{
 		Watcher:   w,
 		claimID:   response.GetClaim().GetClaimId(),
 		status:    response.GetClaim().GetStatus(),
-		scope:     sealed.getScope(w.Genesis.Source.ID, filter),
+		scope:     sealed.getScope(w.Genesis.Source.ID),
 		positions: response.GetPositions(),
 	}
 	if finder.checkpoint, err = ledger.CheckpointFromProto(response.GetClaim().GetCheckpoint()); err != nil {

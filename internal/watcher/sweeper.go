@@ -56,7 +56,7 @@ func (s *sweeper) newTask(kind taskKind, run func(*sweeper, context.Context, *ta
 	}
 	created := &task{kind: kind, run: run, claims: claims, creationTime: time.Now(), backoff: backoff}
 	for i := range claims {
-		created.includeRecord(&claims[i].SweepRecord, claims[i].encodedFilter)
+		created.includeRecord(&claims[i].SweepRecord, claims[i].filter)
 	}
 	return created
 }

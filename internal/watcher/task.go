@@ -46,17 +46,22 @@ type task struct {
 	// These describe the claims, so that the coordinator need not read them.
 	firstSequence, firstCommitIndex, deadlineClockMs uint64
 	claimCount, weight                               int
+	// weighedFilters is a direct-mapped set of filters that weight includes.
+	weighedFilters [8]*claim.Filter
 	// queueEntry is in the heap that the task waits in, and watermarkEntry in the heap of tasks on open claims.
 	queueEntry, watermarkEntry heapEntry
 }
 
 // includeRecord adds a claim to the description of the task's claims.
-func (t *task) includeRecord(record *claim.SweepRecord, encodedFilter []byte) {
+func (t *task) includeRecord(record *claim.SweepRecord, filter *claim.Filter) {
 	if t.claimCount++; t.claimCount == 1 {
 		t.firstSequence, t.firstCommitIndex, t.deadlineClockMs = record.Sequence, record.CommitIndex, record.DeadlineClockMs
 	}
 	t.deadlineClockMs = min(t.deadlineClockMs, record.DeadlineClockMs)
-	t.weight += claimWeight + filterByteWeight*len(encodedFilter)
+	t.weight += claimWeight
+	if weighed := &t.weighedFilters[record.FilterID%uint64(len(t.weighedFilters))]; *weighed != filter {
+		*weighed, t.weight = filter, t.weight+filterWeight+termWeight*len(filter.Terms())
+	}
 }
 
 // outcome is the result of running a task. The claims of a count that it does not list are resolved.
