@@ -39,8 +39,13 @@ func (r *echoReplica) SubmitClaim(_ context.Context, request *bcrv1.SubmitClaimR
 	return &bcrv1.SubmitClaimResponse{ClaimId: request.GetSignature()}, r.failure
 }
 
-func (r *echoReplica) Multiplex(_ context.Context, request *bcrv1.MultiplexRequest, stream *connect.ServerStream[bcrv1.MultiplexResponse]) (err error) {
+func (r *echoReplica) Multiplex(ctx context.Context, request *bcrv1.MultiplexRequest, stream *connect.ServerStream[bcrv1.MultiplexResponse]) (err error) {
 	r.multiplexedCount.Add(1)
+	_, call, err := admission.StartCall(ctx, bcrv1connect.RegistryServiceSubmitClaimProcedure, 0) // It releases the decode worker.
+	if err != nil {
+		return err
+	}
+	defer func() { _ = call.Finish(0) }()
 	time.Sleep(overlapTime)
 	if apierror.ReasonOf(r.failure) == apierror.OutcomeUnknown {
 		return nil // The stream ends without results.

@@ -100,6 +100,29 @@ func TestReplayedCredentialLeavesTheShareOfItsOwnersHost(t *testing.T) {
 	})
 }
 
+func TestOnlyAHostWithManyStreamsWaitsForItsFeedReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount, readTime = 100, time.Millisecond
+		gate := NewGate(Config{})
+		gate.feedBytes = newPacer(feedBytesPerProcessor, mib)
+		reader := gate.WrapProcedure("", true, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			for range readCount {
+				_ = RunFeedRead(request.Context(), func() error { return wait.Sleep(t.Context(), readTime) })
+			}
+		}))
+		measureReads := func(address string) time.Duration {
+			start := time.Now()
+			reader.ServeHTTP(httptest.NewRecorder(), newRequest(t.Context(), address))
+			return time.Since(start)
+		}
+		for range 100 {
+			startRequest(gate.WrapProcedure("", true, waitForCancellation), newRequest(t.Context(), "flooder:1"))
+		}
+		require.Greater(t, measureReads("flooder:2"), 6*readCount*readTime)
+		require.Equal(t, readCount*readTime, measureReads("auditor:1"))
+	})
+}
+
 func TestStreamOfAnotherHostEndsTheOldestOfTheLargestHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := NewGate(Config{}).WrapProcedure("", true, waitForCancellation)
