@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,6 +79,7 @@ func BenchmarkCurrentVerdicts(b *testing.B) {
 		wallets[i] = ledger.FormatAddress(registrytest.DeriveWallet(i))
 	}
 	full.measureBook("book", required, wallets, scaleWalletCount/liquidationInterval)
+	full.measureBookCommand(wallets)
 	full.measureMemory("book")
 	full.measureBook("stranger-verdict", required, wallets[1:2], 0)
 	full.measureBook("stranger-1000-rows", required, slices.Repeat(wallets[1:2], 1000), 0)
@@ -112,6 +115,23 @@ func (f *fullRegistry) buildSeriesState(directory string, checkpoint ledger.Sign
 	})
 	state.AdvanceClock(windowMs)
 	f.closeState(state, directory)
+}
+
+// measureBookCommand times three runs of `bcr verdict --wallets`, from file to file. Its built-in policy matches no event.
+func (f *fullRegistry) measureBookCommand(wallets []string) {
+	directory := f.b.TempDir()
+	require.NoError(f.b, os.WriteFile(filepath.Join(directory, "book.csv"), []byte(strings.Join(wallets, "\n")), 0o600))
+	var latencies []time.Duration
+	for range 3 {
+		command := exec.CommandContext(f.b.Context(), devnettest.BuildBinary(f.b),
+			"verdict", "--wallets", "book.csv", "--output", "verdicts.csv", "--force", "--max-age", "1000000h", "--max-head-age", "1000000h")
+		command.Dir, command.Env = directory, devnettest.ListClientVariables(f.Cluster)
+		start := time.Now()
+		output, err := command.CombinedOutput()
+		require.NoError(f.b, err, "%s", output)
+		latencies = append(latencies, time.Since(start))
+	}
+	f.reportLatencies("book-command", latencies)
 }
 
 // measureBook times five readings of the verdicts on wallets, of which eventCount have an event and the others are clean.

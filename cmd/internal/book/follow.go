@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
@@ -136,22 +137,26 @@ type walletIndex struct {
 
 func newWalletIndex(entries []Entry) *walletIndex {
 	type sortedEntry struct {
-		wallet common.Address
-		index  int32
+		walletPrefix uint64
+		index        int
 	}
 	sorted := make([]sortedEntry, 0, len(entries))
 	for i := range entries {
 		if entries[i].Err == nil {
-			sorted = append(sorted, sortedEntry{entries[i].Wallet, int32(i)})
+			sorted = append(sorted, sortedEntry{binary.BigEndian.Uint64(entries[i].Wallet[:]), i})
 		}
 	}
 	slices.SortFunc(sorted, func(left, right sortedEntry) int {
-		return cmp.Or(left.wallet.Cmp(right.wallet), cmp.Compare(left.index, right.index))
+		if left.walletPrefix != right.walletPrefix {
+			return cmp.Compare(left.walletPrefix, right.walletPrefix)
+		}
+		return cmp.Or(entries[left.index].Wallet.Cmp(entries[right.index].Wallet), cmp.Compare(left.index, right.index))
 	})
-	index := &walletIndex{entries: make([]*Entry, len(sorted))}
+	index := &walletIndex{wallets: make([]common.Address, 0, len(sorted)), starts: make([]int, 0, len(sorted)+1), entries: make([]*Entry, len(sorted))}
 	for i, next := range sorted {
-		if index.entries[i] = &entries[next.index]; i == 0 || next.wallet != sorted[i-1].wallet {
-			index.wallets, index.starts = append(index.wallets, next.wallet), append(index.starts, i)
+		entry := &entries[next.index]
+		if index.entries[i] = entry; i == 0 || entry.Wallet != index.entries[i-1].Wallet {
+			index.wallets, index.starts = append(index.wallets, entry.Wallet), append(index.starts, i)
 		}
 	}
 	index.starts = append(index.starts, len(sorted))

@@ -120,16 +120,20 @@ func Read(input io.Reader, columns Columns) ([]Entry, error) {
 			return nil, fmt.Errorf("the file has no column %s", name)
 		}
 	}
-	var entries []Entry
+	// Appending to one slice would spend most of the time on copies.
+	var chunks [][]Entry
+	entryCount := 0
 	for rows = rows[layout.firstRow:]; ; {
-		for _, row := range rows {
+		chunk := make([]Entry, len(rows))
+		for i, row := range rows {
 			if err := layout.checkRow(row); err != nil {
 				return nil, err
 			}
-			entries = append(entries, row.toEntry(layout.walletColumn, keptColumns))
+			chunk[i] = row.toEntry(layout.walletColumn, keptColumns)
 		}
+		chunks, entryCount = append(chunks, chunk), entryCount+len(chunk)
 		rows, err = readRows(reader)
-		if len(entries) > maxRowCount || limited.N == 0 {
+		if entryCount > maxRowCount || limited.N == 0 {
 			return nil, fmt.Errorf("the file is past the limit of %d rows or %d bytes", maxRowCount, int64(maxFileSize))
 		}
 		if err != nil {
@@ -139,10 +143,10 @@ func Read(input io.Reader, columns Columns) ([]Entry, error) {
 			break
 		}
 	}
-	if len(entries) == 0 {
+	if entryCount == 0 {
 		return nil, errors.New("the file has no rows below its header")
 	}
-	return entries, nil
+	return slices.Concat(chunks...), nil
 }
 
 // newCSVReader takes as delimiter the character next to the first address.
