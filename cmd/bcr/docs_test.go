@@ -26,9 +26,9 @@ func TestDocumentedExamples(t *testing.T) {
 	cluster := devnettest.Start(t, devnet.Config{SourceArgs: []string{"--blocks=3000"}, KeeperCount: 1})
 	require.NoError(t, cluster.WaitForSeries(t.Context()))
 	for page, expectedOutput := range map[string]string{
-		"api.md":      `burnIfRefuted.*CLAIM_STATUS_OPEN.*VERDICT_KIND_PENDING.*CLAIM_STATUS_REFUTED.*REASON_NOT_FOUND`,
+		"api.md":      `burnIfRefuted.*CLAIM_STATUS_OPEN.*VERDICT_KIND_PENDING.*CLAIM_STATUS_REFUTED.*REASON_NOT_FOUND.*"cursor"`,
 		"borrower.md": `Status +FINAL.*Status +REFUTED.*VALID`,
-		"lender.md":   `Verdict +CLEAN.*,CLEAN,`,
+		"lender.md":   `Verdict +CLEAN.*Complete +at heights 0 to.*Events +0.*,CLEAN,.*"verdict":"CLEAN"`,
 		"policies.md": `never-liquidated`,
 	} {
 		t.Run(page, func(t *testing.T) {

@@ -76,6 +76,7 @@ type walletChange struct {
 // has superseded, and a return to that verdict would go unreported.
 func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) error {
 	var changes []walletChange
+	needsSync := false
 	for _, change := range response.GetChanges() {
 		for _, text := range change.GetWallets() {
 			wallet, err := ledger.ParseAddress("wallet", text)
@@ -83,7 +84,7 @@ func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) err
 			if err != nil || !isInBook {
 				return fmt.Errorf("the registry reported the wallet %.50q, which is not in the book", text)
 			}
-			changes = append(changes, walletChange{index, change})
+			changes, needsSync = append(changes, walletChange{index, change}), needsSync || w.cursors.getCursor(index) != 0
 			w.cursors.setCursor(index, 0)
 		}
 	}
@@ -91,11 +92,15 @@ func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) err
 		return nil
 	}
 	var encoded bytes.Buffer
-	if err := cmp.Or(w.encodeChanges(&encoded, response.GetCommitIndex(), changes), w.cursors.syncFile()); err != nil {
+	err := w.encodeChanges(&encoded, response.GetCommitIndex(), changes)
+	if err == nil && needsSync {
+		err = w.cursors.syncFile()
+	}
+	if err != nil {
 		return err
 	}
 	w.mutex.Lock()
-	_, err := encoded.WriteTo(w.output)
+	_, err = encoded.WriteTo(w.output)
 	w.mutex.Unlock()
 	if err == nil && w.SyncOutput != nil {
 		err = w.SyncOutput()
