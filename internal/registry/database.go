@@ -98,6 +98,11 @@ func (d *database) buildOptions(config Config) *pebble.Options {
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		MaxOpenFiles:               8192,
 	}
+	// A compaction of level 0 takes the files of append-only tables along only if it stays below 25 times the file size of
+	// the base level. Files that are left behind accumulate, until their count triggers a compaction after every flush.
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = 64 << 20
+	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
 	// Level 0 is small, short-lived and read by every lookup. The lower levels inherit from level 1.
