@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -29,7 +30,7 @@ func BenchmarkSealAndFinalize(b *testing.B) {
 	for load.claimCount < *retainedCount {
 		load.applyBatch()
 	}
-	*load = standardLoad{b: b, state: load.state, random: load.random}
+	*load = standardLoad{b: b, state: load.state, random: load.random, cachedWallets: make(map[common.Address]bool)}
 	initialBackgroundTime := getBackgroundTime(b)
 	for i := 0; b.Loop(); i++ {
 		if i == load.claimCount {
@@ -75,6 +76,8 @@ type standardLoad struct {
 	state                     *registrytest.Registry
 	random                    *rand.Rand
 	claimCount, unsyncedBytes int
+	// cachedWallets stands for the summaries of package verdict.
+	cachedWallets map[common.Address]bool
 
 	sealTime, tickTime, checkTime, verdictTime, longestTick time.Duration
 }
@@ -126,10 +129,14 @@ func (l *standardLoad) readState(claims []*claim.Claim) {
 			defer reader.Close()
 			reader.SelectWallet(*statement.Subject)
 			proven, _, err := reader.FindEvent(query, 0)
-			if proven == nil && err == nil {
-				_, err = reader.ScanSpans(12, func(registry.Span) (bool, error) { return true, nil })
+			if require.NoError(l.b, err); proven != nil || l.cachedWallets[*statement.Subject] {
+				return
 			}
-			require.NoError(l.b, err)
+			isComplete, err := reader.ScanSpans(12, func(registry.Span) (bool, error) { return true, nil })
+			if require.NoError(l.b, err); !isComplete {
+				l.cachedWallets[*statement.Subject] = true
+				view.TrackSpans(*statement.Subject, registry.SpanCursor{})
+			}
 		})
 	}
 }
