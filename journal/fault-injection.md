@@ -42,3 +42,16 @@ replicas and between sweep thresholds 0 and 2. The machine was heavily loaded, a
   within one timeout. Blocking the connections that one side dials gives a lasting asymmetry.
 - Power loss drops little: 0 or 1 writes and up to 4 directory changes in the ten events inspected, because the log and
   the bodies are synced continuously. It needs many repetitions to hit a write in progress.
+
+## What the simulation checks
+
+A seed draws 3, 5 or 7 voters on a LAN or 80 ms apart, and then kills, power losses, pauses, stalled and failing disks,
+old and empty disks, partitions, lost and delayed messages, and membership changes, under seals, refutations, transfers
+and reads. It runs again with term polls, with slow leaders, and without retention for lagging replicas, which doubles its snapshots. It checks that:
+
+- a term has one leader, and an index one entry and one state;
+- a command is applied at most once, never after a refusal, and every request is answered;
+- a read reflects everything that any replica had applied when it began;
+- the supply is constant;
+- no window is shorter, in time with an accepting quorum, than the clock says;
+- every member serves again after the faults end.

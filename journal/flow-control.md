@@ -81,3 +81,17 @@ time in the socket of a paused process, and it omits `OUTCOME_UNKNOWN`. `no_quor
 
 The last row is attributed to starved processes, since the same seeds then met the target with priority. The 2.8 s on separate
 machines was not repeated. A pause would explain it, but the harness does not know of pauses that come from outside.
+
+## The limits as built
+
+Refutations have their own connection and queue. The leader appends them at once, ahead of ticks. Other commands wait in
+the leader's queue, where a refutation can pass them, unless a majority of the voters is within both limits:
+
+| Limit | Value |
+|---|---|
+| Appended but not applied | What the leader applies in 200 ms (half the election timeout), from 512 KiB to 4 MiB |
+| Committed but not applied | 1 MiB |
+
+Followers report their backlog with each Raft message. The fastest majority sets the rate, so a stalled disk pauses no
+write, even if it is the leader's. Above 512 KiB of uncommitted log, the leader spreads its appends over time. Where
+commit plus apply takes over 200 ms, throughput falls until `--election-timeout` is raised.

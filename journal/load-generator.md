@@ -46,3 +46,21 @@ from 330 µs of the generator's CPU (at 9,000/s) to 234 µs (at 10,000/s). Syste
 
 The time outside the load has no single cause: in an 8 s run on a busy machine, 2.6 s for the scan, 5.7 s for proving and
 signing, the 10 s window, and 5.7 s for reading back. It was left as it is.
+
+## A run as built
+
+1. The **oracle** scans the chain, including the blocks that appear during the run. It shares no index or matching code
+   with the product.
+2. The **plan** is drawn. Empty claims use `never-liquidated`, half over the full history and half as renewals. Other claims
+   are cut from real histories. A false claim omits its first, last, middle or only event, or one in a member's transaction.
+3. The **load** is open-loop: latency counts from the scheduled send time. Calls start at the replicas in turn, every attempt
+   is recorded, and a write with an unknown outcome is resent for 2 minutes.
+4. After the faults end and the claims settle, the harness reads the decision feed, the balances and a sample of the claims
+   back from every replica.
+5. The **checker** checks P1 to P6; that no false claim became final and no keeper bonded one (`sweep`); every verdict
+   (`verdicts`); and that all replicas recovered and serve the same feed (`run`).
+
+The **book** tests P6. The source liquidates a new wallet in two of every three blocks. Those wallets, some that were liquidated
+earlier and some that never are each claim the clean part of their history once. Their default verdicts are read from every
+replica: linearizable and stale, single and by batch, and a third with a `max_lag` of 1 s. A run fails unless a `CLEAN` turns to
+`EVENTS_FOUND`, and unless every replica gives `CLEAN` again after the faults.

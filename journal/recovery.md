@@ -85,3 +85,21 @@ disks, 150,286 snapshots and 120,861 membership changes.
 
 A seed takes about 140 ms of CPU with `GOGC=400`, against an aim of 50 ms. The profile is flat; opening Pebble and
 applying to the real registry take about a quarter.
+
+## Damaged logs and fence rate as built
+
+A replica that found its disk empty or corrupt counts in no other's probe until it starts Raft. While the cluster makes progress, a
+replica may fence once in 3 s, which limits the cost of a crash loop.
+
+The retained log is in memory. Each write to disk is one record: a sequence number, the Raft state, the changed entries
+and a CRC-32C. A segment file of 16 MiB starts with a format version. Up to four obsolete segments are kept and overwritten.
+
+| Found on disk | Behavior |
+|---|---|
+| A torn last record, or a tail that was cut off or overwritten without a trace | Dropped. If it had been durable, this is an old disk |
+| Any other missing or damaged record, or a state older than the compacted log | Treated as an empty disk |
+| A state ahead of the log | The log restarts at the state's last entry, which is committed |
+| An unknown format version | The replica does not start |
+
+After a failed write or fsync, the replica refuses requests and retries in a new segment every 250 ms. It serves again
+without a restart once the disk works.

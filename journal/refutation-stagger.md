@@ -51,3 +51,9 @@ A review found two ways to a wrong watermark, both fixed with tests:
 
 The design calls a surplus that cannot be proven a faulty index. We do not: it looks the same as a source that
 withholds the proof, so the watcher retries and holds its watermark.
+
+## Backups as built
+
+Each win shortens a backup's delay and raises
+its concurrency, up to 32 refutations, so a few healthy watchers take over when the others fail. Without a quorum, a watcher
+resends one refutation at a time, up to 15 s apart, and resumes when the feed does.

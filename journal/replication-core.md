@@ -65,3 +65,19 @@ A replica applies before its own fsync, so its report proves the fsync of a majo
 The scenario "leader with a stalled disk" was expected to show no write gap, since followers commit without the leader's
 disk. It showed 333 ms. The leader appended only `UnappliedBytes` ahead of its own apply, and the simulation had shrunk
 that to 4 KiB. Enlarging the limit in the scenario was the wrong fix; [flow-control.md](flow-control.md) has the right one.
+
+## Forwards, reads and ticks as built
+
+A forward names a term, and the leader appends it in that term or never. When a replica applies an entry of a later
+term without having seen its proposal, the proposal is certainly lost, and the replica forwards it again. A client
+therefore sees a leader change as a delay, and a command takes effect at most once.
+
+A replica with 16 or more readers a round, or with 10 ms between rounds, saves a round trip. It asks the leader for its
+commit index and, at the same time, one voter more than a majority for their terms. A majority must have no higher term than
+the leader. Without those answers in 5 ms, it asks as above. No lease or wall clock is involved.
+
+Credit trails real time, so each tick also carries a start delay: the time not yet credited, plus 400 ms. The windows
+that the tick starts begin that much later. A claim thus becomes final about 0.7 s after its nominal window, never
+before.
+
+Ticks serve as heartbeats. A follower that has acknowledged nothing for 133 ms also gets one every 50 ms.

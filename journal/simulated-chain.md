@@ -35,3 +35,9 @@ By calculation, Zipf activity alone gives the busiest wallet about 8,000 events 
 few for a full claim. Raising the exponent would have thinned the tail and flattered the index, so four exchange wallets
 were added instead. The lending markets are listed in the generator although package `policy` has them too: a policy
 gains markets, and that must not change old blocks. `TestOutputIsFrozen` pins the digest of the small chain.
+
+## The default shape
+
+2% of blocks are empty, and 1 in 2,000 has up to 140 times the mean of 75 events. 1% of the 800,000 contracts emit about 97% of the
+events, and application events have up to 2 KiB of data. The four busiest wallets also send an exchange's withdrawals. At most 1% of
+transactions are liquidations, so a short chain reaches only some of the 3% of wallets that can be liquidated.

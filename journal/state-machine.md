@@ -128,3 +128,17 @@ would take 2 s.
 | `SingleDelete` is safe for a key that is set once | Yes. A replay after a crash sets it again only if the first write was lost. | Used for open spans only. |
 | A snapshot can be taken inside a batch | No. | An audit's pin splits the batch, and a replay skips entries that the state already holds. |
 | `CacheSize` bounds resident memory | It bounds live allocations. With glibc's allocator, a replica on 20M claims reached 1.1 to 1.3 GiB with a 384 MiB cache. | Documented. With `MALLOC_ARENA_MAX=2` it reached 0.7 GiB (one run); its cost in speed was not measured. |
+
+## Durability and failures as built
+
+A marker file names the current generation of the Pebble database. Installing a snapshot fills the next generation and then moves the
+marker, so a crash leaves the old state or the new one. Pebble's write-ahead log is off: each batch of entries is one atomic write with
+its index, and a restart applies the Raft log again from the last flush. While claims are due, the leader proposes a tick every 10 ms.
+
+After the first failed write, fsync or checksum, the replica writes nothing more to that database, and answers
+`REASON_STORAGE_FAILURE`. It then reopens the last durable state, and answers `REASON_RECOVERING` until it is past the
+highest commit index that it had served.
+
+A wallet's proven events are each omission, each member of a series claim, and of other claims' members the last one per term. If an unfreeze has revoked a
+matching one, a verdict looks for an earlier member in the bodies of the wallet's claims that cross the last good height. If no
+reachable replica has such a body, the verdict fails with `REASON_UNAVAILABLE`.

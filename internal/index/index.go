@@ -8,7 +8,6 @@
 // so counts are exact.
 //
 // This package reads and extends a directory. Package segment lays out one file, search queries it, and encode writes it.
-// docs/index.md describes the file format.
 package index
 
 import (

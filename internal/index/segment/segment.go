@@ -1,4 +1,3 @@
-// Package segment defines the layout of an index segment, and reads its fields with verified checksums.
 package segment
 
 import (

@@ -17,7 +17,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// Report is the result of a run. docs/harness.md defines each field.
+// Report is the result of a run. Each latency includes retries.
 type Report struct {
 	Seed         uint64    `json:"seed"`
 	ReplicaCount int       `json:"replica_count"`
@@ -39,38 +39,52 @@ type Report struct {
 	WriteErrors            map[string]int `json:"write_errors"`
 
 	OfferedClaimsPerSecond float64 `json:"offered_claims_per_second"`
-	SentClaimsPerSecond    float64 `json:"sent_claims_per_second"`
-	ClaimsPerSecond        float64 `json:"claims_per_second"`
-	MembersPerSecond       float64 `json:"members_per_second"`
-	MaxWriteGapMs          float64 `json:"max_write_gap_ms"`
-	ClockRate              float64 `json:"clock_rate"`
-	TermChangeCount        uint64  `json:"term_change_count"`
+	// SentClaimsPerSecond is the rate at which first attempts started, and SendDelay their lateness.
+	SentClaimsPerSecond float64 `json:"sent_claims_per_second"`
+	// ClaimsPerSecond and MembersPerSecond count acknowledged seals, over the duration or until the last acknowledgement
+	// if that is later.
+	ClaimsPerSecond  float64 `json:"claims_per_second"`
+	MembersPerSecond float64 `json:"members_per_second"`
+	// MaxWriteGapMs is the longest time without an acknowledged seal.
+	MaxWriteGapMs float64 `json:"max_write_gap_ms"`
+	// ClockRate is the challenge clock over real time outside known quorum outages.
+	ClockRate       float64 `json:"clock_rate"`
+	TermChangeCount uint64  `json:"term_change_count"`
 
+	// ReplicaMicrosecondsPerClaim and SourceMicrosecondsPerClaim are all CPU time of those processes during the load, over
+	// the sealed claims.
 	ReplicaMicrosecondsPerClaim float64 `json:"replica_cpu_us_per_claim"`
 	SourceMicrosecondsPerClaim  float64 `json:"source_cpu_us_per_claim"`
-	UploadBytesPerMember        float64 `json:"upload_bytes_per_member"`
+	// UploadBytesPerMember is the size of the acknowledged requests with members, over their members.
+	UploadBytesPerMember float64 `json:"upload_bytes_per_member"`
 
-	SendDelay                Latency `json:"send_delay_ms"`
-	SealLatency              Latency `json:"seal_latency_ms"`
-	DetectionLatency         Latency `json:"detection_latency_ms"`
+	SendDelay   Latency `json:"send_delay_ms"`
+	SealLatency Latency `json:"seal_latency_ms"`
+	// DetectionLatency is the time from the first response that reflects a seal to the first that reflects its refutation,
+	// to within 20 ms.
+	DetectionLatency Latency `json:"detection_latency_ms"`
+	// OverallDetectionLatency also counts the false claims of hostile clients and keepers.
 	OverallDetectionLatency  Latency `json:"overall_detection_latency_ms"`
 	VerdictLatency           Latency `json:"verdict_latency_ms"`
 	RefutationLatency        Latency `json:"refutation_latency_ms,omitzero"`
 	LateRefutationLatency    Latency `json:"late_refutation_latency_ms,omitzero"`
 	InvalidRefutationLatency Latency `json:"invalid_refutation_latency_ms,omitzero"`
 	NoQuorumRefusalLatency   Latency `json:"no_quorum_refusal_latency_ms,omitzero"`
-	NoQuorumWait             Latency `json:"no_quorum_wait_ms,omitzero"`
-	OverloadRefusalLatency   Latency `json:"overload_refusal_latency_ms,omitzero"`
+	// NoQuorumWait is the time that a write attempt spent inside a quorum outage, or all of a NO_QUORUM refusal outside
+	// one. It omits paused replicas.
+	NoQuorumWait           Latency `json:"no_quorum_wait_ms,omitzero"`
+	OverloadRefusalLatency Latency `json:"overload_refusal_latency_ms,omitzero"`
 
 	Book             *BookReport            `json:"book,omitempty"`
 	VerdictBenchmark *load.VerdictBenchmark `json:"verdict_benchmark,omitempty"`
 	WatcherChecks    *WatcherChecks         `json:"watcher_checks,omitempty"`
 	Processes        []Usage                `json:"processes"`
 	// VerdictProcesses is the usage during the verdict benchmark.
-	VerdictProcesses []Usage         `json:"verdict_processes,omitempty"`
-	Faults           []Fault         `json:"faults,omitempty"`
-	Checks           checker.Results `json:"checks"`
-	HistoryPath      string          `json:"history_path,omitempty"`
+	VerdictProcesses []Usage `json:"verdict_processes,omitempty"`
+	Faults           []Fault `json:"faults,omitempty"`
+	// Checks has the conditions that each check evaluated, and up to 10 violations.
+	Checks      checker.Results `json:"checks"`
+	HistoryPath string          `json:"history_path,omitempty"`
 }
 
 // Fault is one injected fault. Its times count from the start of the load.

@@ -15,12 +15,16 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// BookReport describes the default verdicts on the book during the load. docs/harness.md defines each field.
+// BookReport describes the default verdicts on the book during the load.
 type BookReport struct {
-	LiquidationLatency        Latency        `json:"liquidation_latency_ms"`
-	SeriesClaimsPerCheckpoint float64        `json:"series_claims_per_checkpoint"`
-	CleanShare                float64        `json:"clean_share"`
-	CleanWalletResults        map[string]int `json:"clean_wallet_results"`
+	// LiquidationLatency is the time from the first replica's report of a checkpoint with a liquidation to EVENTS_FOUND on
+	// the slowest replica that was not down or recovering.
+	LiquidationLatency        Latency `json:"liquidation_latency_ms"`
+	SeriesClaimsPerCheckpoint float64 `json:"series_claims_per_checkpoint"`
+	// CleanShare is the share of CLEAN among the default verdicts on never-liquidated wallets, and CleanWalletResults
+	// counts those reads by reason or error.
+	CleanShare         float64        `json:"clean_share"`
+	CleanWalletResults map[string]int `json:"clean_wallet_results"`
 }
 
 func newBookReport(analysis *checker.Analysis, loadDuration time.Duration) *BookReport {

@@ -12,36 +12,62 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults/faultnode"
 )
 
-// Kind names a fault. docs/faults.md describes each.
+// Kind names a fault. definitions has the targets that each permits.
 type Kind string
 
 // The kinds of fault.
 const (
-	Kill             Kind = "kill"
-	Pause            Kind = "pause"
-	CrashLoop        Kind = "crash_loop"
-	RollingRestart   Kind = "rolling_restart"
+	// Kill sends SIGKILL, and restarts the targets at the end.
+	Kill Kind = "kill"
+	// Pause sends SIGSTOP, and SIGCONT at the end.
+	Pause Kind = "pause"
+	// CrashLoop sends SIGKILL 0 to 800 ms after each start.
+	CrashLoop Kind = "crash_loop"
+	// RollingRestart sends SIGTERM to each replica in sequence, and restarts it.
+	RollingRestart Kind = "rolling_restart"
+	// MembershipChange adds two replicas, makes one the leader, and removes both at the end.
 	MembershipChange Kind = "membership_change"
-	SourceOutage     Kind = "source_outage"
-	WatchersCutOff   Kind = "watchers_cut_off"
-	Partition        Kind = "partition"
-	OneWayPartition  Kind = "one_way_partition"
+	// SourceOutage kills or pauses the source.
+	SourceOutage Kind = "source_outage"
+	// WatchersCutOff pauses every watcher, with its connections open.
+	WatchersCutOff Kind = "watchers_cut_off"
+	// Partition separates the targets from the other replicas and, if they are a majority, from each other. As with TCP,
+	// data sent during a partition arrives after it, even if the sender has closed the connection.
+	Partition Kind = "partition"
+	// OneWayPartition blocks the connections that the target dials, or those that it accepts.
+	OneWayPartition Kind = "one_way_partition"
+	// PartialPartition separates the target from some of the other replicas.
 	PartialPartition Kind = "partial_partition"
-	Delay            Kind = "delay"
-	ClockOffset      Kind = "clock_offset"
-	PowerLoss        Kind = "power_loss"
-	StalledDisk      Kind = "stalled_disk"
-	FullDisk         Kind = "full_disk"
-	FailedFsync      Kind = "failed_fsync"
-	OldDisk          Kind = "old_disk"
-	EmptyDisk        Kind = "empty_disk"
-	CorruptFiles     Kind = "corrupt_files"
+	// Delay adds Step.RoundTripMs, by default 1 to 300 ms, to the targets' peer connections.
+	Delay Kind = "delay"
+	// ClockOffset steps each target's wall clock by up to 30 days either way, and back at the end. It needs the patched
+	// time.Now of scripts/build-harness.
+	ClockOffset Kind = "clock_offset"
+	// PowerLoss drops unsynced writes, ends the process, and restarts it at the end. Content needs an fsync of the file,
+	// and a creation, rename or removal one of the directory. A write whose fsync failed is lost even if a later one
+	// succeeds.
+	PowerLoss Kind = "power_loss"
+	// StalledDisk blocks writes and fsync.
+	StalledDisk Kind = "stalled_disk"
+	// FullDisk fails writes and file creation with ENOSPC.
+	FullDisk Kind = "full_disk"
+	// FailedFsync fails fsync with EIO. Half of the time, a power loss follows 1 s after the end.
+	FailedFsync Kind = "failed_fsync"
+	// OldDisk copies the target's disk, and restarts it on that copy at the end.
+	OldDisk Kind = "old_disk"
+	// EmptyDisk kills the targets, deletes their data, and restarts them at the end.
+	EmptyDisk Kind = "empty_disk"
+	// CorruptFiles inverts bytes in up to four files of a running replica, and restarts it at the end.
+	CorruptFiles Kind = "corrupt_files"
 
-	KeeperKill     Kind = "keeper_kill"
-	KeeperPause    Kind = "keeper_pause"
+	KeeperKill  Kind = "keeper_kill"
+	KeeperPause Kind = "keeper_pause"
+	// KeeperUnfunded withdraws a keeper's funds, and each returned bond until the end.
 	KeeperUnfunded Kind = "keeper_unfunded"
-	LyingSource    Kind = "lying_source"
-	LyingKeeper    Kind = "lying_keeper"
+	// LyingSource makes the keepers' source omit members, empty blocks or forge proofs.
+	LyingSource Kind = "lying_source"
+	// LyingKeeper pauses the keepers while another account extends the series with empty claims.
+	LyingKeeper Kind = "lying_keeper"
 )
 
 // Target selects the replicas of a fault.
@@ -122,13 +148,14 @@ func listSupportedKinds(targetsKeepers bool) []Kind {
 
 // Config is the "faults" object of a workload. Scripted and random faults may be combined.
 type Config struct {
-	// Steps start at fixed times, and may overlap.
+	// Steps start at fixed times, and may overlap. Two overlapping partitions, delays or disk faults end together.
 	Steps []Step `json:"steps,omitempty"`
 	// MeanGapMs, if positive, enables random faults: one at a time, 0.5 to 1.5 times this far apart.
 	MeanGapMs     int `json:"mean_gap_ms,omitempty"`
 	MinDurationMs int `json:"min_duration_ms,omitempty"`
 	MaxDurationMs int `json:"max_duration_ms,omitempty"`
-	// Kinds limits the random faults. The default is ListKinds.
+	// Kinds limits the random faults. The default is ListKinds. Every kind is drawn once before any repeats. With sweep
+	// threshold 0, the draws omit SourceOutage, WatchersCutOff and LyingKeeper.
 	Kinds []Kind `json:"kinds,omitempty"`
 	// MaxKeeperDurationMs, if positive, adds a concurrent sequence of random faults from KeeperKinds, with the same gaps.
 	MaxKeeperDurationMs int `json:"max_keeper_duration_ms,omitempty"`

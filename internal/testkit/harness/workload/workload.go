@@ -14,8 +14,8 @@ import (
 // MaxClaimCount bounds rate times duration. A run keeps about 1.5 KB for each claim.
 const MaxClaimCount = 20_000_000
 
-// Workload describes a cluster, the load on it and the faults that it suffers. docs/harness.md is the
-// reference of its fields.
+// Workload describes a cluster, the load on it and the faults that it suffers. In a file, the key "extends" names
+// another file of the same directory, which supplies the missing top-level keys.
 type Workload struct {
 	Description string `json:"description"`
 
@@ -24,13 +24,15 @@ type Workload struct {
 	ReplicaCount int    `json:"replicas"`
 	// CoresPerReplica pins each replica to its own cores and all other processes to the rest; 0 pins nothing.
 	CoresPerReplica int `json:"cores_per_replica"`
-	WatcherCount    int `json:"watchers"`
+	// WatcherCount watchers run, of which the first 3 are designated.
+	WatcherCount int `json:"watchers"`
 	// WatcherProcessCount is the number of processes that host the watchers; 0 means one for each watcher.
 	WatcherProcessCount int `json:"watcher_processes"`
 	SweepThreshold      int `json:"sweep_threshold"`
 	// KeeperCount keepers extend the never-liquidated series. With 0 the registry has no series.
 	KeeperCount int `json:"keepers"`
-	// RetainedClaimCount final claims of the workload's mix are in the registry before the run.
+	// RetainedClaimCount final claims of the workload's mix are in the registry before the run. Their positions and small
+	// bodies are random bytes, and large bodies are omitted.
 	RetainedClaimCount int `json:"retained_claims"`
 
 	Duration Duration `json:"duration"`
@@ -65,6 +67,7 @@ type Workload struct {
 	OwnFilterShare     float64 `json:"own_filter_share"`
 	OwnFilterTermCount int     `json:"own_filter_terms"`
 
+	// VerdictsPerClaim verdicts are read on the wallets of recent claims.
 	VerdictsPerClaim float64 `json:"verdicts_per_claim"`
 	// DefaultVerdicts gives those reads the default policy, in place of one that asks about a claim's range.
 	DefaultVerdicts bool `json:"default_verdicts"`
@@ -78,9 +81,10 @@ type Workload struct {
 	// RefuterCount is the number of payees for which the harness itself refutes each false claim, all at once.
 	RefuterCount int `json:"refuters"`
 	// RefuteAtDeadline delays those refutations until the window closes, so that some of them lose.
-	RefuteAtDeadline       bool `json:"refute_at_deadline"`
-	StalledUploadCount     int  `json:"stalled_uploads"`
-	StalledSubscriberCount int  `json:"stalled_subscribers"`
+	RefuteAtDeadline bool `json:"refute_at_deadline"`
+	// StalledUploadCount connections stop halfway through a request, and StalledSubscriberCount stop reading a feed.
+	StalledUploadCount     int `json:"stalled_uploads"`
+	StalledSubscriberCount int `json:"stalled_subscribers"`
 	// FalseBurstInterval, unless it is 0, delays each false claim until its next multiple.
 	FalseBurstInterval Duration       `json:"false_burst_interval"`
 	Hostile            HostileClients `json:"hostile"`
@@ -123,7 +127,8 @@ type HostileClients struct {
 	Nginx bool `json:"nginx"`
 }
 
-// WatcherFaults gives the number of watcher processes with each fault, which lasts for the whole run.
+// WatcherFaults gives the number of watcher processes with each fault, which lasts for the whole run. A restarting
+// process is down for under 1 s, and a lossy index lacks one event of every scope.
 type WatcherFaults struct {
 	Slow       int `json:"slow"`
 	Crashing   int `json:"crashing"`
