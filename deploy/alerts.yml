@@ -1,5 +1,5 @@
 # Prometheus alert rules for replicas (job "bcr-node"), watchers (job "bcr-watcher"), keepers (job "bcr-keeper") and sources.
-# docs/monitoring.md and docs/keeper.md say how to respond.
+# docs/monitoring.md says how to respond.
 groups:
   - name: bcr-registry
     rules:

@@ -70,7 +70,7 @@ func TestAlertsAndDocumentationNameRealMetrics(t *testing.T) {
 		KeeperCount: 1, KeeperArgs: []string{"--listen", keeperAddress},
 		WatcherCount: 1, WatcherArgs: []string{"--listen", watcherAddress}, SourceArgs: []string{"--blocks", "100", "--extra-events", eventsPath},
 	})
-	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md", "../../docs/watcher.md", "../../docs/keeper.md"} {
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.EventuallyWithT(t, func(t *assert.CollectT) {

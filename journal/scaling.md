@@ -1,7 +1,7 @@
 # Scaling to 100 times the load
 
-This page is arithmetic, not measurement. It takes the design target of 10,000 claims a second to 1,000,000, with the
-standard mix (a mean of 152 members) and the unit costs in [performance](performance.md). None of it is built.
+This page is arithmetic, not measurement. It takes 10,000 claims a second to 1,000,000, with the
+standard mix (a mean of 152 members) and unit costs from about v0.2.0. None of it is built.
 
 | Resource | Per claim | At 1M claims/s | Divides across groups? |
 |---|---|---|---|
@@ -9,7 +9,7 @@ standard mix (a mean of 152 members) and the unit costs in [performance](perform
 | Proof and signature checks | 152 × 0.6 µs + 60 µs = 150 µs | 150 cores | Yes |
 | All replica CPU, five copies | about 1.6 ms | 1,600 cores | Yes |
 | Apply, on one thread | about 50 µs | 50 threads | Only across groups |
-| Storage, one copy | 152 × 41 + 244 bytes = 6.5 kB | 560 TB a day | Yes |
+| Storage, one copy | 152 × 28 + 244 bytes = 4.5 kB | 390 TB a day | Yes |
 | Sweep feed to 300 watchers | 300 × 35 bytes | 10.5 GB/s; 35 MB/s each | Through relays |
 | Counting | 300 × 2.3 µs | 690 cores; 2.3 each | Yes |
 
@@ -29,5 +29,5 @@ its clock only under a short lease from the group that records conflicts.
 because a relay that drops a record would otherwise advance a watermark. A designated watcher signs one watermark per group.
 
 **Stop storing members.** Storage is the cost that does not end. The source ledger already holds every member, and judging a
-claim needs only positions and the root. Rebuilding bodies from a source on demand would cut 6.5 kB to about 0.9 kB a claim, at
+claim needs only positions and the root. Rebuilding bodies from a source on demand would cut 4.5 kB to about 0.9 kB a claim, at
 the price of making P1's "readable" depend on a source. Erasure-coded cold storage keeps P1, at about 1.5 copies in place of 5.
