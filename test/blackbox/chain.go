@@ -167,6 +167,9 @@ func (e *event) listMatches() []match {
 	return matches
 }
 
+// getEndHeight returns the height after the last block.
+func (c *chain) getEndHeight() uint64 { return c.firstHeight + uint64(len(c.blocks)) }
+
 // selectEvents returns the events of a scope whose filter has clauses, in ascending order.
 func (c *chain) selectEvents(scope *bcrv1.Scope) []*event {
 	heights := heightRange{scope.GetFromHeight(), scope.GetThroughHeight()}
@@ -177,6 +180,9 @@ func (c *chain) selectMatches(subject string, terms []term, heights heightRange)
 	var selected []*event
 	address := common.HexToAddress(subject)
 	for _, filterTerm := range terms {
+		if subject == "" {
+			filterTerm.slot = 0 // An all-wallet scope selects every event of its contracts and topics 0.
+		}
 		for _, candidate := range c.byMatch[match{filterTerm, address}] {
 			if heights.from <= candidate.height && candidate.height <= heights.through {
 				selected = append(selected, candidate)
@@ -214,21 +220,29 @@ func (c *chain) findEvent(reported *bcrv1.Event) *event {
 	return nil
 }
 
-// decodeMembers returns the chain's event for each of the memberCount members of provenMembers. It
-// reports false if one is not on the chain.
-func (c *chain) decodeMembers(provenMembers []byte, memberCount uint32) ([]*event, bool) {
-	var members []*event
-	rest := provenMembers[min(4, len(provenMembers)):]
+// decodeMembers decodes the memberCount events at the start of packed, or fewer if it is truncated.
+func decodeMembers(packed []byte, memberCount uint32) (members []*event) {
 	for range memberCount {
-		member, err := decodeEvent(rest)
+		member, err := decodeEvent(packed)
 		if err != nil {
-			return nil, false
+			break
+		}
+		members, packed = append(members, member), packed[len(member.packed):]
+	}
+	return members
+}
+
+// findMembers returns the chain's event for each of members within its heights. It reports false if one is not on the chain.
+func (c *chain) findMembers(members []*event) (found []*event, areOnChain bool) {
+	for _, member := range members {
+		if member.height < c.firstHeight {
+			continue
 		}
 		block := c.getBlock(member.height)
 		if int(member.logIndex) >= len(block) || !bytes.Equal(block[member.logIndex].packed, member.packed) {
 			return nil, false
 		}
-		members, rest = append(members, block[member.logIndex]), rest[len(member.packed):]
+		found = append(found, block[member.logIndex])
 	}
-	return members, true
+	return found, true
 }

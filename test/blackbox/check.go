@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 	"time"
 
@@ -19,10 +20,19 @@ type checker struct {
 	replicaCount int
 	// requiresSweep means that the sweep threshold was positive in every reading.
 	requiresSweep bool
-	// attestedHeight is the highest checkpoint height in any reading.
-	attestedHeight uint64
-	// attestors is the attestor set of the last reading.
-	attestors *bcrv1.AttestorSet
+	// readings has the responses of GetRegistry by commit index, and readingStarts the times of their requests.
+	readings      timeline[uint64, *bcrv1.GetRegistryResponse]
+	readingStarts timeline[uint64, time.Duration]
+	// knownHeadEnd is one more than the highest checkpoint height that any response had shown at each time.
+	knownHeadEnd      timeline[time.Duration, uint64]
+	genesisSigners    *bcrv1.SignerSet
+	seriesDefinitions map[uint64]*bcrv1.SeriesDefinition
+	// seriesSpans caches the coverage of all series by commit index.
+	seriesSpans map[uint64][]span
+	// windowStarts has the deadline less the window of each listed claim.
+	windowStarts map[string]uint64
+	// bodies has a response of GetBody for each claim id.
+	bodies map[string][]byte
 	// attempts has the attempts of each write, by getWriteKey.
 	attempts map[string][]*operation
 	// knownIndex is the highest commit index that any response had shown at each time.
@@ -36,12 +46,16 @@ func checkHistory(operations []*operation) (*report, error) {
 		return nil, err
 	}
 	c := &checker{
-		report:        report{map[rule]int{}, map[rule][]string{}, map[string]int{}},
-		state:         newState(),
-		operations:    operations,
-		chain:         groundTruth,
-		requiresSweep: true,
-		attempts:      map[string][]*operation{},
+		report:            report{map[rule]int{}, map[rule][]string{}, map[string]int{}},
+		state:             newState(),
+		operations:        operations,
+		chain:             groundTruth,
+		requiresSweep:     true,
+		attempts:          map[string][]*operation{},
+		seriesDefinitions: map[uint64]*bcrv1.SeriesDefinition{},
+		seriesSpans:       map[uint64][]span{},
+		bodies:            map[string][]byte{},
+		windowStarts:      map[string]uint64{},
 	}
 	c.indexOperations()
 	for _, decision := range c.mergeFeeds() {
@@ -53,10 +67,14 @@ func checkHistory(operations []*operation) (*report, error) {
 	c.checkReads()
 	c.checkSweeps()
 	c.checkClock()
+	c.checkRecovery()
+	c.checkCertificates()
+	c.checkMonitors()
 	return &c.report, nil
 }
 
 func (c *checker) indexOperations() {
+	var readings []*operation
 	for i, op := range c.operations {
 		op.line = i + 1
 		c.coverage[describeOutcome(op)]++
@@ -68,12 +86,35 @@ func (c *checker) indexOperations() {
 		if key := getWriteKey(op); key != "" {
 			c.attempts[key] = append(c.attempts[key], op)
 		}
-		if response, ok := op.Response.Message.(*bcrv1.GetRegistryResponse); ok {
-			c.requiresSweep = c.requiresSweep && response.GetSweepThreshold() > 0
-			c.attestors = response.GetSource().GetAttestors()
-			c.checkpoints[response.GetCheckpoint().GetHeight()] = response.GetCheckpoint()
-			c.attestedHeight = max(c.attestedHeight, response.GetCheckpoint().GetHeight())
+		if tagged, ok := op.Response.Message.(interface{ GetCheckpoint() *bcrv1.Checkpoint }); ok &&
+			tagged.GetCheckpoint().GetHeight() >= c.knownHeadEnd.getLast() {
+			c.knownHeadEnd = c.knownHeadEnd.appendValue(op.End, tagged.GetCheckpoint().GetHeight()+1)
 		}
+		switch response := op.Response.Message.(type) {
+		case *bcrv1.GetRegistryResponse:
+			c.requiresSweep = c.requiresSweep && response.GetSweepThreshold() > 0
+			c.checkpoints[response.GetCheckpoint().GetHeight()] = response.GetCheckpoint()
+			readings = append(readings, op)
+		case *bcrv1.ListSeriesResponse:
+			for _, series := range response.GetSeries() {
+				c.seriesDefinitions[series.GetSeriesId()] = series.GetDefinition()
+			}
+		case *bcrv1.ListClaimsResponse:
+			for _, listed := range response.GetClaims() {
+				if deadline := listed.GetDeadlineClockMs(); deadline != 0 {
+					c.windowStarts[listed.GetClaimId()] = deadline - listed.GetClaim().GetWindowMs()
+				}
+			}
+		case *bcrv1.GetBodyResponse:
+			c.bodies[op.Request.Message.(*bcrv1.GetBodyRequest).GetClaimId()] = response.GetBody()
+		case *bcrv1.SignerSet:
+			c.genesisSigners = response
+		}
+	}
+	slices.SortStableFunc(readings, func(left, right *operation) int { return cmp.Compare(left.getCommitIndex(), right.getCommitIndex()) })
+	for _, op := range readings {
+		c.readings = c.readings.appendValue(op.getCommitIndex(), op.Response.Message.(*bcrv1.GetRegistryResponse))
+		c.readingStarts = c.readingStarts.appendValue(op.getCommitIndex(), op.Start)
 	}
 }
 
@@ -106,6 +147,11 @@ func (t timeline[Key, Value]) appendValue(key Key, value Value) timeline[Key, Va
 // getAt returns the value of the last step at or before key, or the zero value.
 func (t timeline[Key, Value]) getAt(key Key) Value {
 	return t[:sort.Search(len(t), func(i int) bool { return t[i].key > key })].getLast()
+}
+
+// getAtOrAfter returns the value of the first step at or after key, or else of the last step.
+func (t timeline[Key, Value]) getAtOrAfter(key Key) Value {
+	return t[:min(len(t), 1+sort.Search(len(t), func(i int) bool { return t[i].key >= key }))].getLast()
 }
 
 func (t timeline[Key, Value]) getLast() (value Value) {

@@ -72,7 +72,7 @@ func (c *checker) checkClock() {
 		}
 	}
 	for id, claim := range c.claims {
-		if claim.scope != nil && claim.settlement.GetStatus() == statusFinal {
+		if claim.settlement.GetStatus() == statusFinal {
 			c.checkWindow(id, claim, outages)
 		}
 	}
@@ -84,6 +84,9 @@ func (c *checker) checkWindow(id string, claim *claimState, outages []outage) {
 	windowMs := claim.seal.GetClaim().GetWindowMs()
 	c.expect(ruleClockWindow, nil, claim.settlement.GetClockMs() >= claim.sealClockMs+windowMs,
 		"claim %s with window %d ms was open from %d to %d ms", id, windowMs, claim.sealClockMs, claim.settlement.GetClockMs())
+	if len(c.attempts[id]) == 0 {
+		return // Another client sent it, at an unknown time.
+	}
 	end := c.knownIndex[sort.Search(len(c.knownIndex)-1, func(i int) bool {
 		return c.knownIndex[i].value >= claim.settlement.GetCommitIndex()
 	})].key

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"google.golang.org/protobuf/proto"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -27,23 +28,31 @@ type state struct {
 	totals           timeline[uint64, claimTotals]
 	// checkpoints has the checkpoints that seals and GetRegistry name, by height.
 	checkpoints map[uint64]*bcrv1.Checkpoint
+	// seriesClaims has the claims of every series, in ascending order of their first height.
+	seriesClaims []*claimState
+	// seriesClaimsByEvent has those in whose scope an event is.
+	seriesClaimsByEvent map[*event][]*claimState
+	// omittedEvents has the events that any claim omits, proven or not.
+	omittedEvents map[*event]bool
 }
 
 // claimTotals summarizes the claims at one commit index.
 type claimTotals struct {
 	sealedCount, openCount uint64
-	// finalSealIndex is the highest seal index of a final claim.
-	finalSealIndex uint64
+	// finalSealIndex is the highest seal index of a final claim outside the series, and finalSeriesSealIndex within them.
+	finalSealIndex, finalSeriesSealIndex uint64
 }
 
 func newState() state {
 	return state{
-		claims:           map[string]*claimState{},
-		claimsBySubject:  map[string][]*claimState{},
-		claimsBySequence: map[uint64]*claimState{},
-		transfers:        map[string]*bcrv1.Decision{},
-		balances:         map[string]timeline[uint64, funds]{},
-		checkpoints:      map[uint64]*bcrv1.Checkpoint{},
+		claims:              map[string]*claimState{},
+		claimsBySubject:     map[string][]*claimState{},
+		claimsBySequence:    map[uint64]*claimState{},
+		transfers:           map[string]*bcrv1.Decision{},
+		balances:            map[string]timeline[uint64, funds]{},
+		checkpoints:         map[uint64]*bcrv1.Checkpoint{},
+		seriesClaimsByEvent: map[*event][]*claimState{},
+		omittedEvents:       map[*event]bool{},
 	}
 }
 
@@ -57,14 +66,27 @@ func (f funds) add(change funds) funds {
 type claimState struct {
 	seal          *bcrv1.SealedClaim
 	sealClockMs   uint64
+	windowStartMs uint64
 	encodedFilter []byte
 	settlement    *bcrv1.Settlement
-	// scope, terms, members and omissions are set only for a claim of this run.
-	scope   *bcrv1.Scope
-	terms   []term
+	terms         map[term]bool
+	packedMembers []byte
+	// members has those within the chain's heights. isFalse means that the claim omits an event there.
 	members []*event
-	// omissions has the first commit index at which each omitted event was proven.
+	isFalse bool
+	// omissions has the first commit index at which each omitted event was proven. The key of one below the chain is nil.
 	omissions map[*event]uint64
+}
+
+func (s *claimState) getScope() *bcrv1.Scope { return s.seal.GetClaim().GetScope() }
+
+func (s *claimState) getHeights() heightRange {
+	return heightRange{s.getScope().GetFromHeight(), s.getScope().GetThroughHeight()}
+}
+
+// selectEvents returns the events in the scope of claim.
+func (c *checker) selectEvents(claim *claimState) []*event {
+	return c.chain.selectMatches(claim.getScope().GetSubject(), decodeFilter(claim.encodedFilter), claim.getHeights())
 }
 
 // isSealedAt is false for a nil claim.
@@ -96,11 +118,22 @@ func (s *claimState) hasOmissionAt(index uint64) bool {
 	return false
 }
 
-// isAnyProvenAt reports whether a claim about subject has proven one of events at index.
-func (s *state) isAnyProvenAt(subject string, events []*event, index uint64) bool {
-	return slices.ContainsFunc(s.claimsBySubject[subject], func(claim *claimState) bool {
-		return slices.ContainsFunc(events, func(target *event) bool { return claim.isProvenAt(target, index) })
-	})
+// isAnyProvenAt reports whether one of events is proven at index: by a claim about subject, or by a series that has
+// one of the terms under which the event matches subject.
+func (s *state) isAnyProvenAt(subject string, terms []term, events []*event, index uint64) bool {
+	for _, target := range events {
+		if slices.ContainsFunc(s.claimsBySubject[subject], func(claim *claimState) bool { return claim.isProvenAt(target, index) }) {
+			return true
+		}
+		for _, claim := range s.seriesClaimsByEvent[target] {
+			if claim.isProvenAt(target, index) && slices.ContainsFunc(target.listMatches(), func(key match) bool {
+				return key.subject == common.HexToAddress(subject) && claim.terms[key.term] && slices.Contains(terms, key.term)
+			}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func compareCursor(decision *bcrv1.Decision, cursor *bcrv1.Cursor) int {
@@ -189,27 +222,54 @@ func (c *checker) applySeal(index, clockMs uint64, seal *bcrv1.SealedClaim) {
 	c.expect(ruleClaimUnchanged, nil,
 		computeClaimID(signed) == id && seal.GetSealIndex() == index && seal.GetSequence() == sequence,
 		"seal %d at commit index %d is %v", sequence, index, seal)
-	claim := &claimState{seal: seal, sealClockMs: clockMs, omissions: map[*event]uint64{}}
+	claim := &claimState{seal: seal, sealClockMs: clockMs, terms: map[term]bool{}, omissions: map[*event]uint64{}}
+	claim.windowStartMs = max(clockMs, c.windowStarts[id])
 	claim.encodedFilter = encodeFilter(signed.GetScope().GetFilter())
+	for _, item := range decodeFilter(claim.encodedFilter) {
+		claim.terms[item] = true
+	}
 	c.claimsBySequence[sequence] = claim
 	c.checkpoints[seal.GetCheckpoint().GetHeight()] = seal.GetCheckpoint()
 	totals := c.totals.getLast()
-	c.totals = c.totals.appendValue(index, claimTotals{sequence, totals.openCount + 1, totals.finalSealIndex})
+	totals.sealedCount, totals.openCount = sequence, totals.openCount+1
+	c.totals = c.totals.appendValue(index, totals)
 	subject := signed.GetScope().GetSubject()
 	c.claims[id], c.claimsBySubject[subject] = claim, append(c.claimsBySubject[subject], claim)
 	c.debitAccount(index, signed.GetAuthorization().GetAccount(), signed.GetBond())
 	c.changeFunds(index, signed.GetAuthorization().GetAccount(), funds{escrowed: signed.GetBond()})
-	if len(c.attempts[id]) == 0 {
+	c.checkAttempts(id, index)
+	c.applyMembers(claim)
+	if seal.GetSeriesId() != 0 {
+		c.applySeriesSeal(claim)
+	}
+}
+
+// applyMembers takes the members from the claim's request or, if another client sent that, from its body.
+func (c *checker) applyMembers(claim *claimState) {
+	id, signed := claim.seal.GetClaimId(), claim.seal.GetClaim()
+	packed, _ := decodeBody(c.bodies[id]) // checkReadResponse reports a malformed body.
+	var op *operation
+	if attempts := c.attempts[id]; len(attempts) > 0 {
+		op = attempts[0]
+		provenMembers := op.Request.Message.(*bcrv1.SubmitClaimRequest).GetProvenMembers()
+		packed = provenMembers[min(4, len(provenMembers)):]
+	} else if _, hasBody := c.bodies[id]; !hasBody && signed.GetMemberCount() > 0 {
+		c.coverage["claims whose body was not read"]++ // A keeper sealed it after the last verdict.
 		return
 	}
-	c.checkAttempts(id, index)
-	op := c.attempts[id][0]
-	request := op.Request.Message.(*bcrv1.SubmitClaimRequest)
-	members, areOnChain := c.chain.decodeMembers(request.GetProvenMembers(), signed.GetMemberCount())
-	claim.scope, claim.members = request.GetClaim().GetScope(), members
-	claim.terms = listTerms(claim.scope.GetFilter())
-	c.expect(ruleMembersReal, op, areOnChain && isSubsequence(members, c.chain.selectEvents(claim.scope)),
+	decoded, events := decodeMembers(packed, signed.GetMemberCount()), c.selectEvents(claim)
+	members, areOnChain := c.chain.findMembers(decoded)
+	claim.packedMembers, claim.members, claim.isFalse = packEvents(decoded), members, len(members) < len(events)
+	c.expect(ruleMembersReal, op, areOnChain && isSubsequence(members, events) && computeMembersRoot(decoded) == signed.GetMembersRoot(),
 		"claim %s is sealed with an invalid member", id)
+	for _, item := range events {
+		if claim.isFalse && !slices.Contains(members, item) {
+			c.omittedEvents[item] = true
+		}
+		if claim.seal.GetSeriesId() != 0 {
+			c.seriesClaimsByEvent[item] = append(c.seriesClaimsByEvent[item], claim)
+		}
+	}
 }
 
 func isSubsequence(part, whole []*event) bool {
@@ -230,7 +290,9 @@ func (c *checker) applySettlement(index uint64, settlement *bcrv1.Settlement) {
 	claim.settlement = settlement
 	totals := c.totals.getLast()
 	totals.openCount--
-	if settlement.GetStatus() == statusFinal {
+	if settlement.GetStatus() == statusFinal && claim.seal.GetSeriesId() != 0 {
+		totals.finalSeriesSealIndex = max(totals.finalSeriesSealIndex, claim.seal.GetSealIndex())
+	} else if settlement.GetStatus() == statusFinal {
 		totals.finalSealIndex = max(totals.finalSealIndex, claim.seal.GetSealIndex())
 	}
 	c.totals = c.totals.appendValue(index, totals)
@@ -249,17 +311,18 @@ func (c *checker) applySettlement(index uint64, settlement *bcrv1.Settlement) {
 	}
 	c.changeFunds(index, owner, funds{available: expected.GetReturnedAmount(), escrowed: -bond})
 	c.expect(ruleBondSplit, nil, proto.Equal(settlement, expected), "bond %d is settled as %v", bond, settlement)
-	if c.requiresSweep && len(claim.members) < len(c.chain.selectEvents(claim.scope)) {
+	if c.requiresSweep && claim.isFalse {
 		c.expect(ruleFalseNotFinal, nil, settlement.GetStatus() != statusFinal, "claim %s is final at %d", id, index)
 	}
 }
 
 func (c *checker) applyOmission(index uint64, claim *claimState, reported *bcrv1.Event) {
-	if claim == nil || claim.scope == nil {
+	if claim == nil {
 		return
 	}
 	omitted := c.chain.findEvent(reported)
-	isOmission := slices.Contains(c.chain.selectEvents(claim.scope), omitted) && !slices.Contains(claim.members, omitted)
+	isOmission := slices.Contains(c.selectEvents(claim), omitted) && !slices.Contains(claim.members, omitted) ||
+		max(claim.getHeights().from, reported.GetPosition().GetHeight()) < c.chain.firstHeight
 	if c.expect(ruleOmissionReal, nil, isOmission, "claim %s does not omit %v", claim.seal.GetClaimId(), reported) {
 		claim.omissions[omitted] = cmp.Or(claim.omissions[omitted], index)
 	}

@@ -76,7 +76,7 @@ func (c *checker) checkReadResponse(op *operation) {
 	case *bcrv1.GetBodyResponse:
 		id := op.Request.Message.(*bcrv1.GetBodyRequest).GetClaimId()
 		packed, isValid := decodeBody(response.GetBody())
-		c.expect(ruleBodyRead, op, isValid && c.claims[id].isSealedAt(index) && bytes.Equal(packed, packEvents(c.claims[id].members)),
+		c.expect(ruleBodyRead, op, isValid && c.claims[id].isSealedAt(index) && bytes.Equal(packed, c.claims[id].packedMembers),
 			"the body of claim %s differs", id)
 	case *bcrv1.GetRegistryResponse:
 		c.checkRegistry(op, response)
@@ -92,7 +92,20 @@ func (c *checker) checkReadResponse(op *operation) {
 		request := op.Request.Message.(*bcrv1.GetVerdictRequest)
 		c.checkVerdict(op, request.GetWallet(), request.GetPolicy(), response.GetVerdict())
 	case *bcrv1.BatchGetVerdictsResponse:
-		c.checkBatch(op, op.Request.Message.(*bcrv1.BatchGetVerdictsRequest), response.GetVerdicts())
+		request := op.Request.Message.(*bcrv1.BatchGetVerdictsRequest)
+		c.checkBatch(op, request.GetWallets(), request.GetPolicy(), response.GetVerdicts())
+	case *bcrv1.CertifyVerdictResponse:
+		request := op.Request.Message.(*bcrv1.CertifyVerdictRequest)
+		c.checkVerdict(op, request.GetWallet(), request.GetPolicy(), response.GetVerdict())
+	case *bcrv1.CertifyBookResponse:
+		request := op.Request.Message.(*bcrv1.CertifyBookRequest)
+		c.checkBatch(op, request.GetWallets(), request.GetPolicy(), response.GetVerdicts())
+	case *bcrv1.GetHistoryResponse:
+		c.checkWalletHistory(op, op.Request.Message.(*bcrv1.GetHistoryRequest), response)
+	case *bcrv1.ListSeriesResponse:
+		for _, series := range response.GetSeries() {
+			c.checkSeries(op, series)
+		}
 	case *bcrv1.GetGapsResponse:
 		c.checkGapRanges(op, op.Request.Message.(*bcrv1.GetGapsRequest), response.GetRanges())
 	case *bcrv1.GetBalanceResponse:

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,19 +15,25 @@ import (
 
 // recordedHistoryPath is a run without faults. To record it again:
 //
-//	bcr dev --watchers 0 --sweep-threshold 0 --source-arg=--blocks=20 --source-arg=--events-per-block=8
-//	go run . -duration 5s -rate 9 -blocks 10 -history testdata/history.jsonl.gz
+//	bcr dev --watchers 0 --sweep-threshold 0 --source-arg=--{blocks=20,events-per-block=30,wallets=40,liquidated-share=0.5,block-interval=200ms}
+//	go run . -duration 7s -rate 9 -blocks 10 -wallets 60 && gunzip < history.jsonl.gz | gzip -9 > testdata/history.jsonl.gz
 const recordedHistoryPath = "testdata/history.jsonl.gz"
 
 // tampering is applied to each operation of the recorded history.
 type tampering func(*operation)
 
+var readRecordedHistory = sync.OnceValues(func() ([]*operation, error) { return readHistory(recordedHistoryPath) })
+
 func checkTamperedHistory(t *testing.T, tamper tampering) *report {
 	t.Helper()
-	operations, err := readHistory(recordedHistoryPath)
+	recorded, err := readRecordedHistory()
 	require.NoError(t, err)
-	for _, op := range operations {
+	var operations []*operation
+	for _, original := range recorded {
+		op := new(*original)
+		op.Request.Message, op.Response.Message = proto.Clone(op.Request.Message), proto.Clone(op.Response.Message)
 		tamper(op)
+		operations = append(operations, op)
 	}
 	slices.SortStableFunc(operations, func(left, right *operation) int { return int(left.End - right.End) })
 	result, err := checkHistory(operations)
@@ -105,6 +113,53 @@ func editGaps(edit func(*bcrv1.Gap)) tampering {
 	})
 }
 
+func editVerdicts(edit func(*bcrv1.Verdict)) tampering {
+	return func(op *operation) {
+		if batch, ok := op.Response.Message.(interface{ GetVerdicts() []*bcrv1.Verdict }); ok {
+			for _, verdict := range batch.GetVerdicts() {
+				edit(verdict)
+			}
+		}
+	}
+}
+
+func editCleanVerdicts(edit func(*bcrv1.Verdict)) tampering {
+	return editVerdicts(func(verdict *bcrv1.Verdict) {
+		if verdict.GetKind() == kindClean && verdict.RequiredHeight != nil {
+			edit(verdict)
+		}
+	})
+}
+
+// concealEvents gives each liquidated wallet the latest CLEAN verdict on another one.
+func concealEvents() tampering {
+	clean := &bcrv1.Verdict{}
+	return editVerdicts(func(verdict *bcrv1.Verdict) {
+		if verdict.GetKind() == kindClean && verdict.GetSweptHeight() > clean.GetSweptHeight() {
+			clean = verdict
+		} else if wallet := verdict.GetWallet(); verdict.GetKind() == kindEventsFound {
+			proto.Reset(verdict)
+			proto.Merge(verdict, clean)
+			verdict.Wallet = wallet
+		}
+	})
+}
+
+func editCertificates(edit func(*bcrv1.Certificate)) tampering {
+	return editResponses(func(response *bcrv1.CertifyVerdictResponse) { edit(response.Certificate) })
+}
+
+func editSeries(edit func(*bcrv1.Series)) tampering {
+	return editResponses(func(response *bcrv1.ListSeriesResponse) { edit(response.Series[0]) })
+}
+
+// dropResumedChanges drops the first message's changes from each stream that resumes from cursors.
+func dropResumedChanges(op *operation) {
+	if request, _ := op.Request.Message.(*bcrv1.StreamVerdictsRequest); slices.Max(append(request.GetCursors(), 0)) != 0 {
+		op.Response.Message.(*bcrv1.StreamVerdictsResponse).Changes = nil
+	}
+}
+
 // insertOutage loses every response from 2 s to 5 s, while the recorded challenge clock keeps running.
 func insertOutage(op *operation) {
 	if 2*time.Second < op.End && op.End < 5*time.Second {
@@ -178,7 +233,7 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 		ruleVerdictRead: editResponses(func(response *bcrv1.GetVerdictResponse) {
 			response.Verdict.Kind = bcrv1.VerdictKind_VERDICT_KIND_CLEAN
 		}),
-		ruleVerdictCoverage: editCoverage(func(coverage *bcrv1.Coverage) { coverage.ClaimIds = coverage.ClaimIds[1:] }),
+		ruleVerdictCoverage: editCoverage(func(coverage *bcrv1.Coverage) { coverage.ClaimIds = coverage.ClaimIds[min(1, len(coverage.ClaimIds)):] }),
 		ruleVerdictGaps:     editGaps(func(gap *bcrv1.Gap) { gap.Ranges[0].ThroughHeight++ }),
 		ruleBatchOrder:      editResponses(func(response *bcrv1.BatchGetVerdictsResponse) { slices.Reverse(response.Verdicts) }),
 		ruleGapsRead:        editResponses(func(response *bcrv1.GetGapsResponse) { response.Ranges = nil }),
@@ -198,6 +253,30 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 				op.Response.Message, op.Error, op.End = nil, "timeout", op.Start+requestTimeout
 			}
 		},
+		ruleHistoryRead: editResponses(func(response *bcrv1.GetHistoryResponse) { response.Events, response.EventCount = nil, 0 }),
+
+		ruleCleanIsTrue:    concealEvents(),
+		ruleRequiredHeight: editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.RequiredHeight -= 2 }),
+		ruleVerdictHeights: editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.SweptHeight++ }),
+		ruleSeriesSeal:     editDecisions(func(kind *bcrv1.Decision_Seal) { kind.Seal.Claim.Scope.FromHeight-- }),
+		ruleSeriesRead:     editSeries(func(series *bcrv1.Series) { series.SweptHeight = series.TipHeight }),
+		ruleKeeperHonest:   editDecisions(func(kind *bcrv1.Decision_Seal) { kind.Seal.Claim.MemberCount = 0 }),
+		ruleCleanAgain:     editResponses(func(response *bcrv1.GetVerdictResponse) { response.Verdict.Kind = kindPending }),
+
+		ruleCertificateSigned:    editCertificates(func(certificate *bcrv1.Certificate) { certificate.Signatures = certificate.Signatures[:2] }),
+		ruleSignerSuccession:     editResponses(func(genesis *bcrv1.SignerSet) { genesis.Signers = genesis.Signers[1:] }),
+		ruleCertificateStatement: editRequests(func(request *bcrv1.CertifyVerdictRequest) { request.Policy.MinBond++ }),
+		ruleCertificateTrue:      concealEvents(),
+
+		ruleStreamMissesNone: dropResumedChanges,
+		ruleStreamChange:     editResponses(func(response *bcrv1.StreamVerdictsResponse) { response.Changes = slices.Repeat(response.Changes, 2) }),
+		ruleStreamVerdict: editResponses(func(response *bcrv1.StreamVerdictsResponse) {
+			for _, change := range response.Changes {
+				change.Reason = cmp.Or(change.Reason, reasonHistoryUnclaimed)
+			}
+		}),
+		ruleStreamCurrent:  editResponses(func(response *bcrv1.StreamVerdictsResponse) { response.CommitIndex -= 3 }),
+		ruleStreamComplete: editResponses(func(response *bcrv1.StreamVerdictsResponse) { response.PendingCount++ }),
 	}
 	for violated, tamper := range tamperings {
 		t.Run(string(violated), func(t *testing.T) {
@@ -245,6 +324,21 @@ func TestCompoundRulesDetectEachDefect(t *testing.T) {
 		{"overstated range", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.FromHeight-- })},
 		{"later timestamp", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.ThroughTimestamp++ })},
 		{"gap without terms", ruleVerdictGaps, editGaps(func(gap *bcrv1.Gap) { gap.Terms = nil })},
+		{"unnamed series", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.SeriesIds = nil })},
+		{"overstated final height", ruleVerdictHeights, editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.FinalHeight++ })},
+		{"CLEAN without its tail", ruleVerdictRead, editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.RequiredHeight = *verdict.SweptHeight + 1 })},
+		{"series claim with another bond", ruleSeriesSeal, editSeries(func(series *bcrv1.Series) { series.Definition.Bond++ })},
+		{"overstated tip", ruleSeriesRead, editSeries(func(series *bcrv1.Series) { *series.TipHeight++ })},
+		{"repeated signer", ruleCertificateSigned, editCertificates(func(certificate *bcrv1.Certificate) {
+			certificate.Signatures[1] = certificate.Signatures[0]
+		})},
+		{"altered statement", ruleCertificateSigned, editCertificates(func(certificate *bcrv1.Certificate) { certificate.Verdict.SweptTimestamp++ })},
+		{"unsigned succession", ruleSignerSuccession, editCertificates(func(certificate *bcrv1.Certificate) {
+			certificate.SignerSet.Sequence++
+			certificate.Successions = []*bcrv1.Succession{{NextSet: certificate.SignerSet, Signatures: certificate.Signatures}}
+		})},
+		{"root of other verdicts", ruleCertificateStatement, editResponses(func(response *bcrv1.CertifyBookResponse) { response.Verdicts[0].Kind++ })},
+		{"forged book merged", ruleForgeryRefused, acceptForgeries[*bcrv1.MergeBooksRequest]},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

@@ -129,7 +129,13 @@ func (c *checker) checkRefusal(op *operation) {
 	}
 	switch request := op.Request.Message.(type) {
 	case *bcrv1.SubmitClaimRequest:
-		expectOverdraft(request.GetClaim().GetAuthorization(), request.GetClaim().GetBond())
+		if scope := request.GetClaim().GetScope(); scope.GetSubject() == "" && listTerms(scope.GetFilter())[0].slot != 0 {
+			expectReason(bcrv1.Reason_REASON_FAILED_PRECONDITION) // A keeper was first, or has priority.
+		} else {
+			expectOverdraft(request.GetClaim().GetAuthorization(), request.GetClaim().GetBond())
+		}
+	case *bcrv1.MergeBooksRequest:
+		c.expect(ruleValidAccepted, op, c.hasSupersededSigners(op, request.GetBooks()), "%s", op.Error)
 	case *bcrv1.SubmitTransferRequest:
 		expectOverdraft(request.GetTransfer().GetAuthorization(), request.GetTransfer().GetAmount())
 	case *bcrv1.RefuteRequest:

@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,14 +31,21 @@ const (
 	retryInterval  = 100 * time.Millisecond
 )
 
-// fastVerdictProtocol is the protocol that docs/api.md recommends for single verdicts.
+// fastVerdictProtocol sends single verdicts through fastVerdictClient.
 const fastVerdictProtocol = 4
 
 var protocolNames = [...]string{
 	"protobuf over HTTP/2", "gRPC", "JSON over HTTP/2", "JSON over HTTP/1.1", fastVerdictProtocol: "protobuf over HTTP/1.1",
 }
 
-type registry = bcrv1connect.RegistryServiceClient
+type registry struct {
+	bcrv1connect.RegistryServiceClient
+	bcrv1connect.CertificateServiceClient
+}
+
+func newRegistry(client connect.HTTPClient, url string, options ...connect.ClientOption) registry {
+	return registry{bcrv1connect.NewRegistryServiceClient(client, url, options...), bcrv1connect.NewCertificateServiceClient(client, url, options...)}
+}
 
 // method is a method expression of registry, such as registry.GetClaim.
 type method[Request, Response proto.Message] func(registry, context.Context, Request) (Response, error)
@@ -62,6 +71,7 @@ func connectCluster(genesisPath, sourceURL string) (*cluster, error) {
 	}
 	var genesis struct {
 		CACertificate string `json:"ca_certificate"`
+		Signers       map[string]string
 		Replicas      []struct {
 			ClientURL string `json:"client_url"`
 		}
@@ -78,13 +88,15 @@ func connectCluster(genesisPath, sourceURL string) (*cluster, error) {
 	c := &cluster{source: bcrv1connect.NewSourceServiceClient(http2, sourceURL), startTime: time.Now()}
 	for _, replica := range genesis.Replicas {
 		c.replicas = append(c.replicas, [...]registry{
-			bcrv1connect.NewRegistryServiceClient(http2, replica.ClientURL),
-			bcrv1connect.NewRegistryServiceClient(http2, replica.ClientURL, connect.WithGRPC()),
-			bcrv1connect.NewRegistryServiceClient(http2, replica.ClientURL, connect.WithProtoJSON()),
-			bcrv1connect.NewRegistryServiceClient(http1, replica.ClientURL, connect.WithProtoJSON()),
-			bcrv1connect.NewRegistryServiceClient(fastClient, replica.ClientURL),
+			newRegistry(http2, replica.ClientURL),
+			newRegistry(http2, replica.ClientURL, connect.WithGRPC()),
+			newRegistry(http2, replica.ClientURL, connect.WithProtoJSON()),
+			newRegistry(http1, replica.ClientURL, connect.WithProtoJSON()),
+			newRegistry(fastClient, replica.ClientURL),
 		})
 	}
+	signers := &bcrv1.SignerSet{Signers: slices.Sorted(maps.Values(genesis.Signers))}
+	c.endOperation(endpoint{cluster: c, replica: sourceIndex}.beginOperation(signers), signers, nil)
 	return c, nil
 }
 
@@ -129,7 +141,7 @@ func (c fastVerdictClient) Do(request *http.Request) (*http.Response, error) {
 func (c *cluster) endOperation(op *operation, response proto.Message, err error) {
 	if err == nil {
 		op.Response.Message = response
-		if op.StreamID == 0 {
+		if op.StreamID == 0 && op.getCommitIndex() != 0 {
 			c.recentIndex.Store(op.getCommitIndex())
 		}
 	} else {

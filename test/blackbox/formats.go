@@ -255,17 +255,23 @@ func encodeWord(value uint64) []byte {
 // parseWord returns a hex address or hash, left-padded to 32 bytes.
 func parseWord(text string) []byte { return common.HexToHash(text).Bytes() }
 
+func hashStruct(typeText string, fields ...[]byte) []byte {
+	return crypto.Keccak256(crypto.Keccak256([]byte(typeText)), slices.Concat(fields...))
+}
+
+// computeDigest returns the EIP-712 digest of structHash in the registry's domain.
+func computeDigest(structHash []byte) []byte {
+	domain := hashStruct("EIP712Domain(string name,string version)", crypto.Keccak256([]byte("bcr")), crypto.Keccak256([]byte("1")))
+	return crypto.Keccak256([]byte{0x19, 0x01}, domain, structHash)
+}
+
 // hashTypedData returns the EIP-712 digest of a request that starts with the fields of authorization.
 func hashTypedData(typeName, fieldTypes string, authorization *bcrv1.Authorization, fields ...[]byte) string {
-	hashText := func(text string) []byte { return crypto.Keccak256([]byte(text)) }
-	domain := crypto.Keccak256(hashText("EIP712Domain(string name,string version)"), hashText("bcr"), hashText("1"))
 	const authorizationTypes = "address account,bytes32 registryId,uint64 registryEpoch,bytes32 salt,uint64 expiryClockMs,"
-	structHash := crypto.Keccak256(
-		hashText(typeName+"("+authorizationTypes+fieldTypes+")"),
+	return hexutil.Encode(computeDigest(hashStruct(typeName+"("+authorizationTypes+fieldTypes+")",
 		parseWord(authorization.GetAccount()), parseWord(authorization.GetRegistryId()),
 		encodeWord(authorization.GetRegistryEpoch()), parseWord(authorization.GetSalt()),
-		encodeWord(authorization.GetExpiryClockMs()), slices.Concat(fields...))
-	return hexutil.Encode(crypto.Keccak256([]byte{0x19, 0x01}, domain, structHash))
+		encodeWord(authorization.GetExpiryClockMs()), slices.Concat(fields...))))
 }
 
 func computeClaimID(claim *bcrv1.Claim) string {

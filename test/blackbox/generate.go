@@ -4,6 +4,7 @@ import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -58,13 +59,33 @@ func (s *scenario) pickConsistency() *bcrv1.Consistency {
 
 // pickSealedClaim picks a claim that has meanAge later seals on average. It returns nil before the first seal.
 func (s *scenario) pickSealedClaim(meanAge float64) *bcrv1.Claim {
-	age := int(s.random.ExpFloat64() * meanAge)
-	s.sealedMutex.Lock()
-	defer s.sealedMutex.Unlock()
-	if len(s.sealed) == 0 {
-		return nil
+	return s.sealed.pickRecent(s.random, meanAge)
+}
+
+// sharedList is an append-only list that is safe for concurrent use.
+type sharedList[Element any] struct {
+	mutex    sync.Mutex
+	elements []Element
+}
+
+func (l *sharedList[Element]) add(element Element) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.elements = append(l.elements, element)
+}
+
+func (l *sharedList[Element]) getElements() []Element {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.elements
+}
+
+// pickRecent picks an element that has meanAge later ones on average, or the zero value if there is none.
+func (l *sharedList[Element]) pickRecent(random *rand.Rand, meanAge float64) (picked Element) {
+	if elements, age := l.getElements(), int(random.ExpFloat64()*meanAge); len(elements) > 0 {
+		picked = elements[len(elements)-1-age%len(elements)]
 	}
-	return s.sealed[len(s.sealed)-1-age%len(s.sealed)]
+	return picked
 }
 
 // pickMatch returns a term and subject of a random event, so busy wallets are picked most often.
@@ -81,7 +102,7 @@ func (s *scenario) buildScope(subject string, terms ...term) *bcrv1.Scope {
 	return &bcrv1.Scope{
 		SourceId:      s.initial.GetSource().GetSourceId(),
 		FromHeight:    s.chain.firstHeight,
-		ThroughHeight: s.chain.firstHeight + uint64(len(s.chain.blocks)) - 1,
+		ThroughHeight: s.chain.getEndHeight() - 1,
 		Subject:       subject,
 		Filter:        buildFilter(terms),
 	}
@@ -129,7 +150,6 @@ func (s *scenario) pickPolicy(claim *bcrv1.Claim, scope *bcrv1.Scope) *bcrv1.Pol
 	}
 	if s.random.IntN(3) == 0 {
 		policy.Target = &bcrv1.Policy_ThroughTimestamp{ThroughTimestamp: s.chain.timestamps[scope.GetThroughHeight()]}
-		policy.MaxLagOff = true // The target is in the past.
 	}
 	if slices.Equal(listTerms(scope.GetFilter()), s.chain.builtinTerms) {
 		policy.Builtin, policy.Filter = builtinName, nil

@@ -22,7 +22,7 @@ type operation struct {
 	Replica int `json:"replica"`
 	// Protocol is an index of protocolNames.
 	Protocol int `json:"protocol,omitempty"`
-	// StreamID is shared by the messages of one StreamSweep call.
+	// StreamID is shared by the messages of one StreamSweep call, or of one subscriber of StreamVerdicts.
 	StreamID uint64 `json:"stream_id,omitempty"`
 	// Start and End are readings of one monotonic clock.
 	Start time.Duration `json:"start_ns"`
@@ -40,7 +40,7 @@ type operation struct {
 	line int
 }
 
-// sourceIndex is the Replica of a request to the source.
+// sourceIndex is the Replica of a request to the source, and of the signers of the genesis file.
 const sourceIndex = -1
 
 func (o *operation) isSuccess() bool { return o.Error == "" }
@@ -76,10 +76,14 @@ func (o *operation) getCommitIndex() uint64 {
 
 // getConsistency reports whether the operation is a read. The consistency of a linearizable read is nil.
 func (o *operation) getConsistency() (consistency *bcrv1.Consistency, isRead bool) {
-	if read, ok := o.Request.Message.(interface{ GetConsistency() *bcrv1.Consistency }); ok {
+	switch read := o.Request.Message.(type) {
+	case interface{ GetConsistency() *bcrv1.Consistency }:
 		return read.GetConsistency(), true
+	case *bcrv1.CertifyVerdictRequest, *bcrv1.CertifyBookRequest:
+		return nil, true
+	default:
+		return nil, false
 	}
-	return nil, false
 }
 
 // message is a protobuf message whose JSON form names its type.
@@ -108,7 +112,7 @@ func writeHistory(path string, operations []*operation) error {
 	if err != nil {
 		return err
 	}
-	compressor := gzip.NewWriter(file)
+	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // The level is valid.
 	encoder := json.NewEncoder(compressor)
 	for _, op := range operations {
 		if err = encoder.Encode(op); err != nil {

@@ -22,6 +22,7 @@ const (
 	// scenariosPerBurst is coprime to the length of scenarioCycle, so bursts replace each scenario equally often.
 	scenariosPerBurst   = 49
 	readBackConcurrency = 32
+	monitorCount        = 3
 	builtinName         = "never-liquidated"
 )
 
@@ -34,9 +35,15 @@ type load struct {
 	initial *bcrv1.GetRegistryResponse
 	// clockMs is a recent reading of the challenge clock.
 	clockMs atomic.Uint64
+	// series is the series of the built-in filter before the first scenario.
+	series *bcrv1.Series
+	// book has the wallets that subscribers monitor.
+	book []string
+	// settledIndex is 0 until every claim of the run has settled, and then a commit index after that.
+	settledIndex atomic.Uint64
 
-	sealedMutex sync.Mutex
-	sealed      []*bcrv1.Claim
+	sealed     sharedList[*bcrv1.Claim]
+	liquidated sharedList[string]
 }
 
 // runLoad runs the scenarios and the final reads, and returns the history. A cluster that does not recover
@@ -60,15 +67,28 @@ func runLoad(ctx context.Context, cfg config) ([]*operation, error) {
 		observers.Go(func() { l.followSweep(observerContext, replica, replica%2, 0) })
 	}
 	observers.Go(func() { l.sampleSweeps(observerContext, rand.New(rand.NewPCG(cfg.seed, 0))) })
+	observers.Go(func() { l.followLiquidations(observerContext) })
+	var monitors sync.WaitGroup
+	for i := range monitorCount {
+		monitors.Go(func() { l.monitorBook(ctx, i%len(l.replicas), i) })
+	}
 	slog.Info("load started", "duration", cfg.duration, "source_events", len(l.chain.events))
 	l.runScenarios(ctx, cfg)
-	slog.Info("load ended; reading every claim from every replica", "claims", len(l.sealed))
+	slog.Info("load ended; reading every claim from every replica", "claims", len(l.sealed.getElements()))
 	l.readBackClaims(ctx)
+	l.waitForCurrentVerdicts(ctx)
+	l.settledIndex.Store(l.getRegistry(ctx).GetCommitIndex())
+	monitors.Wait()
 	stopObservers()
 	observers.Wait()
+
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cfg.drainTimeout)
+	defer cancel()
+	l.readForeignBodies(ctx)
 	l.readBackFeeds(context.WithoutCancel(ctx), cfg.drainTimeout, l.followSweep)
-	l.readBackFeeds(context.WithoutCancel(ctx), cfg.drainTimeout, l.followFeed)
-	return l.operations, nil
+	head := l.readBackFeeds(context.WithoutCancel(ctx), cfg.drainTimeout, l.followFeed)
+	err = l.fetchBlocks(context.WithoutCancel(ctx), l.chain.getEndHeight(), head)
+	return l.operations, err
 }
 
 // prepareLoad waits for a committed checkpoint and fetches the latest blocks under it.
@@ -90,21 +110,37 @@ func prepareLoad(ctx context.Context, cfg config) (*load, error) {
 		return nil, errors.New("no replica reported a checkpoint within -drain-timeout")
 	}
 	l.clockMs.Store(l.initial.GetClockMs())
-	return l, l.fetchChain(ctx, cfg.blockCount)
+	l.series = findSeries(sendWithRetry(ctx, endpoint{cluster: l.cluster}, registry.ListSeries, &bcrv1.ListSeriesRequest{}))
+	if l.series == nil {
+		return nil, fmt.Errorf("the registry has no active series named %s", builtinName)
+	}
+	if err := l.fetchChain(ctx, cfg.blockCount); err != nil {
+		return nil, err
+	}
+	l.book = l.chain.selectBook(int(cfg.walletCount))
+	return l, nil
 }
 
-// fetchChain records the source's latest blockCount attested blocks and its filter for builtinName, and sets l.chain.
-func (l *load) fetchChain(ctx context.Context, blockCount uint64) error {
-	source, head := endpoint{cluster: l.cluster, replica: sourceIndex}, l.initial.GetCheckpoint().GetHeight()
-	for height := max(head-min(head, blockCount-1), l.initial.GetSource().GetFirstHeight()); height <= head; {
+// fetchBlocks records the source's blocks from height through head.
+func (l *load) fetchBlocks(ctx context.Context, height, head uint64) error {
+	for height <= head {
 		request := &bcrv1.GetBlocksRequest{FromHeight: height, ThroughHeight: head}
-		op := source.beginOperation(request)
+		op := endpoint{cluster: l.cluster, replica: sourceIndex}.beginOperation(request)
 		response, err := l.source.GetBlocks(ctx, request)
 		if err != nil {
 			return fmt.Errorf("get block %d from -source: %w", height, err)
 		}
 		l.endOperation(op, response, nil)
 		height += uint64(len(response.GetBlocks()))
+	}
+	return nil
+}
+
+// fetchChain records the source's latest blockCount attested blocks and its filter for builtinName, and sets l.chain.
+func (l *load) fetchChain(ctx context.Context, blockCount uint64) error {
+	source, head := endpoint{cluster: l.cluster, replica: sourceIndex}, l.initial.GetCheckpoint().GetHeight()
+	if err := l.fetchBlocks(ctx, max(head-min(head, blockCount-1), l.initial.GetSource().GetFirstHeight()), head); err != nil {
+		return err
 	}
 	request := &bcrv1.PrepareClaimRequest{Builtin: builtinName, Claim: &bcrv1.Claim{
 		Authorization: l.buildAuthorization(l.funded),
@@ -154,6 +190,13 @@ func (l *load) runScenarios(ctx context.Context, cfg config) {
 			run(current, ctx)
 			return nil
 		})
+		if index%scenariosPerLiveScenario == 0 {
+			live := &scenario{load: l, random: rand.New(rand.NewPCG(^cfg.seed, uint64(index)))}
+			group.TryGo(func() error {
+				liveScenarioCycle[index/scenariosPerLiveScenario%len(liveScenarioCycle)](live, ctx)
+				return nil
+			})
+		}
 	}
 	_ = group.Wait() // Scenarios return no error.
 }
@@ -162,7 +205,7 @@ func (l *load) runScenarios(ctx context.Context, cfg config) {
 func (l *load) readBackClaims(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(readBackConcurrency)
-	for i, claim := range l.sealed {
+	for i, claim := range l.sealed.getElements() {
 		claimID := computeClaimID(claim)
 		for replica := range l.replicas {
 			to := endpoint{cluster: l.cluster, replica: replica, protocol: (i + replica) % len(protocolNames)}
@@ -181,14 +224,44 @@ func (l *load) readBackClaims(ctx context.Context) {
 	_ = group.Wait() // The reads return no error.
 }
 
-// readBackFeeds reads each replica's whole feed, through a commit index that no recorded response exceeds.
-func (l *load) readBackFeeds(ctx context.Context, timeout time.Duration, follow func(context.Context, int, int, uint64)) {
+// readForeignBodies reads from each replica the members of the claims that keepers and other clients submitted.
+func (l *load) readForeignBodies(ctx context.Context) {
+	isOwn := map[string]bool{}
+	for _, claim := range l.sealed.getElements() {
+		isOwn[computeClaimID(claim)] = true
+	}
+	var group errgroup.Group
+	group.SetLimit(readBackConcurrency)
+	for sequence := uint64(1); sequence != 0; {
+		page := sendWithRetry(ctx, endpoint{cluster: l.cluster}, registry.ListClaims,
+			&bcrv1.ListClaimsRequest{FromSequence: sequence, PageSize: maxBatchSize})
+		for _, sealed := range page.GetClaims() {
+			if sealed.GetClaim().GetMemberCount() == 0 || isOwn[sealed.GetClaimId()] {
+				continue
+			}
+			for replica := range l.replicas {
+				group.Go(func() error {
+					to := endpoint{cluster: l.cluster, replica: replica}
+					sendUntilDefinitive(ctx, to, registry.GetBody, &bcrv1.GetBodyRequest{ClaimId: sealed.GetClaimId()})
+					return nil
+				})
+			}
+		}
+		sequence = page.GetNextSequence()
+	}
+	_ = group.Wait() // The reads return no error.
+}
+
+// readBackFeeds reads each replica's whole feed, through a commit index that no recorded response exceeds. It returns
+// the attested height at that index.
+func (l *load) readBackFeeds(ctx context.Context, timeout time.Duration, follow func(context.Context, int, int, uint64)) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	finalIndex := l.getRegistry(ctx).GetCommitIndex()
+	final := l.getRegistry(ctx)
 	var group sync.WaitGroup
 	for replica := range l.replicas {
-		group.Go(func() { follow(ctx, replica, 0, finalIndex) })
+		group.Go(func() { follow(ctx, replica, 0, final.GetCommitIndex()) })
 	}
 	group.Wait()
+	return final.GetCheckpoint().GetHeight()
 }

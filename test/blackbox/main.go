@@ -4,6 +4,7 @@
 // It is written from the documentation and shares only the generated protobuf packages with the product,
 // so a bug in the product's encodings, client or harness cannot hide itself here. It injects no faults.
 // It must be able to reach every running replica, because it counts an unreachable majority as an outage.
+// The registry needs a never-liquidated series with a keeper, and -blocks blocks from the last 22 hours.
 package main
 
 import (
@@ -26,6 +27,7 @@ type config struct {
 	seed         uint64
 	rate         uint
 	blockCount   uint64
+	walletCount  uint
 	checkOnly    bool
 }
 
@@ -41,6 +43,7 @@ func main() {
 	flag.Uint64Var(&cfg.seed, "seed", 1, "seed of the scenarios")
 	flag.UintVar(&cfg.rate, "rate", 50, "scenarios started each second")
 	flag.Uint64Var(&cfg.blockCount, "blocks", 1000, "number of latest source blocks that the claims are about")
+	flag.UintVar(&cfg.walletCount, "wallets", 1000, "number of busiest wallets to monitor, below 10,000")
 	flag.BoolVar(&cfg.checkOnly, "check-only", false, "check an existing history and send nothing")
 	flag.Parse()
 	if err := runChecker(context.Background(), cfg, os.Stdout); err != nil {

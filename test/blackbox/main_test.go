@@ -27,7 +27,7 @@ func startDevCluster(t *testing.T, directory string) (processID int, sourceURL s
 	output, err := exec.Command("go", "build", "-o", binary, "../../cmd/bcr").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	command := exec.CommandContext(t.Context(), binary, "dev", "--data-dir", directory,
-		"--base-port", "27400", "--keepers=0", "--source-arg=--blocks=200")
+		"--base-port", "27400", "--source-arg=--blocks=200", "--source-arg=--block-interval=250ms")
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.Stderr = os.Stderr
 	stdout, err := command.StdoutPipe()
@@ -77,7 +77,7 @@ func TestPromisesHoldWhenLeaderIsKilled(t *testing.T) {
 	cfg := config{
 		genesisPath: filepath.Join(directory, "genesis.json"), keyPath: filepath.Join(directory, "funded.key"),
 		sourceURL: sourceURL, historyPath: filepath.Join(directory, "history.jsonl.gz"),
-		duration: 3 * time.Second, drainTimeout: time.Minute, seed: 1, rate: 20, blockCount: 100,
+		duration: 3 * time.Second, drainTimeout: time.Minute, seed: 1, rate: 20, blockCount: 100, walletCount: 1000,
 	}
 	observer, err := connectCluster(cfg.genesisPath, sourceURL)
 	require.NoError(t, err)

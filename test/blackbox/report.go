@@ -67,6 +67,26 @@ const (
 	ruleErrorDetail     rule = "P5 an error has a reason other than INTERNAL"
 	ruleTransportError  rule = "P5 a transport error occurs only within 1 s of a replica not being ready"
 	ruleAlwaysAnswered  rule = "P5 a responsive replica answers every request"
+	ruleHistoryRead     rule = "P5 a history has the chain's events at exactly the heights of final claims"
+
+	ruleCleanIsTrue    rule = "P6 a CLEAN wallet has no event through the head that was attested max_lag before the read"
+	ruleRequiredHeight rule = "P6 the required height is attested, and at least the head of max_lag before the read"
+	ruleVerdictHeights rule = "P6 the final and swept heights are those of final and swept claims"
+	ruleSeriesSeal     rule = "P6 a series claim has the filter, bond and window of its series, and overlaps no other"
+	ruleSeriesRead     rule = "P6 the heights and gaps of a series equal the replay at its commit index"
+	ruleKeeperHonest   rule = "P6 a designated keeper bonds no false claim"
+	ruleCleanAgain     rule = "P6 every replica gives a current CLEAN at the end"
+
+	ruleCertificateSigned    rule = "Certificates have canonical signatures of a majority of their signer set"
+	ruleSignerSuccession     rule = "Certificates link their signer set to genesis"
+	ruleCertificateStatement rule = "Certificates state the registry, the requested policy and the returned verdicts"
+	ruleCertificateTrue      rule = "Certificates agree with the chain"
+
+	ruleStreamMissesNone rule = "Monitoring gives each wallet its latest proven event, across resumptions"
+	ruleStreamChange     rule = "Monitoring sends only new verdicts and proven events"
+	ruleStreamVerdict    rule = "Monitoring leaves a subscriber with verdicts that equal the replay"
+	ruleStreamCurrent    rule = "Monitoring starts with a linearizable read, and never goes back"
+	ruleStreamComplete   rule = "Monitoring makes every subscriber current at the end"
 )
 
 const maxPrintedViolations = 5

@@ -30,6 +30,14 @@ var scenarioCycle = []func(*scenario, context.Context){
 	(*scenario).runWritesWithoutRetry, (*scenario).runBuiltinClaims, (*scenario).runReads,
 }
 
+// liveScenarioCycle has the scenarios that start beside those of scenarioCycle. Most concern the blocks that arrive during the run.
+var liveScenarioCycle = []func(*scenario, context.Context){
+	(*scenario).readCurrentVerdicts, (*scenario).requestCertificates, (*scenario).runUntrustedKeeper, (*scenario).readCurrentVerdicts,
+	(*scenario).requestCertificates, (*scenario).readCurrentVerdicts, (*scenario).runMultiplexedCalls,
+}
+
+const scenariosPerLiveScenario = 2
+
 // sendWithDuplicates is sendWithRetry with, for a third of the requests, two concurrent duplicates.
 func sendWithDuplicates[Request, Response proto.Message](
 	ctx context.Context, s *scenario, call method[Request, Response], request Request,
@@ -50,7 +58,7 @@ func (s *scenario) sealClaim(ctx context.Context, scope *bcrv1.Scope, members []
 	if response == nil {
 		return nil
 	}
-	s.addSealedClaim(request.GetClaim())
+	s.sealed.add(request.GetClaim())
 	sealed := s.getClaim(ctx, response.GetClaimId())
 	if sealed != nil && s.random.IntN(4) == 0 {
 		s.readSeal(ctx, sealed)
@@ -74,12 +82,6 @@ func (s *scenario) readSeal(ctx context.Context, sealed *bcrv1.SealedClaim) {
 		FromSequence: sequence - s.random.Uint64N(min(sequence, 10*pageSize)),
 		PageSize:     1 + s.random.Uint32N(pageSize),
 	})
-}
-
-func (s *scenario) addSealedClaim(claim *bcrv1.Claim) {
-	s.sealedMutex.Lock()
-	defer s.sealedMutex.Unlock()
-	s.sealed = append(s.sealed, claim)
 }
 
 func (s *scenario) getClaim(ctx context.Context, claimID string) *bcrv1.SealedClaim {
@@ -316,7 +318,7 @@ func (s *scenario) runOverdraft(ctx context.Context) {
 			&bcrv1.GetBalanceRequest{Consistency: s.pickConsistency(), Account: spender.address})
 	}
 	if response != nil {
-		s.addSealedClaim(claim.GetClaim())
+		s.sealed.add(claim.GetClaim())
 	}
 }
 
@@ -388,7 +390,7 @@ func (s *scenario) runVerdictBurst(ctx context.Context) {
 	startBurst()
 	if sendWithRetry(ctx, s.pickEndpoint(), registry.SubmitClaim, claim) != nil {
 		startBurst()
-		s.addSealedClaim(claim.GetClaim())
+		s.sealed.add(claim.GetClaim())
 	}
 }
 

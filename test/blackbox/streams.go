@@ -73,9 +73,7 @@ func (l *load) followSweep(ctx context.Context, replica, stride int, throughInde
 func (l *load) sampleSweeps(ctx context.Context, random *rand.Rand) {
 	const meanMessageCount = 8
 	l.repeatStream(ctx, 0, 1, func(ctx context.Context, to endpoint) bool {
-		l.sealedMutex.Lock()
-		sequence := l.initial.GetClaimCount() + 1 + random.Uint64N(uint64(len(l.sealed))+1)
-		l.sealedMutex.Unlock()
+		sequence := l.initial.GetClaimCount() + 1 + random.Uint64N(uint64(len(l.sealed.getElements()))+1)
 		l.recordSweep(ctx, to, pickElement(random, []uint64{0, sequence}),
 			func(*bcrv1.StreamSweepResponse) bool { return random.IntN(meanMessageCount) == 0 })
 		return false
