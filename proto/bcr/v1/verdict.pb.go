@@ -93,7 +93,7 @@ const (
 	VerdictReason_VERDICT_REASON_AWAITING_CHECKPOINT VerdictReason = 3
 	// Unknown: the replica completed no linearizable read that began within max_lag_ms.
 	VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED VerdictReason = 4
-	// Unknown: the head is older than max_head_age_ms.
+	// Unknown: claims reach the head, but it is older than max_head_age_ms.
 	VerdictReason_VERDICT_REASON_HEAD_TOO_OLD VerdictReason = 5
 	// Unknown: no claim that meets the policy covers the gaps, which precede the target.
 	VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED VerdictReason = 6
