@@ -22,7 +22,11 @@ type ClaimQuery struct {
 	Subject, Account *common.Address
 	Status           bcrv1.ClaimStatus
 	SeriesID         uint64
+	ExcludeSeries    bool
+	HasLateEvidence  *bool
 	FromSequence     Sequence
+	// NewestFirst lists from FromSequence downwards, or from the last claim if that is 0.
+	NewestFirst bool
 	// PageSize is at most MaxPageSize; 0 selects 100.
 	PageSize uint32
 }
@@ -32,6 +36,8 @@ func (q ClaimQuery) matchesClaim(stored storedClaim) bool {
 	return (q.Subject == nil || subject != nil && *subject == *q.Subject) &&
 		(q.Account == nil || getAccount(stored.record) == *q.Account) &&
 		(q.SeriesID == 0 || stored.record.GetSeriesId() == q.SeriesID) &&
+		(!q.ExcludeSeries || stored.record.GetSeriesId() == 0) &&
+		(q.HasLateEvidence == nil || stored.settlement.GetHasLateEvidence() == *q.HasLateEvidence) &&
 		(q.Status == 0 || stored.getStatus() == q.Status)
 }
 
@@ -45,25 +51,30 @@ func (t *transaction) indexAddresses(sealed storedClaim) {
 	}
 }
 
-// ListClaims returns one page of the claims that query selects, in seal order.
+// ListClaims returns one page of the claims that query selects.
 func (v *View) ListClaims(query ClaimQuery) (*bcrv1.ListClaimsResponse, error) {
 	if query.PageSize > MaxPageSize {
 		return nil, apierror.New(apierror.LimitExceeded, "page_size %d exceeds the limit of %d", query.PageSize, MaxPageSize)
 	}
 	pageSize := int(cmp.Or(query.PageSize, defaultPageSize))
-	// The keys of both ranges end in a sequence.
-	lower, upper := claimTable.makeKey(uint64(query.FromSequence)), claimTable.makeUpperBound()
-	if address := cmp.Or(query.Subject, query.Account); address != nil {
-		lower, upper = claimSection.appendKey(nil, *address, uint64(query.FromSequence)), (claimSection+1).appendKey(nil, *address)
+	first, last := query.FromSequence, v.counters.LastSequence
+	if query.NewestFirst {
+		first, last = 0, min(cmp.Or(query.FromSequence, last), last)
 	}
 	if query.Status == statusOpen {
-		lower = appendNumbers(lower[:len(lower)-numberSize], uint64(max(query.FromSequence, v.OldestOpenSequence())))
+		first = max(first, v.OldestOpenSequence())
+	}
+	first = min(first, last+1)
+	// The keys of both ranges end in a sequence.
+	lower, upper := claimTable.makeKey(uint64(first)), claimTable.makeKey(uint64(last+1))
+	if address := cmp.Or(query.Subject, query.Account); address != nil {
+		lower, upper = claimSection.appendKey(nil, *address, uint64(first)), claimSection.appendKey(nil, *address, uint64(last+1))
 	}
 	loader := v.newClaimLoader()
 	defer loader.closeCursors()
 	response := &bcrv1.ListClaimsResponse{CommitIndex: uint64(v.CommitIndex())}
 	scannedCount := 0
-	err := v.scanRange(lower, upper, func(key, _ []byte) (bool, error) {
+	err := v.scanInOrder(lower, upper, query.NewestFirst, func(key, _ []byte) (bool, error) {
 		sequence := readNumber(key[len(key)-numberSize:], 0)
 		if scannedCount++; scannedCount > maxListScanCount || len(response.Claims) == pageSize {
 			response.NextSequence = sequence

@@ -78,12 +78,21 @@ func (r *reader) decodeValue(key, value []byte, message proto.Message) (err erro
 // scanRange calls visit for each key in [lower, upper) until it returns false or an error. The arguments of
 // visit are valid only during the call.
 func (r *reader) scanRange(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	return r.scanInOrder(lower, upper, false, visit)
+}
+
+// scanInOrder is scanRange in ascending or descending key order.
+func (r *reader) scanInOrder(lower, upper []byte, isDescending bool, visit func(key, value []byte) (bool, error)) error {
 	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return r.database.recordFailure(err)
 	}
 	defer iterator.Close()
-	for valid := iterator.First(); valid; valid = iterator.Next() {
+	seekStart, stepIterator := iterator.First, iterator.Next
+	if isDescending {
+		seekStart, stepIterator = iterator.Last, iterator.Prev
+	}
+	for valid := seekStart(); valid; valid = stepIterator() {
 		value, err := iterator.ValueAndErr()
 		// A long scan must end when the database fails, because Store.Reopen waits for its view.
 		if err := cmp.Or(r.database.recordFailure(err), r.database.checkHealth()); err != nil {

@@ -187,6 +187,10 @@ func TestListClaimsSelectsAndPaginates(t *testing.T) {
 		"subject":            {registry.ClaimQuery{Subject: &borrower}, []uint64{1}},
 		"subject as account": {registry.ClaimQuery{Account: &other}, nil},
 		"open":               {registry.ClaimQuery{Status: statusOpen}, []uint64{4}},
+		"newest first":       {registry.ClaimQuery{NewestFirst: true}, []uint64{4, 3, 2, 1}},
+		"newest of subject":  {registry.ClaimQuery{NewestFirst: true, Subject: &other, FromSequence: 1<<64 - 1}, []uint64{4, 2}},
+		"open below oldest":  {registry.ClaimQuery{NewestFirst: true, Status: statusOpen, FromSequence: 2}, nil},
+		"disproved":          {registry.ClaimQuery{HasLateEvidence: new(true)}, nil},
 		"final of subject":   {registry.ClaimQuery{Subject: &other, Status: statusFinal}, []uint64{2}},
 	} {
 		var sequences []uint64

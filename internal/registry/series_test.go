@@ -98,6 +98,9 @@ func TestSeriesWatermarkSweepsAndFinalizesOnlySeriesClaims(t *testing.T) {
 	page, err := state.View().ListClaims(registry.ClaimQuery{SeriesID: 1})
 	require.NoError(t, err)
 	require.Len(t, page.GetClaims(), 2)
+	page, err = state.View().ListClaims(registry.ClaimQuery{ExcludeSeries: true})
+	require.NoError(t, err)
+	require.Len(t, page.GetClaims(), 1)
 }
 
 func TestThresholdZeroSweepsAClaimAfterThreeSeconds(t *testing.T) {

@@ -78,6 +78,7 @@ func findClaim(view *registry.View, claimIDText string) (sequence registry.Seque
 func (s *Server) ListClaims(ctx context.Context, request *bcrv1.ListClaimsRequest) (_ *bcrv1.ListClaimsResponse, err error) {
 	query := registry.ClaimQuery{
 		Status: request.GetStatus(), SeriesID: request.GetSeriesId(), FromSequence: registry.Sequence(request.GetFromSequence()), PageSize: request.GetPageSize(),
+		NewestFirst: request.GetNewestFirst(), ExcludeSeries: request.GetExcludeSeries(), HasLateEvidence: request.HasLateEvidence,
 	}
 	if query.Subject, err = parseOptionalAddress("subject", request.GetSubject()); err != nil {
 		return nil, err

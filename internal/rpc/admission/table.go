@@ -78,7 +78,7 @@ var table = []*limits{claims, {
 	name: "reads", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers,
 	procedures: []string{
 		api.RegistryServiceGetRegistryProcedure, api.RegistryServiceGetCheckpointProcedure, api.RegistryServiceGetBalanceProcedure,
-		api.RegistryServiceGetSupplyProcedure, api.RegistryServiceGetClaimProcedure, api.RegistryServiceGetVerdictProcedure,
+		api.RegistryServiceGetBlockTimesProcedure, api.RegistryServiceGetSupplyProcedure, api.RegistryServiceGetClaimProcedure, api.RegistryServiceGetVerdictProcedure,
 		api.RegistryServiceGetGapsProcedure, api.RegistryServiceListSeriesProcedure, api.CertificateServiceCertifyVerdictProcedure,
 	},
 }, {

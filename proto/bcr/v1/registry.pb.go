@@ -1686,6 +1686,114 @@ func (x *GetCheckpointResponse) GetRotations() []*Rotation {
 	return nil
 }
 
+type GetBlockTimesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 256 attested heights.
+	Heights []uint64 `protobuf:"varint,1,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	// Unix seconds. If set, the response has found_height.
+	SearchTimestamp *uint64 `protobuf:"varint,2,opt,name=search_timestamp,json=searchTimestamp,proto3,oneof" json:"search_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetBlockTimesRequest) Reset() {
+	*x = GetBlockTimesRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBlockTimesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBlockTimesRequest) ProtoMessage() {}
+
+func (x *GetBlockTimesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBlockTimesRequest.ProtoReflect.Descriptor instead.
+func (*GetBlockTimesRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GetBlockTimesRequest) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+func (x *GetBlockTimesRequest) GetSearchTimestamp() uint64 {
+	if x != nil && x.SearchTimestamp != nil {
+		return *x.SearchTimestamp
+	}
+	return 0
+}
+
+type GetBlockTimesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix seconds, in request order.
+	Timestamps []uint64 `protobuf:"varint,1,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	// The first block at or after search_timestamp. Absent if that is above all of heights.
+	FoundHeight   *uint64 `protobuf:"varint,2,opt,name=found_height,json=foundHeight,proto3,oneof" json:"found_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBlockTimesResponse) Reset() {
+	*x = GetBlockTimesResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBlockTimesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBlockTimesResponse) ProtoMessage() {}
+
+func (x *GetBlockTimesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBlockTimesResponse.ProtoReflect.Descriptor instead.
+func (*GetBlockTimesResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GetBlockTimesResponse) GetTimestamps() []uint64 {
+	if x != nil {
+		return x.Timestamps
+	}
+	return nil
+}
+
+func (x *GetBlockTimesResponse) GetFoundHeight() uint64 {
+	if x != nil && x.FoundHeight != nil {
+		return *x.FoundHeight
+	}
+	return 0
+}
+
 type GetClaimRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
@@ -1699,7 +1807,7 @@ type GetClaimRequest struct {
 
 func (x *GetClaimRequest) Reset() {
 	*x = GetClaimRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[27]
+	mi := &file_bcr_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1819,7 @@ func (x *GetClaimRequest) String() string {
 func (*GetClaimRequest) ProtoMessage() {}
 
 func (x *GetClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[27]
+	mi := &file_bcr_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1832,7 @@ func (x *GetClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimRequest.ProtoReflect.Descriptor instead.
 func (*GetClaimRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetClaimRequest) GetConsistency() *Consistency {
@@ -1767,7 +1875,7 @@ type GetClaimResponse struct {
 
 func (x *GetClaimResponse) Reset() {
 	*x = GetClaimResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1887,7 @@ func (x *GetClaimResponse) String() string {
 func (*GetClaimResponse) ProtoMessage() {}
 
 func (x *GetClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1900,7 @@ func (x *GetClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimResponse.ProtoReflect.Descriptor instead.
 func (*GetClaimResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetClaimResponse) GetCommitIndex() uint64 {
@@ -1827,14 +1935,20 @@ type ListClaimsRequest struct {
 	// Default 100, at most 1,000.
 	PageSize uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Another optional condition: the claim belongs to this series.
-	SeriesId      uint64 `protobuf:"varint,7,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SeriesId uint64 `protobuf:"varint,7,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	// List from from_sequence downwards, or from the newest claim if that is 0.
+	NewestFirst bool `protobuf:"varint,8,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	// Another optional condition: the claim belongs to no series.
+	ExcludeSeries bool `protobuf:"varint,9,opt,name=exclude_series,json=excludeSeries,proto3" json:"exclude_series,omitempty"`
+	// Another optional condition: the claim is disproved, or is not.
+	HasLateEvidence *bool `protobuf:"varint,10,opt,name=has_late_evidence,json=hasLateEvidence,proto3,oneof" json:"has_late_evidence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListClaimsRequest) Reset() {
 	*x = ListClaimsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1960,7 @@ func (x *ListClaimsRequest) String() string {
 func (*ListClaimsRequest) ProtoMessage() {}
 
 func (x *ListClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1973,7 @@ func (x *ListClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClaimsRequest.ProtoReflect.Descriptor instead.
 func (*ListClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListClaimsRequest) GetConsistency() *Consistency {
@@ -1911,10 +2025,31 @@ func (x *ListClaimsRequest) GetSeriesId() uint64 {
 	return 0
 }
 
+func (x *ListClaimsRequest) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
+}
+
+func (x *ListClaimsRequest) GetExcludeSeries() bool {
+	if x != nil {
+		return x.ExcludeSeries
+	}
+	return false
+}
+
+func (x *ListClaimsRequest) GetHasLateEvidence() bool {
+	if x != nil && x.HasLateEvidence != nil {
+		return *x.HasLateEvidence
+	}
+	return false
+}
+
 type ListClaimsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	// In seal order. A page can be short, or empty, before the last one.
+	// In seal order, or its reverse. A page can be short, or empty, before the last one.
 	Claims []*SealedClaim `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
 	// from_sequence of the next page; 0 after the last page.
 	NextSequence  uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
@@ -1924,7 +2059,7 @@ type ListClaimsResponse struct {
 
 func (x *ListClaimsResponse) Reset() {
 	*x = ListClaimsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2071,7 @@ func (x *ListClaimsResponse) String() string {
 func (*ListClaimsResponse) ProtoMessage() {}
 
 func (x *ListClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2084,7 @@ func (x *ListClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClaimsResponse.ProtoReflect.Descriptor instead.
 func (*ListClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListClaimsResponse) GetCommitIndex() uint64 {
@@ -1986,7 +2121,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2133,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2146,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListMembersRequest) GetConsistency() *Consistency {
@@ -2053,7 +2188,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2200,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2213,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListMembersResponse) GetCommitIndex() uint64 {
@@ -2112,7 +2247,7 @@ type StreamMembersRequest struct {
 
 func (x *StreamMembersRequest) Reset() {
 	*x = StreamMembersRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2259,7 @@ func (x *StreamMembersRequest) String() string {
 func (*StreamMembersRequest) ProtoMessage() {}
 
 func (x *StreamMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2272,7 @@ func (x *StreamMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMembersRequest.ProtoReflect.Descriptor instead.
 func (*StreamMembersRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamMembersRequest) GetConsistency() *Consistency {
@@ -2167,7 +2302,7 @@ type StreamMembersResponse struct {
 
 func (x *StreamMembersResponse) Reset() {
 	*x = StreamMembersResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2314,7 @@ func (x *StreamMembersResponse) String() string {
 func (*StreamMembersResponse) ProtoMessage() {}
 
 func (x *StreamMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2327,7 @@ func (x *StreamMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMembersResponse.ProtoReflect.Descriptor instead.
 func (*StreamMembersResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamMembersResponse) GetCommitIndex() uint64 {
@@ -2226,7 +2361,7 @@ type GetBodyRequest struct {
 
 func (x *GetBodyRequest) Reset() {
 	*x = GetBodyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2373,7 @@ func (x *GetBodyRequest) String() string {
 func (*GetBodyRequest) ProtoMessage() {}
 
 func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2386,7 @@ func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBodyRequest.ProtoReflect.Descriptor instead.
 func (*GetBodyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBodyRequest) GetConsistency() *Consistency {
@@ -2279,7 +2414,7 @@ type GetBodyResponse struct {
 
 func (x *GetBodyResponse) Reset() {
 	*x = GetBodyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2426,7 @@ func (x *GetBodyResponse) String() string {
 func (*GetBodyResponse) ProtoMessage() {}
 
 func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2439,7 @@ func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBodyResponse.ProtoReflect.Descriptor instead.
 func (*GetBodyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetBodyResponse) GetCommitIndex() uint64 {
@@ -2332,7 +2467,7 @@ type GetAbsenceProofRequest struct {
 
 func (x *GetAbsenceProofRequest) Reset() {
 	*x = GetAbsenceProofRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2479,7 @@ func (x *GetAbsenceProofRequest) String() string {
 func (*GetAbsenceProofRequest) ProtoMessage() {}
 
 func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2492,7 @@ func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofRequest.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetAbsenceProofRequest) GetConsistency() *Consistency {
@@ -2393,7 +2528,7 @@ type MemberProof struct {
 
 func (x *MemberProof) Reset() {
 	*x = MemberProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2540,7 @@ func (x *MemberProof) String() string {
 func (*MemberProof) ProtoMessage() {}
 
 func (x *MemberProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2553,7 @@ func (x *MemberProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProof.ProtoReflect.Descriptor instead.
 func (*MemberProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MemberProof) GetIndex() uint32 {
@@ -2454,7 +2589,7 @@ type AbsenceProof struct {
 
 func (x *AbsenceProof) Reset() {
 	*x = AbsenceProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2601,7 @@ func (x *AbsenceProof) String() string {
 func (*AbsenceProof) ProtoMessage() {}
 
 func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2614,7 @@ func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceProof.ProtoReflect.Descriptor instead.
 func (*AbsenceProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AbsenceProof) GetMemberCount() uint32 {
@@ -2514,7 +2649,7 @@ type GetAbsenceProofResponse struct {
 
 func (x *GetAbsenceProofResponse) Reset() {
 	*x = GetAbsenceProofResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2661,7 @@ func (x *GetAbsenceProofResponse) String() string {
 func (*GetAbsenceProofResponse) ProtoMessage() {}
 
 func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2674,7 @@ func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofResponse.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetAbsenceProofResponse) GetCommitIndex() uint64 {
@@ -2573,7 +2708,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2720,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2733,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetBalanceRequest) GetConsistency() *Consistency {
@@ -2627,7 +2762,7 @@ type GetBalanceResponse struct {
 
 func (x *GetBalanceResponse) Reset() {
 	*x = GetBalanceResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2774,7 @@ func (x *GetBalanceResponse) String() string {
 func (*GetBalanceResponse) ProtoMessage() {}
 
 func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2787,7 @@ func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetBalanceResponse) GetCommitIndex() uint64 {
@@ -2685,7 +2820,7 @@ type GetSupplyRequest struct {
 
 func (x *GetSupplyRequest) Reset() {
 	*x = GetSupplyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2832,7 @@ func (x *GetSupplyRequest) String() string {
 func (*GetSupplyRequest) ProtoMessage() {}
 
 func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2845,7 @@ func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyRequest.ProtoReflect.Descriptor instead.
 func (*GetSupplyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetSupplyRequest) GetConsistency() *Consistency {
@@ -2734,7 +2869,7 @@ type GetSupplyResponse struct {
 
 func (x *GetSupplyResponse) Reset() {
 	*x = GetSupplyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2881,7 @@ func (x *GetSupplyResponse) String() string {
 func (*GetSupplyResponse) ProtoMessage() {}
 
 func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2894,7 @@ func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyResponse.ProtoReflect.Descriptor instead.
 func (*GetSupplyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetSupplyResponse) GetCommitIndex() uint64 {
@@ -2810,7 +2945,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2957,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2970,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetVerdictRequest) GetConsistency() *Consistency {
@@ -2876,7 +3011,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +3023,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3036,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetVerdictResponse) GetCommitIndex() uint64 {
@@ -2930,7 +3065,7 @@ type BatchGetVerdictsRequest struct {
 
 func (x *BatchGetVerdictsRequest) Reset() {
 	*x = BatchGetVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3077,7 @@ func (x *BatchGetVerdictsRequest) String() string {
 func (*BatchGetVerdictsRequest) ProtoMessage() {}
 
 func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3090,7 @@ func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BatchGetVerdictsRequest) GetConsistency() *Consistency {
@@ -2990,7 +3125,7 @@ type BatchGetVerdictsResponse struct {
 
 func (x *BatchGetVerdictsResponse) Reset() {
 	*x = BatchGetVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3137,7 @@ func (x *BatchGetVerdictsResponse) String() string {
 func (*BatchGetVerdictsResponse) ProtoMessage() {}
 
 func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3150,7 @@ func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BatchGetVerdictsResponse) GetCommitIndex() uint64 {
@@ -3047,7 +3182,7 @@ type ListVerdictClaimsRequest struct {
 
 func (x *ListVerdictClaimsRequest) Reset() {
 	*x = ListVerdictClaimsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3194,7 @@ func (x *ListVerdictClaimsRequest) String() string {
 func (*ListVerdictClaimsRequest) ProtoMessage() {}
 
 func (x *ListVerdictClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3207,7 @@ func (x *ListVerdictClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictClaimsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerdictClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListVerdictClaimsRequest) GetConsistency() *Consistency {
@@ -3124,7 +3259,7 @@ type ListVerdictClaimsResponse struct {
 
 func (x *ListVerdictClaimsResponse) Reset() {
 	*x = ListVerdictClaimsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3271,7 @@ func (x *ListVerdictClaimsResponse) String() string {
 func (*ListVerdictClaimsResponse) ProtoMessage() {}
 
 func (x *ListVerdictClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3284,7 @@ func (x *ListVerdictClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictClaimsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerdictClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListVerdictClaimsResponse) GetCommitIndex() uint64 {
@@ -3193,7 +3328,7 @@ type GetGapsRequest struct {
 
 func (x *GetGapsRequest) Reset() {
 	*x = GetGapsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3340,7 @@ func (x *GetGapsRequest) String() string {
 func (*GetGapsRequest) ProtoMessage() {}
 
 func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3353,7 @@ func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsRequest.ProtoReflect.Descriptor instead.
 func (*GetGapsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetGapsRequest) GetConsistency() *Consistency {
@@ -3263,7 +3398,7 @@ type GetGapsResponse struct {
 
 func (x *GetGapsResponse) Reset() {
 	*x = GetGapsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3410,7 @@ func (x *GetGapsResponse) String() string {
 func (*GetGapsResponse) ProtoMessage() {}
 
 func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3423,7 @@ func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsResponse.ProtoReflect.Descriptor instead.
 func (*GetGapsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetGapsResponse) GetCommitIndex() uint64 {
@@ -3328,7 +3463,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3475,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3488,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetHistoryRequest) GetConsistency() *Consistency {
@@ -3402,7 +3537,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3549,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3562,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *HistoryEvent) GetEvent() *Event {
@@ -3465,7 +3600,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3612,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3625,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetHistoryResponse) GetCommitIndex() uint64 {
@@ -3557,7 +3692,7 @@ type StreamVerdictsRequest struct {
 
 func (x *StreamVerdictsRequest) Reset() {
 	*x = StreamVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3704,7 @@ func (x *StreamVerdictsRequest) String() string {
 func (*StreamVerdictsRequest) ProtoMessage() {}
 
 func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3717,7 @@ func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*StreamVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StreamVerdictsRequest) GetWallets() []string {
@@ -3625,7 +3760,7 @@ type VerdictChange struct {
 
 func (x *VerdictChange) Reset() {
 	*x = VerdictChange{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3637,7 +3772,7 @@ func (x *VerdictChange) String() string {
 func (*VerdictChange) ProtoMessage() {}
 
 func (x *VerdictChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3650,7 +3785,7 @@ func (x *VerdictChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictChange.ProtoReflect.Descriptor instead.
 func (*VerdictChange) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *VerdictChange) GetWallets() []string {
@@ -3719,7 +3854,7 @@ type StreamVerdictsResponse struct {
 
 func (x *StreamVerdictsResponse) Reset() {
 	*x = StreamVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3866,7 @@ func (x *StreamVerdictsResponse) String() string {
 func (*StreamVerdictsResponse) ProtoMessage() {}
 
 func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3879,7 @@ func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*StreamVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StreamVerdictsResponse) GetCommitIndex() uint64 {
@@ -3783,7 +3918,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3930,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3943,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
 }
 
 type GetReplicaStatusResponse struct {
@@ -3838,7 +3973,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[60]
+	mi := &file_bcr_v1_registry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +3985,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[60]
+	mi := &file_bcr_v1_registry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +3998,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -3973,7 +4108,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[61]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4120,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[61]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4133,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReplicaReport) GetClientUrl() string {
@@ -4048,7 +4183,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[62]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4195,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[62]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4208,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{62}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
@@ -4102,7 +4237,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[63]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4114,7 +4249,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[63]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4127,7 +4262,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -4156,7 +4291,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[64]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4303,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[64]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4316,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -4214,7 +4349,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4226,7 +4361,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,7 +4374,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -4281,7 +4416,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4428,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4441,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -4353,7 +4488,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4365,7 +4500,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4378,7 +4513,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -4571,7 +4706,17 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x18.bcr.v1.SignedCheckpointR\n" +
 	"checkpoint\x12.\n" +
-	"\trotations\x18\x03 \x03(\v2\x10.bcr.v1.RotationR\trotations\"\xac\x01\n" +
+	"\trotations\x18\x03 \x03(\v2\x10.bcr.v1.RotationR\trotations\"u\n" +
+	"\x14GetBlockTimesRequest\x12\x18\n" +
+	"\aheights\x18\x01 \x03(\x04R\aheights\x12.\n" +
+	"\x10search_timestamp\x18\x02 \x01(\x04H\x00R\x0fsearchTimestamp\x88\x01\x01B\x13\n" +
+	"\x11_search_timestamp\"p\n" +
+	"\x15GetBlockTimesResponse\x12\x1e\n" +
+	"\n" +
+	"timestamps\x18\x01 \x03(\x04R\n" +
+	"timestamps\x12&\n" +
+	"\ffound_height\x18\x02 \x01(\x04H\x00R\vfoundHeight\x88\x01\x01B\x0f\n" +
+	"\r_found_height\"\xac\x01\n" +
 	"\x0fGetClaimRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12\x1a\n" +
@@ -4580,7 +4725,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x10GetClaimResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12)\n" +
 	"\x05claim\x18\x02 \x01(\v2\x13.bcr.v1.SealedClaimR\x05claim\x12\x1c\n" +
-	"\tpositions\x18\x03 \x01(\fR\tpositions\"\x8a\x02\n" +
+	"\tpositions\x18\x03 \x01(\fR\tpositions\"\x9b\x03\n" +
 	"\x11ListClaimsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x18\n" +
@@ -4588,7 +4733,12 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x06status\x18\x04 \x01(\x0e2\x13.bcr.v1.ClaimStatusR\x06status\x12#\n" +
 	"\rfrom_sequence\x18\x05 \x01(\x04R\ffromSequence\x12\x1b\n" +
 	"\tpage_size\x18\x06 \x01(\rR\bpageSize\x12\x1b\n" +
-	"\tseries_id\x18\a \x01(\x04R\bseriesId\"\x89\x01\n" +
+	"\tseries_id\x18\a \x01(\x04R\bseriesId\x12!\n" +
+	"\fnewest_first\x18\b \x01(\bR\vnewestFirst\x12%\n" +
+	"\x0eexclude_series\x18\t \x01(\bR\rexcludeSeries\x12/\n" +
+	"\x11has_late_evidence\x18\n" +
+	" \x01(\bH\x00R\x0fhasLateEvidence\x88\x01\x01B\x14\n" +
+	"\x12_has_late_evidence\"\x89\x01\n" +
 	"\x12ListClaimsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x06claims\x18\x02 \x03(\v2\x13.bcr.v1.SealedClaimR\x06claims\x12#\n" +
@@ -4780,7 +4930,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xd8\x11\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xab\x12\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -4793,7 +4943,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\vGetRegistry\x12\x1a.bcr.v1.GetRegistryRequest\x1a\x1b.bcr.v1.GetRegistryResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"ListSeries\x12\x19.bcr.v1.ListSeriesRequest\x1a\x1a.bcr.v1.ListSeriesResponse\"\x03\x90\x02\x01\x12Q\n" +
-	"\rGetCheckpoint\x12\x1c.bcr.v1.GetCheckpointRequest\x1a\x1d.bcr.v1.GetCheckpointResponse\"\x03\x90\x02\x01\x12B\n" +
+	"\rGetCheckpoint\x12\x1c.bcr.v1.GetCheckpointRequest\x1a\x1d.bcr.v1.GetCheckpointResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\rGetBlockTimes\x12\x1c.bcr.v1.GetBlockTimesRequest\x1a\x1d.bcr.v1.GetBlockTimesResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\bGetClaim\x12\x17.bcr.v1.GetClaimRequest\x1a\x18.bcr.v1.GetClaimResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"ListClaims\x12\x19.bcr.v1.ListClaimsRequest\x1a\x1a.bcr.v1.ListClaimsResponse\"\x03\x90\x02\x01\x12K\n" +
@@ -4830,7 +4981,7 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(ReplicaRole)(0),                  // 0: bcr.v1.ReplicaRole
 	(*Consistency)(nil),               // 1: bcr.v1.Consistency
@@ -4860,147 +5011,149 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*ListSeriesResponse)(nil),        // 25: bcr.v1.ListSeriesResponse
 	(*GetCheckpointRequest)(nil),      // 26: bcr.v1.GetCheckpointRequest
 	(*GetCheckpointResponse)(nil),     // 27: bcr.v1.GetCheckpointResponse
-	(*GetClaimRequest)(nil),           // 28: bcr.v1.GetClaimRequest
-	(*GetClaimResponse)(nil),          // 29: bcr.v1.GetClaimResponse
-	(*ListClaimsRequest)(nil),         // 30: bcr.v1.ListClaimsRequest
-	(*ListClaimsResponse)(nil),        // 31: bcr.v1.ListClaimsResponse
-	(*ListMembersRequest)(nil),        // 32: bcr.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),       // 33: bcr.v1.ListMembersResponse
-	(*StreamMembersRequest)(nil),      // 34: bcr.v1.StreamMembersRequest
-	(*StreamMembersResponse)(nil),     // 35: bcr.v1.StreamMembersResponse
-	(*GetBodyRequest)(nil),            // 36: bcr.v1.GetBodyRequest
-	(*GetBodyResponse)(nil),           // 37: bcr.v1.GetBodyResponse
-	(*GetAbsenceProofRequest)(nil),    // 38: bcr.v1.GetAbsenceProofRequest
-	(*MemberProof)(nil),               // 39: bcr.v1.MemberProof
-	(*AbsenceProof)(nil),              // 40: bcr.v1.AbsenceProof
-	(*GetAbsenceProofResponse)(nil),   // 41: bcr.v1.GetAbsenceProofResponse
-	(*GetBalanceRequest)(nil),         // 42: bcr.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),        // 43: bcr.v1.GetBalanceResponse
-	(*GetSupplyRequest)(nil),          // 44: bcr.v1.GetSupplyRequest
-	(*GetSupplyResponse)(nil),         // 45: bcr.v1.GetSupplyResponse
-	(*GetVerdictRequest)(nil),         // 46: bcr.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),        // 47: bcr.v1.GetVerdictResponse
-	(*BatchGetVerdictsRequest)(nil),   // 48: bcr.v1.BatchGetVerdictsRequest
-	(*BatchGetVerdictsResponse)(nil),  // 49: bcr.v1.BatchGetVerdictsResponse
-	(*ListVerdictClaimsRequest)(nil),  // 50: bcr.v1.ListVerdictClaimsRequest
-	(*ListVerdictClaimsResponse)(nil), // 51: bcr.v1.ListVerdictClaimsResponse
-	(*GetGapsRequest)(nil),            // 52: bcr.v1.GetGapsRequest
-	(*GetGapsResponse)(nil),           // 53: bcr.v1.GetGapsResponse
-	(*GetHistoryRequest)(nil),         // 54: bcr.v1.GetHistoryRequest
-	(*HistoryEvent)(nil),              // 55: bcr.v1.HistoryEvent
-	(*GetHistoryResponse)(nil),        // 56: bcr.v1.GetHistoryResponse
-	(*StreamVerdictsRequest)(nil),     // 57: bcr.v1.StreamVerdictsRequest
-	(*VerdictChange)(nil),             // 58: bcr.v1.VerdictChange
-	(*StreamVerdictsResponse)(nil),    // 59: bcr.v1.StreamVerdictsResponse
-	(*GetReplicaStatusRequest)(nil),   // 60: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),  // 61: bcr.v1.GetReplicaStatusResponse
-	(*ReplicaReport)(nil),             // 62: bcr.v1.ReplicaReport
-	(*ClusterStatus)(nil),             // 63: bcr.v1.ClusterStatus
-	(*StreamDecisionsRequest)(nil),    // 64: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),   // 65: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),        // 66: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),               // 67: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),       // 68: bcr.v1.StreamSweepResponse
-	(*ErrorReport)(nil),               // 69: bcr.v1.ErrorReport
-	(*Claim)(nil),                     // 70: bcr.v1.Claim
-	(*EventProof)(nil),                // 71: bcr.v1.EventProof
-	(*Settlement)(nil),                // 72: bcr.v1.Settlement
-	(*Transfer)(nil),                  // 73: bcr.v1.Transfer
-	(*Watermark)(nil),                 // 74: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),          // 75: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                  // 76: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),          // 77: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),                // 78: bcr.v1.Checkpoint
-	(*Limits)(nil),                    // 79: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),        // 80: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                    // 81: bcr.v1.Series
-	(*SealedClaim)(nil),               // 82: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                  // 83: bcr.v1.ClaimStatus
-	(*Event)(nil),                     // 84: bcr.v1.Event
-	(*Position)(nil),                  // 85: bcr.v1.Position
-	(*Policy)(nil),                    // 86: bcr.v1.Policy
-	(*Verdict)(nil),                   // 87: bcr.v1.Verdict
-	(*HeightRange)(nil),               // 88: bcr.v1.HeightRange
-	(VerdictKind)(0),                  // 89: bcr.v1.VerdictKind
-	(VerdictReason)(0),                // 90: bcr.v1.VerdictReason
-	(*Replica)(nil),                   // 91: bcr.v1.Replica
-	(*Cursor)(nil),                    // 92: bcr.v1.Cursor
-	(*Decision)(nil),                  // 93: bcr.v1.Decision
+	(*GetBlockTimesRequest)(nil),      // 28: bcr.v1.GetBlockTimesRequest
+	(*GetBlockTimesResponse)(nil),     // 29: bcr.v1.GetBlockTimesResponse
+	(*GetClaimRequest)(nil),           // 30: bcr.v1.GetClaimRequest
+	(*GetClaimResponse)(nil),          // 31: bcr.v1.GetClaimResponse
+	(*ListClaimsRequest)(nil),         // 32: bcr.v1.ListClaimsRequest
+	(*ListClaimsResponse)(nil),        // 33: bcr.v1.ListClaimsResponse
+	(*ListMembersRequest)(nil),        // 34: bcr.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),       // 35: bcr.v1.ListMembersResponse
+	(*StreamMembersRequest)(nil),      // 36: bcr.v1.StreamMembersRequest
+	(*StreamMembersResponse)(nil),     // 37: bcr.v1.StreamMembersResponse
+	(*GetBodyRequest)(nil),            // 38: bcr.v1.GetBodyRequest
+	(*GetBodyResponse)(nil),           // 39: bcr.v1.GetBodyResponse
+	(*GetAbsenceProofRequest)(nil),    // 40: bcr.v1.GetAbsenceProofRequest
+	(*MemberProof)(nil),               // 41: bcr.v1.MemberProof
+	(*AbsenceProof)(nil),              // 42: bcr.v1.AbsenceProof
+	(*GetAbsenceProofResponse)(nil),   // 43: bcr.v1.GetAbsenceProofResponse
+	(*GetBalanceRequest)(nil),         // 44: bcr.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),        // 45: bcr.v1.GetBalanceResponse
+	(*GetSupplyRequest)(nil),          // 46: bcr.v1.GetSupplyRequest
+	(*GetSupplyResponse)(nil),         // 47: bcr.v1.GetSupplyResponse
+	(*GetVerdictRequest)(nil),         // 48: bcr.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),        // 49: bcr.v1.GetVerdictResponse
+	(*BatchGetVerdictsRequest)(nil),   // 50: bcr.v1.BatchGetVerdictsRequest
+	(*BatchGetVerdictsResponse)(nil),  // 51: bcr.v1.BatchGetVerdictsResponse
+	(*ListVerdictClaimsRequest)(nil),  // 52: bcr.v1.ListVerdictClaimsRequest
+	(*ListVerdictClaimsResponse)(nil), // 53: bcr.v1.ListVerdictClaimsResponse
+	(*GetGapsRequest)(nil),            // 54: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),           // 55: bcr.v1.GetGapsResponse
+	(*GetHistoryRequest)(nil),         // 56: bcr.v1.GetHistoryRequest
+	(*HistoryEvent)(nil),              // 57: bcr.v1.HistoryEvent
+	(*GetHistoryResponse)(nil),        // 58: bcr.v1.GetHistoryResponse
+	(*StreamVerdictsRequest)(nil),     // 59: bcr.v1.StreamVerdictsRequest
+	(*VerdictChange)(nil),             // 60: bcr.v1.VerdictChange
+	(*StreamVerdictsResponse)(nil),    // 61: bcr.v1.StreamVerdictsResponse
+	(*GetReplicaStatusRequest)(nil),   // 62: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),  // 63: bcr.v1.GetReplicaStatusResponse
+	(*ReplicaReport)(nil),             // 64: bcr.v1.ReplicaReport
+	(*ClusterStatus)(nil),             // 65: bcr.v1.ClusterStatus
+	(*StreamDecisionsRequest)(nil),    // 66: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),   // 67: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),        // 68: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),               // 69: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),       // 70: bcr.v1.StreamSweepResponse
+	(*ErrorReport)(nil),               // 71: bcr.v1.ErrorReport
+	(*Claim)(nil),                     // 72: bcr.v1.Claim
+	(*EventProof)(nil),                // 73: bcr.v1.EventProof
+	(*Settlement)(nil),                // 74: bcr.v1.Settlement
+	(*Transfer)(nil),                  // 75: bcr.v1.Transfer
+	(*Watermark)(nil),                 // 76: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),          // 77: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                  // 78: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),          // 79: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                // 80: bcr.v1.Checkpoint
+	(*Limits)(nil),                    // 81: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),        // 82: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                    // 83: bcr.v1.Series
+	(*SealedClaim)(nil),               // 84: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                  // 85: bcr.v1.ClaimStatus
+	(*Event)(nil),                     // 86: bcr.v1.Event
+	(*Position)(nil),                  // 87: bcr.v1.Position
+	(*Policy)(nil),                    // 88: bcr.v1.Policy
+	(*Verdict)(nil),                   // 89: bcr.v1.Verdict
+	(*HeightRange)(nil),               // 90: bcr.v1.HeightRange
+	(VerdictKind)(0),                  // 91: bcr.v1.VerdictKind
+	(VerdictReason)(0),                // 92: bcr.v1.VerdictReason
+	(*Replica)(nil),                   // 93: bcr.v1.Replica
+	(*Cursor)(nil),                    // 94: bcr.v1.Cursor
+	(*Decision)(nil),                  // 95: bcr.v1.Decision
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
 	4,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
-	69,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
-	70,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	71,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	72,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	71,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	73,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	74,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	75,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	75,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	75,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	76,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	71,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
+	72,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	73,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	74,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	73,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	75,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	76,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	77,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	77,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	77,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	78,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	1,   // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	77,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	78,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	79,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	79,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	80,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	81,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	22,  // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	80,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	82,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	1,   // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	81,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	78,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	83,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	80,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
 	1,   // 21: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	75,  // 22: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	76,  // 23: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	77,  // 22: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	78,  // 23: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
 	1,   // 24: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	82,  // 25: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	84,  // 25: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
 	1,   // 26: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	83,  // 27: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	82,  // 28: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	85,  // 27: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	84,  // 28: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
 	1,   // 29: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	84,  // 30: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	86,  // 30: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
 	1,   // 31: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	84,  // 32: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
+	86,  // 32: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
 	1,   // 33: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
 	1,   // 34: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	85,  // 35: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	84,  // 36: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
-	39,  // 37: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
-	39,  // 38: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
-	40,  // 39: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
+	87,  // 35: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	86,  // 36: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	41,  // 37: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
+	41,  // 38: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
+	42,  // 39: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
 	1,   // 40: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
 	1,   // 41: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
 	1,   // 42: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 43: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	87,  // 44: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	88,  // 43: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	89,  // 44: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
 	1,   // 45: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 46: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	87,  // 47: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	88,  // 46: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	89,  // 47: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
 	1,   // 48: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 49: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	88,  // 49: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
 	1,   // 50: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	88,  // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	85,  // 53: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
+	88,  // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	90,  // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	87,  // 53: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
 	1,   // 54: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 55: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
-	84,  // 56: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
-	55,  // 57: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
-	88,  // 58: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
-	86,  // 59: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	89,  // 60: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
-	90,  // 61: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
-	84,  // 62: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
-	58,  // 63: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	88,  // 55: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
+	86,  // 56: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
+	57,  // 57: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
+	90,  // 58: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
+	88,  // 59: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	91,  // 60: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
+	92,  // 61: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
+	86,  // 62: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
+	60,  // 63: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
 	0,   // 64: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	91,  // 65: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	91,  // 66: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	61,  // 67: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	62,  // 68: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
+	93,  // 65: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	93,  // 66: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	63,  // 67: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	64,  // 68: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
 	23,  // 69: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	92,  // 70: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	93,  // 71: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	67,  // 72: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	94,  // 70: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	95,  // 71: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	69,  // 72: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
 	5,   // 73: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
 	7,   // 74: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
 	9,   // 75: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
@@ -5012,55 +5165,57 @@ var file_bcr_v1_registry_proto_depIdxs = []int32{
 	21,  // 81: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
 	24,  // 82: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
 	26,  // 83: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	28,  // 84: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	30,  // 85: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	32,  // 86: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	34,  // 87: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	36,  // 88: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	38,  // 89: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	42,  // 90: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	44,  // 91: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	46,  // 92: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	48,  // 93: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	50,  // 94: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	52,  // 95: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	54,  // 96: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	60,  // 97: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	2,   // 98: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	64,  // 99: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	57,  // 100: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	66,  // 101: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	6,   // 102: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	8,   // 103: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	10,  // 104: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	12,  // 105: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	14,  // 106: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	16,  // 107: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	18,  // 108: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	20,  // 109: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	23,  // 110: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	25,  // 111: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	27,  // 112: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	29,  // 113: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	31,  // 114: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	33,  // 115: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	35,  // 116: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	37,  // 117: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	41,  // 118: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	43,  // 119: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	45,  // 120: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	47,  // 121: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	49,  // 122: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	51,  // 123: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	53,  // 124: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	56,  // 125: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	61,  // 126: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	3,   // 127: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	65,  // 128: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	59,  // 129: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	68,  // 130: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	102, // [102:131] is the sub-list for method output_type
-	73,  // [73:102] is the sub-list for method input_type
+	28,  // 84: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	30,  // 85: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	32,  // 86: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	34,  // 87: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	36,  // 88: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	38,  // 89: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	40,  // 90: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	44,  // 91: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	46,  // 92: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	48,  // 93: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	50,  // 94: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	52,  // 95: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	54,  // 96: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	56,  // 97: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	62,  // 98: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	2,   // 99: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	66,  // 100: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	59,  // 101: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	68,  // 102: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	6,   // 103: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	8,   // 104: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	10,  // 105: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	12,  // 106: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	14,  // 107: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	16,  // 108: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	18,  // 109: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	20,  // 110: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	23,  // 111: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	25,  // 112: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	27,  // 113: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	29,  // 114: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	31,  // 115: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	33,  // 116: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	35,  // 117: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	37,  // 118: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	39,  // 119: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	43,  // 120: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	45,  // 121: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	47,  // 122: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	49,  // 123: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	51,  // 124: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	53,  // 125: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	55,  // 126: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	58,  // 127: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	63,  // 128: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	3,   // 129: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	67,  // 130: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	61,  // 131: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	70,  // 132: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	103, // [103:133] is the sub-list for method output_type
+	73,  // [73:103] is the sub-list for method input_type
 	73,  // [73:73] is the sub-list for extension type_name
 	73,  // [73:73] is the sub-list for extension extendee
 	0,   // [0:73] is the sub-list for field type_name
@@ -5081,13 +5236,16 @@ func file_bcr_v1_registry_proto_init() {
 		(*Consistency_Stale)(nil),
 	}
 	file_bcr_v1_registry_proto_msgTypes[23].OneofWrappers = []any{}
+	file_bcr_v1_registry_proto_msgTypes[27].OneofWrappers = []any{}
+	file_bcr_v1_registry_proto_msgTypes[28].OneofWrappers = []any{}
+	file_bcr_v1_registry_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   68,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

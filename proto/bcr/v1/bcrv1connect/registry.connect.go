@@ -65,6 +65,9 @@ const (
 	// RegistryServiceGetCheckpointProcedure is the fully-qualified name of the RegistryService's
 	// GetCheckpoint RPC.
 	RegistryServiceGetCheckpointProcedure = "/bcr.v1.RegistryService/GetCheckpoint"
+	// RegistryServiceGetBlockTimesProcedure is the fully-qualified name of the RegistryService's
+	// GetBlockTimes RPC.
+	RegistryServiceGetBlockTimesProcedure = "/bcr.v1.RegistryService/GetBlockTimes"
 	// RegistryServiceGetClaimProcedure is the fully-qualified name of the RegistryService's GetClaim
 	// RPC.
 	RegistryServiceGetClaimProcedure = "/bcr.v1.RegistryService/GetClaim"
@@ -138,6 +141,8 @@ type RegistryServiceClient interface {
 	GetRegistry(context.Context, *v1.GetRegistryRequest) (*v1.GetRegistryResponse, error)
 	ListSeries(context.Context, *v1.ListSeriesRequest) (*v1.ListSeriesResponse, error)
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error)
+	// Converts between heights and times, from the answering replica's attested headers. It needs no quorum.
+	GetBlockTimes(context.Context, *v1.GetBlockTimesRequest) (*v1.GetBlockTimesResponse, error)
 	GetClaim(context.Context, *v1.GetClaimRequest) (*v1.GetClaimResponse, error)
 	ListClaims(context.Context, *v1.ListClaimsRequest) (*v1.ListClaimsResponse, error)
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
@@ -249,6 +254,13 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+RegistryServiceGetCheckpointProcedure,
 			connect.WithSchema(registryServiceMethods.ByName("GetCheckpoint")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getBlockTimes: connect.NewClient[v1.GetBlockTimesRequest, v1.GetBlockTimesResponse](
+			httpClient,
+			baseURL+RegistryServiceGetBlockTimesProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("GetBlockTimes")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -389,6 +401,7 @@ type registryServiceClient struct {
 	getRegistry       *connect.Client[v1.GetRegistryRequest, v1.GetRegistryResponse]
 	listSeries        *connect.Client[v1.ListSeriesRequest, v1.ListSeriesResponse]
 	getCheckpoint     *connect.Client[v1.GetCheckpointRequest, v1.GetCheckpointResponse]
+	getBlockTimes     *connect.Client[v1.GetBlockTimesRequest, v1.GetBlockTimesResponse]
 	getClaim          *connect.Client[v1.GetClaimRequest, v1.GetClaimResponse]
 	listClaims        *connect.Client[v1.ListClaimsRequest, v1.ListClaimsResponse]
 	listMembers       *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
@@ -502,6 +515,15 @@ func (c *registryServiceClient) ListSeries(ctx context.Context, req *v1.ListSeri
 // GetCheckpoint calls bcr.v1.RegistryService.GetCheckpoint.
 func (c *registryServiceClient) GetCheckpoint(ctx context.Context, req *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error) {
 	response, err := c.getCheckpoint.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBlockTimes calls bcr.v1.RegistryService.GetBlockTimes.
+func (c *registryServiceClient) GetBlockTimes(ctx context.Context, req *v1.GetBlockTimesRequest) (*v1.GetBlockTimesResponse, error) {
+	response, err := c.getBlockTimes.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -669,6 +691,8 @@ type RegistryServiceHandler interface {
 	GetRegistry(context.Context, *v1.GetRegistryRequest) (*v1.GetRegistryResponse, error)
 	ListSeries(context.Context, *v1.ListSeriesRequest) (*v1.ListSeriesResponse, error)
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error)
+	// Converts between heights and times, from the answering replica's attested headers. It needs no quorum.
+	GetBlockTimes(context.Context, *v1.GetBlockTimesRequest) (*v1.GetBlockTimesResponse, error)
 	GetClaim(context.Context, *v1.GetClaimRequest) (*v1.GetClaimResponse, error)
 	ListClaims(context.Context, *v1.ListClaimsRequest) (*v1.ListClaimsResponse, error)
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
@@ -776,6 +800,13 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		RegistryServiceGetCheckpointProcedure,
 		svc.GetCheckpoint,
 		connect.WithSchema(registryServiceMethods.ByName("GetCheckpoint")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	registryServiceGetBlockTimesHandler := connect.NewUnaryHandlerSimple(
+		RegistryServiceGetBlockTimesProcedure,
+		svc.GetBlockTimes,
+		connect.WithSchema(registryServiceMethods.ByName("GetBlockTimes")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -924,6 +955,8 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceListSeriesHandler.ServeHTTP(w, r)
 		case RegistryServiceGetCheckpointProcedure:
 			registryServiceGetCheckpointHandler.ServeHTTP(w, r)
+		case RegistryServiceGetBlockTimesProcedure:
+			registryServiceGetBlockTimesHandler.ServeHTTP(w, r)
 		case RegistryServiceGetClaimProcedure:
 			registryServiceGetClaimHandler.ServeHTTP(w, r)
 		case RegistryServiceListClaimsProcedure:
@@ -1011,6 +1044,10 @@ func (UnimplementedRegistryServiceHandler) ListSeries(context.Context, *v1.ListS
 
 func (UnimplementedRegistryServiceHandler) GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetCheckpoint is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) GetBlockTimes(context.Context, *v1.GetBlockTimesRequest) (*v1.GetBlockTimesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetBlockTimes is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) GetClaim(context.Context, *v1.GetClaimRequest) (*v1.GetClaimResponse, error) {
