@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, openBorrowerPage, requestReview, submitClaim, waitForTextInView } from "./borrower-page.js";
-import { saveScreenshot, startBrowser } from "./browser.js";
+import { clickButton, openBorrowerPage, requestReview, submitClaim } from "./borrower-page.js";
+import { saveScreenshot, startBrowser, waitForTextInView } from "./browser.js";
 import { startCluster } from "./cluster.js";
 
 const [cluster, browser] = await Promise.all([startCluster(), startBrowser()]);

@@ -79,13 +79,3 @@ export async function submitClaim(page, fields) {
   await requestReview(page, fields);
   await clickButton(page, "Sign and submit");
 }
-
-/** Waits for text, and asserts that all of it is on the screen without scrolling. */
-export async function waitForTextInView(page, text) {
-  const element = page.getByText(text).first();
-  await element.waitFor();
-  const { x, y, width, height } = await element.boundingBox();
-  const isInView = x >= 0 && y >= 0 && x + width <= phoneViewport.width && y + height <= phoneViewport.height + 1;
-  assert.ok(isInView, `${text} is at ${x},${y} with size ${width}x${height}, outside the viewport`);
-  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), phoneViewport.width);
-}

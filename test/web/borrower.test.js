@@ -2,9 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { getBuiltinPolicy, PrepareClaimResponseSchema } from "@wuyan-lending/bcr";
-import { clickButton, openBorrowerPage, requestReview, submitClaim, waitForTextInView } from "./borrower-page.js";
-import { saveScreenshot, startBrowser } from "./browser.js";
-import { onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
+import { clickButton, openBorrowerPage, requestReview, submitClaim } from "./borrower-page.js";
+import { saveScreenshot, startBrowser, waitForTextInView } from "./browser.js";
+import { oftenLiquidatedWallet, onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
 
 const [cluster, browser] = await Promise.all([startCluster("--replicas=3"), startBrowser()]);
 const openPage = (context, options) => openBorrowerPage(context, cluster, browser, options);
@@ -17,6 +17,11 @@ function interceptSource(page, editResponse) {
     editResponse(prepared);
     await route.fulfill({ response, body: Buffer.from(toBinary(PrepareClaimResponseSchema, prepared)) });
   });
+}
+
+function buildPolicyWithoutSeries() {
+  const clauses = ["aave-v2", "borrows"].flatMap((name) => cluster.runCommand("policy", "show", name).filter.clauses);
+  return { name: "custom", filter: { clauses } };
 }
 
 function removeMembers(prepared) {
@@ -51,6 +56,17 @@ test("the review lists the events to disclose, and their claim becomes final", a
   await waitForTextInView(page, "came back");
 });
 
+test("a long event list under a policy without a series keeps the warning and the Sign button in view", async (context) => {
+  const { page, wallet } = await openPage(context, { config: { policies: [buildPolicyWithoutSeries()] } });
+  wallet.approveSignature = () => false;
+  await requestReview(page, { wallet: oftenLiquidatedWallet, bond: "1" });
+  for (const text of ["CLEAN will not stay current", "Events to disclose: 30", "Sign and submit"])
+    await waitForTextInView(page, text);
+  await saveScreenshot(page, "borrower long review");
+  await clickButton(page, "Sign and submit");
+  for (const text of ["You declined", "Sign and submit"]) await waitForTextInView(page, text);
+});
+
 test("a lender's policy sets the filter and the minimum bond and window", async (context) => {
   const policy = {
     ...cluster.runCommand("policy", "show", "aave-v3"),
@@ -62,6 +78,7 @@ test("a lender's policy sets the filter and the minimum bond and window", async 
   await requestReview(page);
   await waitForTextInView(page, /3,000\s+\(raised to the minimum/);
   await waitForTextInView(page, "<b>strict</b>");
+  assert.equal(await page.getByText("will not stay current").count(), 0, "the series has all terms of aave-v3");
   await clickButton(page, "Sign and submit");
   await waitForTextInView(page, "Verdict: PENDING");
   const [{ claim }] = listClaims();

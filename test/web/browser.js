@@ -1,4 +1,5 @@
 // Runs Chromium for the tests of one file.
+import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { after } from "node:test";
@@ -32,4 +33,14 @@ async function openPage(browser, testContext, options) {
 export async function saveScreenshot(page, name, options) {
   const directory = process.env.BCR_SCREENSHOTS;
   if (directory) await page.screenshot({ path: join(directory, `${name.replace(/\W+/g, "-")}.png`), ...options });
+}
+
+/** Waits for text, and asserts that all of it is on the screen without scrolling. */
+export async function waitForTextInView(page, text) {
+  const element = page.getByText(text).first();
+  await element.waitFor();
+  const { x, y, width, height } = await element.boundingBox();
+  const isInView = x >= 0 && y >= 0 && x + width <= phoneViewport.width && y + height <= phoneViewport.height + 1;
+  assert.ok(isInView, `${text} is at ${x},${y} with size ${width}x${height}, outside the viewport`);
+  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), phoneViewport.width);
 }

@@ -1,7 +1,8 @@
 // Runs `bcr dev` on free ports, and injects faults into its processes. scripts/test-web builds the executable.
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, existsSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { connect } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -11,6 +12,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 /** Wallets that have liquidations in extra-events.jsonl. */
 export const twiceLiquidatedWallet = `0x${"2".repeat(40)}`;
 export const onceLiquidatedWallet = `0x${"3".repeat(40)}`;
+/** A wallet with 30 liquidations on every cluster. */
+export const oftenLiquidatedWallet = `0x${"f1".repeat(20)}`;
 
 export const repositoryDirectory = join(import.meta.dirname, "../..");
 const executablePath = join(repositoryDirectory, "bin/bcr");
@@ -35,6 +38,7 @@ export function writeLiquidations(path, wallet, liquidations) {
 /** A process name is "source", "replica-N", "watcher-N" or "keeper-N", with N from 1. */
 class Cluster {
   dataDirectory = mkdtempSync(join(tmpdir(), "bcr-web-"));
+  #eventsPath = `${this.dataDirectory}.jsonl`;
   #variables = { ...baseVariables };
   /** The pid and arguments of each process, by name. The pid of a killed process is undefined. */
   #processes = new Map();
@@ -45,7 +49,10 @@ class Cluster {
     process.on("exit", () => {
       for (const { child } of this.#children) child.kill("SIGKILL");
     });
-    const chainArguments = ["--extra-events", extraEventsPath, "--source-arg=--blocks=1000"];
+    const liquidations = Array.from({ length: 30 }, (_, index) => ({ height: 700 + index }));
+    writeLiquidations(this.#eventsPath, oftenLiquidatedWallet, liquidations);
+    appendFileSync(this.#eventsPath, readFileSync(extraEventsPath));
+    const chainArguments = ["--extra-events", this.#eventsPath, "--source-arg=--blocks=1000"];
     this.#spawnChild(
       ["dev", "--data-dir", this.dataDirectory, "--base-port=0", ...chainArguments, ...devArguments],
       "pipe",
@@ -123,6 +130,18 @@ class Cluster {
     }
   }
 
+  /** Waits until the replica at url accepts connections. */
+  async waitForListener(url) {
+    const name = this.getReplicaName(url);
+    const { hostname, port } = new URL(url);
+    while (existsSync(`/proc/${this.#processes.get(name).pid}`)) {
+      const socket = connect(port, hostname);
+      if (await once(socket, "connect").catch(() => false)) return void socket.destroy();
+      await sleep(50);
+    }
+    throw new Error(`${name} is not running`);
+  }
+
   /** Restarts the source with a liquidation of wallet in a block that is not attested yet, and returns its height. */
   async liquidateWallet(wallet) {
     await this.killProcess("source");
@@ -155,6 +174,6 @@ class Cluster {
   async stop() {
     for (const [index, { child }] of this.#children.entries()) child.kill(index === 0 ? "SIGTERM" : "SIGKILL");
     await Promise.all(this.#children.map(({ exited }) => exited));
-    rmSync(this.dataDirectory, { recursive: true });
+    for (const path of [this.dataDirectory, this.#eventsPath]) rmSync(path, { recursive: true });
   }
 }

@@ -9,8 +9,8 @@ import { Underwriter } from "bcr-underwriting";
 import { parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { createSiweMessage } from "viem/siwe";
-import { openBorrowerPage, submitClaim, waitForTextInView } from "./borrower-page.js";
-import { startBrowser } from "./browser.js";
+import { openBorrowerPage, submitClaim } from "./borrower-page.js";
+import { startBrowser, waitForTextInView } from "./browser.js";
 import { startCluster } from "./cluster.js";
 
 const [cluster, browser, evm] = await Promise.all([startCluster(), startBrowser(), startEvm()]);

@@ -6,6 +6,7 @@ import {
   Client,
   createSource,
   type GetBalanceResponse,
+  hashFilter,
   type Limits,
   listBuiltinPolicies,
   type Policy,
@@ -49,6 +50,8 @@ export class Session {
   account?: Account;
   fields: Fields = { policy: "", wallet: "", bond: "1000", windowMs: "" };
   plan?: ClaimPlan;
+  /** Whether active series cover every term of the policy of plan. */
+  hasSeries = false;
   status?: Status;
   /** Describes the running action; empty if there is none. */
   activity = "";
@@ -131,10 +134,19 @@ export class Session {
         bond: BigInt(bond),
         windowMs: this.windowMs,
       });
+      this.hasSeries = await this.#checkSeriesCoverage(this.policy);
       if (plan.claims.length > 0) this.plan = plan;
       else this.notice = "No new claim is needed now: the history is covered, or your open claim must settle first.";
       scrollTo(0, 0);
     });
+  }
+
+  async #checkSeriesCoverage({ filter }: Policy): Promise<boolean> {
+    if (!filter) return false;
+    const { series } = await this.client.registry.listSeries({});
+    const clauses = series.flatMap(({ retired, definition }) => (retired ? [] : (definition?.filter?.clauses ?? [])));
+    // The hash is canonical, so it is unchanged exactly if filter adds no term.
+    return hashFilter({ ...filter, clauses }) === hashFilter({ ...filter, clauses: [...clauses, ...filter.clauses] });
   }
 
   cancelPlan(): void {

@@ -19,6 +19,9 @@ export interface Summary {
   className: "success" | "warning" | "failure";
 }
 
+export const missingSeriesWarning =
+  "CLEAN will not stay current: no series covers new blocks under this policy. Ask your lender before you sign.";
+
 const secondsByUnit = { d: 86_400, h: 3600, min: 60, s: 1 };
 
 export function formatNumber(value: bigint | number = 0): string {

@@ -2,7 +2,15 @@ import { type Account, type ClaimPlan, hashFilter, type SealedClaim } from "@wuy
 import { html, nothing } from "lit-html";
 import { guard } from "lit-html/directives/guard.js";
 import type { Session, Status } from "./session";
-import { describeEvent, formatDuration, formatNumber, formatRange, summarizeClaim, summarizeVerdict } from "./text";
+import {
+  describeEvent,
+  formatDuration,
+  formatNumber,
+  formatRange,
+  missingSeriesWarning,
+  summarizeClaim,
+  summarizeVerdict,
+} from "./text";
 
 export function renderPage(session: Session) {
   const message = session.activity || session.notice;
@@ -112,6 +120,7 @@ function renderReview(session: Session, account: Account, plan: ClaimPlan) {
     <section aria-label="Review">
       <h2>Review before you sign</h2>
       ${lacksFunds ? html`<p class="failure">${fundingAdvice}</p>` : nothing}
+      ${session.hasSeries ? nothing : html`<p class="warning">${missingSeriesWarning}</p>`}
       <small>${terms.policy.name}, wallet ${terms.wallet}</small>
       <dl>
         <dt>Blocks</dt><dd>${claims.map(({ scope }) => formatRange(scope)).join("; ")}</dd>
@@ -125,7 +134,7 @@ function renderReview(session: Session, account: Account, plan: ClaimPlan) {
         <dt>Possible loss</dt><dd><b>${formatNumber(totalBond)}</b>, if someone proves an event that is not listed here</dd>
       </dl>
       ${guard([plan], () => renderDisclosure(plan))}
-      <div class="row">
+      <div class="row actions">
         <button ?disabled=${isBusy} @click=${() => session.cancelPlan()}>Back</button>
         <button class="primary" ?disabled=${isBusy || lacksFunds} @click=${() => session.submitPlan(account, plan)}>Sign and submit</button>
       </div>
