@@ -1,91 +1,188 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startBrowser } from "./browser.js";
+import { saveScreenshot, startBrowser, waitForTextInView } from "./browser.js";
 import { onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
+import { claimWallet, makeWallet, openExplorer, searchFor, waitForSection } from "./explorer-page.js";
 
-const [cluster, { openPage }] = await Promise.all([startCluster(), startBrowser()]);
-const { runCommand } = cluster;
-const [registryUrl] = cluster.replicaUrls;
+const [cluster, browser] = await Promise.all([startCluster(), startBrowser()]);
+const openPage = (context, query, options) => openExplorer(context, cluster, browser, query, options);
+const desktop = { viewport: { width: 1280, height: 800 } };
 
-const partlyCoveredWallet = `0x${"1".repeat(40)}`;
+const [cleanWallet, partlyCoveredWallet, pendingWallet] = [1, 2, 3].map(makeWallet);
+const falseClaim = claimWallet(cluster, onceLiquidatedWallet, "--empty");
+const claimWithMembers = claimWallet(cluster, twiceLiquidatedWallet, "--window=1h");
+const openClaim = claimWallet(cluster, partlyCoveredWallet, "--first-height=600", "--through-height=900", "--window=1h");
+const otherPolicyClaim = claimWallet(cluster, partlyCoveredWallet, "--policy=borrows", "--through-height=500");
+claimWallet(cluster, cleanWallet);
+claimWallet(cluster, pendingWallet, "--window=1h");
+const finalClaim = claimWallet(cluster, partlyCoveredWallet, "--first-height=100", "--through-height=399", "--wait");
 
-function submitClaim(wallet, ...args) {
-  return runCommand("claim", "submit", "--bond=1000", "--wallet", wallet, ...args).claims[0];
+function waitForBar(page, rowName, title) {
+  return page.getByRole("group", { name: rowName }).getByTitle(title).waitFor();
 }
 
-const falseClaim = submitClaim(onceLiquidatedWallet, "--empty");
-const claimWithMembers = submitClaim(twiceLiquidatedWallet, "--window=1h");
-const openClaim = submitClaim(partlyCoveredWallet, "--first-height=600", "--through-height=900", "--window=1h");
-const finalClaim = submitClaim(partlyCoveredWallet, "--first-height=100", "--through-height=399", "--wait");
-
-async function searchExplorer(context, query, options) {
-  const page = await openPage(context, options);
-  await page.goto(registryUrl);
-  await page.getByRole("searchbox").fill(query);
-  await page.getByRole("region", { name: "Replicas" }).waitFor();
-  await page.getByRole("button", { name: "Search" }).click();
-  return page;
+async function listSequences(page) {
+  return (await page.getByRole("link", { name: /^Claim \d+$/ }).allInnerTexts()).map((text) => Number(text.split(" ")[1]));
 }
 
-function readSection(page, name) {
-  return page.getByRole("region", { name }).innerText();
-}
-
-test("the overview shows replicas, watchers, claims and a running clock", async (context) => {
-  const page = await openPage(context);
-  await page.goto(registryUrl);
-  assert.equal((await readSection(page, "Replicas")).match(/LEADER|FOLLOWER/g).length, 5);
-  assert.match(await readSection(page, "Designated watchers"), /2 of these 3/);
-  assert.ok((await readSection(page, "Claims")).match(/never-liquidated/g).length > 4, "the series adds to the 4 claims");
-  const clock = page.locator(".figures dd").first();
-  await clock.filter({ hasNotText: await clock.innerText() }).waitFor();
+test("the overview shows health, series and replicas, and the wallets' claims newest first", async (context) => {
+  const page = await openPage(context, undefined, desktop);
+  await waitForSection(page, "Health", /Source OK.*never-liquidated OK.*Watchers OK 3 of 3/);
+  await waitForSection(page, "Replicas", /((LEADER|FOLLOWER).*){5}/);
+  await waitForSection(page, "Claims", /(\d\d:\d\d:\d\d UTC.*){7}/);
+  const sequences = await listSequences(page);
+  assert.equal(sequences.length, 7);
+  assert.deepEqual(
+    sequences,
+    sequences.toSorted((left, right) => right - left),
+  );
+  await saveScreenshot(page, "explorer overview", { fullPage: true });
+  await page.getByRole("link", { name: "Refuted" }).click();
+  await page.locator("[aria-current=true]", { hasText: "Refuted" }).waitFor();
+  assert.deepEqual(await listSequences(page), [Number(falseClaim.sequence)]);
 });
 
-test("a wallet shows its covered ranges and gaps", async (context) => {
-  const page = await searchExplorer(context, partlyCoveredWallet);
-  assert.match(await readSection(page, "Verdict"), /UNKNOWN/);
-  const claimTitles = [`Claim ${finalClaim.sequence}: 100 to 399`, `Claim ${openClaim.sequence}: 600 to 900`];
-  for (const title of ["Gap: 0 to 99", "Gap: 400 to 599", ...claimTitles]) {
-    await page.getByTitle(title).waitFor();
-  }
-  await page.getByLabel("First height").fill("100");
-  await page.getByRole("button", { name: "Apply" }).click();
-  await page.getByTitle("Gap: 0 to 99").waitFor({ state: "detached" });
-  assert.match(await readSection(page, "Verdict"), /UNKNOWN.*400 to 599/s);
-  submitClaim(partlyCoveredWallet, "--first-height=100");
-  await page.getByText("CLEAN", { exact: true }).waitFor();
+test("a verdict has its meaning, policy, time and next step in view", async (context) => {
+  const page = await openPage(context, cleanWallet);
+  const texts = [/^CLEAN$/, /no liquidation .* through block .* UTC/, /Next step: Check/, "never-liquidated on chain 1", "As of"];
+  for (const text of [...texts, "Already returned"]) await waitForTextInView(page, text);
+  await waitForSection(page, "What never-liquidated covers", /Ethereum mainnet.*reviewed on 20.*does not cover.*Maker/);
+  await waitForBar(page, "Series never-liquidated. Counts? Yes", /^Final/);
+  assert.doesNotMatch(await page.locator("main").innerText(), /at stake|burn|locked/i);
 });
 
-test("a liquidated wallet shows its event on a narrow screen", async (context) => {
-  const page = await searchExplorer(context, twiceLiquidatedWallet, {
-    viewport: { width: 390, height: 800 },
-    colorScheme: "dark",
+test("a pending verdict says what to wait for", async (context) => {
+  const page = await openPage(context, pendingWallet, { colorScheme: "dark" });
+  await waitForTextInView(page, /Wait until the open claims/);
+  await waitForSection(page, "Claims", /not final yet.*1,000 at stake/);
+});
+
+test("the chart shows gaps, the required heights and which claims count", async (context) => {
+  const page = await openPage(context, partlyCoveredWallet, desktop);
+  for (const title of ["Gap: 0 to 99", "Gap: 400 to 599", "Checked claims must reach"]) await waitForBar(page, "Result", title);
+  await waitForBar(page, "Claims that count", `Claim ${finalClaim.sequence}: 100 to 399`);
+  await waitForBar(page, "Claims that count", `Claim ${openClaim.sequence}: 600 to 900`);
+  await waitForBar(page, "Claims that do not count", `Claim ${otherPolicyClaim.sequence}: 0 to 500`);
+  await page.getByText("Your requirements", { exact: true }).click();
+  await page.getByLabel("Maximum age").fill("0.1");
+  await page.getByLabel("First block").fill("100");
+  await waitForSection(page, "Verdict", /UNKNOWN.*Missingblocks 400 to 599/);
+  const chart = (await page.getByRole("figure").innerText()).replaceAll(",", "");
+  const [, headHeight, targetHeight] = chart.match(/latest block (\d+).*Final claims must reach block (\d+)/s);
+  assert.ok(Math.abs(headHeight - targetHeight - 360) < 60, `0.1 h is 360 blocks: ${chart}`);
+  await saveScreenshot(page, "explorer gaps", { fullPage: true });
+  claimWallet(cluster, partlyCoveredWallet, "--first-height=100");
+  await page.getByLabel("Maximum age").fill("24");
+  await waitForSection(page, "Verdict", /^CLEAN/);
+});
+
+test("requirements last across a search, a reload and a new visit", async (context) => {
+  const page = await openPage(context, pendingWallet);
+  await page.getByText("Your requirements", { exact: true }).click();
+  await page.getByLabel("Minimum bond").fill("5000");
+  await page.getByLabel("Maximum age").fill("2");
+  await waitForTextInView(page, /^UNKNOWN$/);
+  await saveScreenshot(page, "explorer requirements");
+  const expectedVerdict = new RegExp(`UNKNOWN ${cleanWallet}.*bond ≥ 5,000.*age ≤ 2 h`);
+  await searchFor(page, cleanWallet);
+  await waitForSection(page, "Verdict", expectedVerdict);
+  await page.reload();
+  await waitForSection(page, "Verdict", expectedVerdict);
+  await page.goto(cluster.replicaUrls[0]);
+  await waitForSection(page, "Health", "Source");
+  await searchFor(page, cleanWallet);
+  await waitForSection(page, "Verdict", expectedVerdict);
+  await waitForSection(page, "Claims", "No: bond below your minimum");
+});
+
+test("a changed policy removes the earlier verdict at once", async (context) => {
+  const page = await openPage(context, cleanWallet);
+  await waitForSection(page, "Verdict", /^CLEAN/);
+  let releaseVerdict;
+  const released = new Promise((resolve) => {
+    releaseVerdict = resolve;
   });
-  assert.match(await readSection(page, "Verdict"), /EVENTS_FOUND.*Liquidat/s);
-  await page.getByTitle("Event at height").waitFor();
-  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 390);
+  await page.route("**/GetVerdict", (route) => released.then(() => route.continue()));
+  await page.getByRole("combobox").selectOption("borrows");
+  assert.equal(await page.getByRole("region").count(), 0);
+  releaseVerdict();
+  await waitForSection(page, "Verdict", /^UNKNOWN.*borrows on chain 1/);
+  await waitForSection(page, "Coverage", "Counts? No: another policy");
+});
+
+test("the proof link leads to the refutation after a later honest claim", async (context) => {
+  claimWallet(cluster, onceLiquidatedWallet);
+  const page = await openPage(context, onceLiquidatedWallet);
+  const linkText = `Refutation of claim ${falseClaim.sequence}`;
+  for (const text of ["EVENTS_FOUND", /LiquidationCall in block 300 .*UTC/, linkText]) await waitForTextInView(page, text);
+  await waitForBar(page, "Result", "Proven event: 300");
+  await saveScreenshot(page, "explorer events found", { fullPage: true });
+  await page.getByText(linkText).click();
+  await waitForSection(page, "Omitted event", /Aave v2 LiquidationCall.*block 300,/);
+  await waitForSection(page, "Settlement", /Paid500Burned500/);
 });
 
 test("an open claim shows its members and remaining window", async (context) => {
-  const page = await searchExplorer(context, claimWithMembers.sequence);
-  assert.match(await readSection(page, "Challenge window"), /5\d min.* left/);
-  assert.match(await readSection(page, "Members (2)"), /Aave v2 LiquidationCall.*Compound v2 LiquidateBorrow/s);
+  const page = await openPage(context, claimWithMembers.claim_id);
+  await waitForTextInView(page, /5\d min.* left/);
+  await waitForSection(page, "Listed events (2)", /Aave v2 LiquidationCall.*Compound v2 LiquidateBorrow/);
 });
 
-test("a refuted claim shows its omitted event and settlement", async (context) => {
-  const page = await searchExplorer(context, falseClaim.claim_id);
-  assert.match(await readSection(page, "Omitted event"), /Aave v2 LiquidationCall.*height 300,/s);
-  assert.match(await readSection(page, "Settlement"), /Paid\s+500\s+Burned\s+500/);
+test("a refresh keeps the scroll position, focus and typed text", async (context) => {
+  const page = await openPage(context);
+  const series = page.getByRole("region", { name: "Series" });
+  await page.getByRole("searchbox").fill("0x12");
+  await series.getByRole("link").focus();
+  const { y } = await series.boundingBox();
+  assert.ok((await page.evaluate("scrollY")) > 0);
+  await series.filter({ hasNotText: await series.textContent() }).waitFor();
+  assert.ok(Math.abs((await series.boundingBox()).y - y) <= 1);
+  assert.equal(await page.evaluate("document.activeElement.textContent"), "Series never-liquidated");
+  assert.equal(await page.getByRole("searchbox").inputValue(), "0x12");
 });
 
-test("invalid input shows the error as text", async (context) => {
-  const page = await searchExplorer(context, "<b>0x12</b>");
-  assert.match(await page.getByRole("alert").innerText(), /expected 0x and 40 hex digits/);
+test("a series lists its own claims in pages", async (context) => {
+  const page = await openPage(context);
+  await page.getByRole("link", { name: "Series never-liquidated" }).click();
+  await waitForSection(page, "Claims", "all (series 1)");
+  await page.getByRole("link", { name: "Older" }).click();
+  await page.getByRole("link", { name: "Newest" }).waitFor();
+  assert.ok(page.url().endsWith(`from=${(await listSequences(page))[0]}`));
+});
+
+test("an unknown or mistyped id gets a message about that id", async (context) => {
+  const page = await openPage(context);
+  for (const [query, message] of [
+    ["<b>0x12</b>", "“<b>0x12</b>” is not a valid id"],
+    [cleanWallet.slice(0, -1), "has 39 hex digits"],
+    [falseClaim.claim_id.slice(0, -1), "has 63 hex digits"],
+    [cleanWallet.replace("a", "A"), /0xAa.* checksum/],
+    [`0x${"7".repeat(64)}`, "no claim 0x7777"],
+    ["999999", "no claim 999999"],
+    ["0", "“0” is not a valid id"],
+    ["9".repeat(30), /“9{30}” is not a valid id/],
+    ["50%?", "“50%?” is not a valid id"],
+  ]) {
+    await searchFor(page, query);
+    await waitForTextInView(page, message);
+  }
+});
+
+test("an invalid requirement gets a message in place of the verdict", async (context) => {
+  const page = await openPage(context, cleanWallet);
+  await page.getByText("Your requirements", { exact: true }).click();
+  await page.getByLabel("Minimum bond").fill("1,000");
+  await waitForTextInView(page, "Minimum bond must be a whole number");
+  await page.getByLabel("Minimum window").fill("24");
+  await waitForTextInView(page, "Maximum age must exceed");
+  await page.goto(`${cluster.replicaUrls[0]}/#/wallet/${cleanWallet}?policy=missing`);
+  await waitForTextInView(page, "“missing” is not a built-in policy");
+  assert.equal(await page.getByRole("region").count(), 0);
 });
 
 test("a failed refresh removes the verdict", async (context) => {
-  const page = await searchExplorer(context, partlyCoveredWallet);
-  await readSection(page, "Verdict");
+  const page = await openPage(context, cleanWallet);
+  await waitForSection(page, "Verdict", /^CLEAN/);
   await page.route("**/GetVerdict", (route) => route.abort());
   await page.getByRole("alert").waitFor();
   assert.equal(await page.getByRole("region").count(), 0);

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { createHash, X509Certificate } from "node:crypto";
 import { test } from "node:test";
-import { clickButton, openBorrowerPage, submitClaim, waitForTextInView } from "./borrower-page.js";
-import { startBrowser } from "./browser.js";
+import { clickButton, openBorrowerPage, submitClaim } from "./borrower-page.js";
+import { startBrowser, waitForTextInView } from "./browser.js";
 import { startCluster, twiceLiquidatedWallet } from "./cluster.js";
+import { makeWallet, openExplorer, searchFor, waitForSection } from "./explorer-page.js";
 
 const cluster = await startCluster("--replicas=3");
 const tlsOptions = await cluster.restartWithTls();
@@ -26,6 +27,13 @@ test("over TLS a claim becomes final, and its link opens the explorer", async (c
   ]);
   await explorer.getByText("Compound v2 LiquidateBorrow").filter({ visible: true }).first().waitFor();
   assert.deepEqual([...protocols], ["https:"]);
+});
+
+test("over TLS the explorer reaches every replica and shows a verdict", async (context) => {
+  const page = await openExplorer(context, cluster, trustingBrowser);
+  await waitForSection(page, "Replicas", /(https:.*ready.*){3}/);
+  await searchFor(page, makeWallet(1));
+  await waitForTextInView(page, /^UNKNOWN$/);
 });
 
 test("an untrusted certificate shows an error that names the replica", async (context) => {

@@ -33,17 +33,19 @@ func Register(mux *http.ServeMux, chainID uint64) {
 	})
 }
 
-// catalog gives the pages the names of the built-in filters and of the listed protocols' events.
+// catalog gives the pages the built-in policies of a chain, and the names of the listed protocols' events.
 type catalog struct {
-	Filters map[string]*bcrv1.Filter `json:"filters"`
+	Policies []*bcrv1.Policy `json:"policies"`
 	// EventNames is keyed by contract and topic 0, joined by a space.
 	EventNames map[string]string `json:"eventNames"`
 }
 
 func buildCatalog(chain policy.Chain) catalog {
-	result := catalog{Filters: make(map[string]*bcrv1.Filter), EventNames: make(map[string]string)}
+	result := catalog{Policies: []*bcrv1.Policy{}, EventNames: make(map[string]string)}
 	for _, builtin := range chain.ListBuiltins() {
-		result.Filters[builtin.Name] = builtin.Filter.ToProto()
+		result.Policies = append(result.Policies, &bcrv1.Policy{
+			Name: builtin.Name, Description: builtin.Description, Date: builtin.Date, Exclusions: builtin.Exclusions, Filter: builtin.Filter.ToProto(),
+		})
 	}
 	for _, protocol := range chain.ListProtocols() {
 		for _, contract := range protocol.Contracts {

@@ -8,11 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/internal/node/explorer"
+	"github.com/wuyan-lending/bcr/policy"
 )
 
 func sendRequest(method, path string) *httptest.ResponseRecorder {
 	mux, response := http.NewServeMux(), httptest.NewRecorder()
-	explorer.Register(mux, 1)
+	explorer.Register(mux, uint64(policy.Base))
 	mux.ServeHTTP(response, httptest.NewRequest(method, path, nil))
 	return response
 }
@@ -28,6 +29,12 @@ func TestFilesHaveTheirContentTypes(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.Code, path)
 		require.Contains(t, response.Header().Get("Content-Type"), contentType)
 	}
+}
+
+func TestCatalogHasThePoliciesOfTheRegistrysChain(t *testing.T) {
+	catalog := sendRequest(http.MethodGet, "/explorer/catalog.json").Body.String()
+	require.Contains(t, catalog, "No liquidation on Base")
+	require.NotContains(t, catalog, "Ethereum mainnet")
 }
 
 func TestOtherPathsAndMethodsAreRefused(t *testing.T) {

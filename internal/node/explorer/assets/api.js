@@ -1,12 +1,16 @@
 /**
- * A message of proto/bcr/v1 as JSON. A 64-bit integer is a string, and a zero value can be absent.
+ * A message of proto/bcr/v1 as JSON. A 64-bit integer is a string. Only a message or an optional field can be absent.
  * @typedef {Record<string, any>} Message
  */
 
 const requestTimeoutMs = 5000;
+const permanentErrorCodes = ["invalid_argument", "failed_precondition", "not_found"];
+
+/** The replica gave no answer, or a refusal that another replica may not give. */
+export class UnavailableError extends Error {}
 
 /**
- * Calls a method of the RegistryService.
+ * Calls a method of the RegistryService. If the replica refuses, the cause of the error is the Connect code.
  * @param {string} method
  * @param {Message} request
  * @returns {Promise<Message>}
@@ -17,10 +21,11 @@ export async function callRegistry(method, request, replicaUrl = ".", timeoutMs 
     headers: { "Content-Type": "application/json" },
     body: JSON.stringify(request),
     signal: AbortSignal.timeout(timeoutMs),
-  });
-  const message = await response.json();
-  if (!response.ok) throw new Error(message.message);
-  return message;
+  }).catch(() => undefined);
+  const message = await response?.json().catch(() => undefined);
+  if (!message) throw new UnavailableError("no response");
+  if (response?.ok) return message;
+  throw new (permanentErrorCodes.includes(message.code) ? Error : UnavailableError)(message.message, { cause: message.code });
 }
 
 /**
@@ -29,4 +34,27 @@ export async function callRegistry(method, request, replicaUrl = ".", timeoutMs 
  */
 export function listEntries(field) {
   return field ?? [];
+}
+
+/**
+ * Returns the timestamps of heights, and the first height at or after searchTimestamp. A replica that lacks a header gives
+ * neither, and the page does without them.
+ * @param {(string | undefined)[]} optionalHeights
+ * @param {number} [searchTimestamp]
+ * @returns {Promise<{ timestamps: Map<string, string | undefined>, foundHeight?: string }>}
+ */
+export async function fetchBlockTimes(optionalHeights, searchTimestamp) {
+  const heights = optionalHeights.filter((height) => height !== undefined);
+  if (heights.length === 0) return { timestamps: new Map() };
+  const response = await callRegistry("GetBlockTimes", { heights, searchTimestamp }).catch((error) => {
+    if (!error.cause) throw error;
+    return undefined;
+  });
+  const timestamps = new Map(heights.map((height, index) => [height, response?.timestamps[index]]));
+  return { timestamps, foundHeight: response?.foundHeight };
+}
+
+/** @param {string} text */
+export function isUint64(text) {
+  return /^(0|[1-9]\d*)$/.test(text) && BigInt(text) < 2n ** 64n;
 }

@@ -1,21 +1,37 @@
 /** @import { Message } from "./api.js" */
-import { listEntries } from "./api.js";
 
-/** @type {{ filters: Record<string, Message>, eventNames: Record<string, string> }} */
+/**
+ * @typedef {{ clauses: { contracts: string[], topic0s: string[], slots: string[] }[] }} Filter
+ * @typedef {{ name: string, description: string, date: string, exclusions: string[], filter: Filter }} Policy
+ */
+
+/** @type {{ policies: Policy[], eventNames: Record<string, string> }} */
 const catalog = await (await fetch(new URL("catalog.json", import.meta.url))).json();
 
-export const policyNames = Object.keys(catalog.filters);
+/** The built-in policies of the registry's chain. */
+export const { policies } = catalog;
 
-/** @param {Message} filter */
+/** Returns each term as its contract, topic 0 and slot, joined by spaces. @param {Filter} filter */
+export function listTerms({ clauses }) {
+  return clauses.flatMap(({ contracts, topic0s, slots }) =>
+    contracts.flatMap((contract) =>
+      topic0s.flatMap((topic0) => (slots.length > 0 ? slots : [""]).map((slot) => `${contract} ${topic0} ${slot}`)),
+    ),
+  );
+}
+
+/** @param {Filter} filter @param {Message} event */
+export function hasEventType(filter, { contract, topics }) {
+  return filter.clauses.some(({ contracts, topic0s }) => contracts.includes(contract) && topic0s.includes(topics[0]));
+}
+
+/** @param {Filter} filter */
 export function nameFilter(filter) {
   const clauses = JSON.stringify(filter.clauses);
-  const termCount = listEntries(filter.clauses).reduce(
-    (sum, clause) => sum + clause.contracts.length * (clause.slots?.length || 1),
-    0,
-  );
+  const termCount = listTerms(filter).length;
   return (
-    policyNames.find((name) => JSON.stringify(catalog.filters[name].clauses) === clauses) ??
-    `${termCount} ${termCount === 1 ? "term" : "terms"}`
+    policies.findLast((policy) => JSON.stringify(policy.filter.clauses) === clauses)?.name ??
+    `${termCount} event ${termCount === 1 ? "type" : "types"}`
   );
 }
 

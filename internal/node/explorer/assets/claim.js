@@ -1,5 +1,5 @@
 /** @import { Message } from "./api.js" */
-import { callRegistry, listEntries } from "./api.js";
+import { callRegistry, fetchBlockTimes, isUint64, listEntries } from "./api.js";
 import { nameEvent, nameFilter } from "./catalog.js";
 import {
   createBadge,
@@ -16,30 +16,73 @@ import {
   formatInteger,
   formatTimestamp,
 } from "./elements.js";
+import { createKeyError, getPagingParameter } from "./route.js";
 
 const memberPageSize = 25;
 
-/** @param {string} key A claim id or sequence number. @param {URLSearchParams} parameters */
-export async function renderClaim(key, parameters) {
-  const { claim: sealed } = await callRegistry("GetClaim", /^\d+$/.test(key) ? { sequence: key } : { claimId: key });
-  const { scope, authorization, bond, windowMs } = sealed.claim;
+/** @type {Record<string, string>} */
+const explanations = {
+  OPEN: "This claim says that it lists every matching event in its blocks. Anyone can still refute it by proving an omission.",
+  FINAL: "Nobody proved an omission during this claim's challenge window, so its bond was returned.",
+  REFUTED: "This claim is false: it omitted an event. Its bond was lost, and it does not count.",
+  DISPROVED: "This claim is false and does not count. An omission was proven after its bond had been returned.",
+  VOID: "The operator revoked the blocks behind this claim. Its bond was returned, and it does not count.",
+};
+
+/** Returns the claim's status without its prefix, or DISPROVED. @param {Message} sealed @returns {string} */
+export function getClaimState({ status, hasLateEvidence }) {
+  return hasLateEvidence && status !== "CLAIM_STATUS_REFUTED" ? "DISPROVED" : status.replace("CLAIM_STATUS_", "");
+}
+
+/** @param {Message} sealed @returns {Message | undefined} */
+export function getOmittedEvent({ settlement, lateEvidence }) {
+  return (settlement?.omission ?? lateEvidence)?.event;
+}
+
+/** @param {Message} sealed */
+export function describeBond({ claim, settlement }) {
+  if (!settlement) return `${formatInteger(claim.bond)} at stake`;
+  return `${formatInteger(claim.bond)} ${settlement.omission ? "lost" : "returned"}`;
+}
+
+/** @param {string} key A claim id or sequence number. */
+async function fetchClaim(key) {
+  const isSequence = isUint64(key) && key !== "0";
+  if (!isSequence && !/^0x[\da-fA-F]{64}$/.test(key)) throw createKeyError(key);
+  const response = await callRegistry("GetClaim", isSequence ? { sequence: key } : { claimId: key }).catch((error) => {
+    throw error.cause === "not_found" ? new Error(`This registry has no claim ${key}. Check it for a typing error.`) : error;
+  });
+  return response.claim;
+}
+
+/** @param {string} key */
+export async function renderClaim(key) {
+  const sealed = await fetchClaim(key);
+  const { scope, authorization, windowMs, memberCount } = sealed.claim;
+  const [{ timestamps }, members] = await Promise.all([
+    fetchBlockTimes([sealed.checkpoint.height]),
+    renderMembers(sealed, Math.min(Number(getPagingParameter("offset")), Math.max(0, memberCount - 1))),
+  ]);
   const statement = createFields({
     Id: createCode(sealed.claimId),
-    Wallet: createWalletLink(scope),
-    Filter: nameFilter(scope.filter),
-    Heights: `${formatHeights(scope)} (${formatTimestamp(sealed.throughTimestamp)})`,
-    Bond: formatInteger(bond) + (sealed.settlement ? "" : `, of which a refutation burns ${formatInteger(sealed.burnIfRefuted)}`),
+    Wallet: createSubjectLink(sealed, scope.subject),
+    Policy: nameFilter(scope.filter),
+    Blocks: `${formatHeights(scope)} (${formatTimestamp(sealed.throughTimestamp)})`,
+    Bond:
+      describeBond(sealed) + (sealed.settlement ? "" : `, of which a refutation burns ${formatInteger(sealed.burnIfRefuted)}`),
     "Bonded by": createCode(authorization.account),
     Window: formatDuration(windowMs),
-    Sealed: `at commit index ${formatInteger(sealed.sealIndex)}`,
+    Made: `${formatTimestamp(timestamps.get(sealed.checkpoint.height))} (chain time), at commit index ${formatInteger(sealed.sealIndex)}`,
   });
-  const omittedEvent = sealed.settlement?.omission?.event;
+  const state = getClaimState(sealed);
+  const omittedEvent = getOmittedEvent(sealed);
   return [
-    createElement("h1", {}, `Claim ${sealed.sequence} `, createBadge(sealed.status)),
-    createSection("Statement", statement),
-    sealed.settlement ? renderSettlement(sealed) : renderWindow(sealed),
+    createElement("h1", {}, `Claim ${sealed.sequence} `, createBadge(state)),
+    createElement("p", {}, explanations[state]),
     ...(omittedEvent ? [createSection("Omitted event", createEventFields(omittedEvent))] : []),
-    await renderMembers(sealed, Number(parameters.get("offset"))),
+    sealed.settlement ? renderSettlement(sealed) : renderWindow(sealed),
+    createSection("Statement", statement),
+    members,
   ];
 }
 
@@ -47,7 +90,7 @@ export async function renderClaim(key, parameters) {
 function renderWindow(sealed) {
   const elapsedMs = sealed.claim.windowMs - (sealed.remainingWindowMs ?? 0);
   const text = sealed.awaitingSweep
-    ? `The window has elapsed. The claim awaits the sweep of ${listEntries(sealed.laggingWatchers).join(", ")}.`
+    ? `The window has elapsed. The claim waits for these watchers to check it: ${listEntries(sealed.laggingWatchers).join(", ")}.`
     : `${formatDuration(sealed.remainingWindowMs)} left on the challenge clock, which runs only while a quorum accepts refutations.`;
   return createSection(
     "Challenge window",
@@ -57,7 +100,7 @@ function renderWindow(sealed) {
 }
 
 /** @param {Message} sealed */
-function renderSettlement({ settlement, hasLateEvidence }) {
+function renderSettlement({ settlement }) {
   const amounts = settlement.omission
     ? {
         Refuter: createCode(settlement.payee),
@@ -70,7 +113,6 @@ function renderSettlement({ settlement, hasLateEvidence }) {
     createFields({
       Settled: `at commit index ${formatInteger(settlement.commitIndex)}`,
       ...amounts,
-      "Late evidence": hasLateEvidence ? "An omission was proven after settlement, so the claim is not coverage." : undefined,
     }),
   );
 }
@@ -81,19 +123,15 @@ async function renderMembers(sealed, offset) {
   const rows = listEntries(page.members).map((member, index) => {
     const { height, txIndex, logIndex } = member.position;
     return [
-      ...[offset + index, height, txIndex, logIndex].map((value) => formatInteger(value)),
+      `${offset + index + 1}. ${nameEvent(member)}`,
+      ...[height, txIndex, logIndex].map((value) => formatInteger(value)),
       createCode(member.contract),
-      nameEvent(member),
     ];
   });
   const route = `/claim/${sealed.sequence}?offset=`;
   return createSection(
-    `Members (${formatInteger(page.memberCount)})`,
-    createTable(
-      ["Index", "Height", "Transaction", "Log", "Contract", "Event"],
-      rows,
-      "The claim states that its scope has no event.",
-    ),
+    `Listed events (${formatInteger(page.memberCount)})`,
+    createTable(["Event", "Block", "Transaction", "Log", "Contract"], rows, "The claim lists no event."),
     createPager({
       Previous: offset > 0 && route + Math.max(0, offset - memberPageSize),
       Next: offset + memberPageSize < page.memberCount && route + (offset + memberPageSize),
@@ -102,32 +140,20 @@ async function renderMembers(sealed, offset) {
 }
 
 /** @param {Message} event */
-export function createEventFields(event) {
+function createEventFields(event) {
   const { height, txIndex, logIndex } = event.position;
   return createFields({
     Event: nameEvent(event),
-    Position: `height ${formatInteger(height)}, transaction ${formatInteger(txIndex)}, log ${formatInteger(logIndex)}`,
+    Position: `block ${formatInteger(height)}, transaction ${formatInteger(txIndex)}, log ${formatInteger(logIndex)}`,
     Contract: createCode(event.contract),
     Topics: createCode(event.topics.join("\n")),
     Data: event.dataLength ? createCode(event.dataPrefix.slice(2).replace(/.{1,64}/g, "0x$&\n")) : undefined,
   });
 }
 
-/** @param {Message[]} claims */
-export function createClaimTable(claims) {
-  const rows = claims.map(({ sequence, status, claim }) => [
-    createLink(`/claim/${sequence}`, sequence),
-    createBadge(status),
-    createWalletLink(claim.scope),
-    nameFilter(claim.scope.filter),
-    formatHeights(claim.scope),
-    formatInteger(claim.memberCount),
-    formatInteger(claim.bond),
-  ]);
-  return createTable(["Claim", "Status", "Wallet", "Filter", "Heights", "Members", "Bond"], rows);
-}
-
-/** @param {Message} scope */
-function createWalletLink({ subject }) {
-  return subject ? createLink(`/wallet/${subject}`, createCode(subject)) : "any";
+/** @param {Message} sealed @param {string} [label] The default is the abbreviated wallet. */
+export function createSubjectLink({ claim, seriesId }, label) {
+  const { subject } = claim.scope;
+  if (subject) return createLink(`/wallet/${subject}`, createCode(label ?? `${subject.slice(0, 8)}…${subject.slice(-6)}`));
+  return seriesId > 0 ? createLink(`/series/${seriesId}`, `all (series ${seriesId})`) : "none";
 }

@@ -1,64 +1,48 @@
+// Explains which claims and series count for a verdict. The registry alone decides the verdict.
 /** @import { Message } from "./api.js" */
-import { createElement, formatHeights, formatInteger } from "./elements.js";
+/** @import { Requirements } from "./requirements.js" */
+import { listTerms } from "./catalog.js";
+import { getClaimState } from "./claim.js";
+import { formatInteger } from "./elements.js";
 
 /**
- * Draws, over the heights of axis, the policy's coverage and gaps, the proven event, and the claims by status.
- * @param {Message} axis
- * @param {Message[]} gaps
- * @param {Message[]} claims
- * @param {Message | undefined} event
+ * @typedef {{ verdict: Message, requirements: Requirements, unfreezeEpoch: number }} Evaluation
+ * @typedef {{ fromHeight: number, text: string, isPartial?: boolean }} Use Heights below fromHeight do not count.
  */
-export function createCoverageChart(axis, gaps, claims, event) {
-  const policyBars = [
-    createBar(axis, axis, "COVERED", "Covered"),
-    ...gaps.map((gap) => createBar(axis, gap, "GAP", `Gap: ${formatHeights(gap)}`)),
-  ];
-  if (event) {
-    const { height } = event.position;
-    policyBars.push(
-      createBar(axis, { fromHeight: height, throughHeight: height }, "EVENT", `Event at height ${formatInteger(height)}`),
-    );
-  }
-  const rows = createRow("Policy", "track", policyBars);
-  for (const label of ["Final", "Open", "Refuted", "Void"]) {
-    const state = label.toUpperCase();
-    const bars = claims
-      .filter(
-        ({ status, claim }) => status === `CLAIM_STATUS_${state}` && Number(claim.scope.throughHeight ?? 0) >= axis.fromHeight,
-      )
-      .map(({ sequence, claim }) => createBar(axis, claim.scope, state, `Claim ${sequence}: ${formatHeights(claim.scope)}`));
-    if (bars.length > 0) rows.push(...createRow(`${label} claims`, "track thin", bars));
-  }
-  const ends = [`height ${formatInteger(axis.fromHeight)}`, `attested head ${formatInteger(axis.throughHeight)}`];
-  const legend = { COVERED: "covered by final or open claims", GAP: "gap", EVENT: "proven event" };
-  return createElement(
-    "figure",
-    { class: "chart" },
-    ...rows,
-    ...createRow(
-      "",
-      "axis",
-      ends.map((text) => createElement("span", {}, text)),
-    ),
-    ...createRow(
-      "",
-      "legend",
-      Object.entries(legend).map(([state, text]) => createElement("span", {}, createElement("i", { "data-state": state }), text)),
-    ),
-  );
+
+/** @param {string} reason @returns {Use} */
+function createExclusion(reason) {
+  return { fromHeight: Infinity, text: `No: ${reason}` };
 }
 
-/** @param {string} label @param {string} className @param {HTMLElement[]} children */
-function createRow(label, className, children) {
-  return [createElement("span", {}, label), createElement("div", { class: className }, ...children)];
+/** @param {Message} sealed @param {Evaluation} evaluation @returns {Use} */
+export function assessClaim(sealed, evaluation) {
+  const state = getClaimState(sealed);
+  if (state !== "OPEN" && state !== "FINAL") return createExclusion(state.toLowerCase());
+  const use = assessRange({ ...sealed.claim, ...sealed.claim.scope }, evaluation);
+  if (use.fromHeight === Infinity) return use;
+  if (sealed.checkpoint.attestorEpoch < evaluation.unfreezeEpoch) {
+    return { ...use, isPartial: true, text: `${use.text}, unless the operator revoked its blocks` };
+  }
+  return state === "OPEN" ? { ...use, text: `${use.text}, but not final yet` } : use;
 }
 
-/** @param {Message} axis @param {Message} range @param {string} state @param {string} title */
-function createBar(axis, range, state, title) {
-  /** @param {number} height */
-  const toPercent = (height) => Math.max(0, (100 * (height - axis.fromHeight)) / (axis.throughHeight + 1 - axis.fromHeight));
-  const bar = createElement("i", { "data-state": state, title, role: "img" });
-  bar.style.setProperty("--start", `${toPercent(Number(range.fromHeight ?? 0))}%`);
-  bar.style.setProperty("--end", `${toPercent(Number(range.throughHeight ?? 0) + 1)}%`);
-  return bar;
+/** @param {Message} range A claim's or a series'. @param {Evaluation} evaluation @returns {Use} */
+export function assessRange({ filter, bond, windowMs, throughHeight }, { verdict, requirements }) {
+  if (verdict.frozen) return createExclusion("the registry is frozen");
+  const claimedTerms = new Set(listTerms(filter));
+  const requiredTerms = listTerms(requirements.policy.filter);
+  const sharedCount = requiredTerms.filter((term) => claimedTerms.has(term)).length;
+  if (sharedCount === 0) return createExclusion("another policy");
+  if (Number(throughHeight) < Number(requirements.firstHeight)) return createExclusion("before your first block");
+  const isPartial = sharedCount < requiredTerms.length;
+  const text = isPartial ? `For ${sharedCount} of ${requiredTerms.length} event types` : "Yes";
+  const hasLowBond = BigInt(bond) < BigInt(requirements.minBond);
+  if (!hasLowBond && windowMs >= requirements.minWindowMs) return { fromHeight: 0, text, isPartial };
+  // The minimum bond and window do not apply to the tail.
+  const shortfall = `${hasLowBond ? "bond" : "window"} below your minimum`;
+  const hasTailGap = verdict.reason === "VERDICT_REASON_TAIL_UNCLAIMED";
+  const historyEnd = Number(verdict.coverage?.throughHeight ?? (hasTailGap ? verdict.finalHeight : undefined) ?? Infinity);
+  if (throughHeight <= historyEnd) return createExclusion(shortfall);
+  return { fromHeight: historyEnd + 1, text: `${text}, only after block ${formatInteger(historyEnd)} (${shortfall})`, isPartial };
 }

@@ -18,21 +18,31 @@ export function createSection(title, ...children) {
 }
 
 /** @param {Record<string, Content | undefined>} fields Undefined fields are left out. */
-export function createFields(fields, className = "fields") {
+export function createFields(fields) {
   const entries = Object.entries(fields).flatMap(([name, value]) =>
-    value === undefined ? [] : createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
+    value === undefined
+      ? []
+      : createElement("div", { "data-key": name }, createElement("dt", {}, name), createElement("dd", {}, value)),
   );
-  return createElement("dl", { class: className }, ...entries);
+  return createElement("dl", { class: "fields" }, ...entries);
 }
 
-/** @param {string[]} headers @param {Content[][]} rows */
+/** @param {string[]} headers @param {Content[][]} rows The first cell identifies its row. */
 export function createTable(headers, rows, emptyText = "None.") {
   if (rows.length === 0) return createNote(emptyText);
-  /** @param {string} tag @param {Content[]} cells */
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  const head = createElement("thead", {}, createRow("th", headers));
-  const body = createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells)));
+  /** @param {Content[]} row */
+  const createRow = (row) => {
+    const cells = row.map((cell, index) => createElement("td", { "data-label": headers[index] }, cell));
+    return createElement("tr", { "data-key": cells[0].textContent }, ...cells);
+  };
+  const head = createElement("thead", {}, createElement("tr", {}, ...headers.map((header) => createElement("th", {}, header))));
+  const body = createElement("tbody", {}, ...rows.map(createRow));
   return createElement("div", { class: "scroll" }, createElement("table", {}, head, body));
+}
+
+/** @param {Content[]} items */
+export function createList(items) {
+  return createElement("ul", {}, ...items.map((item) => createElement("li", {}, item)));
 }
 
 /** @param {string} text */
@@ -55,9 +65,9 @@ export function createPager(routes) {
   return createElement("nav", {}, ...Object.entries(routes).flatMap(([label, route]) => (route ? createLink(route, label) : [])));
 }
 
-/** @param {string} enumValue Such as CLAIM_STATUS_OPEN. */
+/** @param {string} enumValue Such as VERDICT_KIND_CLEAN or OPEN. */
 export function createBadge(enumValue) {
-  const name = enumValue.replace(/^(CLAIM_STATUS|VERDICT_KIND|REPLICA_ROLE)_/, "");
+  const name = enumValue.replace(/^(VERDICT_KIND|REPLICA_ROLE)_/, "");
   return createElement("span", { class: "badge", "data-state": name }, name);
 }
 
@@ -66,9 +76,9 @@ export function formatInteger(value = 0) {
   return BigInt(value).toLocaleString("en-US");
 }
 
-/** @param {{ fromHeight?: string, throughHeight?: string }} range */
-export function formatHeights(range) {
-  return `${formatInteger(range.fromHeight)} to ${formatInteger(range.throughHeight)}`;
+/** @param {{ fromHeight: string | number, throughHeight: string | number }} range */
+export function formatHeights({ fromHeight, throughHeight }) {
+  return formatInteger(fromHeight) + (fromHeight === throughHeight ? "" : ` to ${formatInteger(throughHeight)}`);
 }
 
 /** @param {string | number} milliseconds */
@@ -82,7 +92,8 @@ export function formatDuration(milliseconds = 0) {
   );
 }
 
-/** @param {string | number} seconds */
-export function formatTimestamp(seconds = 0) {
+/** @param {string | number} [seconds] */
+export function formatTimestamp(seconds) {
+  if (seconds === undefined) return "time unknown";
   return new Date(Number(seconds) * 1000).toISOString().replace("T", " ").replace(".000Z", " UTC");
 }

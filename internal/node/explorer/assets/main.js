@@ -1,58 +1,72 @@
+import { UnavailableError } from "./api.js";
 import { renderClaim } from "./claim.js";
+import { createElement, createNote } from "./elements.js";
 import { renderOverview } from "./overview.js";
+import { patchChildren } from "./patch.js";
+import { fetchReplicaStatus, renderOutage } from "./replicas.js";
+import { loadRequirements, requirementsForm, saveRequirements } from "./requirements.js";
+import { getRoute } from "./route.js";
+import { renderSeries } from "./series.js";
 import { renderWallet } from "./wallet.js";
 
 const refreshIntervalMs = 2000;
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
-const errorBanner = /** @type {HTMLElement} */ (document.querySelector("#error"));
+const searchForm = /** @type {HTMLFormElement} */ (document.querySelector("#search"));
 
 /** Counts navigations, so that a response for an earlier route is dropped. */
 let navigationCount = 0;
+/** The page, key and requirements that the content of main is about. */
+let shownSubject = "";
 
-function renderRoute() {
-  const route = new URL(location.hash.slice(1), location.origin);
-  const [, page, key] = route.pathname.split("/");
-  if (page === "wallet") return renderWallet(key, route.searchParams);
-  if (page === "claim") return renderClaim(key, route.searchParams);
-  return renderOverview(route.searchParams);
+async function renderRoute() {
+  const { page, key } = getRoute();
+  try {
+    const status = await fetchReplicaStatus();
+    if (page === "wallet") return await renderWallet(key);
+    if (page === "claim") return await renderClaim(key);
+    if (page === "series") return await renderSeries(key);
+    return await renderOverview(status);
+  } catch (error) {
+    if (error instanceof UnavailableError) return [renderOutage(error.message)];
+    return [createElement("div", { role: "alert" }, /** @type {Error} */ (error).message)];
+  }
 }
 
-/**
- * Replaces only the sections that changed, which keeps a form's input and selected text.
- * @param {HTMLElement[]} sections
- */
-function updateSections(sections) {
-  sections.forEach((section, index) => {
-    const current = main.children[index];
-    if (!current) main.append(section);
-    else if (!current.isEqualNode(section)) current.replaceWith(section);
-  });
-  while (main.children.length > sections.length) main.lastChild?.remove();
-}
-
-/** Shows the current route until the next navigation. A failed refresh leaves no stale verdict on the page. */
+/** Shows the current route until the next navigation. A verdict is removed at once if its wallet or requirements change. */
 async function followRoute() {
   const navigation = ++navigationCount;
-  main.replaceChildren();
+  const { page, key } = getRoute();
+  const subject = JSON.stringify([page, key, ...new FormData(requirementsForm)]);
+  if (subject !== shownSubject) main.replaceChildren(createNote("Loading…"));
+  shownSubject = subject;
   while (navigation === navigationCount) {
-    const result = await renderRoute().catch((error) => new Error(error.message));
+    const sections = await renderRoute();
     if (navigation !== navigationCount) return;
-    errorBanner.hidden = !(result instanceof Error);
-    errorBanner.textContent = result instanceof Error ? result.message : "";
-    updateSections(result instanceof Error ? [] : result);
+    patchChildren(main, sections);
+    main.classList.remove("outdated");
     // A hidden tab gets no animation frame, so it stops polling.
     await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), refreshIntervalMs));
   }
 }
 
-document.addEventListener("submit", (event) => {
-  event.preventDefault();
-  const form = /** @type {HTMLFormElement} */ (event.target);
-  const fields = new URLSearchParams([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
-  const query = fields.get("query");
-  if (query === null) location.hash = `${location.hash.split("?")[0]}?${fields}`;
-  else location.hash = `/${/^(\d+|0x\w{64})$/i.test(query) ? "claim" : "wallet"}/${encodeURIComponent(query)}`;
+searchForm.addEventListener("submit", () => {
+  const query = searchForm.query.value.trim();
+  location.hash = `/${/^(\d+|0x\w{53,})$/i.test(query) ? "claim" : "wallet"}/${encodeURIComponent(query)}`;
 });
-window.addEventListener("hashchange", followRoute);
+requirementsForm.addEventListener("input", () => {
+  saveRequirements();
+  followRoute();
+});
+document.addEventListener("submit", (event) => event.preventDefault());
+document.addEventListener("visibilitychange", () => {
+  main.classList.add("outdated");
+  if (!document.hidden) followRoute();
+});
+window.addEventListener("hashchange", ({ oldURL, newURL }) => {
+  if (oldURL.split("?")[0].replace(/#\/$/, "") !== newURL.split("?")[0].replace(/#\/$/, "")) scrollTo(0, 0);
+  loadRequirements();
+  followRoute();
+});
+loadRequirements();
 followRoute();

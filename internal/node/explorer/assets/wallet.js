@@ -1,116 +1,90 @@
 /** @import { Message } from "./api.js" */
-import { callRegistry, listEntries } from "./api.js";
-import { nameFilter, policyNames } from "./catalog.js";
-import { createClaimTable, createEventFields } from "./claim.js";
-import { createCoverageChart } from "./coverage.js";
-import {
-  createBadge,
-  createCode,
-  createElement,
-  createFields,
-  createNote,
-  createPager,
-  createSection,
-  createTable,
-  formatHeights,
-  formatInteger,
-  formatTimestamp,
-} from "./elements.js";
+/** @import { Policy } from "./catalog.js" */
+/** @import { Evaluation } from "./coverage.js" */
+import { callRegistry, fetchBlockTimes, listEntries } from "./api.js";
+import { hasEventType } from "./catalog.js";
+import { createCoverageChart } from "./chart.js";
+import { getOmittedEvent } from "./claim.js";
+import { renderClaimList, statusConditions } from "./claim-list.js";
+import { assessClaim } from "./coverage.js";
+import { createElement, createLink, createList, createNote, createSection } from "./elements.js";
+import { fetchHealth, renderCheck } from "./health.js";
+import { parseRequirements } from "./requirements.js";
+import { createKeyError } from "./route.js";
+import { renderVerdict } from "./verdict.js";
 
-/** @type {Record<string, string>} */
-const explanations = {
-  VERDICT_KIND_CLEAN: "Final claims cover these heights, swept claims continue to the head, and none holds a matching event.",
-  VERDICT_KIND_PENDING: "The wallet is clean once the open claims are swept or final.",
-  VERDICT_KIND_EVENTS_FOUND: "A matching event is proven.",
-  VERDICT_KIND_UNKNOWN: "Claims do not cover all of the required heights.",
-};
-
-/** The defaults are those of `bcr verdict`. */
-const defaultSettings = {
-  policy: "never-liquidated",
-  firstHeight: "0",
-  minBond: "0",
-  minWindowHours: "0",
-  maxAgeHours: "24",
-  fromSequence: "1",
-};
-
-/** @param {string} wallet @param {URLSearchParams} parameters */
-export async function renderWallet(wallet, parameters) {
-  const settings = { ...defaultSettings, ...Object.fromEntries(parameters) };
-  const { policy: builtin, firstHeight, minBond, fromSequence } = settings;
-  const policy = { builtin, firstHeight, minBond, minWindowMs: Number(settings.minWindowHours) * 3_600_000 };
+/** @param {string} wallet */
+export async function renderWallet(wallet) {
+  if (!/^0x[\da-fA-F]{40}$/.test(wallet)) throw createKeyError(wallet);
+  const requirements = parseRequirements();
+  const { policy, ...limits } = requirements;
   const nowTimestamp = Math.floor(Date.now() / 1000);
-  const throughTimestamp = Math.max(0, nowTimestamp - Number(settings.maxAgeHours) * 3600);
-  const [{ verdict }, page, registry] = await Promise.all([
-    callRegistry("GetVerdict", { wallet, policy: { ...policy, throughTimestamp, nowTimestamp }, omitFullGapTerms: true }),
-    callRegistry("ListClaims", { subject: wallet, fromSequence }),
-    callRegistry("GetRegistry", {}),
+  const [{ verdict }, { registry, seriesList, checks }] = await Promise.all([
+    callRegistry("GetVerdict", { wallet, policy: { builtin: policy.name, ...limits, nowTimestamp }, omitFullGapTerms: true }),
+    fetchHealth(),
   ]);
-  const axis = {
-    fromHeight: Number(firstHeight),
-    throughHeight: Math.max(Number(firstHeight), Number(registry.checkpoint?.height ?? 0)),
-  };
-  const gaps = await callRegistry("GetGaps", { wallet, policy: { ...policy, throughHeight: axis.throughHeight } });
-  const nextPage = `/wallet/${wallet}?${new URLSearchParams({ ...settings, fromSequence: page.nextSequence })}`;
+  const evaluation = { verdict, requirements, unfreezeEpoch: Number(seriesList.unfreezeEpoch) };
+  const eventHeight = verdict.event?.position.height;
+  const targetTimestamp = Math.max(0, nowTimestamp - Math.floor(limits.maxAgeMs / 1000));
+  const [{ timestamps, foundHeight }, page, claimList, proofLink] = await Promise.all([
+    fetchBlockTimes([seriesList.checkpoint?.height, eventHeight], targetTimestamp),
+    callRegistry("ListClaims", { subject: wallet, newestFirst: true }),
+    renderClaimList({ subject: wallet }, (sealed) => assessClaim(sealed, evaluation).text),
+    verdict.event && fetchProofLink(evaluation),
+  ]);
+  // Blocks below the source's first height are required only if they are a gap.
+  const gapHeights = listEntries(verdict.gaps).flatMap(({ ranges }) => ranges[0]?.fromHeight ?? []);
+  const fromHeight = Math.min(Math.max(Number(limits.firstHeight), registry.source.firstHeight), ...gapHeights);
+  const axis = { fromHeight, throughHeight: Math.max(fromHeight, registry.checkpoint?.height ?? 0) };
+  const targetHeight = foundHeight && !verdict.event ? Math.max(fromHeight, Number(foundHeight)) : undefined;
+  const warnings = checks.filter(({ state }) => !verdict.event && state !== "OK" && state !== "IDLE").map(renderCheck);
   return [
-    createElement("h1", {}, "Wallet ", createCode(wallet)),
-    createPolicyForm(settings),
-    renderVerdict(verdict),
-    createSection("Coverage", createCoverageChart(axis, listEntries(gaps.ranges), listEntries(page.claims), verdict.event)),
-    createSection("Claims", createClaimTable(listEntries(page.claims)), createPager({ Next: page.nextSequence > 0 && nextPage })),
+    renderVerdict(evaluation, { nowTimestamp, eventTimestamp: timestamps.get(eventHeight), proofLink, warnings }),
+    createSection(
+      "Coverage",
+      createNote("Every block needs a claim on this wallet, or a series, which claims blocks for all wallets."),
+      createCoverageChart(axis, evaluation, { claims: page.claims, allSeries: seriesList.series, targetHeight }),
+      page.nextSequence > 0 ? createNote(`Only the newest ${page.claims.length} claims are drawn. The result counts all.`) : "",
+    ),
+    claimList,
+    renderPolicy(policy),
   ];
 }
 
-/** @param {Record<string, string>} settings */
-function createPolicyForm(settings) {
-  const options = policyNames.map((name) => createElement("option", name === settings.policy ? { selected: "" } : {}, name));
-  const labels = {
-    firstHeight: "First height",
-    minBond: "Minimum bond",
-    minWindowHours: "Minimum window (h)",
-    maxAgeHours: "Maximum age (h)",
-  };
-  const inputs = Object.entries(labels).map(([name, label]) =>
-    createElement(
-      "label",
-      {},
-      label,
-      createElement("input", { name, value: settings[name], inputmode: "numeric", pattern: "0|[1-9][0-9]*", required: "" }),
+/**
+ * Links to the refutation of a claim that omitted an event of the policy, if there is one. The verdict names only the
+ * latest claim that proved its event, which can be an honest one.
+ * @param {Evaluation} evaluation
+ */
+async function fetchProofLink({ verdict, requirements }) {
+  const pages = await Promise.all(
+    [statusConditions.Refuted, statusConditions.Disproved].map((condition) =>
+      callRegistry("ListClaims", { subject: verdict.wallet, newestFirst: true, ...condition }),
     ),
   );
-  const select = createElement("label", {}, "Policy", createElement("select", { name: "policy" }, ...options));
-  return createElement("form", { class: "policy" }, select, ...inputs, createElement("button", { type: "submit" }, "Apply"));
+  const falseClaims = pages
+    .flatMap(({ claims }) => claims)
+    .filter((sealed) => {
+      const event = getOmittedEvent(sealed);
+      return (
+        event && hasEventType(requirements.policy.filter, event) && event.position.height >= Number(requirements.firstHeight)
+      );
+    });
+  /** @param {Message} sealed */
+  const createRefutationLink = ({ sequence }) => createLink(`/claim/${sequence}`, `Refutation of claim ${sequence}`);
+  const exactMatch = falseClaims.find((sealed) => JSON.stringify(getOmittedEvent(sealed)) === JSON.stringify(verdict.event));
+  if (exactMatch) return createRefutationLink(exactMatch);
+  const eventLink = createLink(`/claim/${verdict.eventClaimId}`, "Claim that proves this event");
+  if (falseClaims.length === 0) return eventLink;
+  return createElement("span", {}, eventLink, "\n", createRefutationLink(falseClaims[0]), ", which omitted another");
 }
 
-/** @param {Message} gap */
-function nameGapTerms({ terms }) {
-  if (!terms) return "All terms";
-  return terms.clauses?.length ? nameFilter(terms) : "Some terms";
-}
-
-/** @param {Message} verdict */
-function renderVerdict({ kind, coverage, event, eventClaimId, gaps, remedy }) {
-  const section = createSection(
-    "Verdict",
-    createElement("p", { class: "verdict" }, createBadge(kind)),
-    createNote(explanations[kind]),
+/** @param {Policy} policy */
+function renderPolicy({ name, description, date, exclusions }) {
+  return createSection(
+    `What ${name} covers`,
+    createElement("p", {}, description),
+    createNote(`Its contracts were last reviewed on ${date}. It does not cover:`),
+    createList(exclusions),
   );
-  if (remedy) section.append(createNote(`Next step: ${remedy}.`));
-  if (coverage) {
-    section.append(
-      createFields({
-        Heights: `${formatHeights(coverage)} (${formatTimestamp(coverage.throughTimestamp)})`,
-        Bonds: coverage.bondsReturned ? "Returned" : "At stake only for the open claims",
-        "Burn if refuted within the window": formatInteger(coverage.burnIfRefuted),
-      }),
-    );
-  }
-  if (event)
-    section.append(createEventFields(event), createPager({ "Claim through which it was proven": `/claim/${eventClaimId}` }));
-  if (gaps?.length) {
-    const rows = listEntries(gaps).map((gap) => [gap.ranges.map(formatHeights).join("; "), nameGapTerms(gap)]);
-    section.append(createTable(["Missing heights", "Terms"], rows));
-  }
-  return section;
 }

@@ -1,0 +1,51 @@
+/** @import { Message } from "./api.js" */
+import { callRegistry } from "./api.js";
+import { createBadge, createElement, createList, createSection, createTable, formatInteger } from "./elements.js";
+
+const statusTimeoutMs = 1500;
+
+/** The latest status of the replica that serves this page. It names the other replicas during an outage. */
+let lastStatus = { replicaId: "", voters: /** @type {Message[]} */ ([]) };
+
+export async function fetchReplicaStatus() {
+  const status = await callRegistry("GetReplicaStatus", {});
+  if (status.voters.length > 0) lastStatus = { replicaId: status.replicaId, voters: status.voters };
+  return status;
+}
+
+/** @param {string} detail */
+export function renderOutage(detail) {
+  const links = lastStatus.voters.filter(({ id }) => id !== lastStatus.replicaId).map(createReplicaLink);
+  return createElement(
+    "div",
+    { role: "alert" },
+    createElement("h2", {}, "No verdict is available"),
+    createElement("p", {}, `This replica cannot answer (${detail}). Do not rely on an earlier verdict.`),
+    createElement("p", {}, `The page keeps retrying.${links.length > 0 ? " You can also open it on another replica:" : ""}`),
+    createList(links),
+  );
+}
+
+/** @param {Message} member */
+function createReplicaLink({ id, clientUrl }) {
+  return createElement("a", { href: `${clientUrl}/${location.hash}` }, `Replica ${id}: ${clientUrl}`);
+}
+
+/** @param {Message} status */
+export async function renderReplicas({ voters, learners }) {
+  const rows = await Promise.all(
+    [...voters, ...learners].map(async (member) => [createReplicaLink(member), ...(await describeReplica(member))]),
+  );
+  return createSection("Replicas", createTable(["Replica", "Role", "State", "Commit index", "Missing bodies"], rows));
+}
+
+/** @param {Message} member */
+async function describeReplica(member) {
+  try {
+    const status = await callRegistry("GetReplicaStatus", {}, member.clientUrl, statusTimeoutMs);
+    const counts = [status.commitIndex, status.missingBodyCount].map((count) => formatInteger(count));
+    return [createBadge(status.role), status.ready ? "ready" : status.detail, ...counts];
+  } catch {
+    return [createBadge("UNAVAILABLE"), "no answer to this browser", "", ""];
+  }
+}

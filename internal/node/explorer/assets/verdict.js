@@ -1,0 +1,105 @@
+/** @import { Message } from "./api.js" */
+/** @import { Evaluation } from "./coverage.js" */
+import { listEntries } from "./api.js";
+import { nameEvent, nameFilter } from "./catalog.js";
+import {
+  createBadge,
+  createCode,
+  createElement,
+  createFields,
+  formatDuration,
+  formatHeights,
+  formatInteger,
+  formatTimestamp,
+} from "./elements.js";
+
+const operatorStep = "Do not treat the wallet as clean. Ask the registry's operator";
+
+/** The meaning and the next step for each reason of a pending or unknown verdict. @type {Record<string, string[]>} */
+const explanations = {
+  FROZEN: ["The registry received conflicting blocks, so no claim counts.", `${operatorStep} to replace the attestors.`],
+  AWAITING_CHECKPOINT: ["The registry is waiting for a new block from its source.", `${operatorStep} to check the source.`],
+  HEAD_UNCONFIRMED: ["This replica cannot confirm that it has the latest block.", "Wait, or use another replica."],
+  HEAD_TOO_OLD: [
+    "The registry's latest block is over an hour old, by this device's clock.",
+    `${operatorStep} to check the source.`,
+  ],
+  HISTORY_UNCLAIMED: [
+    "Part of this wallet's history has no claim that meets your requirements. It may or may not be clean.",
+    "Ask the borrower to claim the missing blocks under this policy, with your minimum bond and window.",
+  ],
+  TAIL_UNCLAIMED: [
+    "The older history is claimed, but recent blocks are not, so a recent event could be missing.",
+    `${operatorStep} for a series and a running keeper under this policy.`,
+  ],
+  HISTORY_OPEN: [
+    "The history is claimed to be clean, but a claim can still be challenged.",
+    "Wait until the open claims below are final. This page updates itself.",
+  ],
+  TAIL_UNSWEPT: [
+    "The latest blocks are claimed, but the watchers have not checked them yet.",
+    "Wait a few seconds. If this lasts, ask the registry's operator to check the watchers.",
+  ],
+};
+
+/** The events of the built-in policies that are not about liquidations. @type {Record<string, string>} */
+const activityNames = { borrows: "borrow", repayments: "repayment" };
+
+/** Returns the meaning of a verdict and the lender's next step. @param {Evaluation} evaluation */
+function explainVerdict({ verdict, requirements }) {
+  const eventName = activityNames[requirements.policy.name] ?? "liquidation";
+  if (verdict.kind === "VERDICT_KIND_CLEAN") {
+    const end = `block ${formatInteger(verdict.sweptHeight)} (${formatTimestamp(verdict.sweptTimestamp)})`;
+    return [
+      `This wallet had no ${eventName} in the policy's protocols through ${end}.`,
+      "Check that the applicant controls the wallet and has used it: an unused address is clean too. Keep a record with bcr verdict --certificate.",
+    ];
+  }
+  if (verdict.event) {
+    return [
+      `This wallet has at least one proven ${eventName}. No later claim can undo that.`,
+      "Review the proof and apply your lending rules. bcr history lists the claimed events.",
+    ];
+  }
+  return explanations[verdict.reason.replace("VERDICT_REASON_", "")];
+}
+
+/** @param {Message} gap */
+function describeGap({ ranges, terms }) {
+  const suffix = terms ? ` for ${terms.clauses.length > 0 ? nameFilter(terms) : "some event types"}` : "";
+  return ranges.map(formatHeights).join("; ") + suffix;
+}
+
+/** @param {Message} coverage */
+function describeBonds({ bondsReturned }) {
+  return `${bondsReturned ? "Already returned" : "Locked only for the claims that are still open"}. A bond is not collateral.`;
+}
+
+/**
+ * @param {Evaluation} evaluation
+ * @param {{ nowTimestamp: number, eventTimestamp?: string, proofLink?: HTMLElement, warnings: HTMLElement[] }} details
+ */
+export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofLink, warnings }) {
+  const { kind, wallet, event, coverage, gaps, gapsTruncated, chainId } = evaluation.verdict;
+  const { policy, minBond, minWindowMs, maxAgeMs, firstHeight } = evaluation.requirements;
+  const [meaning, nextStep] = explainVerdict(evaluation);
+  const minimums = `bond ≥ ${formatInteger(minBond)}, window ≥ ${formatDuration(minWindowMs)}, age ≤ ${formatDuration(maxAgeMs)}`;
+  return createElement(
+    "section",
+    { "aria-label": "Verdict" },
+    createElement("h1", { class: "verdict" }, createBadge(kind), " ", createCode(wallet)),
+    createElement("p", {}, meaning),
+    createElement("aside", {}, ...warnings),
+    createElement("p", {}, createElement("b", {}, "Next step: "), nextStep),
+    createFields({
+      Event: event && `${nameEvent(event)} in block ${formatInteger(event.position.height)} (${formatTimestamp(eventTimestamp)})`,
+      Proof: proofLink,
+      Missing:
+        gaps.length > 0 ? `${gapsTruncated ? "some of " : ""}blocks ${listEntries(gaps).map(describeGap).join("\n")}` : undefined,
+      Policy: `${policy.name} on chain ${chainId}`,
+      "As of": formatTimestamp(nowTimestamp),
+      Required: `${minimums}, from block ${formatInteger(firstHeight)}`,
+      Bonds: coverage && describeBonds(coverage),
+    }),
+  );
+}

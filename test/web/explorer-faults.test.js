@@ -1,0 +1,108 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { saveScreenshot, startBrowser, waitForTextInView } from "./browser.js";
+import { onceLiquidatedWallet, startCluster } from "./cluster.js";
+import { claimWallet, makeWallet, openExplorer, waitForSection } from "./explorer-page.js";
+
+const [cluster, browser] = await Promise.all([startCluster("--replicas=3"), startBrowser()]);
+const cleanWallet = makeWallet(1);
+const watcherNames = ["watcher-1", "watcher-2", "watcher-3"];
+claimWallet(cluster, cleanWallet);
+
+async function openCleanVerdict(context) {
+  const page = await openExplorer(context, cluster, browser, cleanWallet);
+  await waitForSection(page, "Verdict", /^CLEAN.*UTC\)\.Next step/);
+  return page;
+}
+
+/** Kills the named processes, and starts them again after the test. */
+async function killProcesses(context, ...names) {
+  for (const name of names) {
+    await cluster.killProcess(name);
+    context.after(() => cluster.startProcess(name));
+  }
+}
+
+async function waitForOutage(page) {
+  await waitForTextInView(page, "No verdict is available");
+  await waitForTextInView(page, `Replica 3: ${cluster.replicaUrls[2]}`);
+  assert.equal(await page.getByRole("region", { name: "Verdict" }).count(), 0);
+}
+
+function openOverview(page) {
+  return page.getByRole("link", { name: "bcr explorer" }).click();
+}
+
+test("a killed replica gives no verdict, and offers the same question on the others", async (context) => {
+  const page = await openCleanVerdict(context);
+  await page.getByRole("combobox").selectOption("aave-v3");
+  await killProcesses(context, "replica-1");
+  await waitForOutage(page);
+  await saveScreenshot(page, "explorer outage");
+  await page.getByRole("link", { name: "Replica 2" }).click();
+  await waitForSection(page, "Verdict", /^CLEAN.*aave-v3 on chain 1/);
+});
+
+test("a paused replica gives no verdict until it resumes", async (context) => {
+  const page = await openCleanVerdict(context);
+  cluster.pauseProcess("replica-1");
+  await waitForOutage(page).finally(() => cluster.resumeProcess("replica-1"));
+  await waitForTextInView(page, /^CLEAN$/);
+});
+
+test("a replica without a quorum gives no verdict, also after a reload", async (context) => {
+  const page = await openCleanVerdict(context);
+  await killProcesses(context, "replica-2", "replica-3");
+  await waitForOutage(page);
+  await page.reload();
+  await waitForOutage(page);
+  await openOverview(page);
+  await waitForSection(page, "Replicas", /UNAVAILABLE.*UNAVAILABLE/);
+});
+
+test("dead keepers are shown as stalled", async (context) => {
+  const page = await openCleanVerdict(context);
+  await killProcesses(context, "keeper-1", "keeper-2");
+  await waitForSection(page, "Verdict", /^UNKNOWN.*recent blocks are not.*Keepers of never-liquidated STALLED/);
+  await openOverview(page);
+  await waitForSection(page, "Health", /Source OK.*never-liquidated STALLED/);
+});
+
+test("a dead source is shown as stalled, also beside a CLEAN verdict", async (context) => {
+  const page = await openCleanVerdict(context);
+  await killProcesses(context, "source");
+  // If the keepers did not get the last block, the page cannot tell a dead source from dead keepers.
+  await waitForTextInView(page, /Source (STALLED|UNCONFIRMED).* old/);
+  await saveScreenshot(page, "explorer dead source");
+  await openOverview(page);
+  await page.getByRole("region", { name: "Health" }).filter({ hasNotText: /OK/ }).waitFor();
+});
+
+test("dead watchers are shown as stalled", async (context) => {
+  const page = await openCleanVerdict(context);
+  await killProcesses(context, ...watcherNames.slice(1));
+  await waitForSection(page, "Verdict", /^PENDING.*Watchers STALLED 1 of 3/);
+  await openOverview(page);
+  await waitForSection(page, "Designated watchers", /BEHIND.*BEHIND/);
+  await waitForTextInView(page, /Watchers STALLED/);
+});
+
+test("a final claim with late evidence is disproved everywhere", async (context) => {
+  await killProcesses(context, ...watcherNames);
+  cluster.runTextCommand("cluster", "set-watchers", "--threshold=0", makeWallet(2));
+  const { sequence } = claimWallet(cluster, onceLiquidatedWallet, "--empty", "--wait");
+  cluster.runCommand("refute", sequence);
+  const page = await openExplorer(context, cluster, browser, onceLiquidatedWallet);
+  await waitForSection(page, "Claims", /DISPROVED.*No: disproved.*1,000 returned/);
+  await page.getByRole("group", { name: "Claims that do not count" }).getByTitle(`Claim ${sequence}:`).waitFor();
+  await page.getByText(`Refutation of claim ${sequence}`).click();
+  for (const text of ["after its bond had been returned", /^DISPROVED$/, "Aave v2 LiquidationCall"])
+    await waitForTextInView(page, text);
+  await saveScreenshot(page, "explorer disproved", { fullPage: true });
+  await openOverview(page);
+  for (const [filterName, expectedCount] of Object.entries({ Final: 0, Disproved: 1 })) {
+    await page.getByRole("link", { name: filterName, exact: true }).click();
+    await page.locator("[aria-current=true]", { hasText: filterName }).waitFor();
+    assert.equal(await page.getByRole("link", { name: `Claim ${sequence}`, exact: true }).count(), expectedCount);
+  }
+});
