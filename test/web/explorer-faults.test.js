@@ -89,7 +89,13 @@ test("dead watchers are shown as stalled", async (context) => {
 
 test("a final claim with late evidence is disproved everywhere", async (context) => {
   await killProcesses(context, ...watcherNames);
-  cluster.runTextCommand("cluster", "set-watchers", "--threshold=0", makeWallet(2));
+  cluster.runTextCommand(
+    "cluster",
+    "set-watchers",
+    `--token-file=${cluster.dataDirectory}/operator.token`,
+    "--threshold=0",
+    makeWallet(2),
+  );
   const { sequence } = claimWallet(cluster, onceLiquidatedWallet, "--empty", "--wait");
   cluster.runCommand("refute", sequence);
   const page = await openExplorer(context, cluster, browser, onceLiquidatedWallet);

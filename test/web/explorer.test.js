@@ -42,12 +42,21 @@ test("the overview shows health, series and replicas, and the wallets' claims ne
   assert.deepEqual(await listSequences(page), [Number(falseClaim.sequence)]);
 });
 
+test("a current series is healthy when other claims fill the scanned page", async (context) => {
+  const page = await openPage(context);
+  await page.route("**/ListClaims", (route) =>
+    route.request().postDataJSON().seriesId ? route.fulfill({ json: { claims: [], nextSequence: "1" } }) : route.continue(),
+  );
+  await page.reload();
+  await waitForSection(page, "Health", /Source OK.*never-liquidated OK/);
+});
+
 test("a verdict has its meaning, policy, time and next step in view", async (context) => {
   const page = await openPage(context, cleanWallet);
   const texts = [/^CLEAN$/, /no liquidation .* through block .* UTC/, /Next step: Check/, "never-liquidated on chain 1", "As of"];
   for (const text of [...texts, "Already returned"]) await waitForTextInView(page, text);
   await waitForSection(page, "What never-liquidated covers", /Ethereum mainnet.*reviewed on 20.*does not cover.*Maker/);
-  await waitForBar(page, "Series never-liquidated. Counts? Yes", /^Final/);
+  await waitForBar(page, /Series never-liquidated.* Counts\? Yes/, "Final:");
   assert.doesNotMatch(await page.locator("main").innerText(), /at stake|burn|locked/i);
 });
 

@@ -54,8 +54,8 @@ export function createCoverageChart(axis, evaluation, { claims, allSeries, targe
   const states = new Set(rows.flatMap(([, bars]) => bars.filter(isVisible).map(({ state }) => state)));
   const tracks = rows
     .filter(([, bars]) => bars.some(isVisible))
-    .map(([label, bars]) => {
-      const elements = [...bars.filter(isVisible), ...markers].map((bar) => createBarElement(bar, axis));
+    .map(([label, bars], rowIndex) => {
+      const elements = [...bars.filter(isVisible), ...(rowIndex === 0 ? markers : [])].map((bar) => createBarElement(bar, axis));
       return createElement(
         "div",
         { role: "group", "aria-label": label },
@@ -120,7 +120,11 @@ function buildSeriesRow(series, evaluation) {
   const { definition, tipHeight } = series;
   const use = assessRange({ ...definition, throughHeight: tipHeight }, evaluation);
   const bars = listStageBars(Number(definition.firstHeight), series).flatMap((bar) => splitBar(bar, use));
-  return [`Series ${definition.name}. Counts? ${use.text}`, [...bars, ...listSeriesGaps(series).map(buildGapBar)]];
+  const blocks = formatHeights({ fromHeight: definition.firstHeight, throughHeight: tipHeight });
+  return [
+    `Series ${definition.name}, blocks ${blocks}. Counts? ${use.text}`,
+    [...bars, ...listSeriesGaps(series).map(buildGapBar)],
+  ];
 }
 
 /** @param {Bar} bar @param {Range} axis */

@@ -6,6 +6,7 @@ import {
   createBadge,
   createElement,
   createLink,
+  createNote,
   createPager,
   createSection,
   createTable,
@@ -61,10 +62,11 @@ export async function renderClaimList(conditions, describeUse) {
     "Claims",
     createElement("nav", { "aria-label": "Status filter" }, ...filterLinks),
     createTable(
-      ["Claim", "Status", "Made (chain time)", describeUse ? "Counts" : "Wallet", "Policy", "Blocks", "Events", "Bond"],
+      ["Claim", "Status", "Made", describeUse ? "Counts?" : "Wallet", "Policy", "Blocks", "Events", "Bond"],
       rows,
       hasOlderPage ? `None on this page, which ends above claim ${page.nextSequence}. Older claims may match.` : "None.",
     ),
+    rows.length > 0 ? createNote("Times are those of the latest block when the claim was made.") : "",
     createPager({
       Newest: fromSequence !== "0" && buildRoute({ from: "0" }),
       Older: hasOlderPage && buildRoute({ from: page.nextSequence }),

@@ -6,7 +6,7 @@ import { createBadge, createElement, formatDuration, formatHeights, formatIntege
 /**
  * Only recent progress gives OK. IDLE and UNCONFIRMED mean that there is no evidence either way.
  * @typedef {{ name: string, state: "OK" | "IDLE" | "UNCONFIRMED" | "BEHIND" | "STALLED" | "FROZEN", detail: string }} Check
- * @typedef {{ series: Message, claims: Message[], isAdvancing: boolean }} SeriesProgress
+ * @typedef {{ series: Message, claims: Message[], isAdvancing: boolean, isStalled: boolean }} SeriesProgress
  */
 
 /** The default max_lag and max_head_age of a policy. */
@@ -26,12 +26,11 @@ export async function fetchHealth() {
     activeSeries.map(({ seriesId }) => callRegistry("ListClaims", { seriesId, newestFirst: true, pageSize: sampledClaimCount })),
   );
   const { clockMs, checkpoint } = seriesList;
-  const [registry, { timestamps }] = await Promise.all([callRegistry("GetRegistry", {}), fetchBlockTimes([checkpoint?.height])]);
-  const progress = pages.map(({ claims }, index) => ({
-    series: activeSeries[index],
-    claims,
-    isAdvancing: claims.length > 0 && getClaimAgeMs(claims[0], clockMs) <= getStallTimeoutMs(claims),
-  }));
+  const heights = [checkpoint?.height, ...activeSeries.map(({ tipHeight }) => tipHeight)];
+  const [registry, { timestamps }] = await Promise.all([callRegistry("GetRegistry", {}), fetchBlockTimes(heights)]);
+  const progress = activeSeries.map((series, index) =>
+    assessProgress(series, pages[index].claims, clockMs, timestamps.get(series.tipHeight)),
+  );
   const sampledClaims = [oldestOpen, newest, ...pages].flatMap(({ claims }) => claims);
   const dueClaims = [
     ...sampledClaims.filter((sealed) => getClaimAgeMs(sealed, clockMs) > maxLagMs),
@@ -55,14 +54,22 @@ function getClaimAgeMs({ deadlineClockMs, claim, settlement }, clockMs) {
 }
 
 /**
- * Checkpoints are a second apart on one chain and minutes on another, so the timeout follows their median interval.
- * @param {Message[]} claims The latest claims of a series, newest first.
+ * Checkpoints are a second apart on one chain and minutes on another, so the timeout follows their median interval. If other
+ * claims crowd those of the series out of the sample, the series may be neither advancing nor stalled.
+ * @param {Message} series
+ * @param {Message[]} claims The latest claims of series, newest first.
+ * @param {number} clockMs
+ * @param {string | undefined} tipTimestamp
+ * @returns {SeriesProgress}
  */
-function getStallTimeoutMs(claims) {
+function assessProgress(series, claims, clockMs, tipTimestamp) {
   const headClaims = claims.filter(({ claim, checkpoint }) => claim.scope.throughHeight === checkpoint.height);
   const intervals = headClaims.slice(1).map((sealed, index) => headClaims[index].throughTimestamp - sealed.throughTimestamp);
   const medianSeconds = intervals.sort((left, right) => left - right)[(intervals.length - 1) >> 1] ?? 0;
-  return Math.max(maxLagMs, maxMissedCheckpoints * medianSeconds * 1000);
+  const timeoutMs = Math.max(maxLagMs, maxMissedCheckpoints * medianSeconds * 1000);
+  const hasRecentTip = Date.now() - Number(tipTimestamp) * 1000 <= maxLagMs;
+  const isAdvancing = hasRecentTip || (claims.length > 0 && getClaimAgeMs(claims[0], clockMs) <= timeoutMs);
+  return { series, claims, isAdvancing, isStalled: !isAdvancing && (intervals.length > 0 || !series.tipHeight) };
 }
 
 /** @param {Message} seriesList @param {string | undefined} headTimestamp @param {SeriesProgress[]} progress @returns {Check} */
@@ -75,7 +82,7 @@ function checkSource({ checkpoint, frozen }, headTimestamp, progress) {
   const detail = `The latest block, ${formatInteger(checkpoint.height)}, is ${age}.`;
   const isTooOld = ageMs > maxHeadAgeMs;
   if (ageMs <= maxLagMs || (!isTooOld && progress.some(({ isAdvancing }) => isAdvancing))) return { name, state: "OK", detail };
-  const isStalled = isTooOld || progress.some(({ series }) => series.tipHeight === checkpoint.height);
+  const isStalled = isTooOld || progress.some((entry) => entry.isStalled && entry.series.tipHeight === checkpoint.height);
   return { name, state: isStalled ? "STALLED" : "UNCONFIRMED", detail: `${detail} Verdicts miss any later event.` };
 }
 
@@ -84,7 +91,7 @@ function checkKeepers(progress, headHeight) {
   if (progress.length === 0) {
     return [{ name: "Keepers", state: "STALLED", detail: "No series covers new blocks, so no CLEAN stays current." }];
   }
-  return progress.map(({ series, claims, isAdvancing }) => {
+  return progress.map(({ series, claims, isAdvancing, isStalled }) => {
     const name = `Keepers of ${series.definition.name}`;
     const tip = series.tipHeight ? `Claimed through block ${formatInteger(series.tipHeight)}.` : "No block is claimed.";
     if (series.gaps.length > 0) {
@@ -93,11 +100,12 @@ function checkKeepers(progress, headHeight) {
     if (isAdvancing) {
       return {
         name,
-        state: Number(series.tipHeight) < claims[claims.length - 1].checkpoint.height ? "BEHIND" : "OK",
+        state: Number(series.tipHeight) < claims.at(-1)?.checkpoint.height ? "BEHIND" : "OK",
         detail: tip,
       };
     }
     if (series.tipHeight === headHeight) return { name, state: "IDLE", detail: "There is no new block to claim." };
+    if (!isStalled) return { name, state: "BEHIND", detail: tip };
     return { name, state: "STALLED", detail: `${tip} Nobody claims new blocks, so wallets become UNKNOWN.` };
   });
 }

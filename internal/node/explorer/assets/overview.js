@@ -15,7 +15,7 @@ export async function renderOverview(status) {
   ]);
   const figures = {
     "Chain id": registry.source.chainId,
-    "Claims, with series": formatInteger(registry.claimCount),
+    "All claims": formatInteger(registry.claimCount),
     "Open claims": formatInteger(registry.openClaimCount),
     "Challenge clock": formatDuration(registry.clockMs),
   };

@@ -9,6 +9,9 @@ let lastStatus = { replicaId: "", voters: /** @type {Message[]} */ ([]) };
 
 export async function fetchReplicaStatus() {
   const status = await callRegistry("GetReplicaStatus", {});
+  // The membership keeps its http URLs if TLS is enabled later, and a link must not leave TLS.
+  for (const member of [...status.voters, ...status.learners])
+    member.clientUrl = member.clientUrl.replace(/^http:/, location.protocol);
   if (status.voters.length > 0) lastStatus = { replicaId: status.replicaId, voters: status.voters };
   return status;
 }

@@ -51,14 +51,14 @@ function explainVerdict({ verdict, requirements }) {
   if (verdict.kind === "VERDICT_KIND_CLEAN") {
     const end = `block ${formatInteger(verdict.sweptHeight)} (${formatTimestamp(verdict.sweptTimestamp)})`;
     return [
-      `This wallet had no ${eventName} in the policy's protocols through ${end}.`,
-      "Check that the applicant controls the wallet and has used it: an unused address is clean too. Keep a record with bcr verdict --certificate.",
+      `This wallet had no ${eventName} in the policy's protocols from block ${formatInteger(verdict.coverage.fromHeight)} through ${end}.`,
+      "Check that the applicant controls the wallet and has used it: an unused address is clean too. Keep a record with `bcr verdict --certificate`.",
     ];
   }
   if (verdict.event) {
     return [
       `This wallet has at least one proven ${eventName}. No later claim can undo that.`,
-      "Review the proof and apply your lending rules. bcr history lists the claimed events.",
+      "Review the proof and apply your lending rules. For more events, run `bcr history`.",
     ];
   }
   return explanations[verdict.reason.replace("VERDICT_REASON_", "")];
@@ -90,7 +90,12 @@ export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofL
     createElement("h1", { class: "verdict" }, createBadge(kind), " ", createCode(wallet)),
     createElement("p", {}, meaning),
     createElement("aside", {}, ...warnings),
-    createElement("p", {}, createElement("b", {}, "Next step: "), nextStep),
+    createElement(
+      "p",
+      {},
+      createElement("b", {}, "Next step: "),
+      ...nextStep.split("`").map((text, index) => (index % 2 ? createCode(text) : text)),
+    ),
     createFields({
       Event: event && `${nameEvent(event)} in block ${formatInteger(event.position.height)} (${formatTimestamp(eventTimestamp)})`,
       Proof: proofLink,

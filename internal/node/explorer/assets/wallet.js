@@ -36,7 +36,7 @@ export async function renderWallet(wallet) {
   const gapHeights = listEntries(verdict.gaps).flatMap(({ ranges }) => ranges[0]?.fromHeight ?? []);
   const fromHeight = Math.min(Math.max(Number(limits.firstHeight), registry.source.firstHeight), ...gapHeights);
   const axis = { fromHeight, throughHeight: Math.max(fromHeight, registry.checkpoint?.height ?? 0) };
-  const targetHeight = foundHeight && !verdict.event ? Math.max(fromHeight, Number(foundHeight)) : undefined;
+  const targetHeight = Number(foundHeight) > fromHeight && !verdict.event ? Number(foundHeight) : undefined;
   const warnings = checks.filter(({ state }) => !verdict.event && state !== "OK" && state !== "IDLE").map(renderCheck);
   return [
     renderVerdict(evaluation, { nowTimestamp, eventTimestamp: timestamps.get(eventHeight), proofLink, warnings }),
@@ -83,7 +83,7 @@ async function fetchProofLink({ verdict, requirements }) {
 function renderPolicy({ name, description, date, exclusions }) {
   return createSection(
     `What ${name} covers`,
-    createElement("p", {}, description),
+    createElement("p", {}, `Definition: “${description}”`),
     createNote(`Its contracts were last reviewed on ${date}. It does not cover:`),
     createList(exclusions),
   );
