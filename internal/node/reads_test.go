@@ -207,3 +207,22 @@ func TestReplicaWithoutAQuorumServesOnlyWeakReads(t *testing.T) {
 	require.NoError(t, readClaim(&bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: sealed.GetCommitIndex()}}))
 	require.True(t, apierror.IsRetryable(readClaim(&bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: 1 << 40}})))
 }
+
+func TestGetBlockTimesConvertsBetweenHeightsAndTimes(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t), t.Context()
+	registry := cluster.newClientFrom(1)
+	sealed, err := registry.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: cluster.sealClaim(cluster.draftClaim(emptyHistory)).GetClaimId()})
+	require.NoError(t, err)
+	height, timestamp := sealed.GetClaim().GetClaim().GetScope().GetThroughHeight(), sealed.GetClaim().GetThroughTimestamp()
+	for searchTimestamp, expectedHeight := range map[uint64]*uint64{0: new(uint64(0)), timestamp: &height, timestamp + 1: nil} {
+		response, err := registry.GetBlockTimes(ctx, &bcrv1.GetBlockTimesRequest{Heights: []uint64{height}, SearchTimestamp: &searchTimestamp})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{timestamp}, response.GetTimestamps())
+		require.Equal(t, expectedHeight, response.FoundHeight)
+	}
+	for _, heightCount := range []int{0, 257} {
+		_, err = registry.GetBlockTimes(ctx, &bcrv1.GetBlockTimesRequest{Heights: make([]uint64, heightCount)})
+		requireReason(t, apierror.InvalidArgument, err)
+	}
+}

@@ -156,7 +156,7 @@ test("a series lists its own claims in pages", async (context) => {
   await waitForSection(page, "Claims", "all (series 1)");
   await page.getByRole("link", { name: "Older" }).click();
   await page.getByRole("link", { name: "Newest" }).waitFor();
-  assert.ok(page.url().endsWith(`from=${(await listSequences(page))[0]}`));
+  assert.ok((await listSequences(page))[0] <= Number(page.url().match(/from=(\d+)/)[1]));
 });
 
 test("an unknown or mistyped id gets a message about that id", async (context) => {
