@@ -150,6 +150,16 @@ test("a refresh keeps the scroll position, focus and typed text", async (context
   assert.equal(await page.getByRole("searchbox").inputValue(), "0x12");
 });
 
+test("a reload restores the scroll position", async (context) => {
+  const page = await openPage(context, cleanWallet);
+  await waitForSection(page, "Verdict", "Next step");
+  await page.evaluate("scrollTo(0, 500)");
+  await page.waitForFunction(() => history.state?.scrollY === 500);
+  await page.reload();
+  await waitForSection(page, "Verdict", "Next step");
+  assert.equal(await page.evaluate("scrollY"), 500);
+});
+
 test("a series lists its own claims in pages", async (context) => {
   const page = await openPage(context);
   await page.getByRole("link", { name: "Series never-liquidated" }).click();

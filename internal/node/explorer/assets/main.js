@@ -38,12 +38,15 @@ async function followRoute() {
   const navigation = ++navigationCount;
   const { page, key } = getRoute();
   const subject = JSON.stringify([page, key, ...new FormData(requirementsForm)]);
+  let savedScrollY = subject === shownSubject ? undefined : history.state?.scrollY;
   if (subject !== shownSubject) main.replaceChildren(createNote("Loading…"));
   shownSubject = subject;
   while (navigation === navigationCount) {
     const sections = await renderRoute();
     if (navigation !== navigationCount) return;
     patchChildren(main, sections);
+    if (savedScrollY) scrollTo(0, savedScrollY);
+    savedScrollY = undefined;
     main.classList.remove("outdated");
     // A hidden tab gets no animation frame, so it stops polling.
     await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), refreshIntervalMs));
@@ -59,6 +62,8 @@ requirementsForm.addEventListener("input", () => {
   followRoute();
 });
 document.addEventListener("submit", (event) => event.preventDefault());
+// After a reload the content arrives too late for the browser to restore the position.
+document.addEventListener("scrollend", () => history.replaceState({ scrollY }, ""));
 document.addEventListener("visibilitychange", () => {
   main.classList.add("outdated");
   if (!document.hidden) followRoute();

@@ -39,7 +39,7 @@ export function saveRequirements() {
 }
 
 function updateWalletUrl() {
-  if (getRoute().page === "wallet") history.replaceState(null, "", `#${buildRoute(fields)}`);
+  if (getRoute().page === "wallet") history.replaceState(history.state, "", `#${buildRoute(fields)}`);
 }
 
 export function parseRequirements() {
