@@ -57,7 +57,8 @@ func (d SeriesDefinition) HasSameClaims(other SeriesDefinition) bool {
 // CheckDistinct returns an error unless d can be active together with other.
 func (d SeriesDefinition) CheckDistinct(other SeriesDefinition) error {
 	if d.Name == other.Name {
-		return apierror.New(apierror.FailedPrecondition, "another active series has the name %s", d.Name)
+		return apierror.New(apierror.FailedPrecondition, "another active series has the name %s, with bond %d and a window of %d ms: "+
+			"repeat its filter, bond and window, or choose another name", d.Name, other.Bond, other.WindowMs)
 	}
 	if d.HasSameClaims(other) {
 		return apierror.New(apierror.FailedPrecondition, "series %s has the filter, bond and window of the active series %s", d.Name, other.Name)

@@ -37,6 +37,8 @@ type History struct {
 	MinBond uint64
 	// MayOmitProvenEvents lets a claim be signed although the registry already holds an event that it omits. It loses its bond.
 	MayOmitProvenEvents bool
+	// IgnoresSeries also claims the heights that only a series covers.
+	IgnoresSeries bool
 }
 
 // ClaimHistory seals claims over the ranges of history that no final claim, series or open claim of this account covers
@@ -51,8 +53,9 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 		return nil, err
 	}
 	gaps, err := a.client.GetGaps(ctx, &bcrv1.GetGapsRequest{
-		Wallet:  ledger.FormatAddress(history.Wallet),
-		Account: ledger.FormatAddress(a.Address()),
+		Wallet:        ledger.FormatAddress(history.Wallet),
+		Account:       ledger.FormatAddress(a.Address()),
+		IgnoresSeries: history.IgnoresSeries,
 		Policy: &bcrv1.Policy{
 			ChainId:     registry.GetSource().GetChainId(),
 			Filter:      scope.Filter.ToEncodedProto(),

@@ -51,7 +51,7 @@ becomes several claims, each with its own bond. Run the command again to renew t
 	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "last `height` to cover (default: the attested head)")
 	command.Flags().Uint64Var(&flags.bond, "bond", 0, "`amount` to bond on each claim (default: the policy's minimum, or the registry's for the claim's size)")
 	command.Flags().DurationVar(&flags.window, "window", 0, "`duration` of the challenge window (default: the policy's or the registry's minimum)")
-	command.Flags().BoolVar(&flags.isEmpty, "empty", false, "claim that there is no event without asking a source; if there is one, the bond is lost")
+	command.Flags().BoolVar(&flags.isEmpty, "empty", false, "claim that there is no event without consulting a source or series; if there is one, the bond is lost")
 	command.Flags().BoolVar(&flags.shouldWait, "wait", false, "wait until the claims are settled; exit 2 unless all are FINAL")
 	command.Flags().StringVar(&flags.walletsPath, "wallets", "", "CSV `file` with a column of wallets to claim for; repeat the command to resume")
 	command.Flags().StringVar(&flags.columns.Wallet, "column", "", "`header` or number of the wallets' column, if several hold addresses")
@@ -143,6 +143,7 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 		WindowMs:    max(uint64(lenderPolicy.MinWindow.Milliseconds()), limits.MinWindowMs),
 
 		MayOmitProvenEvents: f.isEmpty,
+		IgnoresSeries:       f.isEmpty,
 	}
 	overrideIfSet(command, "through-height", &history.ThroughHeight, &f.throughHeight)
 	overrideIfSet(command, "bond", &history.Bond, f.bond)

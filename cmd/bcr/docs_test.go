@@ -48,3 +48,24 @@ func TestDocumentedExamples(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyClaimIsRefutedAtHeightsThatASeriesCovers(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Config{SourceArgs: []string{"--blocks=3000"}, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1, KeeperCount: 1})
+	runCommand := func(arguments ...string) ([]byte, error) {
+		command := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), arguments...)
+		command.Env = devnettest.ListClientVariables(cluster)
+		return command.CombinedOutput()
+	}
+	output, err := runCommand("series", "add", "--first-height=0", "--token-file", cluster.Layout.OperatorTokenPath())
+	require.NoError(t, err, "%s", output)
+	require.NoError(t, cluster.WaitForSeries(t.Context()))
+
+	const liquidatedWallet = "0x5eeb8dcdb81d6e40fce82bceb8b16ab6f44075ec"
+	output, err = runCommand("claim", "submit", "--wallet", liquidatedWallet, "--through-height=2999")
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "Nothing to claim")
+	output, err = runCommand("claim", "submit", "--wallet", liquidatedWallet, "--through-height=2999", "--empty", "--wait")
+	require.EqualError(t, err, "exit status 2", "%s", output)
+	require.Regexp(t, `Status +REFUTED`, string(output))
+}

@@ -31,6 +31,8 @@ type Policy struct {
 	// An age is 0 if it does not apply. clockOffset is the lender's clock minus the replica's, in seconds modulo 2^64.
 	maxAge, maxHeadAge          time.Duration
 	clockOffset, fixedTimestamp uint64
+	// IgnoresSeries restricts coverage to the claims on the wallet.
+	IgnoresSeries bool
 }
 
 // minTargetTimestamp is not 0, which would select TargetHeight as the end of the gaps.

@@ -25,6 +25,9 @@ type seriesCoverage struct {
 
 // loadSeriesCoverage returns what the series cover for wallet. Consecutive wallets and requests mostly share it.
 func (e *evaluation) loadSeriesCoverage(wallet common.Address, minStage registry.Stage) (*coverage, error) {
+	if e.policy.IgnoresSeries {
+		return &emptySummary.coverage, nil
+	}
 	key := seriesKey{e.view, e.policy.getKey(), claim.IsIndexedInData(&wallet), minStage}
 	if e.series != nil && e.series.key == key {
 		return &e.series.coverage, nil

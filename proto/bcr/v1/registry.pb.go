@@ -3320,8 +3320,10 @@ type GetGapsRequest struct {
 	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	Wallet      string                 `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
 	Policy      *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
-	// If set, an open claim on the wallet counts only if this account bonded it. Final claims and series always count.
-	Account       string `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
+	// If set, an open claim on the wallet counts only if this account bonded it. Final claims always count.
+	Account string `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
+	// If set, only the claims on the wallet count, and no series.
+	IgnoresSeries bool `protobuf:"varint,5,opt,name=ignores_series,json=ignoresSeries,proto3" json:"ignores_series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3382,6 +3384,13 @@ func (x *GetGapsRequest) GetAccount() string {
 		return x.Account
 	}
 	return ""
+}
+
+func (x *GetGapsRequest) GetIgnoresSeries() bool {
+	if x != nil {
+		return x.IgnoresSeries
+	}
+	return false
 }
 
 type GetGapsResponse struct {
@@ -4823,12 +4832,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\vclaim_count\x18\x03 \x01(\x04R\n" +
 	"claimCount\x12\x1f\n" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
-	"nextOffset\"\xa1\x01\n" +
+	"nextOffset\"\xc8\x01\n" +
 	"\x0eGetGapsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
 	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
-	"\aaccount\x18\x04 \x01(\tR\aaccount\"\x9e\x01\n" +
+	"\aaccount\x18\x04 \x01(\tR\aaccount\x12%\n" +
+	"\x0eignores_series\x18\x05 \x01(\bR\rignoresSeries\"\x9e\x01\n" +
 	"\x0fGetGapsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\x12;\n" +
