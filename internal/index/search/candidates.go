@@ -70,7 +70,7 @@ func (s *Searcher) flushCandidates() {
 	if batch.length == 0 {
 		return
 	}
-	s.prefetches.flush(s.Segment, 1)
+	s.prefetches.flush(&s.Reader, 1)
 	batch.findGroups(s.Segment)
 	for i := range batch.length {
 		if i == 0 || batch.references[i] != batch.references[i-1] || batch.queryIndexes[i] != batch.queryIndexes[i-1] {

@@ -51,7 +51,7 @@ func (s *Searcher) findHomeSlots() {
 		partitionIndex := segment.SelectPartition(s.queries[s.lookups[i].queryIndex].ownerHash, s.PartitionBits)
 		s.prefetches.add((s.PartitionsOffset + partitionIndex*segment.PartitionEntrySize) * 8)
 	}
-	s.prefetches.flush(s.Segment, 1)
+	s.prefetches.flush(&s.Reader, 1)
 	for i := 0; i < len(s.lookups) && s.Err == nil; i++ {
 		lookup := &s.lookups[i]
 		hash := s.queries[lookup.queryIndex].ownerHash
@@ -59,7 +59,7 @@ func (s *Searcher) findHomeSlots() {
 		lookup.table, lookup.homeSlot = table, min(segment.SelectHomeSlot(hash, s.PartitionBits, table.HomeSlotCount), table.SlotCount)
 		s.prefetches.add((table.Offset + lookup.homeSlot*segment.SlotSize) * 8)
 	}
-	s.prefetches.flush(s.Segment, segment.NearSlotCount*segment.SlotSize)
+	s.prefetches.flush(&s.Reader, segment.NearSlotCount*segment.SlotSize)
 }
 
 // findRecords drops the lookups whose owner has no record.
@@ -75,7 +75,7 @@ func (s *Searcher) findRecords() {
 		}
 	}
 	s.lookups = s.lookups[:foundCount]
-	s.prefetches.flush(s.Segment, prefetchedRecordSize)
+	s.prefetches.flush(&s.Reader, prefetchedRecordSize)
 }
 
 func (s *Searcher) openRecords() {
@@ -85,7 +85,7 @@ func (s *Searcher) openRecords() {
 			s.prefetchFilter(lookup, s.getQueryPlan(lookup.queryIndex).keyHashes)
 		}
 	}
-	s.prefetches.flush(s.Segment, 1)
+	s.prefetches.flush(&s.Reader, 1)
 }
 
 // prefetchFilter prefetches the whole key filter or the word of each key, whichever is fewer cache lines.

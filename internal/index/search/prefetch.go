@@ -25,9 +25,10 @@ func (q *prefetchQueue) addRange(position, size uint64) {
 
 // flush starts to load a line for every cacheLineSize of size bytes from each queued position. Nothing is read, so
 // the lines need no checksum.
-func (q *prefetchQueue) flush(target *segment.Segment, size uint64) {
+func (q *prefetchQueue) flush(target *segment.Reader, size uint64) {
 	if len(*q) > 0 {
 		prefetchBits(target.Data, *q, size)
+		target.PrefetchVerifications(*q)
 		*q = (*q)[:0]
 	}
 }

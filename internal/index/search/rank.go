@@ -59,7 +59,7 @@ func (b *rankBatch) prefetchRanks(reader *segment.Reader, prefetches *prefetchQu
 		list := segment.LayOutList(b.listStarts[i], b.listCounts[i], reader.HeightCount)
 		prefetches.addRange(list.LocateSample(list.SelectBucket(limit)), 64)
 	}
-	prefetches.flush(reader.Segment, 1)
+	prefetches.flush(reader, 1)
 	for i, limit := range b.limits[:b.length] {
 		list := segment.LayOutList(b.listStarts[i], b.listCounts[i], reader.HeightCount)
 		bucket := list.SelectBucket(limit)
@@ -68,5 +68,5 @@ func (b *rankBatch) prefetchRanks(reader *segment.Reader, prefetches *prefetchQu
 		prefetches.addRange(list.BucketsStart+bucket-distance+sample, 2*distance+64)
 		prefetches.addRange(list.LowsStart+(sample+distance/2)*list.LowWidth, distance/2*list.LowWidth)
 	}
-	prefetches.flush(reader.Segment, 1)
+	prefetches.flush(reader, 1)
 }

@@ -64,6 +64,19 @@ func (r *Reader) TrustVerifications(maxAge time.Duration) {
 	}
 }
 
+// PrefetchVerifications loads what TrackBits consults for the bit positions, in a loop whose cache misses overlap.
+func (r *Reader) PrefetchVerifications(positions []uint64) {
+	if r.trustedFromMs == 0 {
+		return
+	}
+	records := r.verificationRecords
+	for _, position := range positions {
+		if index := position / PageBits % maxVerificationRecords; index < uint64(len(records)) {
+			records[index].Load()
+		}
+	}
+}
+
 // isTrusted subtracts whole records: one of another page, or an older one, differs by more than any age.
 func (r *Reader) isTrusted(page uint64) bool {
 	return r.trustedFromMs != 0 &&
