@@ -45,6 +45,7 @@ type replicaSet struct {
 	currentIndex atomic.Int64
 	load         balancer
 	resendSlots  *semaphore.Weighted
+	sealedCount  atomic.Uint64
 }
 
 func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
@@ -79,6 +80,15 @@ func (s *replicaSet) acquireResendSlot(ctx context.Context, deadline time.Time) 
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	return s.resendSlots.Acquire(ctx, 1) == nil
+}
+
+// backOffClaim sleeps before a resend. The backoff grows only if the client sealed fewer claims meanwhile than it can resend,
+// so that newer claims do not starve this one. The caller checks ctx.
+func (s *replicaSet) backOffClaim(ctx context.Context, backoff *wait.Backoff) {
+	earlierCount := s.sealedCount.Load()
+	if backoff.Sleep(ctx) == nil && s.sealedCount.Load()-earlierCount >= maxResentClaims {
+		backoff.Reset()
+	}
 }
 
 // proxyRefusal is the HTTP status with which something other than a replica's API refused a request.
@@ -171,6 +181,9 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 		response, wasSent, err := sendAttempt(attemptCtx, next, request, attemptTimeout)
 		r.replicas.load.finishAttempt(target.index)
 		if err == nil {
+			if isClaim {
+				r.replicas.sealedCount.Add(1)
+			}
 			return response, nil
 		}
 		mayBeApplied = mayBeApplied || (isWrite && wasSent && !isRefusal(err))
@@ -180,7 +193,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 		failure := convertError(err, target.getURL().Host)
 		if isClaim && failure.Reason == apierror.Overloaded {
 			if wasOverloaded { // The first refusal fails over without a backoff, since another replica may be idle.
-				_ = overloadBackoff.Sleep(ctx) // selectNextReplica checks ctx.
+				r.replicas.backOffClaim(ctx, &overloadBackoff)
 			} else if r.replicas.acquireResendSlot(ctx, retryDeadline) {
 				defer r.replicas.resendSlots.Release(1)
 			}
