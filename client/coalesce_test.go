@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
@@ -115,4 +117,31 @@ func TestCallsWithTheirOwnHeadersAreNotCoalesced(t *testing.T) {
 	replica := &echoReplica{}
 	replica.submitConcurrently(t, client.Config{Interceptors: []connect.Interceptor{addHeader}}, 0)
 	require.Zero(t, replica.multiplexedCount.Load())
+}
+
+func TestClientResendsABoundedNumberOfOverloadedClaims(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const claimCount, maxResentCount = 1000, 256
+		var attemptCount atomic.Int64
+		recoveryTime := time.Now().Add(time.Second)
+		answer := connect.UnaryInterceptorFunc(func(connect.UnaryFunc) connect.UnaryFunc {
+			return func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+				if attemptCount.Add(1); time.Now().Before(recoveryTime) {
+					return nil, connecterror.Encode(newError(apierror.Overloaded))
+				}
+				return connect.NewResponse(&bcrv1.SubmitClaimResponse{}), nil
+			}
+		})
+		registry := newClient(t, client.Config{ReplicaURLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, Interceptors: []connect.Interceptor{answer}})
+		var group sync.WaitGroup
+		for range claimCount {
+			group.Go(func() {
+				_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})
+				assert.NoError(t, err)
+			})
+		}
+		synctest.Wait()
+		assert.EqualValues(t, claimCount+maxResentCount, attemptCount.Load())
+		group.Wait()
+	})
 }
