@@ -166,13 +166,18 @@ func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
+func (r retrier) startFailover(ctx context.Context, procedure string) failover {
+	started := r.replicas.startFailover(ctx)
+	if r.balancesLoad && responseFactories[procedure] != nil && ctx.Value(firstReplicaKey{}) == nil {
+		started.index = r.replicas.load.selectReplica(started.index)
+	}
+	return started
+}
+
 func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest) (connect.AnyResponse, error) {
 	isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
 	isClaim := request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
-	target, attemptTimeout, retryDeadline := r.replicas.startFailover(ctx), r.attemptTimeout, time.Now().Add(r.retryTimeout)
-	if r.balancesLoad && responseFactories[request.Spec().Procedure] != nil && ctx.Value(firstReplicaKey{}) == nil {
-		target.index = r.replicas.load.selectReplica(target.index)
-	}
+	target, attemptTimeout, retryDeadline := r.startFailover(ctx, request.Spec().Procedure), r.attemptTimeout, time.Now().Add(r.retryTimeout)
 	overloadBackoff := wait.Backoff{Min: minOverloadBackoff, Max: maxOverloadBackoff}
 	mayBeApplied, wasOverloaded, isEveryURLMisconfigured := false, false, true
 	for {
