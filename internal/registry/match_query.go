@@ -14,10 +14,7 @@ import (
 )
 
 // EventQuery is a filter in the order of the match keys. It is immutable.
-type EventQuery struct {
-	filterHash common.Hash
-	kinds      []queryKind
-}
+type EventQuery []queryKind
 
 type queryKind struct {
 	key   []byte
@@ -26,12 +23,12 @@ type queryKind struct {
 
 // NewEventQuery prepares filter for WalletReader.FindEvent.
 func NewEventQuery(filter *claim.Filter) EventQuery {
-	var kinds []queryKind
+	var query EventQuery
 	for _, group := range filter.Groups() {
-		kinds = append(kinds, queryKind{key: slices.Concat(group.Topic0[:], group.Contract[:]), slots: group.Slots})
+		query = append(query, queryKind{key: slices.Concat(group.Topic0[:], group.Contract[:]), slots: group.Slots})
 	}
-	slices.SortFunc(kinds, func(left, right queryKind) int { return bytes.Compare(left.key, right.key) })
-	return EventQuery{filterHash: filter.Hash(), kinds: kinds}
+	slices.SortFunc(query, func(left, right queryKind) int { return bytes.Compare(left.key, right.key) })
+	return query
 }
 
 // ProvenEvent is an event and the claim through which it was proven: as a member, an omission or late evidence.
@@ -44,21 +41,7 @@ type ProvenEvent struct {
 // alternates between the query and the wallet's keys, so the smaller of the two bounds its cost. A seal records
 // only its last matches, so with hasRevokedMatch the event may still be one that View.FindUnrevokedMember finds.
 func (w *WalletReader) FindEvent(query EventQuery, firstHeight uint64) (proven *ProvenEvent, hasRevokedMatch bool, _ error) {
-	tracker := w.view.database.spanTracker
-	search := matchSearch{filterHash: query.filterHash, firstHeight: firstHeight, commitIndex: w.view.CommitIndex()}
-	history, isEmpty := tracker.isSearchEmpty(w.wallet, search)
-	if isEmpty {
-		return nil, false, nil
-	}
-	proven, hasRevokedMatch, err := w.searchMatches(query.kinds, firstHeight)
-	if history != nil && proven == nil && !hasRevokedMatch && err == nil {
-		history.emptySearch.Store(new(search))
-	}
-	return proven, hasRevokedMatch, err
-}
-
-func (w *WalletReader) searchMatches(query []queryKind, firstHeight uint64) (proven *ProvenEvent, hasRevokedMatch bool, _ error) {
-	w.target = append(matchSection.appendKey(w.target[:0], w.wallet), query[0].key...)
+	w.target = matchSection.appendKey(w.target[:0], w.wallet)
 	// latestPosition is inverted, as in the key.
 	var latestPosition, latestValue []byte
 	for {

@@ -79,9 +79,6 @@ func (t *transaction) putEventChunk(record *registrypb.Claim, chunkIndex uint64,
 		value := appendNumbers(buffer[:0], record.GetAttestorEpoch(), uint64(t.counters.CommitIndex), chunkIndex<<32|uint64(i))
 		for _, match := range listMatches(&events[i]) {
 			t.putBytes(makeMatchKey(match.Subject, &events[i]), value)
-			if isSimulation := t.writes == nil; !isSimulation {
-				t.database.spanTracker.recordMatch(match.Subject, t.counters.CommitIndex)
-			}
 			t.recordWalletChange(match.Subject)
 		}
 	}

@@ -30,7 +30,7 @@ func (v *View) ListProvenEvents(wallet common.Address, query EventQuery, start l
 	afterGroup := bytes.Repeat([]byte{0xff}, matchPositionSize+1)
 	// Each match is its inverted position followed by its value.
 	var matches [][]byte
-	for _, kind := range query.kinds {
+	for _, kind := range query {
 		prefix := slices.Concat(header, kind.key)
 		for target := prefix; iterator.Error() == nil && iterator.SeekGE(target) && bytes.HasPrefix(iterator.Key(), prefix); {
 			group := bytes.Clone(iterator.Key()[:matchPositionOffset])

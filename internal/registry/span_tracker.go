@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -39,17 +38,6 @@ type SpanCursor struct {
 type spanHistory struct {
 	afterIndex CommitIndex
 	changes    []SpanChange
-	// The wallet has gained no match after lastMatchIndex.
-	lastMatchIndex CommitIndex
-	// emptySearch is a recent search that found no match, not even a revoked one.
-	emptySearch atomic.Pointer[matchSearch]
-}
-
-// matchSearch is the arguments of WalletReader.FindEvent, and the commit index of its view.
-type matchSearch struct {
-	filterHash  common.Hash
-	firstHeight uint64
-	commitIndex CommitIndex
 }
 
 // spanTracker retains in memory the recent span changes of the wallets that readers have asked for. It belongs to one
@@ -62,8 +50,8 @@ type spanTracker struct {
 	histories *simplelru.LRU[common.Address, *spanHistory]
 	// queue has the history of each retained change, from the oldest.
 	queue []*spanHistory
-	// These are the commit indexes of the last span change and the last match of any wallet, tracked or not.
-	lastChangeIndex, lastMatchIndex CommitIndex
+	// lastChangeIndex is the commit index of the last change to any wallet, tracked or not.
+	lastChangeIndex CommitIndex
 }
 
 func newSpanTracker() *spanTracker {
@@ -93,30 +81,6 @@ func (t *spanTracker) recordChange(wallet common.Address, change SpanChange) {
 	}
 }
 
-// recordMatch is called by the writer before it publishes a view that contains a new match of wallet.
-func (t *spanTracker) recordMatch(wallet common.Address, commitIndex CommitIndex) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.lastMatchIndex = commitIndex
-	if history, isTracked := t.histories.Peek(wallet); isTracked {
-		history.lastMatchIndex = commitIndex
-	}
-}
-
-// isSearchEmpty reports whether search certainly finds nothing. Matches are never deleted, so an empty search after the
-// wallet's last match holds for every view. history is nil if wallet is not tracked.
-func (t *spanTracker) isSearchEmpty(wallet common.Address, search matchSearch) (history *spanHistory, isEmpty bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	history, isTracked := t.histories.Peek(wallet)
-	if !isTracked {
-		return nil, false
-	}
-	empty := history.emptySearch.Load()
-	return history, empty != nil && empty.commitIndex >= history.lastMatchIndex &&
-		empty.filterHash == search.filterHash && empty.firstHeight <= search.firstHeight
-}
-
 // SampleChangedWallets returns a channel that receives, once a view contains them, the wallets of a random sample of the
 // span changes. A wallet with many claims is almost certain to appear. Samples are dropped while the channel is full.
 func (s *Store) SampleChangedWallets() <-chan common.Address { return s.changedWallets }
@@ -142,7 +106,7 @@ func (v *View) TrackSpans(wallet common.Address, previous SpanCursor) (_ SpanCur
 	defer tracker.mutex.Unlock()
 	history, isTracked := tracker.histories.Get(wallet)
 	if !isTracked {
-		history = &spanHistory{afterIndex: tracker.lastChangeIndex, lastMatchIndex: tracker.lastMatchIndex}
+		history = &spanHistory{afterIndex: tracker.lastChangeIndex}
 		tracker.histories.Add(wallet, history)
 	}
 	current := SpanCursor{CommitIndex: v.CommitIndex(), unfreezeEpoch: v.UnfreezeEpoch(), history: history}
