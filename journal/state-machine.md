@@ -1,5 +1,7 @@
 # The state machine's storage
 
+[state-writes.md](state-writes.md) has the later changes to the keys and to the options of Pebble.
+
 ## Problem
 
 Apply is one thread on every replica. It must carry 10,000 seals and 10,000 finalizations a second with room to spare, hold
