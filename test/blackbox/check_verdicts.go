@@ -245,32 +245,52 @@ func (c *checker) checkCoverage(op *operation, e evaluation, verdict *bcrv1.Verd
 
 // checkVerdictGaps compares the gaps in any order, each as the text of its ranges and its encoded terms.
 func (c *checker) checkVerdictGaps(op *operation, e evaluation, verdict *bcrv1.Verdict) {
+	// The tail starts after the target. A timestamp names no height, so any eligible span that reaches it may end the history.
+	var historyEnds []uint64
+	for _, item := range e.eligible {
+		if item.through >= e.heights.through && verdict.RequiredHeight != nil {
+			historyEnds = append(historyEnds, item.through+1)
+		}
+	}
 	if verdict.GetReason() == reasonTailUnclaimed {
 		e.eligible, e.heights.through = e.spans, verdict.GetRequiredHeight()
 	}
+	var actual []string
 	for _, gap := range verdict.GetGaps() {
 		e.extendHeights(gap.GetRanges())
+		actual = append(actual, fmt.Sprintf("%v %x", convertRanges(gap.GetRanges()), encodeFilter(gap.GetTerms())))
+	}
+	slices.Sort(actual)
+	request, isSingle := op.Request.Message.(*bcrv1.GetVerdictRequest)
+	var expected []string
+	isEqual := slices.ContainsFunc(append(historyEnds, maxHeight), func(historyEnd uint64) bool {
+		expected = e.describeGaps(historyEnd, !isSingle || request.GetOmitFullGapTerms())
+		return slices.Equal(actual, expected)
+	})
+	c.expect(ruleVerdictGaps, op, isEqual, "got %.200q for %s, expected %.200q", actual, verdict.GetWallet(), expected)
+}
+
+// describeGaps returns the sorted gaps of e.heights. From historyEnd on, spans need not be eligible.
+func (e *evaluation) describeGaps(historyEnd uint64, omitsFullTerms bool) (described []string) {
+	spans := slices.Clone(e.eligible)
+	for _, item := range e.spans {
+		if item.from = max(item.from, historyEnd); item.from <= item.through {
+			spans = append(spans, item)
+		}
 	}
 	termsByRanges := map[string][]term{}
 	for _, required := range e.terms {
-		if gaps := findGaps(e.eligible, e.heights, required); len(gaps) > 0 {
+		if gaps := findGaps(spans, e.heights, required); len(gaps) > 0 {
 			ranges := fmt.Sprint(gaps)
 			termsByRanges[ranges] = append(termsByRanges[ranges], required)
 		}
 	}
-	request, isSingle := op.Request.Message.(*bcrv1.GetVerdictRequest)
-	var actual, expected []string
 	for ranges, terms := range termsByRanges {
-		if len(terms) == len(e.terms) && (!isSingle || request.GetOmitFullGapTerms()) {
+		if len(terms) == len(e.terms) && omitsFullTerms {
 			terms = nil
 		}
-		expected = append(expected, fmt.Sprintf("%s %x", ranges, encodeFilter(buildFilter(terms))))
+		described = append(described, fmt.Sprintf("%s %x", ranges, encodeFilter(buildFilter(terms))))
 	}
-	for _, gap := range verdict.GetGaps() {
-		actual = append(actual, fmt.Sprintf("%v %x", convertRanges(gap.GetRanges()), encodeFilter(gap.GetTerms())))
-	}
-	slices.Sort(actual)
-	slices.Sort(expected)
-	c.expect(ruleVerdictGaps, op, slices.Equal(actual, expected),
-		"got %.200q for %s, expected %.200q", actual, verdict.GetWallet(), expected)
+	slices.Sort(described)
+	return described
 }
