@@ -197,6 +197,7 @@ func newInitReplicaCommand(layout *provision.Layout) *cobra.Command {
 		Short:   "Write the directory of a replica to add with bcr cluster add",
 		Example: "  bcr init replica --dir cluster --id 6 --peer-address bcr6:7501 --client-url https://bcr6:7401",
 		Args:    cobra.NoArgs,
+		PreRunE: requireNamedChain(layout),
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := provision.AddReplica(*layout, replica); err != nil {
 				return err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 )
 
@@ -27,6 +28,7 @@ func newRotateCommand() *cobra.Command {
 			fmt.Fprintln(command.OutOrStdout(), nextStep)
 			return nil
 		}}
+		step.PreRunE = requireNamedChain(&layout)
 		step.Flags().StringVar((*string)(&layout), "dir", "", "cluster `directory` that bcr init wrote (required)")
 		requireFlags(step, "dir")
 		command.AddCommand(step)
@@ -49,4 +51,15 @@ func newRotateCommand() *cobra.Command {
 	signers.Flags().UintSliceVar(&voterIDs, "voters", nil, "`ids` of the voters that bcr cluster status shows (required)")
 	requireFlags(signers, "voters")
 	return command
+}
+
+// requireNamedChain keeps a command from copying a genesis file without a chain id, as v0.2.0 wrote it, to a replica.
+func requireNamedChain(layout *provision.Layout) func(*cobra.Command, []string) error {
+	return func(*cobra.Command, []string) error {
+		// The command itself reports a missing flag or an unreadable file.
+		if document, err := genesis.Load(layout.GenesisPath()); err == nil && document.Source.ChainID == 0 {
+			return fmt.Errorf(`%s names no chain: add the EIP-155 id to its source, as in "chain_id": "1"`, layout.GenesisPath())
+		}
+		return nil
+	}
 }
