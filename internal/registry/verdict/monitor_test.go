@@ -217,3 +217,19 @@ func TestMonitorRefusesAnInvalidSetOfWallets(t *testing.T) {
 		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
 	}
 }
+
+func TestMonitorFollowsTheSweepOfAClaimOnTheWallet(t *testing.T) {
+	state, now := registrytest.New(t, designateWatcher), time.Now()
+	state.AddBlocks(10)
+	state.Seal(state.NewClaim(0, 8))
+	reportSweep(state, false)
+	state.AdvanceClock(registrytest.WindowMs)
+	state.Seal(state.NewClaim(9, 9))
+	required := verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1, MaxLag: maxLag}
+	lender := newSubscriber(t, required, []common.Address{registrytest.Borrower})
+	requireVerdict(t, pending, tailUnswept, lender.checkAllVerdicts(t, state.View(), now)[0])
+	reportSweep(state, false)
+	requireVerdict(t, clean, noReason, lender.checkAllVerdicts(t, state.View(), now)[0])
+	state.MustApply(registry.EncodeSweepQuorum(claim.SweepQuorum{Watchers: []common.Address{{1}}, Threshold: 1}))
+	requireVerdict(t, pending, tailUnswept, lender.checkAllVerdicts(t, state.View(), now)[0])
+}
