@@ -53,3 +53,22 @@ by refuting their own claim. Only one large scan runs at a time, and requests wa
 
 Requiring the latest head would make every wallet PENDING from each checkpoint until its sweep. A replica therefore keeps the heads
 that its linearizable reads saw, makes one such read every 250 ms, and requires the oldest head within `max_lag`.
+
+## A whole book
+
+`BenchmarkCurrentVerdicts` with 2M wallets.
+
+**Memory.** Replicas were 2.0 GiB resident before their first verdict, with a Go heap of 37 MiB. I guessed the mapped header table; it was
+glibc. The scan for missing bodies at startup passes 33M claims through the block cache, and each thread's arena keeps what it once
+held. Two arenas leave 0.7 GiB (0.9 after the books). Batches took 10.6 s against 11.2 s on one 8-core virtual machine, with 300,000 series claims.
+
+**Time.** A replica spent 45% of its CPU on seeks, mostly loading one block for each wallet, and 8 batches in flight kept only 3 of its
+cores busy. `bcr verdict --wallets` on that machine, shared with five replicas, in six alternating runs:
+
+| Variant | Median | Range |
+|---|---|---|
+| Book order, 8 batches in flight | 16.8 s | 15.1 to 18.2 s |
+| Address order | 16.2 s | 11.0 to 17.9 s |
+| Address order, 16 batches in flight | 14.2 s | 11.3 to 16.1 s |
+
+That version allocated each buffered row separately, which added 7 s of the command's CPU time. A batch now shares one allocation.

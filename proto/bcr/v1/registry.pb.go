@@ -3690,7 +3690,8 @@ type StreamVerdictsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000 distinct wallets. Follow a larger book with several streams.
 	Wallets []string `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
-	// A now_timestamp is the lender's clock at the start of the stream, and advances from there.
+	// A now_timestamp is the lender's clock at the start of the stream, and advances from there. A through_timestamp
+	// advances only if max_age_ms is set.
 	Policy *Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Empty, or for each wallet the cursor of the last change that you processed, or 0. The stream starts with the current
 	// verdict on each wallet for which that is outdated.
