@@ -1,16 +1,20 @@
 package main
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math/bits"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 )
 
 const (
-	bodyEncoding     = 2
-	previousEventTag = 33
-	firstOffsetTag   = 128
-	firstFieldSize   = common.AddressLength + 1 + 4
+	bodyEncoding         = 2
+	compressedMembersTag = 1
+	previousEventTag     = 33
+	firstOffsetTag       = 128
+	firstFieldSize       = common.AddressLength + 1 + 4
 )
 
 // bodyDecoder consumes body and appends the events to packed.
@@ -84,4 +88,62 @@ func (d *bodyDecoder) sliceBytes(data []byte, offset, size int) []byte {
 		return make([]byte, size)
 	}
 	return data[offset : offset+size]
+}
+
+// encodeBody returns the canonical body of members, of which there is at least one.
+func encodeBody(members []*event) []byte {
+	const positionSize = eventHeaderSize - firstFieldSize
+	packed := packEvents(members)
+	body := binary.AppendUvarint([]byte{bodyEncoding}, uint64(len(packed)))
+	offsetsByHash := map[uint64]int{}
+	var start, previousSize int
+	var previousHeight uint64
+	for _, member := range members {
+		height, end := binary.BigEndian.Uint64(member.packed), start+len(member.packed)
+		body = binary.AppendUvarint(body, height-previousHeight)
+		for index := range slices.Chunk(member.packed[8:positionSize], 4) {
+			body = binary.AppendUvarint(body, uint64(binary.BigEndian.Uint32(index)))
+		}
+		for offset, size := start+positionSize, firstFieldSize; offset < end; offset, size = offset+size, min(common.HashLength, end-offset-size) {
+			if previousSize > 0 && bytes.Equal(packed[offset-previousSize:][:size], packed[offset:][:size]) {
+				body = append(body, previousEventTag)
+			} else {
+				body = append(body, encodeField(packed, offset, size, offsetsByHash)...)
+			}
+		}
+		start, previousSize, previousHeight = end, len(member.packed), height
+	}
+	return body
+}
+
+// encodeField returns the size bytes of packed at offset as a copy of an earlier field, or as a literal.
+func encodeField(packed []byte, offset, size int, offsetsByHash map[uint64]int) []byte {
+	field := packed[offset:][:size]
+	literal := field[min(size-len(common.TrimLeftZeroes(field)), size/8*8):]
+	if len(literal) >= 8 {
+		sum := binary.LittleEndian.Uint64(literal) + binary.BigEndian.Uint64(literal[len(literal)-8:])
+		hash := sum * 0x9e3779b97f4a7c15 >> (64 - min(bits.Len(uint(len(packed)/common.HashLength)), 13))
+		earlier := offsetsByHash[hash]
+		offsetsByHash[hash] = offset
+		if earlier != 0 && earlier+size <= offset && bytes.Equal(packed[earlier:][:size], field) {
+			return []byte{firstOffsetTag | byte(earlier>>16), byte(earlier >> 8), byte(earlier)}
+		}
+	}
+	return append([]byte{byte(len(literal))}, literal...)
+}
+
+// compressProvenMembers converts provenMembers, which has the packed form of members, to the compressed form.
+func compressProvenMembers(provenMembers []byte, members []*event) []byte {
+	body := encodeBody(members)
+	header := binary.BigEndian.AppendUint32(nil, compressedMembersTag<<24|uint32(len(body)))
+	return slices.Concat(header, body, provenMembers[4+len(packEvents(members)):])
+}
+
+// unpackProvenMembers returns bytes that start with the packed events of provenMembers.
+func unpackProvenMembers(provenMembers []byte) []byte {
+	if len(provenMembers) == 0 || provenMembers[0] != compressedMembersTag {
+		return provenMembers[min(4, len(provenMembers)):]
+	}
+	packed, _ := decodeBody(provenMembers[4:min(len(provenMembers), 4+int(binary.BigEndian.Uint32(provenMembers)%(1<<24)))])
+	return packed
 }

@@ -252,7 +252,9 @@ func (c *checker) applyMembers(claim *claimState) {
 	if attempts := c.attempts[id]; len(attempts) > 0 {
 		op = attempts[0]
 		provenMembers := op.Request.Message.(*bcrv1.SubmitClaimRequest).GetProvenMembers()
-		packed = provenMembers[min(4, len(provenMembers)):]
+		if packed = unpackProvenMembers(provenMembers); len(packed) > 0 && provenMembers[0] == compressedMembersTag {
+			c.coverage["claims with compressed members"]++
+		}
 	} else if _, hasBody := c.bodies[id]; !hasBody && signed.GetMemberCount() > 0 {
 		c.coverage["claims whose body was not read"]++ // A keeper sealed it after the last verdict.
 		return

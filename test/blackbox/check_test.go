@@ -374,6 +374,20 @@ func FuzzDecodeBody(f *testing.F) {
 	})
 }
 
+func TestEncodeBodyReproducesStoredBodies(t *testing.T) {
+	recorded, err := readRecordedHistory()
+	require.NoError(t, err)
+	var bodyCount int
+	for _, op := range recorded {
+		if response, _ := op.Response.Message.(*bcrv1.GetBodyResponse); len(response.GetBody()) > 0 {
+			packed, _ := decodeBody(response.GetBody())
+			require.Equal(t, response.GetBody(), encodeBody(decodeMembers(packed, maxMemberCount)))
+			bodyCount++
+		}
+	}
+	require.Positive(t, bodyCount)
+}
+
 func FuzzAddBlock(f *testing.F) {
 	f.Add(make([]byte, blockHeaderSize+eventHeaderSize))
 	f.Fuzz(func(t *testing.T, packed []byte) {

@@ -181,11 +181,11 @@ func (s *scenario) buildClaim(signer account, scope *bcrv1.Scope, members []*eve
 		MemberCount:   uint32(len(members)),
 		MembersRoot:   computeMembersRoot(members),
 	}
-	return &bcrv1.SubmitClaimRequest{
-		Claim:         claim,
-		Signature:     signer.signDigest(computeClaimID(claim)),
-		ProvenMembers: s.chain.packProvenMembers(members),
+	provenMembers := s.chain.packProvenMembers(members)
+	if len(members) > 0 && s.random.IntN(3) == 0 {
+		provenMembers = compressProvenMembers(provenMembers, members)
 	}
+	return &bcrv1.SubmitClaimRequest{Claim: claim, Signature: signer.signDigest(computeClaimID(claim)), ProvenMembers: provenMembers}
 }
 
 func (s *scenario) buildTransfer(signer account, recipient string, amount uint64) *bcrv1.SubmitTransferRequest {

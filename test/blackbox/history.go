@@ -1,14 +1,18 @@
 package main
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/anypb"
@@ -106,20 +110,34 @@ func (m *message) UnmarshalJSON(data []byte) (err error) {
 	return err
 }
 
-// writeHistory writes operations as gzip-compressed JSON Lines.
+// writeHistory writes operations as gzip-compressed JSON Lines, with one gzip member for each processor.
 func writeHistory(path string, operations []*operation) error {
-	file, err := os.Create(path)
-	if err != nil {
+	chunks := slices.Collect(slices.Chunk(operations, len(operations)/runtime.GOMAXPROCS(0)+1))
+	compressed := make([][]byte, len(chunks))
+	var group errgroup.Group
+	for i, chunk := range chunks {
+		group.Go(func() (err error) {
+			compressed[i], err = compressOperations(chunk)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // The level is valid.
+	return os.WriteFile(path, slices.Concat(compressed...), 0o600)
+}
+
+func compressOperations(operations []*operation) ([]byte, error) {
+	var buffer bytes.Buffer
+	compressor, _ := gzip.NewWriterLevel(&buffer, gzip.BestSpeed) // The level is valid.
 	encoder := json.NewEncoder(compressor)
 	for _, op := range operations {
-		if err = encoder.Encode(op); err != nil {
-			break
+		if err := encoder.Encode(op); err != nil {
+			return nil, err
 		}
 	}
-	return errors.Join(err, compressor.Close(), file.Close())
+	err := compressor.Close()
+	return buffer.Bytes(), err
 }
 
 func readHistory(path string) ([]*operation, error) {

@@ -54,6 +54,9 @@ func sendWithDuplicates[Request, Response proto.Message](
 // sealClaim submits a claim of the funded account and returns its record, or nil if it is not sealed.
 func (s *scenario) sealClaim(ctx context.Context, scope *bcrv1.Scope, members []*event) *bcrv1.SealedClaim {
 	request := s.buildClaim(s.funded, scope, members)
+	if s.random.IntN(4) == 0 {
+		s.proveAtSource(ctx, request)
+	}
 	response := sendWithDuplicates(ctx, s, registry.SubmitClaim, request)
 	if response == nil {
 		return nil
@@ -64,6 +67,18 @@ func (s *scenario) sealClaim(ctx context.Context, scope *bcrv1.Scope, members []
 		s.readSeal(ctx, sealed)
 	}
 	return sealed
+}
+
+// proveAtSource replaces the proven members of an honest claim with the source's compressed ones, if it answers in time.
+func (s *scenario) proveAtSource(ctx context.Context, request *bcrv1.SubmitClaimRequest) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	draft := proto.CloneOf(request.GetClaim())
+	draft.MemberCount, draft.MembersRoot = 0, ""
+	prepared, err := s.source.PrepareClaim(ctx, &bcrv1.PrepareClaimRequest{Claim: draft, CompressMembers: true, OmitTypedData: true})
+	if err == nil && int(request.GetClaim().GetMemberCount()) == len(s.chain.selectEvents(draft.GetScope())) {
+		request.ProvenMembers = prepared.GetProvenMembers()
+	}
 }
 
 // readSeal reads a new claim by sequence, its body, its checkpoint, and a page of recent claims under random conditions.
