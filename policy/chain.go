@@ -42,14 +42,11 @@ func ResolveChainFilter(sourceChainID, policyChainID uint64, builtin string, mes
 }
 
 // CheckChain returns a FailedPrecondition error unless a registry of the chain sourceChainID can answer for filter,
-// which is about the chain policyChainID. If that is 0, a filter with a contract that is listed for Ethereum mainnet
-// and not for the registry's chain is about mainnet, and any other filter is about any chain.
+// which is about the chain policyChainID. If that is 0, a filter with a contract that is listed for another chain
+// and not for the registry's is about that chain, and any other filter is about any chain.
 func CheckChain(sourceChainID, policyChainID uint64, filter *claim.Filter) error {
-	isMainnetTerm := func(term claim.Term) bool {
-		return Mainnet.FindProtocol(term.Contract) != nil && (sourceChainID == 0 || Chain(sourceChainID).FindProtocol(term.Contract) == nil)
-	}
-	if policyChainID == 0 && sourceChainID != ledger.MainnetChainID && slices.ContainsFunc(filter.Terms(), isMainnetTerm) {
-		policyChainID = ledger.MainnetChainID
+	if policyChainID == 0 {
+		policyChainID = uint64(findOtherChain(Chain(sourceChainID), filter))
 	}
 	switch {
 	case policyChainID == 0 || policyChainID == sourceChainID:
@@ -59,6 +56,26 @@ func CheckChain(sourceChainID, policyChainID uint64, filter *claim.Filter) error
 			"the policy is for chain %d, but the registry does not name its chain: its operator must add source.chain_id to genesis.json", policyChainID)
 	}
 	return apierror.New(apierror.FailedPrecondition, "the policy is for chain %d, but the source's chain is %d", policyChainID, sourceChainID)
+}
+
+// findOtherChain returns a chain that lists a contract of filter that sourceChain does not list, or 0. Protocols reuse their
+// rollup addresses on other chains, so only Mainnet counts if sourceChain is 0 or has no listed protocols.
+func findOtherChain(sourceChain Chain, filter *claim.Filter) Chain {
+	sourceContracts, candidates := sourceChain.getCatalog().byContract, listCatalogs()
+	if sourceChain == 0 || sourceContracts == nil {
+		sourceContracts, candidates = nil, []catalog{Mainnet.getCatalog()}
+	}
+	for _, group := range filter.Groups() {
+		if sourceContracts[group.Contract] != nil {
+			continue
+		}
+		for i := range candidates {
+			if candidates[i].byContract[group.Contract] != nil {
+				return candidates[i].chain
+			}
+		}
+	}
+	return 0
 }
 
 // ResolveFirstHeight returns the height from which filter needs coverage under a policy that starts at firstHeight.

@@ -78,3 +78,28 @@ func TestCoverageIsWaivedOnlyBelowBothSourceAndDeployment(t *testing.T) {
 		require.Equal(t, test.expected, policy.ResolveFirstHeight(test.source, getBuiltin(t, test.name).Filter, 0), test)
 	}
 }
+
+func TestRollupContractIsRefusedOnAnotherListedChain(t *testing.T) {
+	const basePool = "0xA238Dd80C259a72e81d7e4664a9801593F98d1c5"
+	content := formatClause(basePool, aaveLiquidation, "user")
+	parsed, err := policy.Base.Parse(content)
+	require.NoError(t, err)
+	for _, sourceChain := range []policy.Chain{policy.Mainnet, policy.Arbitrum} {
+		require.ErrorContains(t, policy.CheckChain(uint64(sourceChain), 0, parsed.Filter), "the policy is for chain 8453")
+		require.NoError(t, policy.CheckChain(uint64(sourceChain), uint64(sourceChain), parsed.Filter))
+		_, err := sourceChain.Parse(content)
+		require.ErrorContains(t, err, "the file has no chain_id")
+	}
+	require.NoError(t, policy.CheckChain(137, 0, parsed.Filter), "protocols reuse their rollup addresses on unlisted chains")
+	_, err = policy.Parse(content)
+	require.NoError(t, err, "the registry decides if the caller names no chain")
+}
+
+func TestEveryBuiltinIsStandardOnItsChain(t *testing.T) {
+	for _, chain := range []policy.Chain{policy.Mainnet, policy.OPMainnet, policy.Base, policy.Arbitrum} {
+		for _, builtin := range chain.ListBuiltins() {
+			require.NoError(t, chain.CheckStandard(builtin.Filter), builtin.Name)
+			require.NoError(t, policy.CheckChain(uint64(chain), 0, builtin.Filter), builtin.Name)
+		}
+	}
+}

@@ -24,17 +24,17 @@ type fileClause struct {
 }
 
 // parseClause returns one claim.Clause for each event of a clause in a policy file.
-func parseClause(node *yaml.Node, chain Chain) ([]claim.Clause, error) {
+func parseClause(node *yaml.Node, chain Chain) (_ []claim.Clause, allowNonstandard bool, _ error) {
 	parsed := fileClause{chain: chain}
 	targets := map[string]any{"contracts": &parsed.contracts, "events": &parsed.events, "slots": &parsed.slots, overrideKey: &parsed.allowNonstandard}
 	if err := decodeMapping(node, targets); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	clauses, err := parsed.expandEvents()
 	if err != nil {
-		return nil, fmt.Errorf("clause at line %d: %w", node.Line, err)
+		return nil, false, fmt.Errorf("clause at line %d: %w", node.Line, err)
 	}
-	return clauses, nil
+	return clauses, parsed.allowNonstandard, nil
 }
 
 func (f fileClause) expandEvents() ([]claim.Clause, error) {
@@ -74,14 +74,14 @@ func (f fileClause) buildClause(contracts []common.Address, event string) (claim
 	}
 	for _, contract := range contracts {
 		if protocol := f.chain.FindProtocol(contract); protocol != nil {
-			if err := f.checkAgainstProtocol(protocol, layout, clause.Slots); err != nil {
+			if err := cmp.Or(protocol.checkSignature(layout, clause.Slots), f.refuseNonstandard(protocol.checkStandard(layout.Topic0, clause.Slots))); err != nil {
 				return claim.Clause{}, fmt.Errorf("in %s contract %s %w", protocol.Title, contract, err)
 			}
 		}
 	}
 	// An unlisted contract that emits a listed liquidation in the same layout is a new market or a fork.
 	if listed, found := FindEvent(layout.Topic0); found && listed.Kind == Liquidation && listed.AddressSlots == layout.AddressSlots {
-		return clause, f.checkBorrowerSlot(listed, clause.Slots)
+		return clause, f.refuseNonstandard(listed.checkBorrowerSlot(clause.Slots))
 	}
 	return clause, nil
 }
@@ -126,31 +126,23 @@ func (l EventLayout) checkSlots(slots claim.SlotMask) error {
 	return nil
 }
 
-// checkAgainstProtocol refuses an event or slots that differ from what a listed protocol is known to emit.
-func (f fileClause) checkAgainstProtocol(protocol *Protocol, layout EventLayout, slots claim.SlotMask) error {
-	var names []string
-	for _, event := range protocol.Events {
+// checkSignature refuses a signature or slots that an event of p with the same topic 0 or name cannot have.
+func (p *Protocol) checkSignature(layout EventLayout, slots claim.SlotMask) error {
+	for _, event := range p.Events {
 		if event.Topic0 == layout.Topic0 {
-			return cmp.Or(event.checkSlots(slots), f.checkBorrowerSlot(event, slots))
+			return event.checkSlots(slots)
 		}
 		if strings.EqualFold(event.Name(), layout.Name()) {
 			return fmt.Errorf("the signature is %s", event.Signature)
 		}
-		names = append(names, event.Name())
 	}
-	return f.refuseNonstandard("the known events are " + strings.Join(names, ", "))
+	return nil
 }
 
-func (f fileClause) checkBorrowerSlot(listed EventLayout, slots claim.SlotMask) error {
-	if slots&listed.BorrowerSlot.Mask() != 0 {
+// refuseNonstandard returns cause, which may be nil, unless the clause has overrideKey.
+func (f fileClause) refuseNonstandard(cause error) error {
+	if cause == nil || f.allowNonstandard {
 		return nil
 	}
-	return f.refuseNonstandard(fmt.Sprintf("the borrower is in slot %s, not %s", listed.BorrowerSlot, slots))
-}
-
-func (f fileClause) refuseNonstandard(cause string) error {
-	if f.allowNonstandard {
-		return nil
-	}
-	return fmt.Errorf("%s; if the clause is intended, add %q to it", cause, overrideKey+": true")
+	return fmt.Errorf("%w; if the clause is intended, add %q to it", cause, overrideKey+": true")
 }

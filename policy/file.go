@@ -25,11 +25,11 @@ import (
 // MaxFileSize is the size of the largest policy file.
 const MaxFileSize = 1 << 20
 
-// Load is Mainnet.Load.
-func Load(nameOrPath string) (Policy, error) { return Mainnet.Load(nameOrPath) }
+// Load is Chain.Load for a source of any chain, with the built-in policies of Mainnet.
+func Load(nameOrPath string) (Policy, error) { return Chain(0).Load(nameOrPath) }
 
-// Parse is Mainnet.Parse.
-func Parse(content []byte) (Policy, error) { return Mainnet.Parse(content) }
+// Parse is Chain.Parse for a source of any chain, with the built-in policies of Mainnet.
+func Parse(content []byte) (Policy, error) { return Chain(0).Parse(content) }
 
 // Load returns the built-in policy of c with the given name, or else the policy in the file at that path.
 func (c Chain) Load(nameOrPath string) (Policy, error) {
@@ -125,16 +125,16 @@ func convertJSONString(quoted []byte) []byte {
 func (p *Policy) buildFilter(sourceChain Chain, included []string, clauseNodes []yaml.Node) (err error) {
 	var clauses []claim.Clause
 	for i := range clauseNodes {
-		parsed, err := parseClause(&clauseNodes[i], cmp.Or(Chain(p.ChainID), sourceChain))
+		parsed, allowNonstandard, err := parseClause(&clauseNodes[i], cmp.Or(Chain(p.ChainID), sourceChain))
 		if err != nil {
 			return err
 		}
-		clauses = append(clauses, parsed...)
+		clauses, p.AllowNonstandard = append(clauses, parsed...), p.AllowNonstandard || allowNonstandard
 	}
 	// An included policy follows the source's chain, but the file's own contracts cannot.
-	if ownFilter, err := claim.NewFilterFromClauses(clauses); err == nil && p.ChainID == 0 {
+	if ownFilter, err := claim.NewFilterFromClauses(clauses); err == nil && p.ChainID == 0 && (sourceChain != 0 || len(included) > 0) {
 		if err := CheckChain(uint64(cmp.Or(sourceChain, Mainnet)), 0, ownFilter); err != nil {
-			return fmt.Errorf("a clause has a contract of Ethereum mainnet, and the file has no chain_id: %w", err)
+			return fmt.Errorf("a clause has a built-in contract of another chain, and the file has no chain_id: %w", err)
 		}
 	}
 	for _, name := range included {
@@ -153,8 +153,12 @@ func (p *Policy) buildFilter(sourceChain Chain, included []string, clauseNodes [
 	if len(clauses) == 0 {
 		return errors.New("the policy has neither clauses nor include")
 	}
-	p.Filter, err = claim.NewFilterFromClauses(clauses)
-	return err
+	if p.Filter, err = claim.NewFilterFromClauses(clauses); err != nil {
+		return err
+	}
+	// A declaration can give an unlisted contract's event another layout, which the filter does not show.
+	p.AllowNonstandard = p.AllowNonstandard || cmp.Or(Chain(p.ChainID), sourceChain).CheckStandard(p.Filter) != nil
+	return nil
 }
 
 // decodeMapping decodes each value of a mapping into the target for its key. An unknown key, a repeated key

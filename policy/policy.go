@@ -34,6 +34,8 @@ type Policy struct {
 	// Exclusions describes what Filter is known not to cover.
 	Exclusions []string
 	Filter     *claim.Filter
+	// AllowNonstandard makes a registry accept a Filter that fails Chain.CheckStandard.
+	AllowNonstandard bool
 	// FirstHeight is the height at which coverage must start. Earlier events do not count.
 	FirstHeight uint64
 	MinBond     uint64
@@ -87,13 +89,14 @@ func CheckWindow(message *bcrv1.Policy) error {
 // buildProto sends the filter even for a built-in policy, since a replica's version can define it differently.
 func (p Policy) buildProto() *bcrv1.Policy {
 	message := &bcrv1.Policy{
-		Filter:       p.Filter.ToEncodedProto(),
-		ChainId:      p.ChainID,
-		FirstHeight:  p.FirstHeight,
-		MinBond:      p.MinBond,
-		MinWindowMs:  uint64(p.MinWindow.Milliseconds()),
-		MaxLagOff:    p.MaxLag == MaxLagOff,
-		MaxHeadAgeMs: uint64(max(cmp.Or(p.MaxHeadAge, DefaultMaxHeadAge).Milliseconds(), 1)),
+		Filter:           p.Filter.ToEncodedProto(),
+		ChainId:          p.ChainID,
+		AllowNonstandard: p.AllowNonstandard,
+		FirstHeight:      p.FirstHeight,
+		MinBond:          p.MinBond,
+		MinWindowMs:      uint64(p.MinWindow.Milliseconds()),
+		MaxLagOff:        p.MaxLag == MaxLagOff,
+		MaxHeadAgeMs:     uint64(max(cmp.Or(p.MaxHeadAge, DefaultMaxHeadAge).Milliseconds(), 1)),
 	}
 	if !message.GetMaxLagOff() {
 		message.MaxLagMs = uint64(max(cmp.Or(p.MaxLag, DefaultMaxLag).Milliseconds(), 1))

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -80,17 +81,24 @@ func listEvents(yield func(*Protocol, EventLayout) bool) {
 // FindEvent returns the layout that the listed protocols use for topic0. It reports false if none has the event, or
 // if they index different parameters of it.
 func FindEvent(topic0 common.Hash) (layout EventLayout, found bool) {
-	for _, event := range listEvents {
-		if event.Topic0 != topic0 {
-			continue
-		}
-		if found && event.BorrowerSlot != layout.BorrowerSlot {
-			return EventLayout{}, false
-		}
-		layout, found = event, true
+	if listed := getLayoutsByTopic()[topic0]; listed != nil {
+		return *listed, true
 	}
-	return layout, found
+	return EventLayout{}, false
 }
+
+// getLayoutsByTopic maps a topic 0 with conflicting layouts to nil.
+var getLayoutsByTopic = sync.OnceValue(func() map[common.Hash]*EventLayout {
+	layouts := make(map[common.Hash]*EventLayout)
+	for _, event := range listEvents {
+		if previous, isListed := layouts[event.Topic0]; isListed && (previous == nil || previous.BorrowerSlot != event.BorrowerSlot) {
+			layouts[event.Topic0] = nil
+		} else {
+			layouts[event.Topic0] = &event
+		}
+	}
+	return layouts
+})
 
 // NameEvent returns a name such as "Aave v2 LiquidationCall" for an event of a listed protocol, and otherwise
 // topic0 in hex.

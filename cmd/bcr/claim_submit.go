@@ -114,8 +114,9 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 func waitForSeries(ctx context.Context, registry *client.Client, history client.History, state *bcrv1.GetRegistryResponse) error {
 	request := &bcrv1.GetVerdictRequest{Wallet: history.Wallet.Hex(), Policy: &bcrv1.Policy{
 		Filter: history.Filter.ToEncodedProto(), ChainId: state.GetSource().GetChainId(), MinBond: history.MinBond, MinWindowMs: history.WindowMs,
-		FirstHeight: max(history.FirstHeight, state.GetSource().GetFirstHeight()),
-		Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: *cmp.Or(history.ThroughHeight, new(state.GetCheckpoint().GetHeight()))},
+		AllowNonstandard: true,
+		FirstHeight:      max(history.FirstHeight, state.GetSource().GetFirstHeight()),
+		Target:           &bcrv1.Policy_ThroughHeight{ThroughHeight: *cmp.Or(history.ThroughHeight, new(state.GetCheckpoint().GetHeight()))},
 	}}
 	for backoff := (wait.Backoff{Min: 50 * time.Millisecond, Max: time.Second}); ; {
 		response, err := registry.GetVerdict(ctx, request)

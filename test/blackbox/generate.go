@@ -142,11 +142,12 @@ func (l *load) buildAuthorization(signer account) *bcrv1.Authorization {
 // pickPolicy returns a policy for the filter and heights of scope, which claim just meets or just fails.
 func (s *scenario) pickPolicy(claim *bcrv1.Claim, scope *bcrv1.Scope) *bcrv1.Policy {
 	policy := &bcrv1.Policy{
-		Filter:      scope.GetFilter(),
-		FirstHeight: scope.GetFromHeight(),
-		Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: scope.GetThroughHeight()},
-		MinBond:     pickElement(s.random, []uint64{0, 0, 0, claim.GetBond(), claim.GetBond() + 1}),
-		MinWindowMs: pickElement(s.random, []uint64{0, 0, 0, claim.GetWindowMs(), claim.GetWindowMs() + 1}),
+		Filter:           scope.GetFilter(),
+		AllowNonstandard: true,
+		FirstHeight:      scope.GetFromHeight(),
+		Target:           &bcrv1.Policy_ThroughHeight{ThroughHeight: scope.GetThroughHeight()},
+		MinBond:          pickElement(s.random, []uint64{0, 0, 0, claim.GetBond(), claim.GetBond() + 1}),
+		MinWindowMs:      pickElement(s.random, []uint64{0, 0, 0, claim.GetWindowMs(), claim.GetWindowMs() + 1}),
 	}
 	if s.random.IntN(3) == 0 {
 		policy.Target = &bcrv1.Policy_ThroughTimestamp{ThroughTimestamp: s.chain.timestamps[scope.GetThroughHeight()]}

@@ -117,6 +117,9 @@ func (s *Server) ListVerdictClaims(ctx context.Context, request *bcrv1.ListVerdi
 
 // GetGaps implements RegistryService.
 func (s *Server) GetGaps(ctx context.Context, request *bcrv1.GetGapsRequest) (*bcrv1.GetGapsResponse, error) {
+	if request.GetPolicy() != nil {
+		request.Policy.AllowNonstandard = true // Gaps are no verdict, and a claim may have any filter.
+	}
 	wallet, policy, err := s.parseWalletQuery(request.GetWallet(), request.GetPolicy())
 	if err != nil {
 		return nil, err

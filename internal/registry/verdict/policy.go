@@ -53,6 +53,9 @@ func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time)
 	if err == nil {
 		err = checkPolicy(message, filter)
 	}
+	if err == nil && message.GetBuiltin() == "" && !message.GetAllowNonstandard() {
+		err = policy.Chain(source.ChainID).CheckStandard(filter)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -68,5 +69,29 @@ func TestInvalidPolicyIsRefused(t *testing.T) {
 	} {
 		_, err := verdict.PolicyFromProto(message, mainnet, time.Now())
 		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err), name)
+	}
+}
+
+func TestNonstandardFilterNeedsAnOverride(t *testing.T) {
+	builtin, err := policy.GetBuiltin("aave-v2")
+	require.NoError(t, err)
+	standard := builtin.Filter.Terms()[0]
+	for expected, term := range map[string]claim.Term{
+		"the borrower is in slot topic3, not topic2": {Contract: standard.Contract, Topic0: standard.Topic0, Slot: claim.Topic2},
+		"the borrower is in slot topic3, not topic1": {Contract: common.Address{1}, Topic0: standard.Topic0, Slot: claim.Topic1},
+		"the known events are LiquidationCall":       {Contract: standard.Contract, Topic0: common.Hash{1}, Slot: standard.Slot},
+	} {
+		filter, err := claim.NewFilter([]claim.Term{term})
+		require.NoError(t, err)
+		_, err = verdict.PolicyFromProto(&bcrv1.Policy{Filter: filter.ToProto()}, mainnet, time.Now())
+		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
+		require.ErrorContains(t, err, expected)
+
+		intended, err := policy.Parse(fmt.Appendf(nil, "clauses: [{contracts: %s, events: %s, slots: %s, allow_nonstandard: true}]", term.Contract, term.Topic0, term.Slot))
+		require.NoError(t, err)
+		for _, message := range []*bcrv1.Policy{intended.ToReport(), intended.ToProtoAtHeight(1), intended.ToProtoAtTime(time.Now())} {
+			_, err = verdict.PolicyFromProto(message, mainnet, time.Now())
+			require.NoError(t, err)
+		}
 	}
 }

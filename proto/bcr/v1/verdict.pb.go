@@ -187,10 +187,13 @@ type Policy struct {
 	// The lender's clock in Unix seconds. 0: the replica's clock.
 	NowTimestamp uint64 `protobuf:"varint,12,opt,name=now_timestamp,json=nowTimestamp,proto3" json:"now_timestamp,omitempty"`
 	// The EIP-155 id of the chain that the filter is about. A registry of another chain refuses the policy.
-	// 0: the registry's chain, except that a filter with a built-in contract of Ethereum mainnet is about mainnet.
+	// 0: the registry's chain, except that a filter with a built-in contract of another chain is about that chain.
 	ChainId uint64 `protobuf:"varint,13,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	// If set, it must be the hash of the filter.
 	FilterHash string `protobuf:"bytes,14,opt,name=filter_hash,json=filterHash,proto3" json:"filter_hash,omitempty"`
+	// Without this, a filter is refused if it has an unknown event of a built-in contract, or omits the borrower's slot of
+	// an event of such a contract or of a known liquidation event. It would match no liquidation of the wallet.
+	AllowNonstandard bool `protobuf:"varint,20,opt,name=allow_nonstandard,json=allowNonstandard,proto3" json:"allow_nonstandard,omitempty"`
 	// These describe the policy and do not affect a verdict.
 	Name        string `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
 	Description string `protobuf:"bytes,16,opt,name=description,proto3" json:"description,omitempty"`
@@ -339,6 +342,13 @@ func (x *Policy) GetFilterHash() string {
 		return x.FilterHash
 	}
 	return ""
+}
+
+func (x *Policy) GetAllowNonstandard() bool {
+	if x != nil {
+		return x.AllowNonstandard
+	}
+	return false
 }
 
 func (x *Policy) GetName() string {
@@ -738,7 +748,7 @@ var File_bcr_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\n" +
-	"\x14bcr/v1/verdict.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xfb\x04\n" +
+	"\x14bcr/v1/verdict.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xa8\x05\n" +
 	"\x06Policy\x12\x18\n" +
 	"\abuiltin\x18\x01 \x01(\tR\abuiltin\x12&\n" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.bcr.v1.FilterR\x06filter\x12!\n" +
@@ -757,7 +767,8 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\rnow_timestamp\x18\f \x01(\x04R\fnowTimestamp\x12\x19\n" +
 	"\bchain_id\x18\r \x01(\x04R\achainId\x12\x1f\n" +
 	"\vfilter_hash\x18\x0e \x01(\tR\n" +
-	"filterHash\x12\x12\n" +
+	"filterHash\x12+\n" +
+	"\x11allow_nonstandard\x18\x14 \x01(\bR\x10allowNonstandard\x12\x12\n" +
 	"\x04name\x18\x0f \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x10 \x01(\tR\vdescription\x12\x1d\n" +
 	"\n" +

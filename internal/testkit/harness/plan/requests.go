@@ -149,7 +149,7 @@ func (p *Plan) BuildPolicy(read *history.VerdictRead) *bcrv1.Policy {
 	if read.Policy.FilterIndex == history.LiquidationFilter {
 		built.Builtin = policy.NeverLiquidated
 	} else {
-		built.Filter = p.corpus.filters[read.Policy.FilterIndex].ToEncodedProto()
+		built.Filter, built.AllowNonstandard = p.corpus.filters[read.Policy.FilterIndex].ToEncodedProto(), true
 	}
 	return built
 }
