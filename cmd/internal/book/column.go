@@ -22,6 +22,10 @@ var (
 	walletWordPattern    = regexp.MustCompile(`(?i)wallet`)
 	// preferredHeaderPattern selects one of several columns whose headers match addressHeaderPattern.
 	preferredHeaderPattern = regexp.MustCompile(`(?i)wallet|borrower`)
+	// blankHeaderPattern matches the header of a column that can be the wallets' even if it is blank.
+	blankHeaderPattern = regexp.MustCompile(`(?i)wallet|^(customer|client|applicant|user|owner|debtor|obligor)$`)
+	// otherPartyPattern matches the header of a column that only --column selects.
+	otherPartyPattern = regexp.MustCompile(`(?i)guarant|surety|co.?signer|lender|creditor|liquidator|referrer`)
 	// otherHeaderPattern matches the usual headers of a book's other columns.
 	otherHeaderPattern = regexp.MustCompile(`(?i)^(loan.?)?(loan|id|name|amount|principal|date)$`)
 	placeholderPattern = regexp.MustCompile(`(?i)^(n/?a|tbd|none|null|pending|unknown|missing|[?-]+)$`)
@@ -105,7 +109,7 @@ func (l *layout) chooseWalletColumn(rows []row) error {
 			preferred = append(preferred, column)
 		case isNamed:
 			named = append(named, column)
-		case hasWallet[column], !hasText[column] && walletWordPattern.MatchString(header),
+		case hasWallet[column], !hasText[column] && blankHeaderPattern.MatchString(header),
 			l.firstRow == 0 && !hasText[column] && column > 0 && hasText[column-1] && slices.Contains(hasText[column:], true):
 			unnamed = append(unnamed, column)
 		default:
@@ -118,6 +122,9 @@ func (l *layout) chooseWalletColumn(rows []row) error {
 		}
 		if len(tier.candidates) == 1 {
 			l.walletColumn, l.excludedColumns = tier.candidates[0], tier.excluded
+			if otherPartyPattern.MatchString(l.header.getCell(l.walletColumn)) {
+				return fmt.Errorf("column %s names another party than the borrower; choose a column with --column", l.describeColumns(tier.candidates))
+			}
 			return nil
 		}
 	}
