@@ -59,11 +59,11 @@ func newAddSeriesCommand(flags *clusterFlags) *cobra.Command {
   bcr series add --policy lender.yaml --name book --first-height 0`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			loaded, err := policy.Load(policyName)
+			state, err := flags.fetchRegistry(command.Context())
 			if err != nil {
 				return err
 			}
-			state, err := flags.fetchRegistry(command.Context())
+			loaded, err := loadChainPolicy(state.GetSource().GetChainId(), policyName)
 			if err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/policy"
 )
 
@@ -43,6 +44,20 @@ func TestOperatorChangesSeriesAndAccountsOfARunningCluster(t *testing.T) {
 		require.Equal(t, step.isRefused, err != nil, "%v: %s", step.arguments, output)
 		require.Regexp(t, step.expected, string(output))
 	}
+}
+
+func TestSeriesHasTheBuiltinPolicyOfTheRegistrysChain(t *testing.T) {
+	t.Parallel()
+	binary, sourceDirectory := devnettest.BuildBinary(t), t.TempDir()
+	output, err := runBinary(t.Context(), binary, nil, "source", "import", "--chain-id=8453", "--data-dir", sourceDirectory, sourcetest.FindBlockFiles(t, "base-*")[0])
+	require.NoError(t, err, output)
+	cluster := devnettest.Start(t, devnet.Config{ReplicaCount: 1, SourceDirectory: sourceDirectory})
+	variables := devnettest.ListClientVariables(cluster)
+	output, err = runBinary(t.Context(), binary, variables, "series", "add", "--token-file", cluster.Layout.OperatorTokenPath())
+	require.NoError(t, err, output)
+	output, err = runBinary(t.Context(), binary, variables, "series", "list", "--json")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "0xa238dd80c259a72e81d7e4664a9801593f98d1c5", "Aave's pool on Base")
 }
 
 func TestInitFundsKeepersOfASeriesThatMeetsTheExamplePolicy(t *testing.T) {
