@@ -88,9 +88,15 @@ func (c *Core) getApplyBacklogBytes() uint64 {
 }
 
 // isApplyBacklogFull reports that the replica must stop extending its log, which would otherwise grow without a
-// bound while a faster majority commits.
+// bound while a faster majority commits. It leaves space for the appends that were in flight at the leader's own limit.
 func (c *Core) isApplyBacklogFull() bool {
-	return c.getApplyBacklogBytes() > c.config.Limits.RetainedBytes
+	return c.getApplyBacklogBytes() > c.config.Limits.RetainedBytes+maxInflightBatches*c.config.Limits.BatchBytes
+}
+
+// isFollowerBacklogFull reports that the leader must send no append to followerID. Raft would resend each one that the
+// follower drops, at many times the rate of the log.
+func (c *Core) isFollowerBacklogFull(followerID uint64) bool {
+	return c.leadership.getFollower(followerID).applyBacklogBytes > c.config.Limits.RetainedBytes
 }
 
 // sendWithBacklog sends message with the size of this replica's apply backlog.

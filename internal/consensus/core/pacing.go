@@ -51,7 +51,8 @@ type acknowledgement struct {
 func (c *Core) suppressMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		return c.leadership != nil && c.leadership.getFollower(message.GetTo()).suppressAppend(c.environment.Now(), message)
+		return c.leadership != nil &&
+			(c.isFollowerBacklogFull(message.GetTo()) || c.leadership.getFollower(message.GetTo()).suppressAppend(c.environment.Now(), message))
 	case raftpb.MsgAppResp:
 		return !message.GetReject() && c.suppressAcknowledgement(acknowledgement{term: message.GetTerm(), index: message.GetIndex()})
 	case raftpb.MsgHeartbeat:
