@@ -258,6 +258,7 @@ func TestEachRuleDetectsTampering(t *testing.T) {
 		ruleCleanIsTrue:    concealEvents(),
 		ruleRequiredHeight: editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.RequiredHeight -= 2 }),
 		ruleVerdictHeights: editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.SweptHeight++ }),
+		ruleHeadAge:        editRequests(func(request *bcrv1.BatchGetVerdictsRequest) { request.Policy.NowTimestamp = 1 << 40 }),
 		ruleSeriesSeal:     editDecisions(func(kind *bcrv1.Decision_Seal) { kind.Seal.Claim.Scope.FromHeight-- }),
 		ruleSeriesRead:     editSeries(func(series *bcrv1.Series) { series.SweptHeight = series.TipHeight }),
 		ruleKeeperHonest:   editDecisions(func(kind *bcrv1.Decision_Seal) { kind.Seal.Claim.MemberCount = 0 }),

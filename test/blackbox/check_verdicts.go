@@ -168,7 +168,7 @@ func (c *checker) checkVerdict(op *operation, wallet string, policy *bcrv1.Polic
 		isJustified = !hasThroughHeight(policy) && (consistency != nil || op.End-op.Start >= getMaxLag(policy))
 	case isHeadTooOld && reason != reasonHistoryUnclaimed && reason != reasonTailUnclaimed:
 		// The age of a head is known only if the coverage reaches it.
-		isJustified = reason == reasonHeadTooOld
+		isJustified = c.expect(ruleHeadAge, op, reason == reasonHeadTooOld, "got %v", verdict)
 	default:
 		c.expect(ruleRequiredHeight, op, required.contains(requiredEnd), "it requires the heights below %d, expected %v", requiredEnd, required)
 		finalEnd, swept := e.findEndHeight(e.eligible, stageFinal), e.boundSweptEnd()

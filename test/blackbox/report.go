@@ -72,6 +72,7 @@ const (
 	ruleCleanIsTrue    rule = "P6 a CLEAN wallet has no event through the head that was attested max_lag before the read"
 	ruleRequiredHeight rule = "P6 the required height is attested, and at least the head of max_lag before the read"
 	ruleVerdictHeights rule = "P6 the final and swept heights are those of final and swept claims"
+	ruleHeadAge        rule = "P6 a head older than max_head_age gives UNKNOWN"
 	ruleSeriesSeal     rule = "P6 a series claim has the filter, bond and window of its series, and overlaps no other"
 	ruleSeriesRead     rule = "P6 the heights and gaps of a series equal the replay at its commit index"
 	ruleKeeperHonest   rule = "P6 a designated keeper bonds no false claim"
