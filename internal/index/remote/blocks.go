@@ -16,9 +16,10 @@ import (
 
 const (
 	sourceCallTimeout = time.Minute
-	// A retryable failure of a bulk call is retried after delays that double from the first to the last.
-	firstRetryDelay = 50 * time.Millisecond
-	lastRetryDelay  = 30 * time.Second
+	// A retryable failure of a bulk call is retried bulkRetryCount times, for about 50 s in total.
+	bulkRetryCount = 10
+	minRetryDelay  = 50 * time.Millisecond
+	maxRetryDelay  = 30 * time.Second
 	// sampledBlockCount is the number of blocks from which the size of a build is estimated.
 	sampledBlockCount = 256
 )
@@ -35,8 +36,8 @@ type Upstream struct {
 type AttestedBlocks struct {
 	upstream   *Upstream
 	Checkpoint ledger.Checkpoint
-	// maxRetryDelay is 0 if a failed call is not retried.
-	maxRetryDelay time.Duration
+	// retryCount is the maximum number of retries of a failed call.
+	retryCount int
 }
 
 // NewAttestedBlocks returns the blocks of service under a checkpoint that the caller trusts. Their calls are not
@@ -73,7 +74,7 @@ func (u *Upstream) verifyCheckpoint(ctx context.Context, signed ledger.SignedChe
 	if err != nil {
 		return nil, fmt.Errorf("verify the source's checkpoint: %w", err)
 	}
-	return &AttestedBlocks{upstream: u, Checkpoint: signed.Checkpoint, maxRetryDelay: lastRetryDelay}, nil
+	return &AttestedBlocks{upstream: u, Checkpoint: signed.Checkpoint, retryCount: bulkRetryCount}, nil
 }
 
 // ScanBlocks is an index.ScanFunc. It fails at the first block that differs from its attested header.
@@ -85,7 +86,7 @@ func (b *AttestedBlocks) ScanBlocks(ctx context.Context, from, through uint64, v
 	var block ledger.Block
 	for len(headers) > 0 {
 		request := &bcrv1.GetBlocksRequest{FromHeight: headers[0].Height, ThroughHeight: through}
-		response, err := callWithRetries(ctx, b.maxRetryDelay, b.upstream.Service.GetBlocks, request)
+		response, err := callWithRetries(ctx, b.retryCount, b.upstream.Service.GetBlocks, request)
 		if err != nil {
 			return fmt.Errorf("fetch block %d: %w", headers[0].Height, err)
 		}
@@ -107,7 +108,7 @@ func (b *AttestedBlocks) ScanBlocks(ctx context.Context, from, through uint64, v
 
 func (b *AttestedBlocks) fetchHeaders(ctx context.Context, from, through uint64) ([]ledger.Header, error) {
 	request := &bcrv1.GetHeadersRequest{FromHeight: from, ThroughHeight: through, CheckpointHeight: b.Checkpoint.Height}
-	response, err := callWithRetries(ctx, b.maxRetryDelay, b.upstream.Service.GetHeaders, request)
+	response, err := callWithRetries(ctx, b.retryCount, b.upstream.Service.GetHeaders, request)
 	if err != nil {
 		return nil, err
 	}
@@ -170,11 +171,11 @@ func callOnce[Request, Response any](
 
 // callWithRetries lets a long build outlast an overloaded or restarting source.
 func callWithRetries[Request, Response any](
-	ctx context.Context, maxDelay time.Duration, method func(context.Context, *Request) (*Response, error), request *Request,
+	ctx context.Context, retryCount int, method func(context.Context, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
-	for delay := firstRetryDelay; ; delay *= 2 {
+	for backoff := (wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}); ; retryCount-- {
 		response, err := callOnce(ctx, method, request)
-		if !apierror.IsRetryable(err) || delay > maxDelay || wait.Sleep(ctx, delay) != nil {
+		if !apierror.IsRetryable(err) || retryCount == 0 || backoff.Sleep(ctx) != nil {
 			return response, err
 		}
 	}
