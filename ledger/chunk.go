@@ -122,8 +122,8 @@ func (r recordRange) overlaps(other recordRange) bool {
 	return r.start < other.end && other.start < r.end
 }
 
-// split returns the children of the RFC 6962 subtree r, which has at least two records.
-func (r recordRange) split() (left, right recordRange) {
+// splitSubtree returns the children of the RFC 6962 subtree r, which has at least two records.
+func (r recordRange) splitSubtree() (left, right recordRange) {
 	middle := r.start + 1<<(bits.Len64(uint64(r.size()-1))-1)
 	return recordRange{r.start, middle}, recordRange{middle, r.end}
 }
@@ -137,7 +137,7 @@ func (r recordRange) appendComplement(dst []recordRange, subtree recordRange) []
 	if r.start <= subtree.start && subtree.end <= r.end {
 		return dst
 	}
-	left, right := subtree.split()
+	left, right := subtree.splitSubtree()
 	return r.appendComplement(r.appendComplement(dst, left), right)
 }
 
@@ -157,7 +157,7 @@ func (v *chunkVerifier) hashSubtree(subtree recordRange) tlog.Hash {
 	if subtree.size() == 1 {
 		return tlog.Hash(v.headers[subtree.start-v.records.start].Hash())
 	}
-	left, right := subtree.split()
+	left, right := subtree.splitSubtree()
 	return tlog.NodeHash(v.hashSubtree(left), v.hashSubtree(right))
 }
 
@@ -172,7 +172,7 @@ func readSubtreeHash(log tlog.HashReader, start, end int64) (tlog.Hash, error) {
 		}
 		return hashes[0], nil
 	}
-	left, right := recordRange{start, end}.split()
+	left, right := recordRange{start, end}.splitSubtree()
 	leftHash, leftErr := readSubtreeHash(log, left.start, left.end)
 	rightHash, rightErr := readSubtreeHash(log, right.start, right.end)
 	return tlog.NodeHash(leftHash, rightHash), cmp.Or(leftErr, rightErr)

@@ -18,7 +18,7 @@ type capacityResult struct {
 	Searches        []harness.Capacity `json:"searches"`
 }
 
-func (r *capacityResult) add(search harness.Capacity) {
+func (r *capacityResult) addSearch(search harness.Capacity) {
 	if len(r.Searches) == 0 || search.ClaimsPerSecond < r.ClaimsPerSecond {
 		r.ClaimsPerSecond = search.ClaimsPerSecond
 	}
@@ -54,7 +54,7 @@ func newCapacityCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				result.add(search)
+				result.addSearch(search)
 				config.Rate = max(search.ClaimsPerSecond, 1)
 			}
 			return errors.Join(printResult(command, flags.isJSON, result, printCapacity), checkViolationCount(result.ViolationCount))

@@ -48,7 +48,7 @@ type Progress struct {
 
 type progressFunc func(Progress)
 
-func (f progressFunc) report(progress Progress) {
+func (f progressFunc) reportProgress(progress Progress) {
 	if f != nil {
 		f(progress)
 	}
@@ -87,7 +87,7 @@ func (w *Writer) Build(ctx context.Context, throughHeight uint64, scan ScanFunc,
 		}
 	}
 	scanner.builders = nil
-	return w.compact(ctx, selectByRatio, workerCount, onProgress)
+	return w.compactSegments(ctx, selectByRatio, workerCount, onProgress)
 }
 
 // CheckFreeDisk returns an error unless there is enough free disk to build the writer's shard of a source with eventCount events.
@@ -145,7 +145,7 @@ func (s *batchScanner) writeBatches(ctx context.Context, batches <-chan []*segme
 		if _, err := s.writer.commitRuns(ctx, runs); err != nil {
 			return err
 		}
-		if err := s.writer.compact(ctx, selectByFanIn, len(s.builders), nil); err != nil {
+		if err := s.writer.compactSegments(ctx, selectByFanIn, len(s.builders), nil); err != nil {
 			return err
 		}
 	}
@@ -215,6 +215,6 @@ func (s *batchScanner) finishRun(builder *encode.RunBuilder) error {
 	s.runs = append(s.runs, run)
 	s.runsSize += uint64(len(run.Data))
 	s.progress.Done += run.HeightCount
-	s.onProgress.report(s.progress)
+	s.onProgress.reportProgress(s.progress)
 	return nil
 }

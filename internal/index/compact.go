@@ -53,7 +53,7 @@ func (w *Writer) listMergeCandidates() []SegmentInfo {
 	return files
 }
 
-func (w *Writer) compact(ctx context.Context, policy mergePolicy, workerCount int, onProgress progressFunc) error {
+func (w *Writer) compactSegments(ctx context.Context, policy mergePolicy, workerCount int, onProgress progressFunc) error {
 	w.mergeMutex.Lock()
 	defer w.mergeMutex.Unlock()
 	files := policy(w.listMergeCandidates())
@@ -73,7 +73,7 @@ func (w *Writer) runMerges(ctx context.Context) {
 		case <-w.mergeRequests:
 		}
 		workerCount := max(runtime.GOMAXPROCS(0)/backgroundCoreDivisor, 1)
-		if err := w.compact(ctx, selectByRatio, workerCount, nil); err != nil && ctx.Err() == nil {
+		if err := w.compactSegments(ctx, selectByRatio, workerCount, nil); err != nil && ctx.Err() == nil {
 			w.config.Logger.Error("index merge failed", "directory", w.directory, "error", err)
 		}
 	}

@@ -161,6 +161,6 @@ func (d *download) checkSegment(opened *segment.Segment, openErr error) error {
 // Write counts downloaded bytes.
 func (d *download) Write(data []byte) (int, error) {
 	d.progress.Done += uint64(len(data))
-	d.onProgress.report(d.progress)
+	d.onProgress.reportProgress(d.progress)
 	return len(data), nil
 }

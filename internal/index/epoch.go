@@ -30,7 +30,7 @@ func (w *Writer) SetAttestorEpoch(epoch uint64) error {
 	if w.getMappedCoverage().AttestorEpoch == epoch {
 		return nil
 	}
-	return errors.Join(saveAttestorEpoch(w.directory, epoch), w.refresh())
+	return errors.Join(saveAttestorEpoch(w.directory, epoch), w.refreshSegments())
 }
 
 // CheckAttestorEpoch returns an error if blocks of addedEpoch must not enter an index of indexEpoch.

@@ -150,6 +150,6 @@ func TestDownloadMigratesTheSegmentsOfAnOlderPeer(t *testing.T) {
 	reader := openTestReader(t, t.TempDir())
 	_, err := Download(t.Context(), reader.directory, format2Peer{}, nil)
 	require.NoError(t, err)
-	require.NoError(t, reader.refresh())
+	require.NoError(t, reader.refreshSegments())
 	requireMigrated(t, reader)
 }

@@ -55,7 +55,7 @@ func OpenReader(ctx context.Context, directory string) (*Reader, error) {
 		}
 	}
 	reader := &Reader{directory: directory}
-	if err := reader.refresh(); err != nil {
+	if err := reader.refreshSegments(); err != nil {
 		return nil, err
 	}
 	return reader, nil
@@ -69,8 +69,8 @@ func (r *Reader) Close() error {
 	return r.replaceSegments(nil, 0, nil)
 }
 
-// refresh maps the directory's current segments and unmaps the others.
-func (r *Reader) refresh() error {
+// refreshSegments maps the directory's current segments and unmaps the others.
+func (r *Reader) refreshSegments() error {
 	r.refreshMutex.Lock()
 	defer r.refreshMutex.Unlock()
 	if r.isClosed {
@@ -126,7 +126,7 @@ func (r *Reader) replaceSegments(segments []*search.Target, epoch uint64, openEr
 
 // GetCoverage returns the directory's current segments.
 func (r *Reader) GetCoverage(context.Context) (Coverage, error) {
-	if err := r.refresh(); err != nil {
+	if err := r.refreshSegments(); err != nil {
 		return Coverage{}, err
 	}
 	return r.getMappedCoverage(), nil
@@ -157,7 +157,7 @@ func (r *Reader) CountEvents(ctx context.Context, scopes []claim.Scope, results 
 	var refreshErr error
 	isRefreshed := time.Since(*r.listingTime.Load()) > maxListingAge
 	if isRefreshed {
-		refreshErr = r.refresh()
+		refreshErr = r.refreshSegments()
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
@@ -185,7 +185,7 @@ func (r *Reader) CountEvents(ctx context.Context, scopes []claim.Scope, results 
 func (r *Reader) refreshDuringQuery() error {
 	r.mutex.RUnlock()
 	defer r.mutex.RLock()
-	return r.refresh()
+	return r.refreshSegments()
 }
 
 func (r *Reader) countStage(scopes []claim.Scope, results []CountResult, maxVerificationAge time.Duration) {
@@ -242,7 +242,7 @@ func (r *Reader) ListHeights(_ context.Context, scope claim.Scope, limit Limit) 
 	}
 	heights, err := r.collectHeights(scope, limit)
 	if err != nil {
-		if err = r.refresh(); err == nil {
+		if err = r.refreshSegments(); err == nil {
 			heights, err = r.collectHeights(scope, limit)
 		}
 	}

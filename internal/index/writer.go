@@ -218,11 +218,11 @@ func (w *Writer) writeMerged(ctx context.Context, task mergeTask) (name string, 
 	name = segment.FormatName(summary.HeightRange, extension)
 	err = publishSegment(w.directory, name, func(output *os.File) error {
 		return merged.WriteSegment(ctx, output, task.workerCount, func(writtenCount, partitionCount uint64) {
-			task.onProgress.report(Progress{PhaseMerge, writtenCount, partitionCount})
+			task.onProgress.reportProgress(Progress{PhaseMerge, writtenCount, partitionCount})
 		})
 	})
 	if err != nil {
 		return "", err
 	}
-	return name, errors.Join(w.refresh(), removeFiles(w.directory, inputNames))
+	return name, errors.Join(w.refreshSegments(), removeFiles(w.directory, inputNames))
 }

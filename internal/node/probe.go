@@ -27,20 +27,20 @@ type listenerProbe struct {
 	isServing    atomic.Bool
 }
 
-func (p *listenerProbe) run(ctx context.Context) {
-	for p.poll(ctx); wait.Sleep(ctx, probeInterval) == nil; {
-		p.poll(ctx)
+func (p *listenerProbe) runProbes(ctx context.Context) {
+	for p.pollListener(ctx); wait.Sleep(ctx, probeInterval) == nil; {
+		p.pollListener(ctx)
 	}
 }
 
-func (p *listenerProbe) poll(ctx context.Context) {
+func (p *listenerProbe) pollListener(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	p.isServing.Store(p.probeWorkers(ctx) == nil && p.connect() == nil)
+	p.isServing.Store(p.probeWorkers(ctx) == nil && p.dialListener() == nil)
 }
 
-// connect sends no request. The server closes such a connection once it has accepted it.
-func (p *listenerProbe) connect() error {
+// dialListener sends no request. The server closes such a connection once it has accepted it.
+func (p *listenerProbe) dialListener() error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	connection, err := p.dial(ctx, "tcp", p.address)

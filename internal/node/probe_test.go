@@ -24,9 +24,9 @@ func TestProbeFailsWhileTheListenerIsAtItsConnectionLimit(t *testing.T) {
 
 	idle, err := net.Dial("tcp", probe.address)
 	require.NoError(t, err)
-	require.Error(t, probe.connect())
+	require.Error(t, probe.dialListener())
 	require.NoError(t, idle.Close())
-	require.Eventually(t, func() bool { return probe.connect() == nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return probe.dialListener() == nil }, time.Minute, time.Millisecond)
 }
 
 func TestProbeFailsWhileHandshakesAreRefused(t *testing.T) {
@@ -41,9 +41,9 @@ func TestProbeFailsWhileHandshakesAreRefused(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	probe := &listenerProbe{dial: new(net.Dialer).DialContext, address: server.Listener.Addr().String(), usesTLS: true}
-	require.Error(t, probe.connect())
+	require.Error(t, probe.dialListener())
 	isAdmitting.Store(true)
-	require.Eventually(t, func() bool { return probe.connect() == nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return probe.dialListener() == nil }, time.Minute, time.Millisecond)
 }
 
 func TestProbeFailsWhileARefutationWouldWaitForAWorker(t *testing.T) {
@@ -51,8 +51,8 @@ func TestProbeFailsWhileARefutationWouldWaitForAWorker(t *testing.T) {
 	defer server.Close()
 	probe := &listenerProbe{dial: new(net.Dialer).DialContext, address: server.Listener.Addr().String()}
 	probe.probeWorkers = func(context.Context) error { return nil }
-	require.Eventually(t, func() bool { probe.poll(t.Context()); return probe.isServing.Load() }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { probe.pollListener(t.Context()); return probe.isServing.Load() }, time.Minute, time.Millisecond)
 	probe.probeWorkers = func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
-	probe.poll(t.Context())
+	probe.pollListener(t.Context())
 	require.False(t, probe.isServing.Load())
 }

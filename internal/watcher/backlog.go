@@ -19,8 +19,8 @@ type sequenceRange struct{ first, end uint64 }
 
 func (r sequenceRange) isEmpty() bool { return r.first >= r.end }
 
-// include extends r to contain other.
-func (r *sequenceRange) include(other sequenceRange) {
+// includeRange extends r to contain other.
+func (r *sequenceRange) includeRange(other sequenceRange) {
 	if r.isEmpty() {
 		*r = other
 	} else if !other.isEmpty() {
@@ -62,7 +62,7 @@ func (b *backlog) addTask(added *task) {
 		return
 	}
 	b.openWeight += added.weight
-	b.openTasks.insert(&added.watermarkEntry, added, added.firstCommitIndex)
+	b.openTasks.insertTask(&added.watermarkEntry, added, added.firstCommitIndex)
 	if added.kind.isRefutation() {
 		b.refutations[added.firstSequence] = added
 	}
@@ -75,8 +75,8 @@ func (b *backlog) hasTask(candidate *task) bool {
 
 func (b *backlog) removeTask(removed *task) {
 	delete(b.tasks, removed)
-	removed.queueEntry.remove()
-	removed.watermarkEntry.remove()
+	removed.queueEntry.removeFromHeap()
+	removed.watermarkEntry.removeFromHeap()
 	if removed.kind == settledWork {
 		b.settledWeight -= removed.weight
 		return

@@ -108,7 +108,7 @@ func (c *coordinator) publishWatermark() {
 
 func (c *coordinator) receiveMessage(message feedMessage) {
 	if firstSequence := message.GetNextSequence() - uint64(len(message.filters)); c.received != 0 && !c.sweeper.isSeries {
-		c.deferred.include(sequenceRange{c.received, firstSequence})
+		c.deferred.includeRange(sequenceRange{c.received, firstSequence})
 	}
 	c.registryEpoch, c.received = message.GetRegistryEpoch(), message.GetNextSequence()
 	c.commitIndex, c.clockMs = max(c.commitIndex, message.GetCommitIndex()), max(c.clockMs, message.GetClockMs())
@@ -140,7 +140,7 @@ func (c *coordinator) completeTask(completed *task, result outcome) {
 		return
 	}
 	c.removeTask(completed)
-	c.deferred.include(result.unread)
+	c.deferred.includeRange(result.unread)
 	if completed.kind.isRefutation() {
 		c.scheduleEvidence(completed.claims[0], result.status)
 	}
@@ -163,7 +163,7 @@ func (c *coordinator) completeTask(completed *task, result outcome) {
 }
 
 func (c *coordinator) retryTask(failed *task, err error) {
-	c.sweeper.warn("a claim is unresolved", fmt.Errorf("sequence %d: %w", failed.firstSequence, err))
+	c.sweeper.logWarning("a claim is unresolved", fmt.Errorf("sequence %d: %w", failed.firstSequence, err))
 	if errors.Is(err, errNoQuorum) {
 		// The refutation itself is sound, so it keeps its kind, and waits only for the end of the outage.
 		failed.backoff.Reset()
@@ -214,7 +214,7 @@ func (c *coordinator) scheduleOrDefer(settled *task) {
 	case c.settledWeight < maxSettledWeight:
 		c.scheduleTask(settled)
 	default:
-		c.deferred.include(sequenceRange{sequence, sequence + 1})
+		c.deferred.includeRange(sequenceRange{sequence, sequence + 1})
 	}
 }
 
@@ -225,7 +225,7 @@ func (c *coordinator) scheduleTask(added *task) {
 
 func (c *coordinator) enqueueTask(waiting *task) {
 	if !waiting.startTime.IsZero() {
-		c.delayed.insert(&waiting.queueEntry, waiting, uint64(waiting.startTime.UnixNano()))
+		c.delayed.insertTask(&waiting.queueEntry, waiting, uint64(waiting.startTime.UnixNano()))
 		return
 	}
 	// A watcher that can sign works in seal order, so that its watermark advances. The others take the earliest
@@ -234,7 +234,7 @@ func (c *coordinator) enqueueTask(waiting *task) {
 	if c.sweeper.Key == nil && waiting.kind != settledWork {
 		priority = waiting.deadlineClockMs + uint64(c.pacer.getRank(waiting.firstSequence)*deadlineSpreadMs)
 	}
-	c.queues[waiting.kind].insert(&waiting.queueEntry, waiting, priority)
+	c.queues[waiting.kind].insertTask(&waiting.queueEntry, waiting, priority)
 }
 
 func (c *coordinator) startTasks(ctx context.Context) {

@@ -30,7 +30,7 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 	}
 	isOverdue := time.Since(batch.creationTime) >= statusReadDelay
 	if isOverdue && failures[0].err != nil {
-		s.warn("a claim could not be checked", fmt.Errorf("sequence %d: %w", unchecked[0].Sequence, failures[0].err))
+		s.logWarning("a claim could not be checked", fmt.Errorf("sequence %d: %w", unchecked[0].Sequence, failures[0].err))
 	}
 	// A settled claim need not hold the watermark, and may lie on a fork that an unfreeze has discarded, which no
 	// correct index covers. The claims after the first open one cannot change the watermark.
@@ -76,7 +76,7 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 		defer s.Indexes.acquireBackgroundSlot()()
 	}
 	checker := s.Indexes.takeChecker(s.Genesis.Source.ID, s.Key != nil)
-	defer checker.release()
+	defer checker.returnToPool()
 	for i, checked := range checker.checkClaims(ctx, batch.claims) {
 		switch sealed := &batch.claims[i]; {
 		case checked.surplus > 0:

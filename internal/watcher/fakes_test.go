@@ -42,14 +42,14 @@ type fakeIndex struct {
 	scopeLatency time.Duration
 }
 
-func (f *fakeIndex) scan(scope claim.Scope) []ledger.Position {
+func (f *fakeIndex) scanPositions(scope claim.Scope) []ledger.Position {
 	return slices.DeleteFunc(scanChain(f.chain, scope), func(position ledger.Position) bool { return position.Height == f.missingHeight })
 }
 
 func (f *fakeIndex) CountEvents(_ context.Context, scopes []claim.Scope, results []index.CountResult) {
 	time.Sleep(f.scopeLatency * time.Duration(len(scopes)))
 	for i, scope := range scopes {
-		results[i] = index.CountResult{Count: uint64(len(f.scan(scope)))}
+		results[i] = index.CountResult{Count: uint64(len(f.scanPositions(scope)))}
 		if scope.ThroughHeight > f.headHeight.Load() {
 			results[i] = index.CountResult{Err: apierror.New(apierror.RangeNotCovered, "past the head")}
 		}
@@ -59,7 +59,7 @@ func (f *fakeIndex) CountEvents(_ context.Context, scopes []claim.Scope, results
 // ListHeights relies on one event per block.
 func (f *fakeIndex) ListHeights(_ context.Context, scope claim.Scope, limit index.Limit) ([]index.HeightCount, error) {
 	var heights []index.HeightCount
-	for _, position := range f.scan(scope) {
+	for _, position := range f.scanPositions(scope) {
 		heights = append(heights, index.HeightCount{Height: position.Height, Count: 1})
 	}
 	return heights[max(0, len(heights)-int(limit.EventCount)):], nil

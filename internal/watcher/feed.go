@@ -40,7 +40,7 @@ func (s *sweeper) followFeed(ctx context.Context, start cursor, messages chan<- 
 			return err
 		}
 		s.feedStatus.failure.Store(&err)
-		s.warn("the registry is unavailable", err)
+		s.logWarning("the registry is unavailable", err)
 	}
 }
 

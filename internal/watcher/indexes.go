@@ -139,8 +139,8 @@ func (s *IndexSet) takeChecker(sourceID common.Hash, isSigning bool) *checker {
 	return taken
 }
 
-// release returns c to checkerPool, without its references to filters and claims.
-func (c *checker) release() {
+// returnToPool returns c to checkerPool, without its references to filters and claims.
+func (c *checker) returnToPool() {
 	clear(c.scopes)
 	checkerPool.Put(c)
 }

@@ -87,7 +87,7 @@ type heapEntry struct {
 	index int
 }
 
-func (e *heapEntry) remove() {
+func (e *heapEntry) removeFromHeap() {
 	if e.owner != nil {
 		heap.Remove(e.owner, e.index)
 	}
@@ -96,7 +96,7 @@ func (e *heapEntry) remove() {
 // taskHeap has the entry with the lowest key at index 0.
 type taskHeap []*heapEntry
 
-func (h *taskHeap) insert(entry *heapEntry, inserted *task, key uint64) {
+func (h *taskHeap) insertTask(entry *heapEntry, inserted *task, key uint64) {
 	*entry = heapEntry{task: inserted, key: key, owner: h, index: len(*h)}
 	heap.Push(h, entry)
 }

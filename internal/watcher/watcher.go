@@ -101,7 +101,7 @@ func (w *Watcher) runEpoch(ctx context.Context, saved cursor) error {
 	saveCursor := func() {
 		if current := full.summary.Load().cursor; w.CursorPath != "" && current != saved {
 			if err := statefile.Save(w.CursorPath, cursorFile{w.Genesis.RegistryID, current}); err != nil {
-				w.warn("the cursor could not be saved", err)
+				w.logWarning("the cursor could not be saved", err)
 			}
 			saved = current
 		}
@@ -124,7 +124,7 @@ func (w *Watcher) readRegistry(ctx context.Context) (*bcrv1.GetRegistryResponse,
 	return w.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{Consistency: stale})
 }
 
-// warn logs at most one failure per warningInterval, since an outage fails every claim alike.
-func (w *Watcher) warn(message string, err error) {
+// logWarning logs at most one failure per warningInterval, since an outage fails every claim alike.
+func (w *Watcher) logWarning(message string, err error) {
 	w.warnings.Do(func() { w.Logger.Warn(message, "error", err) })
 }

@@ -37,7 +37,7 @@ func (s *sweeper) reportWatermarks(ctx context.Context) error {
 		if err == nil {
 			backoff.Reset()
 		} else if backoff.Sleep(ctx) == nil {
-			s.warn("the watermark could not be reported", err)
+			s.logWarning("the watermark could not be reported", err)
 		}
 	}
 	return ctx.Err()

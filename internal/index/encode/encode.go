@@ -33,8 +33,8 @@ func (e *segmentEncoder) addPartition(encoded encodedPartition) error {
 	return e.err
 }
 
-// finish writes everything that follows the partitions.
-func (e *segmentEncoder) finish(keys []segment.TableKey, summary *segment.Summary) error {
+// finishSegment writes everything that follows the partitions.
+func (e *segmentEncoder) finishSegment(keys []segment.TableKey, summary *segment.Summary) error {
 	if len(keys) > segment.MaxKeyCount {
 		return fmt.Errorf("a segment with %d keys exceeds the limit of %d", len(keys), segment.MaxKeyCount)
 	}
@@ -47,7 +47,7 @@ func (e *segmentEncoder) finish(keys []segment.TableKey, summary *segment.Summar
 	fields.PartitionsOffset = e.size
 	e.writeData(e.partitionTable)
 	fields.DataSize = e.size
-	if e.flush(); e.err != nil {
+	if e.flushBuffer(); e.err != nil {
 		return e.err
 	}
 	encodedFooter, err := binary.Append(nil, binary.LittleEndian, &fields)
@@ -64,12 +64,12 @@ func (e *segmentEncoder) writeData(data []byte) {
 		length := min(len(data), writeSize-len(e.pending))
 		e.pending, data = append(e.pending, data[:length]...), data[length:]
 		if len(e.pending) == writeSize {
-			e.flush()
+			e.flushBuffer()
 		}
 	}
 }
 
-func (e *segmentEncoder) flush() {
+func (e *segmentEncoder) flushBuffer() {
 	for page := range slices.Chunk(e.pending, segment.PageSize) {
 		e.checksums = segment.AppendChecksum(e.checksums, page)
 	}

@@ -55,10 +55,10 @@ func NewFormat2Merger(ctx context.Context, input *segment.Segment) (*Merger, err
 // scanPartition adds the lists of one partition to f.postingCounts and f.contractLists.
 func (f *format2) scanPartition(reader *segment.Reader, partitionIndex uint64) error {
 	tally := postingTally{total: &f.scannedCount, limit: reader.Summary.PostingCount}
-	defer tally.flush()
+	defer tally.flushPostings()
 	for _, current := range appendRecords(reader, nil, 0, partitionIndex, reader.PartitionBits) {
 		visitFormat2Record(reader, current.value.offset, func(list segment.PostingGroup) {
-			tally.add(reader, list.Count)
+			tally.addPostings(reader, list.Count)
 			f.postingCounts[list.FirstKeyID].Add(list.Count)
 			if key := readFormat2Key(reader, list.FirstKeyID); key.GetSlots() == claim.NoSlot.Mask() && *key.GetContract() == *current.owner.Address {
 				f.contractLists[list.FirstKeyID] = list

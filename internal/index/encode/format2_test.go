@@ -78,7 +78,7 @@ func encodeAliasedFormat2(t *testing.T, slotCount int, postingCount uint64) []by
 	}
 	key := new(segment.ListKey)
 	key.SetSlots(claim.Topic1.Mask())
-	require.NoError(t, encoder.finish([]segment.TableKey{{ListKey: key}}, &summary))
+	require.NoError(t, encoder.finishSegment([]segment.TableKey{{ListKey: key}}, &summary))
 	file := output.Bytes()[:output.Len()-crc32.Size]
 	binary.LittleEndian.PutUint32(file[len(file)-4:], segment.Format2Version)
 	return segment.AppendChecksum(file, file[len(file)-segment.FooterSize:])

@@ -50,7 +50,7 @@ func gatherByClass(keys []segment.TableKey, order []uint64) {
 		if class.slots == claim.NoSlot.Mask() {
 			class.topicOwner, classRank = uint16(key.SelectTopicOwner()), segment.FrequentKeyCount
 		}
-		classRank += uint64(classes.intern(&class))
+		classRank += uint64(classes.internValue(&class))
 		order[i] = (classRank*segment.FrequentKeyCount+uint64(i))<<segment.KeyIDWidth | element&segment.MaxKeyCount
 	}
 	slices.Sort(order)

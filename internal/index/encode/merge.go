@@ -123,7 +123,7 @@ func (m *Merger) WriteSegment(ctx context.Context, output io.Writer, workerCount
 	if m.postingCount.Load() != m.Summary.PostingCount {
 		return m.newInputError("the posting counts of the records and of the footer differ")
 	}
-	err := encoder.finish(m.keys, &m.Summary)
+	err := encoder.finishSegment(m.keys, &m.Summary)
 	for _, input := range m.inputs { // m.keys alias the key tables of the inputs.
 		err = cmp.Or(err, input.VerifyPagesFrom(input.KeysOffset))
 	}
@@ -185,7 +185,7 @@ func (m *Merger) releaseInputPages(partitionBytes int64) {
 }
 
 func (w *mergeWorker) mergePartition(partitionIndex uint64) error {
-	defer w.tally.flush()
+	defer w.tally.flushPostings()
 	w.records = append(w.records[:0], w.format.listMovedRecords(partitionIndex)...)
 	for inputIndex := range w.readers {
 		reader := &w.readers[inputIndex]

@@ -28,14 +28,14 @@ type postingTally struct {
 	pending, limit uint64
 }
 
-func (t *postingTally) add(reader *segment.Reader, count uint64) {
+func (t *postingTally) addPostings(reader *segment.Reader, count uint64) {
 	if t.pending += count; t.total.Load()+t.pending > t.limit {
 		reader.Fail("the records have more postings than the footer")
 	}
 }
 
-// flush must be called after each partition.
-func (t *postingTally) flush() {
+// flushPostings must be called after each partition.
+func (t *postingTally) flushPostings() {
 	t.total.Add(t.pending)
 	t.pending = 0
 }

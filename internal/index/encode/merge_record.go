@@ -68,7 +68,7 @@ func (w *mergeWorker) collectGroups(records []owned[inputRecord]) (postingCount 
 		w.groups = w.format.appendGroups(w.groups, input, records[i].value.offset)
 		for _, group := range w.groups[firstGroup:] {
 			postingCount += group.Count
-			w.tally.add(&input.Reader, group.Count)
+			w.tally.addPostings(&input.Reader, group.Count)
 		}
 		if input.Err != nil {
 			return 0, input.Err

@@ -75,7 +75,7 @@ func encodeSingleRecord(t require.TestingT, records *partitionEncoder, keys []se
 	for _, encoded := range partitions {
 		require.NoError(t, encoder.addPartition(encoded))
 	}
-	require.NoError(t, encoder.finish(keys, summary))
+	require.NoError(t, encoder.finishSegment(keys, summary))
 	decoded, err := segment.Decode("synthetic", output.Bytes())
 	require.NoError(t, err)
 	return decoded

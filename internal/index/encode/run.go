@@ -18,7 +18,7 @@ type dictionary[T comparable] struct {
 	values []T
 }
 
-func (d *dictionary[T]) intern(value *T) uint32 {
+func (d *dictionary[T]) internValue(value *T) uint32 {
 	id, ok := d.ids[*value]
 	if !ok {
 		if d.ids == nil {
@@ -31,7 +31,7 @@ func (d *dictionary[T]) intern(value *T) uint32 {
 	return id
 }
 
-func (d *dictionary[T]) reset() {
+func (d *dictionary[T]) clearValues() {
 	clear(d.ids)
 	d.values = d.values[:0]
 }
@@ -68,7 +68,7 @@ type RunBuilder struct {
 func (b *RunBuilder) Begin(sourceID common.Hash, shard segment.Shard, from uint64) {
 	b.Summary = segment.Summary{SourceID: sourceID, Shard: shard, HeightRange: segment.HeightRange{From: from}}
 	b.NextHeight = from
-	b.keys.reset()
+	b.keys.clearValues()
 	for i := range b.buckets {
 		b.buckets[i] = b.buckets[i][:0]
 	}
@@ -108,7 +108,7 @@ func (b *RunBuilder) addEvent(event *ledger.Event) {
 
 func (b *RunBuilder) addPosting(owner *common.Address, key *segment.ListKey) {
 	bucket := &b.buckets[segment.SelectPartition(segment.HashAddress(owner), bucketBits)]
-	*bucket = append(*bucket, posting{*owner, b.keys.intern(key), uint32(b.NextHeight - b.Summary.From)})
+	*bucket = append(*bucket, posting{*owner, b.keys.internValue(key), uint32(b.NextHeight - b.Summary.From)})
 	b.Summary.PostingCount++
 }
 
@@ -128,7 +128,7 @@ func (b *RunBuilder) Finish() (*segment.Segment, error) {
 			return nil, err
 		}
 	}
-	if err := output.finish(keys, &b.Summary); err != nil {
+	if err := output.finishSegment(keys, &b.Summary); err != nil {
 		return nil, err
 	}
 	return segment.Decode("of "+b.Summary.String(), bytes.Clone(b.output.Bytes()))
@@ -176,10 +176,10 @@ func (b *RunBuilder) encodeBucket(encoder *partitionEncoder, postings []posting,
 // groupByOwner fills b.addresses, and b.grouped by a counting sort. The owner with id i has the postings from
 // starts[i] to starts[i+1].
 func (b *RunBuilder) groupByOwner(postings []posting, sortedKeyIDs []uint32) (starts []uint32) {
-	b.addresses.reset()
+	b.addresses.clearValues()
 	b.ownerIDs = b.ownerIDs[:0]
 	for i := range postings {
-		b.ownerIDs = append(b.ownerIDs, b.addresses.intern(&postings[i].owner))
+		b.ownerIDs = append(b.ownerIDs, b.addresses.internValue(&postings[i].owner))
 	}
 	starts = make([]uint32, len(b.addresses.values)+1)
 	ends := starts[1:]

@@ -19,7 +19,7 @@ type candidateBatch struct {
 	length                 int
 }
 
-func (b *candidateBatch) add(lookup *recordLookup, reference rangeReference) {
+func (b *candidateBatch) addCandidate(lookup *recordLookup, reference rangeReference) {
 	i := b.length
 	b.queryIndexes[i], b.references[i] = lookup.queryIndex, reference
 	b.offsetWidths[i], b.groupsStarts[i] = lookup.OffsetWidth, lookup.GroupsStart
@@ -40,7 +40,7 @@ func (b *candidateBatch) probeFilter(reader *segment.Reader, lookup *recordLooku
 			reader.TrackBits(lookup.FilterStart+position, 64)
 		}
 		if plan.keyMasks[i]&^(filter.LoadBits(position)>>shift|filter.LoadBits(position+8)<<(8-shift)) == 0 {
-			b.add(lookup, plan.probedRanges[i])
+			b.addCandidate(lookup, plan.probedRanges[i])
 		}
 	}
 }
@@ -70,7 +70,7 @@ func (s *Searcher) flushCandidates() {
 	if batch.length == 0 {
 		return
 	}
-	s.prefetches.flush(&s.Reader, 1)
+	s.prefetches.prefetchLines(&s.Reader, 1)
 	batch.findGroups(s.Segment)
 	for i := range batch.length {
 		if i == 0 || batch.references[i] != batch.references[i-1] || batch.queryIndexes[i] != batch.queryIndexes[i-1] {

@@ -49,17 +49,17 @@ func (s *Searcher) runLookups() {
 func (s *Searcher) findHomeSlots() {
 	for i := range s.lookups {
 		partitionIndex := segment.SelectPartition(s.queries[s.lookups[i].queryIndex].ownerHash, s.PartitionBits)
-		s.prefetches.add((s.PartitionsOffset + partitionIndex*segment.PartitionEntrySize) * 8)
+		s.prefetches.addPosition((s.PartitionsOffset + partitionIndex*segment.PartitionEntrySize) * 8)
 	}
-	s.prefetches.flush(&s.Reader, 1)
+	s.prefetches.prefetchLines(&s.Reader, 1)
 	for i := 0; i < len(s.lookups) && s.Err == nil; i++ {
 		lookup := &s.lookups[i]
 		hash := s.queries[lookup.queryIndex].ownerHash
 		table := s.ReadPartition(segment.SelectPartition(hash, s.PartitionBits))
 		lookup.table, lookup.homeSlot = table, min(segment.SelectHomeSlot(hash, s.PartitionBits, table.HomeSlotCount), table.SlotCount)
-		s.prefetches.add((table.Offset + lookup.homeSlot*segment.SlotSize) * 8)
+		s.prefetches.addPosition((table.Offset + lookup.homeSlot*segment.SlotSize) * 8)
 	}
-	s.prefetches.flush(&s.Reader, segment.NearSlotCount*segment.SlotSize)
+	s.prefetches.prefetchLines(&s.Reader, segment.NearSlotCount*segment.SlotSize)
 }
 
 // findRecords drops the lookups whose owner has no record.
@@ -69,13 +69,13 @@ func (s *Searcher) findRecords() {
 		lookup := &s.lookups[i]
 		target := &s.queries[lookup.queryIndex]
 		if offset, ok := s.FindRecord(lookup.table, lookup.homeSlot, segment.HashedAddress{Hash: target.ownerHash, Address: &target.owner}); ok {
-			s.prefetches.add(offset * 8)
+			s.prefetches.addPosition(offset * 8)
 			s.lookups[foundCount].queryIndex, s.lookups[foundCount].offset = lookup.queryIndex, offset
 			foundCount++
 		}
 	}
 	s.lookups = s.lookups[:foundCount]
-	s.prefetches.flush(&s.Reader, prefetchedRecordSize)
+	s.prefetches.prefetchLines(&s.Reader, prefetchedRecordSize)
 }
 
 func (s *Searcher) openRecords() {
@@ -85,7 +85,7 @@ func (s *Searcher) openRecords() {
 			s.prefetchFilter(lookup, s.getQueryPlan(lookup.queryIndex).keyHashes)
 		}
 	}
-	s.prefetches.flush(&s.Reader, 1)
+	s.prefetches.prefetchLines(&s.Reader, 1)
 }
 
 // prefetchFilter prefetches the whole key filter or the word of each key, whichever is fewer cache lines.
@@ -112,7 +112,7 @@ func (s *Searcher) findSelections() {
 		onlyKeyID, _ := s.ReadTableEntry(lookup.TableStart, 0)
 		if reference, ok := plan.findRange(onlyKeyID); ok {
 			s.reserveCandidates()
-			s.candidates.add(lookup, reference)
+			s.candidates.addCandidate(lookup, reference)
 		}
 	}
 	s.flushCandidates()
@@ -134,7 +134,7 @@ func (s *Searcher) addCandidates(lookup *recordLookup, plan *queryPlan) {
 	}
 	for _, reference := range plan.unprobedRanges {
 		s.reserveCandidates()
-		s.candidates.add(lookup, reference)
+		s.candidates.addCandidate(lookup, reference)
 		addedCount++
 	}
 	if tableSize := lookup.GroupsStart - lookup.TableStart; tableSize <= uint64(addedCount)*prefetchedTableSize*8 {

@@ -91,7 +91,7 @@ func (t *Target) getPlan(filter *claim.Filter) (*queryPlan, error) {
 	}
 	search := TakeSearcher(0)
 	defer search.Release()
-	search.begin(t.Segment)
+	search.beginSegment(t.Segment)
 	keyIDs, keyIDsByOwner := search.findKeyIDs(filter)
 	if err := search.VerifyReadPages(); err != nil {
 		return nil, err

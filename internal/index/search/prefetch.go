@@ -11,8 +11,8 @@ const (
 // retires only after its page walk, so only prefetches that are a few instructions apart overlap.
 type prefetchQueue []uint64
 
-// add queues the cache line of a bit position, which may be out of range.
-func (q *prefetchQueue) add(position uint64) { *q = append(*q, position) }
+// addPosition queues the cache line of a bit position, which may be out of range.
+func (q *prefetchQueue) addPosition(position uint64) { *q = append(*q, position) }
 
 // addRange queues the cache lines of size bits at a bit position.
 func (q *prefetchQueue) addRange(position, size uint64) {
@@ -23,9 +23,9 @@ func (q *prefetchQueue) addRange(position, size uint64) {
 	*q = append(queue, position+size)
 }
 
-// flush starts to load a line for every cacheLineSize of size bytes from each queued position. Nothing is read, so
+// prefetchLines starts to load a line for every cacheLineSize of size bytes from each queued position. Nothing is read, so
 // the lines need no checksum.
-func (q *prefetchQueue) flush(target *segment.Reader, size uint64) {
+func (q *prefetchQueue) prefetchLines(target *segment.Reader, size uint64) {
 	if len(*q) > 0 {
 		prefetchBits(target.Data, *q, size)
 		target.PrefetchVerifications(*q)

@@ -137,14 +137,14 @@ func (s *Searcher) prepareQueries(scopes []claim.Scope) {
 	}
 }
 
-func (s *Searcher) begin(target *segment.Segment) {
+func (s *Searcher) beginSegment(target *segment.Segment) {
 	s.Reset(target)
 	s.plans, s.lookups, s.selections = s.plans[:0], s.lookups[:0], s.selections[:0]
 }
 
 // selectPostings sets s.selections and s.limits for the prepared scopes that overlap target and whose results have no error.
 func (s *Searcher) selectPostings(target *Target, scopes []claim.Scope, results []CountResult) {
-	s.begin(target.Segment)
+	s.beginSegment(target.Segment)
 	s.plans = append(s.plans, make([]*queryPlan, len(s.filters))...)
 	first, last := target.Summary.From, target.Summary.Through
 	passedOwners := target.getOwnerFilter().probeOwners(s.queries[:len(scopes)])
@@ -173,7 +173,7 @@ func (s *Searcher) selectPostings(target *Target, scopes []claim.Scope, results 
 
 // selectInRecord returns the selections of plan in the record of owner. The result is valid until the next search.
 func (s *Searcher) selectInRecord(target *segment.Segment, owner common.Address, plan *queryPlan) []selection {
-	s.begin(target)
+	s.beginSegment(target)
 	s.queries[0], s.plans = query{owner, segment.HashAddress(&owner), 0}, append(s.plans, plan)
 	s.addLookup(0)
 	s.runLookups()

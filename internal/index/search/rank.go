@@ -21,10 +21,10 @@ func (s *Searcher) findBounds() {
 		selected.bounds = [2]uint64{0, selected.Count}
 		start := selected.LocateHeights()
 		if from := s.limits[2*selected.queryIndex]; from > 0 {
-			batch.add(start, selected.Count, from, 2*i)
+			batch.addSearch(start, selected.Count, from, 2*i)
 		}
 		if end := s.limits[2*selected.queryIndex+1]; end < s.HeightCount {
-			batch.add(start, selected.Count, end, 2*i+1)
+			batch.addSearch(start, selected.Count, end, 2*i+1)
 		}
 		if batch.length > rankCapacity-2 {
 			s.flushRanks()
@@ -33,7 +33,7 @@ func (s *Searcher) findBounds() {
 	s.flushRanks()
 }
 
-func (b *rankBatch) add(start, count, limit uint64, boundIndex int) {
+func (b *rankBatch) addSearch(start, count, limit uint64, boundIndex int) {
 	i := uint(b.length) % rankCapacity
 	b.listStarts[i], b.listCounts[i], b.limits[i], b.boundIndexes[i] = start, count, limit, boundIndex
 	b.length++
@@ -59,7 +59,7 @@ func (b *rankBatch) prefetchRanks(reader *segment.Reader, prefetches *prefetchQu
 		list := segment.LayOutList(b.listStarts[i], b.listCounts[i], reader.HeightCount)
 		prefetches.addRange(list.LocateSample(list.SelectBucket(limit)), 64)
 	}
-	prefetches.flush(reader, 1)
+	prefetches.prefetchLines(reader, 1)
 	for i, limit := range b.limits[:b.length] {
 		list := segment.LayOutList(b.listStarts[i], b.listCounts[i], reader.HeightCount)
 		bucket := list.SelectBucket(limit)
@@ -68,5 +68,5 @@ func (b *rankBatch) prefetchRanks(reader *segment.Reader, prefetches *prefetchQu
 		prefetches.addRange(list.BucketsStart+bucket-distance+sample, 2*distance+64)
 		prefetches.addRange(list.LowsStart+(sample+distance/2)*list.LowWidth, distance/2*list.LowWidth)
 	}
-	prefetches.flush(reader, 1)
+	prefetches.prefetchLines(reader, 1)
 }

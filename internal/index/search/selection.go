@@ -25,12 +25,12 @@ func (s *Searcher) addSelection(queryIndex int, keys *keyRange, firstKeyID, posi
 	s.selections = append(s.selections, selection{})
 	added := &s.selections[len(s.selections)-1]
 	added.Start, added.FirstKeyID, added.keys, added.queryIndex = position, firstKeyID, keys, uint32(queryIndex)
-	s.prefetches.add(position)
+	s.prefetches.addPosition(position)
 }
 
 // openSelections opens the groups of the selections from firstIndex, and drops those that lack their keys.
 func (s *Searcher) openSelections(firstIndex int) {
-	s.prefetches.flush(&s.Reader, prefetchedGroupSize)
+	s.prefetches.prefetchLines(&s.Reader, prefetchedGroupSize)
 	keptCount := firstIndex
 	for i := firstIndex; i < len(s.selections); i++ {
 		current, kept := &s.selections[i], &s.selections[keptCount]
@@ -62,7 +62,7 @@ func (s *Searcher) prefetchTags() {
 			s.prefetches.addCountedTags(selected.LayOutRows(), selected.bounds[0], selected.bounds[1])
 		}
 	}
-	s.prefetches.flush(&s.Reader, 1)
+	s.prefetches.prefetchLines(&s.Reader, 1)
 }
 
 // countSelection returns the number of selected postings within selected.bounds.

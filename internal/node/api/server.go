@@ -31,7 +31,7 @@ import (
 
 var errDraining = apierror.New(apierror.Unavailable, "the replica is shutting down")
 
-// Config holds the parts of the replica that a Server uses. All fields are required.
+// Config holds the components of the replica that a Server uses. All fields are required.
 type Config struct {
 	Genesis *genesis.Genesis
 	Replica *replica.Replica

@@ -58,7 +58,7 @@ func (s *Server) waitApplied(ctx context.Context, commitIndex registry.CommitInd
 }
 
 // checkWrite calls check with the local state. If check refuses for a reason that lag could explain, it is
-// called again with a linearizable state. A valid write thus never pays for a read barrier.
+// called again with a linearizable state. A valid write thus needs no read barrier.
 func checkWrite[T any](ctx context.Context, s *Server, check func(*registry.View) (T, error)) (T, error) {
 	result, err := readLocal(s, check)
 	if err == nil || isIndependentOfLag(err) {

@@ -73,9 +73,9 @@ func (c *testCluster) runAsOperator(report proto.Message, arguments ...string) {
 	runCommand(c.t, report, append(arguments, "--genesis", c.Layout.GenesisPath(), "--token-file", c.Layout.OperatorTokenPath())...)
 }
 
-// populate commits a transfer and three claims: a final one with an inline body, an open one with an external
+// populateRegistry commits a transfer and three claims: a final one with an inline body, an open one with an external
 // body, and a refuted one.
-func (c *testCluster) populate() {
+func (c *testCluster) populateRegistry() {
 	ctx := c.t.Context()
 	chain, chainErr := simulated.Load(c.config.SourceDirectory)
 	sources, sourcesErr := client.NewSources([]string{c.SourceURL}, "")
@@ -126,7 +126,7 @@ func TestRestoredClusterContinuesInANewEpoch(t *testing.T) {
 	t.Parallel()
 	ctx, path := t.Context(), filepath.Join(t.TempDir(), "registry.backup")
 	original := startCluster(t, newClusterConfig(t, 3))
-	original.populate()
+	original.populateRegistry()
 	open := original.getClaim(2)
 	original.GetReplica(1).Kill()
 	var saved, restoredReport bcrv1.BackupReport
@@ -155,7 +155,7 @@ func TestRestoredClusterContinuesInANewEpoch(t *testing.T) {
 	require.NoError(t, os.RemoveAll(provision.GetDataDirectory(wiped.Directory)))
 	require.NoError(t, wiped.Start())
 	require.NoError(t, restored.WaitUntilReady(ctx))
-	restored.populate()
+	restored.populateRegistry()
 	var audited bcrv1.AuditReport
 	restored.runAsOperator(&audited, "audit")
 	require.EqualValues(t, 6, audited.GetClaimCount())
@@ -167,7 +167,7 @@ func TestFrozenRestoreReplacesLostAttestorKeys(t *testing.T) {
 	t.Parallel()
 	ctx, path := t.Context(), filepath.Join(t.TempDir(), "registry.backup")
 	original := startCluster(t, newClusterConfig(t, 3))
-	original.populate()
+	original.populateRegistry()
 	original.runAsOperator(new(bcrv1.BackupReport), "backup", path)
 	config := original.initializeSuccessor()
 	keyDirectory := filepath.Join(config.SourceDirectory, "attestors")
@@ -187,7 +187,7 @@ func TestFrozenRestoreReplacesLostAttestorKeys(t *testing.T) {
 		return state.GetCheckpoint().GetAttestorEpoch() == 2
 	}, time.Minute, 25*time.Millisecond)
 
-	restored.populate()
+	restored.populateRegistry()
 	require.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_OPEN, restored.getClaim(2).GetStatus())
 	require.EqualValues(t, 2, restored.getClaim(6).GetCheckpoint().GetAttestorEpoch())
 	var audited bcrv1.AuditReport

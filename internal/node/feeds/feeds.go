@@ -11,7 +11,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
-// Config holds the parts of the replica that the feeds use.
+// Config holds the components of the replica that the feeds use.
 type Config struct {
 	State *registry.Store
 	// CheckReady returns the refusal of a replica that is recovering, shutting down or without a quorum.

@@ -14,8 +14,8 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// subscribe returns a function that returns the sequences of the next records, through the current state.
-func subscribe(t *testing.T, state *registrytest.Registry, request *bcrv1.StreamSweepRequest) (readSequences func() []uint64) {
+// subscribeToSweep returns a function that returns the sequences of the next records, through the current state.
+func subscribeToSweep(t *testing.T, state *registrytest.Registry, request *bcrv1.StreamSweepRequest) (readSequences func() []uint64) {
 	served := New(Config{
 		State: state.Store, CheckReady: func() error { return nil },
 		RunRead: func(_ context.Context, read func() error) error { return read() },
@@ -62,7 +62,7 @@ func TestSeriesFeedHasExactlyTheSeriesClaims(t *testing.T) {
 	state.Seal(state.NewClaim(0, 9))
 	state.Seal(state.NewSeriesClaim(0, head.Height))
 	state.Seal(state.NewClaim(0, 9))
-	readSequences := subscribe(t, state, &bcrv1.StreamSweepRequest{SeriesOnly: true})
+	readSequences := subscribeToSweep(t, state, &bcrv1.StreamSweepRequest{SeriesOnly: true})
 	require.Equal(t, []uint64{2}, readSequences())
 
 	state.Seal(state.NewClaim(0, 9))
@@ -79,6 +79,6 @@ func TestSkipSettledStartsAtTheOldestOpenClaim(t *testing.T) {
 	state.Seal(settled)
 	state.AdvanceClock(settled.WindowMs)
 	state.Seal(state.NewClaim(0, 9))
-	require.Equal(t, []uint64{1, 2}, subscribe(t, state, &bcrv1.StreamSweepRequest{FromSequence: 1})())
-	require.Equal(t, []uint64{2}, subscribe(t, state, &bcrv1.StreamSweepRequest{FromSequence: 1, SkipSettled: true})())
+	require.Equal(t, []uint64{1, 2}, subscribeToSweep(t, state, &bcrv1.StreamSweepRequest{FromSequence: 1})())
+	require.Equal(t, []uint64{2}, subscribeToSweep(t, state, &bcrv1.StreamSweepRequest{FromSequence: 1, SkipSettled: true})())
 }

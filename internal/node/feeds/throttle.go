@@ -24,7 +24,7 @@ const (
 	// While the leading designated watcher is maxSweepLag behind, a replica admits laggingSealsPerSecond claims.
 	maxSweepLag           = 1500 * time.Millisecond
 	laggingSealsPerSecond = 200
-	// Watchers whose watermarks have not advanced for watermarkTimeout are dead or stuck, and fewer seals would not help them.
+	// Watchers whose watermarks have not advanced for watermarkTimeout have failed or stalled, and a lower seal rate would not advance them.
 	watermarkTimeout = time.Second
 )
 

@@ -26,7 +26,7 @@ const (
 // heightRange is an inclusive range within one chunk.
 type heightRange struct{ From, Through uint64 }
 
-func (r heightRange) count() uint64 { return r.Through - r.From + 1 }
+func (r heightRange) countHeights() uint64 { return r.Through - r.From + 1 }
 
 // provider fetches and verifies one range of entries from one source or peer.
 type provider func(context.Context) ([]byte, error)
@@ -70,7 +70,7 @@ func (v *View) fetchFromSource(ctx context.Context, source bcrv1connect.SourceSe
 	if err != nil {
 		return nil, err
 	}
-	if headers[0].Height != heights.From || uint64(len(headers)) != heights.count() {
+	if headers[0].Height != heights.From || uint64(len(headers)) != heights.countHeights() {
 		return nil, fmt.Errorf("the source returned %d headers from height %d", len(headers), headers[0].Height)
 	}
 	entries := make([]byte, 0, len(headers)*entryBytes)
@@ -78,7 +78,7 @@ func (v *View) fetchFromSource(ctx context.Context, source bcrv1connect.SourceSe
 		encoded := newEntry(v.getTag(header.Height), header)
 		entries = append(entries, encoded[:]...)
 	}
-	v.store.fetchedHeaders.WithLabelValues("source").Add(float64(heights.count()))
+	v.store.fetchedHeaders.WithLabelValues("source").Add(float64(heights.countHeights()))
 	return entries, nil
 }
 
@@ -93,11 +93,11 @@ func (v *View) fetchFromPeer(ctx context.Context, peerID uint64, heights heightR
 	if err != nil {
 		return nil, err
 	}
-	if count := v.countValidEntries(heights.From, entries); count != heights.count() {
-		return nil, fmt.Errorf("replica %d has %d of %d headers", peerID, count, heights.count())
+	if count := v.countValidEntries(heights.From, entries); count != heights.countHeights() {
+		return nil, fmt.Errorf("replica %d has %d of %d headers", peerID, count, heights.countHeights())
 	}
-	v.store.fetchedHeaders.WithLabelValues("peer").Add(float64(heights.count()))
-	return entries[:heights.count()*entryBytes], nil
+	v.store.fetchedHeaders.WithLabelValues("peer").Add(float64(heights.countHeights()))
+	return entries[:heights.countHeights()*entryBytes], nil
 }
 
 func (s *Store) handleGetEntries(_ context.Context, _ uint64, request []byte) ([]byte, error) {

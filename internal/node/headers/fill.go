@@ -114,7 +114,7 @@ func (s *Store) finishTask(task *fillTask, isFilled bool) {
 	// An unfreeze or a failed lookup during the task shortens the verified prefix.
 	isCurrent := len(task.view.lastGoodHeights) == len(s.view.Load().lastGoodHeights)
 	if isFilled && isCurrent && startHeight+chunk.verifiedCount == task.heights.From {
-		chunk.verifiedCount += task.heights.count()
+		chunk.verifiedCount += task.heights.countHeights()
 	}
 	if isFilled {
 		s.reportProgress()

@@ -84,7 +84,7 @@ func Open(config Config) (*Store, error) {
 }
 
 // Close unmaps the table. Run and every lookup must have returned.
-func (s *Store) Close() error { return s.table.close() }
+func (s *Store) Close() error { return s.table.closeFile() }
 
 // SetCheckpoint sets the committed checkpoint up to which the table is filled. lastGoodHeights has the last good
 // height of every unfreeze before it, oldest first. It does not block.

@@ -96,7 +96,7 @@ func openTable(directory string) (*table, error) {
 	return opened, nil
 }
 
-func (t *table) close() error { return errors.Join(t.mapping.Unmap(), t.file.Close()) }
+func (t *table) closeFile() error { return errors.Join(t.mapping.Unmap(), t.file.Close()) }
 
 // gatherEntries copies the entry at index heights[i]-firstHeight to entries[i], in a loop short enough for its cache
 // misses to overlap. After an I/O error or a truncation, it leaves the remaining entries unchanged.

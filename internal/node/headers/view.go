@@ -90,7 +90,7 @@ func (v *View) countValidEntries(fromHeight uint64, entries []byte) uint64 {
 
 // readValidEntries returns the valid prefix of a range of the table.
 func (v *View) readValidEntries(heights heightRange) []byte {
-	entries := make([]byte, heights.count()*entryBytes)
+	entries := make([]byte, heights.countHeights()*entryBytes)
 	v.store.table.readEntries(heights.From-v.store.config.Source.FirstHeight, entries)
 	return entries[:v.countValidEntries(heights.From, entries)*entryBytes]
 }

@@ -87,7 +87,7 @@ func Initialize(layout Layout, config Config) (*genesis.Genesis, error) {
 	}
 	if err := errors.Join(
 		filesystem.ReplaceFile(layout.OperatorTokenPath(), []byte(token+"\n"), privateFileMode),
-		writeKeyPair(layout.join(authorityName), authority.KeyPair()),
+		writeKeyPair(layout.joinPath(authorityName), authority.KeyPair()),
 		document.Save(layout.GenesisPath()),
 	); err != nil {
 		return nil, err

@@ -40,31 +40,31 @@ const (
 type Layout string
 
 // GenesisPath returns the path of the public genesis file.
-func (l Layout) GenesisPath() string { return l.join(genesisFile) }
+func (l Layout) GenesisPath() string { return l.joinPath(genesisFile) }
 
 // OperatorTokenPath returns the path of the bearer token for administration.
-func (l Layout) OperatorTokenPath() string { return l.join("operator.token") }
+func (l Layout) OperatorTokenPath() string { return l.joinPath("operator.token") }
 
 // FundedKeyPath returns the path of the key of the account that genesis funds.
-func (l Layout) FundedKeyPath() string { return l.join("funded" + keyExtension) }
+func (l Layout) FundedKeyPath() string { return l.joinPath("funded" + keyExtension) }
 
 // WatcherKeyPath returns the path of a watcher's key. Watchers are numbered from 1.
 func (l Layout) WatcherKeyPath(number int) string {
-	return l.join(fmt.Sprintf("watcher-%d%s", number, keyExtension))
+	return l.joinPath(fmt.Sprintf("watcher-%d%s", number, keyExtension))
 }
 
 // KeeperKeyPath returns the path of a keeper's key. Keepers are numbered from 1.
 func (l Layout) KeeperKeyPath(number int) string {
-	return l.join(fmt.Sprintf("keeper-%d%s", number, keyExtension))
+	return l.joinPath(fmt.Sprintf("keeper-%d%s", number, keyExtension))
 }
 
 // RelayKeyPath returns the path of the key with which a source relays checkpoints.
-func (l Layout) RelayKeyPath() string { return l.join("relay" + keyExtension) }
+func (l Layout) RelayKeyPath() string { return l.joinPath("relay" + keyExtension) }
 
 // ReplicaDirectory returns the directory that holds everything one replica needs.
-func (l Layout) ReplicaDirectory(id uint64) string { return l.join(fmt.Sprintf("replica-%d", id)) }
+func (l Layout) ReplicaDirectory(id uint64) string { return l.joinPath(fmt.Sprintf("replica-%d", id)) }
 
-func (l Layout) join(name string) string { return filepath.Join(string(l), name) }
+func (l Layout) joinPath(name string) string { return filepath.Join(string(l), name) }
 
 // GetDataDirectory returns the subdirectory of a replica directory that holds everything the replica writes.
 func GetDataDirectory(replicaDirectory string) string { return filepath.Join(replicaDirectory, "data") }

@@ -42,7 +42,7 @@ func AddAuthority(layout Layout) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	pathPrefix := layout.join(authorityName)
+	pathPrefix := layout.joinPath(authorityName)
 	return append(paths, pathPrefix+certificateExtension, pathPrefix+keyExtension), writeKeyPair(pathPrefix, pair)
 }
 
@@ -77,7 +77,7 @@ func RetireAuthorities(layout Layout) ([]string, error) {
 				current.pathPrefix+certificateExtension)
 		}
 	}
-	certificate, path := authority.EncodeCertificate(), layout.join(authorityName+certificateExtension)
+	certificate, path := authority.EncodeCertificate(), layout.joinPath(authorityName+certificateExtension)
 	paths, err := updateGenesis(layout, func(document *genesis.Genesis) { document.CACertificate = string(certificate) })
 	if err != nil {
 		return nil, err
@@ -91,7 +91,7 @@ func updateGenesis(layout Layout, edit func(*genesis.Genesis)) ([]string, error)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(layout.join(replicaFile)); err == nil {
+	if _, err := os.Stat(layout.joinPath(replicaFile)); err == nil {
 		return nil, fmt.Errorf("%s is one replica's directory; expected the cluster directory that bcr init wrote", layout)
 	}
 	edit(document)
@@ -107,7 +107,7 @@ func updateGenesis(layout Layout, edit func(*genesis.Genesis)) ([]string, error)
 func (l Layout) listPaths(pattern string) (paths []string) {
 	names, _ := fs.Glob(os.DirFS(string(l)), pattern) // It fails only for a malformed pattern.
 	for _, name := range names {
-		paths = append(paths, l.join(name))
+		paths = append(paths, l.joinPath(name))
 	}
 	return paths
 }
@@ -146,7 +146,7 @@ func loadIssuedCertificates(layout Layout) (*pki.Authority, []issuedCertificate,
 }
 
 func loadAuthority(layout Layout) (*pki.Authority, error) {
-	pair, err := readKeyPair(layout.join(authorityName))
+	pair, err := readKeyPair(layout.joinPath(authorityName))
 	if err != nil {
 		return nil, err
 	}

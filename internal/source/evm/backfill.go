@@ -46,8 +46,8 @@ func (e *Endpoint) startRange(ctx context.Context, fromHeight uint64, finalized 
 	return fetch
 }
 
-// discard ends f, which may be nil.
-func (f *rangeFetch) discard() {
+// discardBlocks ends f, which may be nil.
+func (f *rangeFetch) discardBlocks() {
 	if f != nil {
 		f.cancel()
 		<-f.done

@@ -55,7 +55,7 @@ func NewEndpoint(endpointURL string, chainID uint64, logger *slog.Logger) (*Endp
 
 // Close closes the endpoint's connections.
 func (e *Endpoint) Close() {
-	e.prefetched.discard()
+	e.prefetched.discardBlocks()
 	e.client.CloseIdleConnections()
 }
 
@@ -75,7 +75,7 @@ func (e *Endpoint) FetchBlocks(ctx context.Context, fromHeight uint64) (blocks [
 	}
 	current := e.prefetched
 	if e.prefetched = nil; current == nil || current.fromHeight != fromHeight || current.endHeight > finalized.height+1 {
-		current.discard()
+		current.discardBlocks()
 		current = e.startRange(ctx, fromHeight, finalized)
 	}
 	if <-current.done; current.err == nil && current.endHeight <= finalized.height {

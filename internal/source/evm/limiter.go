@@ -18,8 +18,8 @@ func newAdaptiveLimiter() *adaptiveLimiter {
 	return &adaptiveLimiter{released: sync.NewCond(new(sync.Mutex)), limit: initialConcurrency}
 }
 
-// acquire waits until a request may start. Every request has a timeout, so it needs no context.
-func (l *adaptiveLimiter) acquire() (release func(isOverloaded bool)) {
+// acquireSlot waits until a request may start. Every request has a timeout, so it needs no context.
+func (l *adaptiveLimiter) acquireSlot() (release func(isOverloaded bool)) {
 	l.released.L.Lock()
 	defer l.released.L.Unlock()
 	for l.inFlightCount >= int(l.limit) {

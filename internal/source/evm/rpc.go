@@ -69,7 +69,7 @@ func (e *Endpoint) sendCalls(ctx context.Context, calls []call) (err error) {
 	if len(calls) == 0 {
 		return nil
 	}
-	release := e.limiter.acquire()
+	release := e.limiter.acquireSlot()
 	defer func() { release(err != nil && ctx.Err() == nil && isTransient(err)) }()
 	for i := range calls {
 		calls[i].Version, calls[i].ID = "2.0", i+1

@@ -55,7 +55,7 @@ func New(config Config, extraEvents []ExtraEvent) (*Chain, error) {
 	transactionCount := max(1, float64(config.BlockCount)*config.EventsPerBlock/meanEventsPerTransaction)
 	chain.liquidationShare = min(maxLiquidationShare, liquidationsPerWallet*float64(chain.liquidatedWalletCount)/transactionCount)
 	for i, event := range extraEvents {
-		if err := event.validate(); err != nil {
+		if err := event.validateFields(); err != nil {
 			return nil, fmt.Errorf("extra event %d: %w", i, err)
 		}
 		chain.extraEventsByHeight[event.Height] = append(chain.extraEventsByHeight[event.Height], event)

@@ -29,7 +29,7 @@ type ExtraEvent struct {
 	Data     hexutil.Bytes  `json:"data"`
 }
 
-func (e ExtraEvent) validate() error {
+func (e ExtraEvent) validateFields() error {
 	return cmp.Or(checkRange("height", e.Height, 0, ledger.MaxHeight), checkRange("topic count", len(e.Topics), 0, ledger.MaxTopics))
 }
 
@@ -77,7 +77,7 @@ func parseExtraEvent(line []byte) (ExtraEvent, error) {
 	}
 	contract, err := ledger.ParseAddress("contract", fields.Contract)
 	event := ExtraEvent{Height: *fields.Height, Contract: contract, Topics: fields.Topics, Data: fields.Data}
-	return event, cmp.Or(err, event.validate())
+	return event, cmp.Or(err, event.validateFields())
 }
 
 // subtractEvents returns the multiset difference of events and stored, in the order of events.

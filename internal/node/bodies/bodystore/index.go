@@ -57,8 +57,8 @@ type index struct {
 	guard    *failstop.Guard
 }
 
-// open succeeds on a disk that refuses writes. The index then keeps its updates in memory, and checkHealth fails.
-func (x *index) open() (err error) {
+// openDatabase succeeds on a disk that refuses writes. The index then keeps its updates in memory, and checkHealth fails.
+func (x *index) openDatabase() (err error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	options := &pebble.Options{
@@ -82,8 +82,8 @@ func (x *index) checkHealth() error {
 	return x.useDatabase(func(*pebble.DB) error { return x.guard.Err() })
 }
 
-// close ignores errors, because the next open replays or rebuilds whatever the index lacks.
-func (x *index) close() {
+// closeDatabase ignores errors, because the next open replays or rebuilds whatever the index lacks.
+func (x *index) closeDatabase() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.database != nil {
@@ -101,8 +101,8 @@ func (x *index) useDatabase(operation func(*pebble.DB) error) error {
 	return operation(x.database)
 }
 
-// read decodes the value of key into target, which it leaves unchanged if the key is absent.
-func (x *index) read(key []byte, target any) error {
+// readValue decodes the value of key into target, which it leaves unchanged if the key is absent.
+func (x *index) readValue(key []byte, target any) error {
 	return x.useDatabase(func(database *pebble.DB) error {
 		value, closer, err := database.Get(key)
 		if errors.Is(err, pebble.ErrNotFound) {
@@ -118,7 +118,7 @@ func (x *index) read(key []byte, target any) error {
 
 // findBody returns the zero location if the claim has no body.
 func (x *index) findBody(claimID common.Hash) (found location, err error) {
-	err = x.read(encodeBodyKey(claimID), &found)
+	err = x.readValue(encodeBodyKey(claimID), &found)
 	return found, err
 }
 
@@ -138,8 +138,8 @@ func (x *index) findUncollectedSegment() (segment segmentNumber, keepUntilIndex 
 	return segment, keepUntilIndex, err
 }
 
-// write applies updates atomically.
-func (x *index) write(updates ...indexUpdate) error {
+// writeUpdates applies updates atomically.
+func (x *index) writeUpdates(updates ...indexUpdate) error {
 	return x.useDatabase(func(database *pebble.DB) (err error) {
 		batch := database.NewBatch()
 		defer batch.Close()
@@ -158,8 +158,8 @@ func (x *index) write(updates ...indexUpdate) error {
 	})
 }
 
-// flush makes all earlier updates durable.
-func (x *index) flush() error {
+// flushUpdates makes all earlier updates durable.
+func (x *index) flushUpdates() error {
 	return x.useDatabase(func(database *pebble.DB) error { return x.guard.WaitForFlush(database.AsyncFlush()) })
 }
 

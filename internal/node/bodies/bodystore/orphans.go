@@ -43,7 +43,7 @@ func (s *Store) DeleteOrphans(ctx context.Context, appliedIndex uint64, isSealed
 		} else if err != nil {
 			return err
 		}
-		if err := s.index.write(indexUpdate{key: encodeSegmentKey(usage.segment)}); err != nil {
+		if err := s.index.writeUpdates(indexUpdate{key: encodeSegmentKey(usage.segment)}); err != nil {
 			return err
 		}
 	}
@@ -89,7 +89,7 @@ func (s *Store) deleteIfOrphan(claimID common.Hash, record location, isSealed Se
 	if isLive, err = isSealed(claimID); err != nil || isLive {
 		return isLive, err
 	}
-	return false, s.index.write(indexUpdate{key: encodeBodyKey(claimID)})
+	return false, s.index.writeUpdates(indexUpdate{key: encodeBodyKey(claimID)})
 }
 
 // reclaimSegment copies a segment's sealed bodies to the current segment and removes its file. It first waits
@@ -109,7 +109,7 @@ func (s *Store) reclaimSegment(ctx context.Context, usage segmentUsage) error {
 	if err := copies.Wait(); err != nil {
 		return err
 	}
-	if err := s.index.flush(); err != nil {
+	if err := s.index.flushUpdates(); err != nil {
 		return err
 	}
 	return s.config.FS.Remove(s.getSegmentPath(usage.segment))

@@ -96,11 +96,11 @@ func Open(config Config) (*Store, error) {
 	}
 	appender := &writer{store: store}
 	if err := appender.recoverIndex(false); err != nil && !isDiskFailure(err) {
-		store.index.close()
+		store.index.closeDatabase()
 		lock.Close()
 		return nil, fmt.Errorf("open the body store in %s: %w", config.Directory, err)
 	}
-	go appender.run()
+	go appender.runWriteLoop()
 	return store, nil
 }
 
@@ -115,7 +115,7 @@ func lockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
 func (s *Store) Close() error {
 	close(s.closing)
 	<-s.writerDone
-	s.index.close()
+	s.index.closeDatabase()
 	return s.lock.Close()
 }
 
@@ -219,7 +219,7 @@ func (s *Store) GetCursor() (Cursor, error) {
 	s.recoveryMutex.RLock()
 	defer s.recoveryMutex.RUnlock()
 	cursor := Cursor{Generation: s.generation}
-	err := s.index.read([]byte(cursorKey), &cursor.Sequence)
+	err := s.index.readValue([]byte(cursorKey), &cursor.Sequence)
 	return cursor, err
 }
 
@@ -230,5 +230,5 @@ func (s *Store) SetCursor(cursor Cursor) error {
 	if cursor.Generation != s.generation {
 		return fmt.Errorf("the body cursor has generation %d, expected %d", cursor.Generation, s.generation)
 	}
-	return s.index.write(indexUpdate{[]byte(cursorKey), cursor.Sequence})
+	return s.index.writeUpdates(indexUpdate{[]byte(cursorKey), cursor.Sequence})
 }

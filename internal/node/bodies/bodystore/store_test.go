@@ -138,7 +138,7 @@ func TestCorruptIndexIsRebuiltAndResetsCursor(t *testing.T) {
 			store := openStore(t, fs)
 			store.putRange(0, 25, 1)
 			require.NoError(t, store.SetCursor(Cursor{Sequence: 25, Generation: 1}))
-			require.NoError(t, store.index.flush())
+			require.NoError(t, store.index.flushUpdates())
 			names, err := fs.List(store.index.directory)
 			require.NoError(t, err)
 			for _, name := range names {
@@ -161,7 +161,7 @@ func TestCursorSurvivesRestart(t *testing.T) {
 	expected := Cursor{Sequence: 7, Generation: 1}
 	require.NoError(t, store.SetCursor(expected))
 	require.Error(t, store.SetCursor(Cursor{Sequence: 8, Generation: 2}))
-	require.NoError(t, store.index.flush())
+	require.NoError(t, store.index.flushUpdates())
 	store.reopenFiles(store.config.FS)
 	cursor, err := store.GetCursor()
 	require.NoError(t, err)
@@ -182,7 +182,7 @@ func TestStoreOpensOnFullDiskAndRecovers(t *testing.T) {
 	store := openStore(t, injectErrors(vfs.NewMem(), errorfs.OpFileWrite, &isFull))
 	store.putRange(0, 3, 1)
 	isFull.Store(true)
-	require.ErrorIs(t, store.index.flush(), syscall.ENOSPC)
+	require.ErrorIs(t, store.index.flushUpdates(), syscall.ENOSPC)
 	store.reopenFiles(store.config.FS)
 	isFull.Store(false)
 	require.Eventually(t, func() bool {

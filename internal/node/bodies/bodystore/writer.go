@@ -49,7 +49,7 @@ type writer struct {
 	lastSegment segmentNumber
 }
 
-func (w *writer) run() {
+func (w *writer) runWriteLoop() {
 	defer close(w.store.writerDone)
 	defer w.closeSegment()
 	flushTicks, healthTicks := time.Tick(indexFlushInterval), time.Tick(indexHealthInterval)
@@ -132,7 +132,7 @@ func (w *writer) appendGroup(group []*pendingWrite) error {
 func (w *writer) publishRecords(updates []indexUpdate) error {
 	w.store.locationMutex.Lock()
 	defer w.store.locationMutex.Unlock()
-	return w.store.index.write(append(updates,
+	return w.store.index.writeUpdates(append(updates,
 		indexUpdate{[]byte(progressKey), w.progress},
 		indexUpdate{encodeSegmentKey(w.progress.End.Segment), w.progress.MaxKeepUntilIndex},
 	)...)
@@ -171,7 +171,7 @@ func (w *writer) recoverIndex(isCorrupt bool) error {
 	w.store.recoveryMutex.Lock()
 	defer w.store.recoveryMutex.Unlock()
 	w.store.generation++
-	w.store.index.close()
+	w.store.index.closeDatabase()
 	if !isCorrupt {
 		if err := w.openIndex(); err == nil || isDiskFailure(err) {
 			return err
@@ -185,12 +185,12 @@ func (w *writer) recoverIndex(isCorrupt bool) error {
 }
 
 func (w *writer) openIndex() error {
-	if err := w.store.index.open(); err != nil {
+	if err := w.store.index.openDatabase(); err != nil {
 		return err
 	}
 	err := w.replaySegments()
 	if err != nil {
-		w.store.index.close()
+		w.store.index.closeDatabase()
 	}
 	return err
 }
@@ -208,7 +208,7 @@ func (w *writer) replaySegments() error {
 		return err
 	}
 	w.progress = progress{}
-	if err := w.store.index.read([]byte(progressKey), &w.progress); err != nil {
+	if err := w.store.index.readValue([]byte(progressKey), &w.progress); err != nil {
 		return err
 	}
 	w.lastSegment = slices.Max(append(segments, w.lastSegment, w.progress.End.Segment))

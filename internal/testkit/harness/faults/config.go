@@ -185,7 +185,7 @@ type Record struct {
 	Detail     string `json:"detail,omitempty"`
 }
 
-func (c Config) validate() error {
+func (c Config) validateFields() error {
 	if c.MeanGapMs < 0 || c.MinDurationMs < 0 || c.MaxDurationMs < c.MinDurationMs {
 		return errors.New("expected mean_gap_ms >= 0 and 0 <= min_duration_ms <= max_duration_ms")
 	}

@@ -51,7 +51,7 @@ func (f *fault) interruptPower(ctx context.Context) error {
 		return err
 	}
 	f.record.QuorumLost = f.isMajorityTargeted()
-	f.hold(ctx)
+	f.holdFault(ctx)
 	return f.runOnTargets((*devnet.Replica).Start)
 }
 
@@ -74,7 +74,7 @@ func (f *fault) restoreOldDisk(ctx context.Context) error {
 	if err := errors.Join(pauseReplica(replica), os.CopyFS(copyDirectory, os.DirFS(dataDirectory)), replica.Resume()); err != nil {
 		return err
 	}
-	f.hold(ctx)
+	f.holdFault(ctx)
 	if err := errors.Join(eraseDisk(replica), os.Rename(copyDirectory, dataDirectory)); err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (f *fault) corruptFiles(ctx context.Context) error {
 		}
 	}
 	f.record.Detail = strings.Join(names, " ")
-	f.hold(ctx)
+	f.holdFault(ctx)
 	return restartReplica(f.targets[0])
 }
 

@@ -62,8 +62,8 @@ func (f *fault) getHoldDuration() time.Duration {
 	return min(convertMilliseconds(f.step.DurationMs), time.Until(f.endTime))
 }
 
-// hold records the fault as in effect for the step's duration.
-func (f *fault) hold(ctx context.Context) {
+// holdFault records the fault as in effect for the step's duration.
+func (f *fault) holdFault(ctx context.Context) {
 	defer f.recordStart()()
 	_ = wait.Sleep(ctx, f.getHoldDuration()) // The caller undoes the fault in either case.
 }
@@ -86,7 +86,7 @@ func (f *fault) holdConditions(ctx context.Context, replicas []*devnet.Replica, 
 	if err := f.editConditions(ctx, replicas, inject); err != nil {
 		return err
 	}
-	f.hold(ctx)
+	f.holdFault(ctx)
 	return f.editConditions(ctx, replicas, undo)
 }
 

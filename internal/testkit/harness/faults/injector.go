@@ -40,7 +40,7 @@ type Injector struct {
 
 // NewInjector validates config. harnessBinary is the path of bcr-harness.
 func NewInjector(config Config, seed uint64, harnessBinary string) (*Injector, error) {
-	if err := config.validate(); err != nil {
+	if err := config.validateFields(); err != nil {
 		return nil, fmt.Errorf("faults: %w", err)
 	}
 	injector := &Injector{

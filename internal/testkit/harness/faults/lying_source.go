@@ -35,7 +35,7 @@ func (f *fault) deceiveKeepers(ctx context.Context) error {
 	chosen := falsifications[f.random.IntN(len(falsifications))]
 	f.record.Detail = string(chosen)
 	f.injector.sourceProxy.current.Store(chosen)
-	f.hold(ctx)
+	f.holdFault(ctx)
 	f.injector.sourceProxy.current.Store(falsification(""))
 	return nil
 }

@@ -40,7 +40,7 @@ func (f *fault) changeMembership(ctx context.Context) error {
 		return fmt.Errorf("hand over leadership to replica %d: %w", addedIDs[0], err)
 	}
 	f.record.ReplicaIDs = addedIDs
-	f.hold(ctx)
+	f.holdFault(ctx)
 	for _, id := range addedIDs {
 		if _, err := admin.RemoveReplica(ctx, &bcrv1.RemoveReplicaRequest{ReplicaId: id}); err != nil {
 			return fmt.Errorf("remove replica %d: %w", id, err)

@@ -42,7 +42,7 @@ func (f *fault) holdOutage(ctx context.Context, stop, start func(*devnet.Replica
 		return err
 	}
 	f.record.QuorumLost = f.isMajorityTargeted()
-	f.hold(ctx)
+	f.holdFault(ctx)
 	return f.runOnTargets(start)
 }
 
@@ -92,14 +92,14 @@ func (f *fault) interruptSource(ctx context.Context) error {
 	if f.random.IntN(2) == 0 {
 		f.record.Detail = "killed"
 		source.Kill()
-		f.hold(ctx)
+		f.holdFault(ctx)
 		return source.Start()
 	}
 	f.record.Detail = "paused"
 	if err := source.Pause(); err != nil {
 		return err
 	}
-	f.hold(ctx)
+	f.holdFault(ctx)
 	return source.Resume()
 }
 
@@ -109,7 +109,7 @@ func (f *fault) pauseWatchers(ctx context.Context) error {
 	for _, watcher := range f.cluster.Watchers {
 		_ = watcher.Pause()
 	}
-	f.hold(ctx)
+	f.holdFault(ctx)
 	for _, watcher := range f.cluster.Watchers {
 		_ = watcher.Resume()
 	}

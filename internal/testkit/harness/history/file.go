@@ -81,13 +81,13 @@ func (h *History) Save(path string) error {
 		return fmt.Errorf("write history: %w", err)
 	}
 	writer := bufio.NewWriter(file)
-	if err := errors.Join(h.encode(json.NewEncoder(writer)), writer.Flush(), file.Close()); err != nil {
+	if err := errors.Join(h.encodeRecords(json.NewEncoder(writer)), writer.Flush(), file.Close()); err != nil {
 		return fmt.Errorf("write history %s: %w", path, err)
 	}
 	return nil
 }
 
-func (h *History) encode(encoder *json.Encoder) error {
+func (h *History) encodeRecords(encoder *json.Encoder) error {
 	if err := encoder.Encode(line[int]{versionType, formatVersion}); err != nil {
 		return err
 	}
@@ -106,14 +106,14 @@ func Load(path string) (*History, error) {
 		return nil, fmt.Errorf("read history: %w", err)
 	}
 	defer file.Close()
-	history, err := decode(json.NewDecoder(file))
+	history, err := decodeRecords(json.NewDecoder(file))
 	if err != nil {
 		return nil, fmt.Errorf("history %s: %w", path, err)
 	}
 	return history, nil
 }
 
-func decode(decoder *json.Decoder) (*History, error) {
+func decodeRecords(decoder *json.Decoder) (*History, error) {
 	var first line[int]
 	if err := decoder.Decode(&first); err != nil || first != (line[int]{versionType, formatVersion}) {
 		return nil, fmt.Errorf("line 1 does not declare format version %d", formatVersion)

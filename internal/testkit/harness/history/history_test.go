@@ -27,12 +27,12 @@ func newSampleHistory() *History {
 func encodeHistory(t testing.TB, history *History) []byte {
 	t.Helper()
 	var encoded bytes.Buffer
-	require.NoError(t, history.encode(json.NewEncoder(&encoded)))
+	require.NoError(t, history.encodeRecords(json.NewEncoder(&encoded)))
 	return encoded.Bytes()
 }
 
 func decodeHistory(encoded []byte) (*History, error) {
-	return decode(json.NewDecoder(bytes.NewReader(encoded)))
+	return decodeRecords(json.NewDecoder(bytes.NewReader(encoded)))
 }
 
 func TestFileRoundTrip(t *testing.T) {

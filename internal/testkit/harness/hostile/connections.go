@@ -18,7 +18,7 @@ const reconnectDelay = 500 * time.Millisecond
 // Host is the last byte of a client's address in 127.0.0.0/24. Other clients have the address of Host 1.
 type Host byte
 
-func (h Host) dial(ctx context.Context, network, address string) (net.Conn, error) {
+func (h Host) dialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(h))}}
 	return dialer.DialContext(ctx, network, address)
 }
@@ -39,7 +39,7 @@ func RepeatConcurrently(ctx context.Context, count int, meanDelay time.Duration,
 // StallRefutations keeps count requests without their body open on a replica, until ctx ends.
 func (h Host) StallRefutations(ctx context.Context, replicaURL string, count int) {
 	RepeatConcurrently(ctx, count, reconnectDelay, func() {
-		connection, err := h.dial(ctx, "tcp", strings.TrimPrefix(replicaURL, "http://"))
+		connection, err := h.dialContext(ctx, "tcp", strings.TrimPrefix(replicaURL, "http://"))
 		if err != nil {
 			return
 		}

@@ -26,7 +26,7 @@ const (
 // HoldSweepStreams keeps count subscriptions open on a replica, and reads them, until ctx ends.
 func (h Host) HoldSweepStreams(ctx context.Context, replicaURL string, count int) {
 	RepeatConcurrently(ctx, count/streamsPerConnection, reconnectDelay, func() {
-		connection, err := h.dial(ctx, "tcp", strings.TrimPrefix(replicaURL, "http://"))
+		connection, err := h.dialContext(ctx, "tcp", strings.TrimPrefix(replicaURL, "http://"))
 		if err != nil {
 			return
 		}

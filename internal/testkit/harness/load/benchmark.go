@@ -48,7 +48,7 @@ func (d *Driver) measureSingleReads(ctx context.Context) (readsPerSecond float64
 	})
 	elapsed := d.getElapsed() - start
 	reads := slices.Concat(readsByReader...)
-	record(d, &d.history.VerdictReads, reads...)
+	appendRecords(d, &d.history.VerdictReads, reads...)
 	answered := slices.DeleteFunc(reads, func(read history.VerdictRead) bool { return !read.IsSuccess() })
 	return float64(len(answered)) / elapsed.Seconds()
 }

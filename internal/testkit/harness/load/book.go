@@ -37,7 +37,7 @@ func (d *Driver) readBook(ctx context.Context, sequenceNumber int, scheduled tim
 		return question
 	}
 	if variant%5 > 0 {
-		record(d, &d.history.BookReads, d.readVerdict(ctx, target, scheduled, drawQuestion()))
+		appendRecords(d, &d.history.BookReads, d.readVerdict(ctx, target, scheduled, drawQuestion()))
 		return
 	}
 	reads := make([]history.VerdictRead, bookBatchSize)
@@ -92,7 +92,7 @@ func (d *Driver) recordCheckpoint(height uint64) []history.Liquidation {
 func (d *Driver) pollVerdict(ctx context.Context, target *replica, wallet common.Address, expected bcrv1.VerdictKind) {
 	for start := d.getElapsed(); ; {
 		read := d.readVerdict(ctx, target, start, plan.NewDefaultRead(wallet))
-		record(d, &d.history.ProbeReads, read)
+		appendRecords(d, &d.history.ProbeReads, read)
 		if read.Kind == expected || wait.Sleep(ctx, min(max((read.End-start)/10, minProbeInterval), maxProbeInterval)) != nil {
 			return
 		}
@@ -115,7 +115,7 @@ func (d *Driver) confirmCurrentVerdicts(ctx context.Context) error {
 		upcoming := book.FirstLiquidations[book.CountLiquidated(d.headHeight.Load()):]
 		if awaitedHeight == 0 && len(upcoming) > 0 {
 			read := d.readVerdict(ctx, d.chooseReplica(0), d.getElapsed(), plan.NewDefaultRead(upcoming[0].Wallet))
-			if record(d, &d.history.BookReads, read); read.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
+			if appendRecords(d, &d.history.BookReads, read); read.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
 				awaitedHeight = upcoming[0].Position.Height
 			}
 		}

@@ -198,14 +198,14 @@ func (d *Driver) SendLoad(ctx context.Context) {
 // RecordFailure adds err, unless it is nil, to the violations of the run.
 func (d *Driver) RecordFailure(step string, err error) {
 	if err != nil {
-		record(d, &d.history.Failures, fmt.Sprintf("%s: %v", step, err))
+		appendRecords(d, &d.history.Failures, fmt.Sprintf("%s: %v", step, err))
 	}
 }
 
 func (d *Driver) getElapsed() time.Duration { return time.Since(d.history.Setup.StartTime) }
 
-// record appends to a list of driver.history.
-func record[Record any](driver *Driver, list *[]Record, records ...Record) {
+// appendRecords appends to a list of driver.history.
+func appendRecords[Record any](driver *Driver, list *[]Record, records ...Record) {
 	driver.mutex.Lock()
 	defer driver.mutex.Unlock()
 	*list = append(*list, records...)

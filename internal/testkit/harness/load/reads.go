@@ -34,7 +34,7 @@ func (d *Driver) readClocks(ctx context.Context) {
 
 func (d *Driver) readClock(ctx context.Context, target *replica, scheduled time.Duration) history.Call {
 	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetRegistry, &bcrv1.GetRegistryRequest{})
-	record(d, &d.history.ClockReads, history.ClockRead{Call: attempt, ClockMs: answer.GetClockMs()})
+	appendRecords(d, &d.history.ClockReads, history.ClockRead{Call: attempt, ClockMs: answer.GetClockMs()})
 	return attempt
 }
 
@@ -53,7 +53,7 @@ func (d *Driver) readRecentVerdict(ctx context.Context, sequenceNumber int, sche
 	question := d.plan.DrawVerdictRead(sequenceNumber, lastIndex, count)
 	request := d.buildVerdictRequest(&question)
 	sendWithRetries(ctx, d, sequenceNumber, scheduled, d.client.GetVerdict, request, func(answer *bcrv1.GetVerdictResponse, attempt history.Call) {
-		record(d, &d.history.VerdictReads, completeVerdictRead(question, attempt, answer.GetVerdict()))
+		appendRecords(d, &d.history.VerdictReads, completeVerdictRead(question, attempt, answer.GetVerdict()))
 	})
 }
 
@@ -96,7 +96,7 @@ func (d *Driver) recordBatch(list *[]history.VerdictRead, reads []history.Verdic
 	for i, verdict := range verdicts {
 		reads[i] = completeVerdictRead(reads[i], attempt, verdict)
 	}
-	record(d, list, reads...)
+	appendRecords(d, list, reads...)
 }
 
 func completeVerdictRead(read history.VerdictRead, attempt history.Call, verdict *bcrv1.Verdict) history.VerdictRead {
@@ -140,7 +140,7 @@ func (d *Driver) readRecentState(ctx context.Context, sequenceNumber int, schedu
 
 func (d *Driver) readClaim(ctx context.Context, target *replica, scheduled time.Duration, index int) history.Call {
 	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetClaim, &bcrv1.GetClaimRequest{ClaimId: d.plan.Claims[index].ID.Hex()})
-	record(d, &d.history.ClaimReads, history.ClaimRead{
+	appendRecords(d, &d.history.ClaimReads, history.ClaimRead{
 		Call:            attempt,
 		ClaimIndex:      index,
 		StatementID:     computeStatementID(answer.GetClaim().GetClaim()),
@@ -167,20 +167,20 @@ func (d *Driver) readMembers(ctx context.Context, target *replica, scheduled tim
 		member, _ := ledger.EventFromProto(encoded) // A malformed member changes the digest.
 		read.MembersDigest += history.DigestMember(memberIndex, &member)
 	}
-	record(d, &d.history.MemberReads, read)
+	appendRecords(d, &d.history.MemberReads, read)
 	return attempt
 }
 
 func (d *Driver) readBalance(ctx context.Context, target *replica, scheduled time.Duration, account common.Address) history.Call {
 	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetBalance, &bcrv1.GetBalanceRequest{Account: ledger.FormatAddress(account)})
 	funds := history.Funds{Available: answer.GetAvailable(), Escrowed: answer.GetEscrowed()}
-	record(d, &d.history.BalanceReads, history.BalanceRead{Call: attempt, Account: account, Funds: funds})
+	appendRecords(d, &d.history.BalanceReads, history.BalanceRead{Call: attempt, Account: account, Funds: funds})
 	return attempt
 }
 
 func (d *Driver) readSupply(ctx context.Context, target *replica, scheduled time.Duration) history.Call {
 	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetSupply, &bcrv1.GetSupplyRequest{})
 	funds := history.Funds{Available: answer.GetAvailable(), Escrowed: answer.GetEscrowed(), Burned: answer.GetBurned()}
-	record(d, &d.history.SupplyReads, history.SupplyRead{Call: attempt, Total: answer.GetTotal(), Funds: funds})
+	appendRecords(d, &d.history.SupplyReads, history.SupplyRead{Call: attempt, Total: answer.GetTotal(), Funds: funds})
 	return attempt
 }

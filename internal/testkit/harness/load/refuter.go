@@ -46,7 +46,7 @@ func (d *Driver) sendRefutation(ctx context.Context, refuterNumber, index int, p
 	defer func() { <-sender.connectionSlots[replicaIndex] }()
 	request := &bcrv1.RefuteRequest{ClaimId: d.plan.Claims[index].ID.Hex(), Payee: ledger.FormatAddress(sender.payee), Proof: proof}
 	_, result := sendWithRetries(ctx, d, replicaIndex, scheduled, sender.client.Refute, request, func(_ *bcrv1.RefuteResponse, attempt history.Call) {
-		record(d, &d.history.RefutationWrites, history.Write{Call: attempt, Target: index, Payee: sender.payee})
+		appendRecords(d, &d.history.RefutationWrites, history.Write{Call: attempt, Target: index, Payee: sender.payee})
 	})
 	return result
 }

@@ -36,7 +36,7 @@ func (s Schedule) Run(ctx context.Context, send func(index int, scheduled time.D
 		indexes: make(chan int),
 		slots:   make(chan struct{}, min(cmp.Or(s.MaxInFlight, maxWorkerCount), max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds())))),
 	}
-	defer workers.close()
+	defer workers.stopWorkers()
 	for index := range s.RequestCount {
 		if wait.Sleep(ctx, getScheduledTime(index)-time.Since(s.Start)) != nil {
 			return
@@ -81,8 +81,8 @@ func (p *workerPool) runWorker(index int) {
 	}
 }
 
-// close waits for the requests in flight.
-func (p *workerPool) close() {
+// stopWorkers waits for the requests in flight.
+func (p *workerPool) stopWorkers() {
 	close(p.indexes)
 	p.finished.Wait()
 }

@@ -69,13 +69,13 @@ func (d *Driver) submitClaim(ctx context.Context, index int, scheduled time.Dura
 }
 
 func (d *Driver) recordSeal(index int, request *bcrv1.SubmitClaimRequest, attempt history.Call) {
-	record(d, &d.history.SealWrites, history.Write{Call: attempt, Target: index, RequestBytes: uint32(proto.Size(request))})
+	appendRecords(d, &d.history.SealWrites, history.Write{Call: attempt, Target: index, RequestBytes: uint32(proto.Size(request))})
 }
 
 func (d *Driver) submitTransfer(ctx context.Context, index int, scheduled time.Duration) {
 	request := d.plan.BuildTransferRequest(index)
 	sendWithRetries(ctx, d, index, scheduled, d.client.SubmitTransfer, request, func(_ *bcrv1.SubmitTransferResponse, attempt history.Call) {
-		record(d, &d.history.TransferWrites, history.Write{Call: attempt, Target: index})
+		appendRecords(d, &d.history.TransferWrites, history.Write{Call: attempt, Target: index})
 	})
 }
 
@@ -132,5 +132,5 @@ func (d *Driver) submitInvalidRefutation(ctx context.Context, sequenceNumber int
 	planned := &d.plan.Claims[index]
 	request := &bcrv1.RefuteRequest{ClaimId: planned.ID.Hex(), Payee: ledger.FormatAddress(planned.Account), Proof: d.plan.BuildInvalidProof(index)}
 	_, attempt := sendOnce(ctx, d.chooseReplica(sequenceNumber), scheduled, d.client.Refute, request)
-	record(d, &d.history.InvalidRefutationWrites, history.Write{Call: attempt, Target: index})
+	appendRecords(d, &d.history.InvalidRefutationWrites, history.Write{Call: attempt, Target: index})
 }

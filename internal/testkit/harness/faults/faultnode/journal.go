@@ -160,7 +160,7 @@ func (j *undoJournal) dropUnsynced(seed uint64) {
 	}
 	droppedEntries := j.entries[drawKeptCount(len(j.entries)):]
 	for _, entry := range slices.Backward(droppedEntries) {
-		entry.undo()
+		entry.undoChange()
 	}
 	slog.Warn("injected power loss", "dropped_writes", droppedWriteCount, "dropped_directory_changes", len(droppedEntries))
 }
@@ -182,8 +182,8 @@ func (f *dirtyFile) undoWrites(dropped []unsyncedWrite, drawKeptCount func(int) 
 	return f.handle.Truncate(max(torn.previousSize, torn.offset+int64(drawKeptCount(int(torn.length)))))
 }
 
-// undo ignores errors: a path is absent if a later change to it is durable.
-func (e unsyncedEntry) undo() {
+// undoChange ignores errors: a path is absent if a later change to it is durable.
+func (e unsyncedEntry) undoChange() {
 	if e.originalPath != "" {
 		_ = os.Rename(e.path, e.originalPath)
 	} else {
