@@ -62,7 +62,7 @@ func newHTTPClient(caCertificate string, dial dialFunc) (*http.Client, error) {
 	}
 	return &http.Client{Transport: &http.Transport{
 		DialContext:           dial,
-		DialTLSContext:        (&tlsDialer{dialSocket: dial, loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dial,
+		DialTLSContext:        (&tlsDialer{dialSocket: dial, loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dialConnection,
 		MaxConnsPerHost:       maxConnectionsPerHost,
 		MaxIdleConnsPerHost:   maxConnectionsPerHost,
 		IdleConnTimeout:       idleConnectionTimeout,
@@ -80,7 +80,7 @@ type tlsDialer struct {
 	slots sync.Map
 }
 
-func (d *tlsDialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+func (d *tlsDialer) dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
 	roots, err := d.loadRoots()
 	if err != nil {
 		return nil, err

@@ -116,22 +116,22 @@ func (s Source) locateRecords(headers []Header) recordRange {
 	return recordRange{start, start + int64(len(headers))}
 }
 
-func (r recordRange) size() int64 { return r.end - r.start }
+func (r recordRange) getSize() int64 { return r.end - r.start }
 
-func (r recordRange) overlaps(other recordRange) bool {
+func (r recordRange) overlapsRange(other recordRange) bool {
 	return r.start < other.end && other.start < r.end
 }
 
 // splitSubtree returns the children of the RFC 6962 subtree r, which has at least two records.
 func (r recordRange) splitSubtree() (left, right recordRange) {
-	middle := r.start + 1<<(bits.Len64(uint64(r.size()-1))-1)
+	middle := r.start + 1<<(bits.Len64(uint64(r.getSize()-1))-1)
 	return recordRange{r.start, middle}, recordRange{middle, r.end}
 }
 
 // appendComplement appends, from left to right, the maximal subtrees of subtree that have no record of r.
 // Their hashes are the proof of r.
 func (r recordRange) appendComplement(dst []recordRange, subtree recordRange) []recordRange {
-	if !r.overlaps(subtree) {
+	if !r.overlapsRange(subtree) {
 		return append(dst, subtree)
 	}
 	if r.start <= subtree.start && subtree.end <= r.end {
@@ -149,12 +149,12 @@ type chunkVerifier struct {
 }
 
 func (v *chunkVerifier) hashSubtree(subtree recordRange) tlog.Hash {
-	if !v.records.overlaps(subtree) {
+	if !v.records.overlapsRange(subtree) {
 		hash := tlog.Hash(v.proof)
 		v.proof = v.proof[tlog.HashSize:]
 		return hash
 	}
-	if subtree.size() == 1 {
+	if subtree.getSize() == 1 {
 		return tlog.Hash(v.headers[subtree.start-v.records.start].Hash())
 	}
 	left, right := subtree.splitSubtree()

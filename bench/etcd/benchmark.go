@@ -61,7 +61,7 @@ type benchmark struct {
 	report                           report
 }
 
-func (b *benchmark) run(ctx context.Context) error {
+func (b *benchmark) runBenchmark(ctx context.Context) error {
 	cores, err := affinity.Assign(nodeCount, b.coresPerNode)
 	if err != nil {
 		return err
@@ -100,8 +100,8 @@ func (b *benchmark) runOnNewCluster(ctx context.Context, cores affinity.Assignme
 	}
 	defer os.RemoveAll(directory)
 	var nodes cluster
-	defer nodes.stop()
-	if err := nodes.start(ctx, directory, cores); err != nil {
+	defer nodes.stopNodes()
+	if err := nodes.startNodes(ctx, directory, cores); err != nil {
 		return err
 	}
 	measure(&nodes)

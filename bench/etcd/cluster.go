@@ -30,8 +30,8 @@ type cluster struct {
 	processes []*exec.Cmd
 }
 
-// start starts the nodes and waits until each serves linearizable reads. Call stop after an error too.
-func (c *cluster) start(ctx context.Context, directory string, cores affinity.Assignment) error {
+// startNodes starts the nodes and waits until each serves linearizable reads. Call stopNodes after an error too.
+func (c *cluster) startNodes(ctx context.Context, directory string, cores affinity.Assignment) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (c *cluster) waitUntilReady(ctx context.Context) error {
 // getClient spreads consecutive indexes over the nodes, as the harness does over replicas.
 func (c *cluster) getClient(index int) *clientv3.Client { return c.clients[index%nodeCount] }
 
-func (c *cluster) stop() {
+func (c *cluster) stopNodes() {
 	for _, client := range c.clients {
 		client.Close()
 	}

@@ -30,7 +30,7 @@ func main() {
 	flag.IntVar(&bench.coresPerNode, "cores-per-replica", 4, "cores that each node is pinned to; 0 pins nothing")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := bench.run(ctx)
+	err := bench.runBenchmark(ctx)
 	stop()
 	if err == nil {
 		encoder := json.NewEncoder(os.Stdout)

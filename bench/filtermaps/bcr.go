@@ -16,7 +16,7 @@ type bcrIndex struct {
 	eventCount atomic.Uint64
 }
 
-func (b *bcrIndex) build(ctx context.Context, directory string) (err error) {
+func (b *bcrIndex) buildIndex(ctx context.Context, directory string) (err error) {
 	if b.writer, err = index.OpenWriter(ctx, index.WriterConfig{Directory: directory}); err != nil {
 		return err
 	}

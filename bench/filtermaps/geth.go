@@ -31,8 +31,8 @@ type gethIndex struct {
 	maps     *filtermaps.FilterMaps
 }
 
-// build opens the database in directory, and returns once the whole chain is indexed.
-func (g *gethIndex) build(_ context.Context, directory string) (err error) {
+// buildIndex opens the database in directory, and returns once the whole chain is indexed.
+func (g *gethIndex) buildIndex(_ context.Context, directory string) (err error) {
 	defer debug.SetGCPercent(debug.SetGCPercent(buildGCPercent))
 	if g.database, err = pebble.New(directory, databaseCacheMiB, databaseFileHandles, "", false); err != nil {
 		return err
@@ -63,7 +63,7 @@ func (g *gethIndex) compactDatabase(directory string) error {
 	if err := g.close(); err != nil {
 		return err
 	}
-	return g.build(context.Background(), directory)
+	return g.buildIndex(context.Background(), directory)
 }
 
 func (g *gethIndex) close() error {

@@ -49,12 +49,12 @@ func compareIndexes(ctx context.Context, blockCount uint64, queryCount int, pare
 	defer os.RemoveAll(directory)
 
 	ours, theirs := &bcrIndex{chain: chain}, &gethIndex{chain: chain}
-	ourBuild, err := measureBuild(ctx, filepath.Join(directory, "bcr"), ours.build)
+	ourBuild, err := measureBuild(ctx, filepath.Join(directory, "bcr"), ours.buildIndex)
 	if err != nil {
 		return err
 	}
 	defer ours.writer.Close()
-	theirBuild, err := measureBuild(ctx, filepath.Join(directory, "filtermaps"), theirs.build)
+	theirBuild, err := measureBuild(ctx, filepath.Join(directory, "filtermaps"), theirs.buildIndex)
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func compareIndexes(ctx context.Context, blockCount uint64, queryCount int, pare
 	eventCount := ours.eventCount.Load()
 	fmt.Printf("%d blocks, %d events, %d cores\n", blockCount, eventCount, runtime.GOMAXPROCS(0))
 	// Sizes come last, because an open database deletes obsolete files in the background.
-	return errors.Join(compareQueries(ctx, ours, theirs, queryCount), closeTheirs(), ourBuild.print(eventCount), theirBuild.print(eventCount))
+	return errors.Join(compareQueries(ctx, ours, theirs, queryCount), closeTheirs(), ourBuild.printReport(eventCount), theirBuild.printReport(eventCount))
 }
 
 type buildCost struct {
@@ -87,7 +87,7 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func (c buildCost) print(eventCount uint64) error {
+func (c buildCost) printReport(eventCount uint64) error {
 	var size int64
 	err := filepath.Walk(c.directory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {

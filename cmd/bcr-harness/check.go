@@ -26,7 +26,7 @@ func newCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			checks := checker.Analyze(recorded).Check()
+			checks := checker.AnalyzeHistory(recorded).Check()
 			result := checkResult{checks.CountViolations(), checks}
 			printText := func(output io.Writer, result checkResult) { printChecks(output, result.Checks) }
 			return errors.Join(printResult(command, isJSON, result, printText), checkViolationCount(result.ViolationCount))

@@ -15,7 +15,7 @@ import (
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	context.AfterFunc(ctx, stop) // A second signal ends the process immediately.
 	root := &cobra.Command{
 		Use:           "bcr-harness",
 		Short:         "Test a registry under load and faults",

@@ -15,7 +15,7 @@ import (
 
 const defaultAccountKeyPath = "account.key"
 
-func init() { register(newAccountCommand) }
+func init() { registerCommand(newAccountCommand) }
 
 func newAccountCommand() *cobra.Command {
 	command := &cobra.Command{Use: "account", Short: "Create accounts, read balances and transfer funds"}

@@ -17,7 +17,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/evm"
 )
 
-func init() { register(newAttestorCommand) }
+func init() { registerCommand(newAttestorCommand) }
 
 // attestorFlags are the flags of bcr attestor.
 type attestorFlags struct {
@@ -37,7 +37,7 @@ func newAttestorCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "the attestor's data `directory`")
 	command.Flags().StringVar(&flags.descriptorPath, "descriptor", "", "the source's "+source.DescriptorFile+" `file`")
 	command.Flags().StringVar(&flags.keyPath, "key", "", "the attestor's key `file`")
-	flags.endpoint.bind(command)
+	flags.endpoint.bindFlags(command)
 	requireFlags(command, "data-dir", "descriptor", "key")
 	cliflag.BindListener(command.Flags(), &flags.listener, "127.0.0.1:7390")
 	command.AddCommand(newAttestorKeyCommand(), newProposeRotationCommand(), newSignRotationCommand(), newSubmitRotationCommand())

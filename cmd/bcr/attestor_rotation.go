@@ -39,7 +39,7 @@ func newProposeRotationCommand() *cobra.Command {
 			return nil
 		},
 	}
-	connection.bind(command)
+	connection.bindFlags(command)
 	cliflag.BindForce(command)
 	command.Flags().IntVar(&threshold, "threshold", 0, "`number` of the new attestors that must sign (default: more than two thirds)")
 	return command
@@ -90,6 +90,6 @@ func newSubmitRotationCommand() *cobra.Command {
 			return err
 		},
 	}
-	connection.bind(command)
+	connection.bindFlags(command)
 	return command
 }

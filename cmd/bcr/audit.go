@@ -11,7 +11,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-func init() { register(newAuditCommand) }
+func init() { registerCommand(newAuditCommand) }
 
 // auditViolationExitCode distinguishes a finding from an audit that could not run.
 const auditViolationExitCode = 2
@@ -53,7 +53,7 @@ func newAuditCommand() *cobra.Command {
 			return exitError{auditViolationExitCode}
 		},
 	}
-	flags.bind(command)
+	flags.bindFlags(command)
 	return command
 }
 

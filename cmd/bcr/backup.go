@@ -15,8 +15,8 @@ import (
 )
 
 func init() {
-	register(newBackupCommand)
-	register(newRestoreCommand)
+	registerCommand(newBackupCommand)
+	registerCommand(newRestoreCommand)
 }
 
 func newBackupCommand() *cobra.Command {
@@ -43,7 +43,7 @@ func newBackupCommand() *cobra.Command {
 			return printResult(command, report, "Saved "+formatBackupReport(report))
 		},
 	}
-	flags.bind(command)
+	flags.bindFlags(command)
 	cliflag.BindForce(command)
 	return command
 }

@@ -17,7 +17,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-func init() { register(newCertificateCommand) }
+func init() { registerCommand(newCertificateCommand) }
 
 func newCertificateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "certificate", Short: "Check the signed verdicts of bcr verdict --certificate, offline"}
@@ -35,7 +35,7 @@ type trustFlags struct {
 
 func bindTrustFlags(command *cobra.Command) *trustFlags {
 	f := new(trustFlags)
-	f.bind(command)
+	f.bindFlags(command)
 	cobra.CheckErr(command.PersistentFlags().MarkHidden("registry"))
 	f.bindRequirement(command)
 	command.Flags().DurationVar(&f.maxCertificateAge, "max-certificate-age", certificate.DefaultMaxAge, "the swept block of a CLEAN verdict must be at most this `duration` old")

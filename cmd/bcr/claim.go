@@ -22,7 +22,7 @@ const (
 	maxClaimPageSize = 1000
 )
 
-func init() { register(newClaimCommand) }
+func init() { registerCommand(newClaimCommand) }
 
 func newClaimCommand() *cobra.Command {
 	command := &cobra.Command{

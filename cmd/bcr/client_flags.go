@@ -21,7 +21,7 @@ type clientFlags struct {
 
 func bindClientFlags(command *cobra.Command) *clientFlags {
 	flags := new(clientFlags)
-	flags.bind(command)
+	flags.bindFlags(command)
 	bindJSONFlag(command)
 	return flags
 }

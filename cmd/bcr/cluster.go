@@ -17,15 +17,15 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-func init() { register(newClusterCommand) }
+func init() { registerCommand(newClusterCommand) }
 
 type clusterFlags struct {
 	connectionFlags
 	tokenPath string
 }
 
-func (f *clusterFlags) bind(command *cobra.Command) {
-	f.connectionFlags.bind(command)
+func (f *clusterFlags) bindFlags(command *cobra.Command) {
+	f.connectionFlags.bindFlags(command)
 	bindJSONFlag(command)
 	command.PersistentFlags().StringVar(&f.tokenPath, "token-file", "", "`file` with the operator's token (BCR_TOKEN_FILE)")
 	f.tokenPath = os.Getenv("BCR_TOKEN_FILE") // Not the flag's default, which --help prints.
@@ -49,7 +49,7 @@ func (f *clusterFlags) newOperatorClient() (registry *client.Client, token strin
 func newClusterCommand() *cobra.Command {
 	flags := &clusterFlags{}
 	command := &cobra.Command{Use: "cluster", Short: "Inspect and administer the replicas"}
-	flags.bind(command)
+	flags.bindFlags(command)
 	command.AddCommand(newClusterStatusCommand(flags), newAddReplicaCommand(flags), newRemoveReplicaCommand(flags),
 		newTransferLeaderCommand(flags), newVouchCommand(flags), newSetWatchersCommand(flags), newSetLimitsCommand(flags),
 		newSetAccountsCommand(flags), newUnfreezeCommand(flags))

@@ -8,7 +8,7 @@ import (
 	"github.com/wuyan-lending/bcr/cmd/internal/demo"
 )
 
-func init() { register(newDemoCommand) }
+func init() { registerCommand(newDemoCommand) }
 
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{

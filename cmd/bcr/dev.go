@@ -16,7 +16,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 )
 
-func init() { register(newDevCommand) }
+func init() { registerCommand(newDevCommand) }
 
 const devSeriesTimeout = 20 * time.Second
 

@@ -23,7 +23,7 @@ import (
 func describeEVMSource(ctx context.Context, dataDirectory string, serveArguments []string) error {
 	var flags chainFlags
 	serve := &cobra.Command{FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true}}
-	flags.bind(serve)
+	flags.bindFlags(serve)
 	cliflag.EnforceSyntax(serve)
 	if err := serve.ParseFlags(serveArguments); err != nil {
 		return err

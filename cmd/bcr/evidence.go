@@ -12,7 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/cmd/internal/evidence"
 )
 
-func init() { register(newEvidenceCommand) }
+func init() { registerCommand(newEvidenceCommand) }
 
 func newEvidenceCommand() *cobra.Command {
 	command := &cobra.Command{Use: "evidence", Short: "Export a refutation, and verify one offline"}

@@ -25,7 +25,7 @@ type connectionFlags struct {
 	sourceURLs   []string
 }
 
-func (f *connectionFlags) bind(command *cobra.Command) {
+func (f *connectionFlags) bindFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringVar(&f.genesisPath, "genesis", os.Getenv("BCR_GENESIS"), "the registry's genesis `file` (BCR_GENESIS)")
 	flags.StringSliceVar(&f.registryURLs, "registry", getEnvList("BCR_REGISTRY"), "replica `URLs` in place of those in genesis (BCR_REGISTRY)")

@@ -8,7 +8,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-func init() { register(newHistoryCommand) }
+func init() { registerCommand(newHistoryCommand) }
 
 func newHistoryCommand() *cobra.Command {
 	var (

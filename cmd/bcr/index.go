@@ -19,7 +19,7 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-func init() { register(newIndexCommand) }
+func init() { registerCommand(newIndexCommand) }
 
 // indexFlags are the flags of the bcr index commands.
 type indexFlags struct {
@@ -59,7 +59,7 @@ func newIndexCommand() *cobra.Command {
 
 	command := &cobra.Command{Use: "index", Short: "Build, serve, copy and verify an event index"}
 	command.PersistentFlags().StringVar(&flags.directory, "data-dir", "bcr-index", "the index `directory`")
-	flags.connection.bind(command)
+	flags.connection.bindFlags(command)
 	bindJSONFlag(command)
 	command.AddCommand(build, serve, download, verify)
 	return command

@@ -18,7 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-func init() { register(newInitCommand) }
+func init() { registerCommand(newInitCommand) }
 
 type initFlags struct {
 	config                        provision.Config
@@ -70,12 +70,12 @@ func newInitCommand() *cobra.Command {
 	}
 	command.PersistentFlags().StringVar((*string)(&layout), "dir", "", "cluster `directory` (required)")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
-	options.bind(command)
+	options.bindFlags(command)
 	command.AddCommand(newInitReplicaCommand(&layout), newInitCertificateCommand(&layout))
 	return command
 }
 
-func (f *initFlags) bind(command *cobra.Command) {
+func (f *initFlags) bindFlags(command *cobra.Command) {
 	flags, limits := command.Flags(), claim.DefaultLimits()
 	flags.StringVar(&f.descriptorPath, "source", "", "the source's source.json `file` (required)")
 	flags.IntVar(&f.replicaCount, "replicas", provision.DefaultReplicaCount, "number of replicas on loopback, with consecutive ports")

@@ -15,7 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/keeper"
 )
 
-func init() { register(newKeeperCommand) }
+func init() { registerCommand(newKeeperCommand) }
 
 type keeperFlags struct {
 	connectionFlags
@@ -35,7 +35,7 @@ func newKeeperCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return flags.runKeeper(command.Context()) },
 	}
-	flags.bind(command)
+	flags.bindFlags(command)
 	flags.bindSource(command)
 	command.Flags().StringVar(&flags.keyPath, "key", "", "key `file` of the account that bonds the claims (required)")
 	command.Flags().StringVar(&flags.indexLocation, "index", "",

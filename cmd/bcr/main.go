@@ -23,7 +23,7 @@ import (
 // commandConstructors is filled by the init function of each command's file.
 var commandConstructors []func() *cobra.Command
 
-func register(newCommand func() *cobra.Command) {
+func registerCommand(newCommand func() *cobra.Command) {
 	commandConstructors = append(commandConstructors, newCommand)
 }
 
@@ -34,7 +34,7 @@ func (e exitError) Error() string { return fmt.Sprintf("exit code %d", e.code) }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	context.AfterFunc(ctx, stop) // A second signal ends the process immediately.
 	command, err := newRootCommand().ExecuteContextC(ctx)
 	if exit, ok := errors.AsType[exitError](err); ok {
 		os.Exit(exit.code)

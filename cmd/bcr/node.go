@@ -7,7 +7,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/node"
 )
 
-func init() { register(newNodeCommand) }
+func init() { registerCommand(newNodeCommand) }
 
 func newNodeCommand() *cobra.Command {
 	var config node.Config

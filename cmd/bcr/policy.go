@@ -15,7 +15,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-func init() { register(newPolicyCommand) }
+func init() { registerCommand(newPolicyCommand) }
 
 func newPolicyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "policy", Short: "Show built-in policies and check policy files"}
@@ -68,7 +68,7 @@ The exit code is 2 if there is such a contract, or if no term has an event.`,
 		Args: cobra.ExactArgs(1),
 		RunE: flags.checkPolicy,
 	}
-	flags.bind(command)
+	flags.bindFlags(command)
 	flags.bindSource(command)
 	command.Flags().Uint64Var(&flags.scanBlockCount, "scan-blocks", 50_000, "`number` of recent blocks to search for unlisted contracts")
 	return command

@@ -13,7 +13,7 @@ import (
 // exitNoOmission is the exit code of an attempt to refute a complete claim.
 const exitNoOmission = 2
 
-func init() { register(newRefuteCommand) }
+func init() { registerCommand(newRefuteCommand) }
 
 func newRefuteCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -9,7 +9,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 )
 
-func init() { register(newRotateCommand) }
+func init() { registerCommand(newRotateCommand) }
 
 func newRotateCommand() *cobra.Command {
 	const installOnReplicas = "Copy each replica's files to its host, and restart the replicas one at a time."

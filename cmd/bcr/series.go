@@ -16,12 +16,12 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-func init() { register(newSeriesCommand) }
+func init() { registerCommand(newSeriesCommand) }
 
 func newSeriesCommand() *cobra.Command {
 	flags := &clusterFlags{}
 	command := &cobra.Command{Use: "series", Short: "List, add and retire the series that keep every wallet's verdict current"}
-	flags.bind(command)
+	flags.bindFlags(command)
 	command.AddCommand(newListSeriesCommand(flags), newAddSeriesCommand(flags), newRetireSeriesCommand(flags))
 	return command
 }

@@ -24,7 +24,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-func init() { register(newSourceCommand) }
+func init() { registerCommand(newSourceCommand) }
 
 func newSourceCommand() *cobra.Command {
 	command := &cobra.Command{Use: "source", Short: "Create, build and serve a source ledger"}
@@ -91,7 +91,7 @@ func newSourceBuildCommand(dataDirectory *string) *cobra.Command {
 			return buildSource(command, opened, 0)
 		},
 	}
-	chain.bind(command)
+	chain.bindFlags(command)
 	bindJSONFlag(command)
 	return command
 }
@@ -107,7 +107,7 @@ func newSourceImportCommand(dataDirectory *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := source.Ensure(*dataDirectory, source.InitOptions{FirstHeight: blocks[0].Height, ChainID: chainID}); err != nil {
+			if err := source.EnsureInitialized(*dataDirectory, source.InitOptions{FirstHeight: blocks[0].Height, ChainID: chainID}); err != nil {
 				return err
 			}
 			openChain := func(identity ledger.Source, _ uint64) (source.Chain, error) {
@@ -181,8 +181,8 @@ func newSourceServeCommand(dataDirectory *string) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return flags.serveSource(command, *dataDirectory) },
 	}
-	flags.chain.bind(command)
-	flags.connection.bind(command)
+	flags.chain.bindFlags(command)
+	flags.connection.bindFlags(command)
 	cliflag.BindListener(command.Flags(), &flags.listener, "127.0.0.1:7400")
 	command.Flags().StringSliceVar(&flags.attestorURLs, "attestor", nil, "`URLs` of attestors that run as their own processes")
 	command.Flags().StringVar(&flags.relayKeyPath, "relay-key", "", "key `file` of a designated relay, for which replicas reserve capacity; needs --genesis")

@@ -30,7 +30,7 @@ const (
 // endpointFlags give the URL of a JSON-RPC endpoint. It often holds an API key, and other users can read a command line.
 type endpointFlags struct{ url, path string }
 
-func (f *endpointFlags) bind(command *cobra.Command) {
+func (f *endpointFlags) bindFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.url, "rpc-url", "", "EVM chain: `URL` of the JSON-RPC endpoint to follow (BCR_RPC_URL)")
 	command.Flags().StringVar(&f.path, "rpc-url-file", "", "EVM chain: `file` with that URL, which keeps an API key off the command line")
 	command.MarkFlagsMutuallyExclusive("rpc-url", "rpc-url-file")
@@ -71,7 +71,7 @@ type chainFlags struct {
 	extraEventsPath string
 }
 
-func (f *chainFlags) bind(command *cobra.Command) {
+func (f *chainFlags) bindFlags(command *cobra.Command) {
 	defaults, _ := simulated.GetPreset(simulated.DefaultPreset)
 	f.simulatedFlags = newShapeFlags(&defaults)
 	f.simulatedFlags.StringVar(&f.preset, "preset", simulated.DefaultPreset, "simulated chain: `name` of its size, small, medium or full")
@@ -81,7 +81,7 @@ func (f *chainFlags) bind(command *cobra.Command) {
 	bindShardFlag(command, &f.shard)
 	f.flags = command.Flags()
 	f.flags.AddFlagSet(f.simulatedFlags)
-	f.endpoint.bind(command)
+	f.endpoint.bindFlags(command)
 	bindChainID(command, &f.chainID)
 	f.flags.Uint64Var(&f.firstHeight, "first-height", 0, "EVM chain: the lowest `height` of the source")
 }
@@ -114,7 +114,7 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 	if !isEVM && f.chainID != 0 {
 		return nil, errors.New("--chain-id needs --rpc-url: a simulated chain has the id of Ethereum mainnet")
 	}
-	if err := source.Ensure(config.DataDirectory, source.InitOptions{FirstHeight: f.firstHeight, ChainID: f.chainID}); err != nil {
+	if err := source.EnsureInitialized(config.DataDirectory, source.InitOptions{FirstHeight: f.firstHeight, ChainID: f.chainID}); err != nil {
 		return nil, err
 	}
 	config.Shard = f.shard

@@ -18,7 +18,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-func init() { register(newVerdictCommand) }
+func init() { registerCommand(newVerdictCommand) }
 
 type verdictFlags struct {
 	requirementFlags

@@ -13,7 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-func init() { register(newWatcherCommand) }
+func init() { registerCommand(newWatcherCommand) }
 
 func newWatcherCommand() *cobra.Command {
 	var (
@@ -49,7 +49,7 @@ func newWatcherCommand() *cobra.Command {
 			return watcher.RunHost(command.Context(), config)
 		},
 	}
-	connection.bind(command)
+	connection.bindFlags(command)
 	connection.bindSource(command)
 	flags := command.Flags()
 	flags.StringSliceVar(&payees, "payee", nil, "`address` that receives the rewards")

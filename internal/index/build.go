@@ -95,7 +95,7 @@ func (w *Writer) CheckFreeDisk(eventCount uint64) error {
 	return CheckFreeDisk(w.directory, EstimateBuildBytes(eventCount/uint64(w.config.Shard.Count)))
 }
 
-// batchScanner turns ranges of blocks into runs in parallel, a batch at a time.
+// batchScanner converts ranges of blocks into runs in parallel, a batch at a time.
 type batchScanner struct {
 	writer     *Writer
 	scan       ScanFunc
@@ -186,13 +186,13 @@ func (s *batchScanner) assignRange() (heights HeightRange, ok bool) {
 
 func (s *batchScanner) scanRange(ctx context.Context, builder *encode.RunBuilder, heights HeightRange) error {
 	config := &s.writer.config
-	builder.Begin(config.Source.ID, config.Shard, heights.From)
+	builder.BeginRun(config.Source.ID, config.Shard, heights.From)
 	err := s.scan(ctx, heights.From, heights.Through, func(block *ledger.Block) error {
 		if builder.Summary.PostingCount >= s.writer.tuning.runPostings {
 			if err := s.finishRun(builder); err != nil {
 				return err
 			}
-			builder.Begin(config.Source.ID, config.Shard, builder.NextHeight)
+			builder.BeginRun(config.Source.ID, config.Shard, builder.NextHeight)
 		}
 		return cmp.Or(builder.AddBlock(block), ctx.Err())
 	})

@@ -101,7 +101,7 @@ func (c *randomChain) buildIndex(t cleanupT, directory string, shard Shard) *Wri
 // buildRun encodes the given heights without any merge.
 func (c *randomChain) buildRun(t require.TestingT, heights HeightRange) *segment.Segment {
 	var builder encode.RunBuilder
-	builder.Begin(indextest.Source.ID, Shard{Count: 1}, heights.From)
+	builder.BeginRun(indextest.Source.ID, Shard{Count: 1}, heights.From)
 	require.NoError(t, c.ScanBlocks(context.Background(), heights.From, heights.Through, builder.AddBlock))
 	run, err := builder.Finish()
 	require.NoError(t, err)

@@ -156,7 +156,7 @@ func (w *Writer) NextHeight() uint64 {
 func (w *Writer) Append(block *ledger.Block) error {
 	w.appendMutex.Lock()
 	defer w.appendMutex.Unlock()
-	w.builder.Begin(w.config.Source.ID, w.config.Shard, w.NextHeight())
+	w.builder.BeginRun(w.config.Source.ID, w.config.Shard, w.NextHeight())
 	if err := w.builder.AddBlock(block); err != nil {
 		return err
 	}

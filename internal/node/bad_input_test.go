@@ -82,7 +82,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 			t.Run(protocol+"/claim/"+name, func(t *testing.T) {
 				draft := cluster.draftClaim(inlineHistory)
 				test.change(draft)
-				request, _ := draft.sign()
+				request, _ := draft.signRequest()
 				_, err := replica.SubmitClaim(t.Context(), request)
 				requireReason(t, test.reason, err)
 				require.Equal(t, test.memberIndex, apierror.From(err).MemberIndex)

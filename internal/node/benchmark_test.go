@@ -37,7 +37,7 @@ var floods = map[string]func(*testCluster) (clientCount int, send func(context.C
 	"largest claims": func(c *testCluster) (int, func(context.Context) error) {
 		draft := c.draftClaim(largestHistory)
 		draft.MembersRoot[0] ^= 1 // The last check fails, so the disk does not fill.
-		request, _ := draft.sign()
+		request, _ := draft.signRequest()
 		return 200, func(ctx context.Context) error { return getError(c.GetReplica(1).Client.SubmitClaim(ctx, request)) }
 	},
 	"largest claims in JSON": func(c *testCluster) (int, func(context.Context) error) {

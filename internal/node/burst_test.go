@@ -26,7 +26,7 @@ func (c *testCluster) connectRefuters() (refuters []bcrv1connect.RegistryService
 	return refuters
 }
 
-// sendRefutationBurst seals burstClaimCount false claims, and has every refuter refute all of them at once.
+// sendRefutationBurst seals burstClaimCount false claims, and has every refuter refute all of them concurrently.
 func (c *testCluster) sendRefutationBurst(refuters []bcrv1connect.RegistryServiceClient) (latencies []time.Duration) {
 	var refutations []*bcrv1.RefuteRequest
 	for range burstClaimCount {

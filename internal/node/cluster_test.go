@@ -72,7 +72,7 @@ func startCluster(t testing.TB, nodeArgs ...string) *testCluster {
 	})
 	require.NoError(t, err)
 	cluster := &testCluster{Cluster: processes, t: t}
-	t.Cleanup(cluster.stop)
+	t.Cleanup(cluster.stopCluster)
 
 	cluster.client, err = client.New(client.Config{ReplicaURLs: processes.ListClientURLs(), RetryTimeout: waitTimeout})
 	require.NoError(t, err)
@@ -97,7 +97,7 @@ func relayCheckpoint(ctx context.Context, layout provision.Layout) {
 	}
 }
 
-func (c *testCluster) stop() {
+func (c *testCluster) stopCluster() {
 	assert.NoError(c.t, c.Close())
 	for _, replica := range c.ListReplicas() {
 		output, err := os.ReadFile(replica.LogPath)
@@ -169,8 +169,8 @@ func (c *testCluster) draftClaim(subject history, omitted ...ledger.Position) *c
 	return draft
 }
 
-// sign returns a request with a new salt, and its claim id.
-func (d *claimDraft) sign() (*bcrv1.SubmitClaimRequest, string) {
+// signRequest returns a request with a new salt, and its claim id.
+func (d *claimDraft) signRequest() (*bcrv1.SubmitClaimRequest, string) {
 	statement := d.Claim
 	statement.Salt = common.BytesToHash([]byte(rand.Text()))
 	signature, _ := statement.Sign(d.key)
@@ -178,7 +178,7 @@ func (d *claimDraft) sign() (*bcrv1.SubmitClaimRequest, string) {
 }
 
 func (c *testCluster) sealClaim(draft *claimDraft) *bcrv1.SubmitClaimResponse {
-	request, _ := draft.sign()
+	request, _ := draft.signRequest()
 	response, err := c.client.SubmitClaim(c.t.Context(), request)
 	require.NoError(c.t, err)
 	return response

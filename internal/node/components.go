@@ -101,7 +101,7 @@ func (n *node) openListener() error {
 }
 
 // waitToOpenState retries while the disk is full or failing, because opening the state writes to it. The replica
-// does not listen yet, so clients fail over at once.
+// does not listen yet, so clients fail over immediately.
 func (n *node) waitToOpenState(ctx context.Context) error {
 	for {
 		n.metrics = httpserver.NewMetrics()

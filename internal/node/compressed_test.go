@@ -21,7 +21,7 @@ func TestCompressedClaimNeedsTheBondOfItsPackedSizeAndFitsTheSmallestBudget(t *t
 	draft.proven = slices.Concat(binary.BigEndian.AppendUint32(nil, 1<<24|uint32(len(body))), body, draft.proven[4+membersSize:])
 
 	draft.Bond = cluster.Genesis.Limits.GetMinBond(draft.Filter, membersSize) - 1
-	request, _ := draft.sign()
+	request, _ := draft.signRequest()
 	requireReason(t, apierror.BondOutOfRange, getError(cluster.client.SubmitClaim(t.Context(), request)))
 	request.ProvenMembers = slices.Concat(draft.proven, make([]byte, 2<<20))
 	requireReason(t, apierror.InvalidProof, getError(cluster.client.SubmitClaim(t.Context(), request)))

@@ -88,7 +88,7 @@ func TestOverloadIsRefusedExplicitlyAndSparesRefutations(t *testing.T) {
 		direct := bcrv1connect.NewRegistryServiceClient(cluster.httpClient, cluster.urls[0], client.WithDefaults())
 		var sealedCount, overloadedCount atomic.Uint64
 		stop := repeatInBackground(t, 40, func(int) {
-			request, _ := draft.sign()
+			request, _ := draft.signRequest()
 			_, err := direct.SubmitClaim(t.Context(), request)
 			if apierror.ReasonOf(err) == apierror.OutcomeUnknown {
 				_, err = cluster.client.SubmitClaim(t.Context(), request)

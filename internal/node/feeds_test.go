@@ -20,7 +20,7 @@ func TestSweepFeedHasNoGapsFromAnyStart(t *testing.T) {
 	repeatInBackground(t, 8, func(worker int) {
 		draft := cluster.draftClaim(emptyHistory)
 		draft.Filter, _ = claim.NewFilter([]claim.Term{{Contract: common.Address{1, byte(worker)}, Topic0: testTerm.Topic0, Slot: claim.Topic1}})
-		request, _ := draft.sign()
+		request, _ := draft.signRequest()
 		_, _ = cluster.client.SubmitClaim(t.Context(), request)
 	})
 	// These start at the first claim, in the backlog, and ahead of the registry.

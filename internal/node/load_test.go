@@ -29,7 +29,7 @@ func (c *testCluster) startLoad() *claimLoad {
 	load := &claimLoad{cluster: c, memberCounts: map[string]uint32{}}
 	load.stop = repeatInBackground(c.t, len(clients), func(worker int) {
 		time.Sleep(4 * pollInterval)
-		request, claimID := drafts[worker%len(drafts)].sign()
+		request, claimID := drafts[worker%len(drafts)].signRequest()
 		if _, err := clients[worker].SubmitClaim(c.t.Context(), request); assert.NoError(c.t, err) {
 			load.mutex.Lock()
 			defer load.mutex.Unlock()

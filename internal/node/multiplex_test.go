@@ -33,7 +33,7 @@ func (c *testCluster) callMultiplex(method string, requests ...[]byte) (results 
 func TestInvalidMultiplexedCallFailsAlone(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	request, claimID := cluster.draftClaim(inlineHistory).sign()
+	request, claimID := cluster.draftClaim(inlineHistory).signRequest()
 	valid, err := proto.Marshal(request)
 	require.NoError(t, err)
 
@@ -59,7 +59,7 @@ func TestConcurrentClaimsOfOneClientGetTheirOwnResults(t *testing.T) {
 	draft := cluster.draftClaim(inlineHistory)
 	const claimCount = 300
 	runConcurrently(claimCount, func(index int) {
-		request, claimID := draft.sign()
+		request, claimID := draft.signRequest()
 		if index%3 == 0 {
 			request.Claim.Bond++
 			assert.Equal(t, apierror.InvalidSignature, apierror.ReasonOf(getError(cluster.client.SubmitClaim(t.Context(), request))))

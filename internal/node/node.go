@@ -60,7 +60,7 @@ func (n *node) serveRequests(ctx context.Context) error {
 	case err = <-failures:
 	}
 	n.config.Logger.Info("shutting down")
-	n.server.Drain()
+	n.server.DrainRequests()
 	n.replica.ResignLeadership(backgroundCtx)
 	stopListener()
 	listener.Wait()

@@ -176,7 +176,7 @@ func TestConflictFreezesTheRegistryUntilTheOperatorUnfreezesIt(t *testing.T) {
 	cluster := startCluster(t)
 	refutation := cluster.sealFalseClaim(longWindowMs)
 	freezeRegistry(t, cluster)
-	request, _ := cluster.draftClaim(emptyHistory).sign()
+	request, _ := cluster.draftClaim(emptyHistory).signRequest()
 	_, err := cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request)
 	requireReason(t, apierror.Frozen, err)
 	_, err = cluster.GetReplica(1).Client.Refute(t.Context(), refutation)

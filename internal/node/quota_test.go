@@ -23,7 +23,7 @@ func TestFollowerSeesFundsThatArrivedThroughAnotherReplica(t *testing.T) {
 			draft := cluster.draftClaim(emptyHistory)
 			draft.key = cluster.fundAccount(testBond)
 			draft.Authorization = cluster.newAuthorization(draft.key)
-			request, _ := draft.sign()
+			request, _ := draft.signRequest()
 			claimErr := getError(follower.Client.SubmitClaim(t.Context(), request))
 			transferErr := getError(follower.Client.SubmitTransfer(t.Context(), cluster.signTransfer(cluster.fundAccount(1), 1)))
 			assert.NotContains(t, fmt.Sprint(claimErr, transferErr), "has 0 available")

@@ -48,7 +48,7 @@ func TestRefutationsAroundTheClosingTickSettleOnce(t *testing.T) {
 	var refutedCount atomic.Uint64
 	runConcurrently(250, func(i int) {
 		refuter := cluster.newClientFrom(i)
-		request, claimID := draft.sign()
+		request, claimID := draft.signRequest()
 		_, err := refuter.SubmitClaim(t.Context(), request)
 		assert.NoError(t, err)
 		remainingMs := draft.WindowMs
@@ -80,7 +80,7 @@ func TestRefutationsAroundTheClosingTickSettleOnce(t *testing.T) {
 func TestOneRequestSentToEveryReplicaTakesEffectOnce(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	request, _ := cluster.draftClaim(externalHistory).sign()
+	request, _ := cluster.draftClaim(externalHistory).signRequest()
 	transfer := cluster.signTransfer(cluster.key, 7)
 	var commitIndexes [10][2]uint64
 	runConcurrently(len(commitIndexes), func(i int) {
@@ -109,7 +109,7 @@ func TestTwoClaimsOnFundsForOne(t *testing.T) {
 		draft.Authorization = cluster.newAuthorization(draft.key)
 		var reasons [2]apierror.Reason
 		runConcurrently(len(reasons), func(i int) {
-			request, _ := draft.sign()
+			request, _ := draft.signRequest()
 			_, err := cluster.newClientFrom(i).SubmitClaim(t.Context(), request)
 			reasons[i] = apierror.ReasonOf(err)
 		})

@@ -41,7 +41,7 @@ func TestMembersAndAbsenceProofsAreServedByEveryReplica(t *testing.T) {
 		externalHistory: connect.WithProtoJSON(), largestHistory: connect.WithGRPC(),
 	} {
 		draft := cluster.draftClaim(subject)
-		request, claimID := draft.sign()
+		request, claimID := draft.signRequest()
 		_, err := newHTTP2Client(cluster.t, cluster.GetReplica(1).ClientURL, new(http.Transport), protocol).SubmitClaim(t.Context(), request)
 		require.NoError(t, err)
 		for i := range cluster.ListReplicas() {
@@ -168,7 +168,7 @@ func TestVerdictOfAResumedReplicaReflectsWhatItMissed(t *testing.T) {
 		_, err := reader.GetVerdict(t.Context(), request)
 		require.NoError(t, err)
 		require.NoError(t, paused.Pause())
-		submission, _ := cluster.draftClaim(emptyHistory).sign()
+		submission, _ := cluster.draftClaim(emptyHistory).signRequest()
 		sealed, err := writer.SubmitClaim(t.Context(), submission)
 		require.NoError(t, err)
 		time.AfterFunc(50*time.Millisecond, func() { _ = paused.Resume() }) // It fails only if the process has exited.
@@ -199,7 +199,7 @@ func TestReplicaWithoutAQuorumServesOnlyWeakReads(t *testing.T) {
 		require.LessOrEqual(t, stream.Msg().GetNextSequence(), uint64(2))
 	}
 	requireReason(t, apierror.NoQuorum, connecterror.Decode(stream.Err()))
-	request, _ := cluster.draftClaim(emptyHistory).sign()
+	request, _ := cluster.draftClaim(emptyHistory).signRequest()
 	_, err = minorityReplica.SubmitClaim(t.Context(), request)
 	requireReason(t, apierror.NoQuorum, err)
 	requireReason(t, apierror.NoQuorum, readClaim(nil))

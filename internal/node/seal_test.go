@@ -41,7 +41,7 @@ func TestUnfundedAccountStoresNothing(t *testing.T) {
 	draft.Authorization = cluster.newAuthorization(draft.key)
 	initialSize := cluster.measureDirectories("bodies")
 	for range 3 {
-		request, _ := draft.sign()
+		request, _ := draft.signRequest()
 		for _, err := range []error{
 			getError(cluster.client.SubmitClaim(t.Context(), request)),
 			getError(cluster.client.SubmitTransfer(t.Context(), cluster.signTransfer(draft.key, 2))),
@@ -71,7 +71,7 @@ func TestFloodOfOverdraftsReachesNoLogAndWithholdsNoOtherAnswer(t *testing.T) {
 	var refusedCount atomic.Int64
 	startTime, startIndex := time.Now(), cluster.getRegistry().GetCommitIndex()
 	repeatInBackground(t, 16, func(int) {
-		request, _ := draft.sign()
+		request, _ := draft.signRequest()
 		for _, err := range []error{
 			getError(replica.Client.SubmitClaim(t.Context(), request)),
 			getError(replica.Client.SubmitTransfer(t.Context(), cluster.signTransfer(draft.key, 2))),
@@ -97,7 +97,7 @@ func TestMinimumBondGrowsWithTheSizeOfAClaim(t *testing.T) {
 	minBond := cluster.Genesis.Limits.GetMinBond(draft.Filter, draft.proven.GetMembersSize())
 	require.Greater(t, minBond, uint64(1000))
 	for _, draft.Bond = range []uint64{2, minBond - 1} {
-		request, _ := draft.sign()
+		request, _ := draft.signRequest()
 		requireReason(t, apierror.BondOutOfRange, getError(cluster.client.SubmitClaim(t.Context(), request)))
 	}
 	draft.Bond = minBond
@@ -110,7 +110,7 @@ func TestMinimumBondGrowsWithTheSizeOfAClaim(t *testing.T) {
 func TestResendWithOtherProvenMembersIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	request, _ := cluster.draftClaim(inlineHistory).sign()
+	request, _ := cluster.draftClaim(inlineHistory).signRequest()
 	sealed, err := cluster.client.SubmitClaim(t.Context(), request)
 	require.NoError(t, err)
 	valid, altered := request.GetProvenMembers(), slices.Clone(request.GetProvenMembers())

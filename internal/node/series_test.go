@@ -41,7 +41,7 @@ func TestSeriesLifecycle(t *testing.T) {
 		draft := cluster.draftSeriesClaim(0, 3497)
 		require.EqualValues(t, claim.MaxSeriesMatches, draft.MemberCount)
 		runConcurrently(3, func(index int) {
-			request, _ := draft.sign()
+			request, _ := draft.signRequest()
 			if _, err := cluster.newClientFrom(index).SubmitClaim(ctx, request); err == nil {
 				winnerCount.Add(1)
 			} else {
@@ -65,7 +65,7 @@ func TestSeriesLifecycle(t *testing.T) {
 		_, err := cluster.admin.RetireSeries(ctx, &bcrv1.RetireSeriesRequest{Name: testSeries.Name})
 		require.NoError(t, err)
 		require.True(t, cluster.getLastSeries(&bcrv1.ListSeriesRequest{}).GetRetired())
-		request, _ := cluster.draftSeriesClaim(7001, getChain().Head()).sign()
+		request, _ := cluster.draftSeriesClaim(7001, getChain().Head()).signRequest()
 		_, err = cluster.client.SubmitClaim(ctx, request)
 		require.ErrorContains(t, err, "no active series")
 	})

@@ -69,7 +69,7 @@ func TestCongestedLinkCarriesEachClaimAboutOnce(t *testing.T) {
 		draft := cluster.draftClaim(history{largestHistory.wallet, 2000})
 		start := time.Now()
 		runConcurrently(claimCount, func(int) {
-			request, _ := draft.sign()
+			request, _ := draft.signRequest()
 			_, err := sender.SubmitClaim(t.Context(), request)
 			assert.NoError(t, err)
 		})
@@ -86,7 +86,7 @@ func TestUploadQueueAdmitsABoundedBacklogOnASaturatedLink(t *testing.T) {
 		draft := cluster.draftClaim(largestHistory)
 		sender, _ := cluster.newClientOnSlowLink(rate.Limit(claimCount*len(draft.proven)/5), time.Nanosecond)
 		runConcurrently(claimCount, func(int) {
-			request, _ := draft.sign()
+			request, _ := draft.signRequest()
 			_, err := sender.SubmitClaim(t.Context(), request)
 			assert.NoError(t, err)
 		})
@@ -97,7 +97,7 @@ func TestQueuedUploadFailsOverToAnIdleReplica(t *testing.T) {
 	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
 		cluster.fillUploadQueue(func() net.Conn { return cluster.dialReplica(cluster.urls[0]) })
 		sender := cluster.newClient(client.Config{ReplicaURLs: cluster.urls[:2], DialContext: cluster.network.DialContext, StartsAtFirstReplica: true})
-		request, _ := cluster.draftClaim(largestHistory).sign()
+		request, _ := cluster.draftClaim(largestHistory).signRequest()
 		_, err := sender.SubmitClaim(t.Context(), request)
 		require.NoError(t, err)
 	})

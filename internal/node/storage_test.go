@@ -68,7 +68,7 @@ func TestNearlyFullDisksRefuseClaimsButAcceptRefutations(t *testing.T) {
 	refutation := cluster.sealFalseClaim(longWindowMs)
 	cluster.setDiskCondition(nearlyFullMarker)
 	cluster.waitUntil(func() bool {
-		request, _ := cluster.draftClaim(emptyHistory).sign()
+		request, _ := cluster.draftClaim(emptyHistory).signRequest()
 		_, err := cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request)
 		return apierror.ReasonOf(err) == apierror.StorageFailure
 	})
@@ -81,7 +81,7 @@ func TestFullDisksAcknowledgeNothingAndRecover(t *testing.T) {
 	refutation := cluster.sealFalseClaim(longWindowMs)
 	restore := cluster.setDiskCondition(fullMarker)
 	for _, subject := range []history{externalHistory, emptyHistory} {
-		request, _ := cluster.draftClaim(subject).sign()
+		request, _ := cluster.draftClaim(subject).signRequest()
 		cluster.waitUntil(func() bool {
 			_, err := cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request)
 			require.True(t, apierror.IsRetryable(err), err)

@@ -59,7 +59,7 @@ func (s *Store) writeGenesis(db *database) error {
 	return db.flushMemTables()
 }
 
-// BeginEpoch durably turns a state that was restored from a backup into the first state of a new cluster. The
+// BeginEpoch durably converts a state that was restored from a backup into the first state of a new cluster. The
 // commit index stays. Watermarks return to 0, and the window of every open claim starts again. With shouldFreeze, the
 // epoch begins frozen.
 func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {

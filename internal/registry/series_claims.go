@@ -40,7 +40,7 @@ func (t *transaction) addSeriesClaim(sealed storedClaim) {
 	}
 }
 
-// removeSeriesClaim turns the range of stored into a gap, unless the claim has been removed before.
+// removeSeriesClaim converts the range of stored into a gap, unless the claim has been removed before.
 func (t *transaction) removeSeriesClaim(stored storedClaim) (isRemoved bool, _ error) {
 	key, expected := encodeSeriesClaim(stored)
 	if current, err := t.getBytes(key); err != nil || !bytes.Equal(current, expected) {

@@ -91,9 +91,9 @@ func Init(dataDirectory string, options InitOptions) (Descriptor, error) {
 	return descriptor, descriptor.saveFile(path)
 }
 
-// Ensure is Init unless dataDirectory holds a source. An existing source takes options.ChainID if it has no chain id,
+// EnsureInitialized is Init unless dataDirectory holds a source. An existing source takes options.ChainID if it has no chain id,
 // and must not have another.
-func Ensure(dataDirectory string, options InitOptions) error {
+func EnsureInitialized(dataDirectory string, options InitOptions) error {
 	if _, err := Init(dataDirectory, options); !errors.Is(err, fs.ErrExist) {
 		return err
 	}

@@ -1,4 +1,4 @@
-// Package source turns the blocks of a chain into an attested, indexed source ledger in a data directory.
+// Package source converts the blocks of a chain into an attested, indexed source ledger in a data directory.
 package source
 
 import (
@@ -29,7 +29,7 @@ import (
 type Chain interface {
 	groups.Reader
 	// Sync makes new blocks readable. nextHeight is the lowest unreadable height, also after an error.
-	// isBehind means that another call would add blocks at once.
+	// isBehind means that another call would add blocks immediately.
 	Sync(ctx context.Context) (nextHeight uint64, isBehind bool, err error)
 }
 

@@ -14,7 +14,7 @@ type testLeader struct {
 	creditMs uint64
 }
 
-// createTick advances the time by one interval, proposes a tick, and lets reporters answer at once.
+// createTick advances the time by one interval, proposes a tick, and lets reporters answer immediately.
 func (l *testLeader) createTick(reporters ...uint64) (sequence uint64) {
 	l.now += TickInterval
 	sequence, tick := l.meter.CreateTick(l.now)

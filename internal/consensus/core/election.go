@@ -114,7 +114,7 @@ func (c *Core) stepPeerMessage(message *raftpb.Message, contactAge time.Duration
 }
 
 // raiseTerm makes the running RawNode a follower in term, unless it has reached that term. A leader that is deposed
-// in this way has the best log and no competing candidate, so it campaigns at once.
+// in this way has the best log and no competing candidate, so it campaigns immediately.
 func (c *Core) raiseTerm(term uint64) {
 	if term <= c.election.term {
 		return

@@ -95,7 +95,7 @@ func (c *Core) measureRoundTrip() {
 	})
 }
 
-// offerHandover tries the running followers in turn. The longest log comes first, because it gets every vote.
+// offerHandover tries the running followers round-robin. The longest log comes first, because it gets every vote.
 func (c *Core) offerHandover(roundTrip time.Duration, uncommittedBytes uint64) {
 	candidates := slices.DeleteFunc(c.listOtherFollowers(), func(id uint64) bool {
 		return c.environment.Now()-c.quorum.heardAt[id] > c.getProgressTimeout()

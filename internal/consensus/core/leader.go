@@ -56,13 +56,13 @@ type payloadQueue struct {
 	bytes    uint64
 }
 
-func (q *payloadQueue) push(payloads [][]byte) {
+func (q *payloadQueue) pushPayloads(payloads [][]byte) {
 	for _, payload := range payloads {
 		q.payloads, q.bytes = append(q.payloads, payload), q.bytes+raftlog.GetEntrySize(payload)
 	}
 }
 
-func (q *payloadQueue) pop() []byte {
+func (q *payloadQueue) popPayload() []byte {
 	payload := q.payloads[0]
 	q.payloads[0] = nil
 	q.payloads, q.bytes = q.payloads[1:], q.bytes-raftlog.GetEntrySize(payload)
@@ -109,7 +109,7 @@ func (c *Core) handleForward(from uint64, forward *pb.Forward) {
 	if queue.bytes >= MaxMemberCount*c.config.Limits.PendingBytes {
 		return // Origins limit themselves, so only proposals that they have abandoned can fill the queue.
 	}
-	queue.push(forward.GetPayloads())
+	queue.pushPayloads(forward.GetPayloads())
 	receipt := &pb.ForwardReceipt{ForwardId: forward.GetForwardId()}
 	c.sendMessage(from, lanes.Raft, &pb.Message{Body: &pb.Message_ForwardReceipt{ForwardReceipt: receipt}})
 }
@@ -124,11 +124,11 @@ func (c *Core) appendProposals() {
 	// Under load, a refutation waits for the next batch of normal commands, but never for their backpressure.
 	if queue := &leader.queues[pb.Queue_QUEUE_REFUTATION]; queue.bytes > 0 && (leader.isTickDue || c.isDue(leader.lastAppendAt+c.scaleInterval(appendInterval))) {
 		for queue.bytes > 0 {
-			entries = append(entries, &raftpb.Entry{Data: queue.pop()})
+			entries = append(entries, &raftpb.Entry{Data: queue.popPayload()})
 		}
 	}
 	if queue := &leader.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && c.canChangeMembership() {
-		entry := c.createChangeEntry(queue.pop())
+		entry := c.createChangeEntry(queue.popPayload())
 		entries, leader.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2
 	}
 	if leader.isTickDue {
@@ -156,7 +156,7 @@ func (c *Core) takeNormalCommands(sharesAppend bool) (entries []*raftpb.Entry) {
 	}
 	initialBytes := queue.bytes
 	for queue.bytes > 0 && initialBytes-queue.bytes < c.getMaxAppendBytes() {
-		entries = append(entries, &raftpb.Entry{Data: queue.pop()})
+		entries = append(entries, &raftpb.Entry{Data: queue.popPayload()})
 	}
 	c.recordAppend(initialBytes - queue.bytes)
 	return entries

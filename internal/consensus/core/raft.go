@@ -123,7 +123,7 @@ func (c *Core) processReady(ready raft.Ready) {
 			c.deliverRaftMessage(message)
 		}
 	}
-	// Raft would send these at once. Waiting ensures that a disk at term 0 has never asked for a vote.
+	// Raft would send these immediately. Waiting ensures that a disk at term 0 has never asked for a vote.
 	c.deliverAfterSync(voteRequests)
 	for _, read := range ready.ReadStates {
 		c.handleConfirmedRead(read)

@@ -57,7 +57,7 @@ func (w *Writer) Write(record *pb.Record) error {
 	return w.releaseSegments(record.GetBase().GetIndex())
 }
 
-// releaseSegments turns the segments without an entry above baseIndex into spares, and deletes the surplus ones.
+// releaseSegments converts the segments without an entry above baseIndex into spares, and deletes the surplus ones.
 func (w *Writer) releaseSegments(baseIndex uint64) error {
 	for w.spareCount < len(w.segments)-1 && w.segments[w.spareCount].maxIndex <= baseIndex {
 		w.spareCount++

@@ -115,7 +115,7 @@ func (l *commandList) RestoreSnapshot(reader io.Reader) error {
 	return nil
 }
 
-func (l *commandList) contains(command string) bool {
+func (l *commandList) containsCommand(command string) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Contains(l.content.Commands, command)
@@ -218,7 +218,7 @@ func (c *testCluster) requireSuccess(attempt func() error) {
 	require.NoError(c.t, retryUntilTimeout(attempt))
 }
 
-func (c *testCluster) propose(id uint64, command string) (result any, err error) {
+func (c *testCluster) proposeCommand(id uint64, command string) (result any, err error) {
 	err = retryUntilTimeout(func() error {
 		result, err = c.replicas[id].Propose(c.t.Context(), replica.PriorityNormal, []byte(command))
 		return err
@@ -231,11 +231,11 @@ func (c *testCluster) requireReplicated(writerID, readerID uint64) {
 	c.t.Helper()
 	c.commandCount++
 	command := strconv.Itoa(c.commandCount)
-	_, err := c.propose(writerID, command)
+	_, err := c.proposeCommand(writerID, command)
 	require.NoError(c.t, err)
 	c.requireSuccess(func() error {
 		_, err := c.replicas[readerID].WaitLinearizable(c.t.Context())
 		return err
 	})
-	require.True(c.t, c.replicas[readerID].state.contains(command))
+	require.True(c.t, c.replicas[readerID].state.containsCommand(command))
 }

@@ -60,10 +60,10 @@ func (e *environment) registerHandlers() {
 			replica.config.Logger.Warn("dropped a malformed peer message", "from", from, "error", err)
 			return
 		}
-		replica.post(func() { replica.core.HandleMessage(from, message) })
+		replica.postEvent(func() { replica.core.HandleMessage(from, message) })
 	})
 	e.transport.HandleDisconnect(func(peerID uint64) {
-		replica.post(func() { replica.core.HandleDisconnect(peerID) })
+		replica.postEvent(func() { replica.core.HandleDisconnect(peerID) })
 	})
 	e.transport.HandleStream(snapshotMethod, e.serveSnapshot)
 }
@@ -85,7 +85,7 @@ func (e *environment) runWorker(ctx context.Context, worker core.Worker) {
 			startTime := time.Now()
 			err := next.work()
 			durations.Observe(time.Since(startTime).Seconds())
-			e.replica.post(func() { next.done(err) })
+			e.replica.postEvent(func() { next.done(err) })
 		}
 	}
 }

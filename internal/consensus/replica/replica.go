@@ -125,7 +125,7 @@ func New(config Config) (*Replica, error) {
 		return nil, err
 	}
 	r.published.Store(&publication{superseded: make(chan struct{})})
-	r.publish(r.core.GetStatus())
+	r.publishStatus(r.core.GetStatus())
 	r.metrics = newMetrics(config.Registerer, r.GetStatus, config.StateMachine.GetSizeBytes)
 	r.environment.registerHandlers()
 	return r, nil
@@ -147,7 +147,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	goroutines.Wait()
 	status := r.core.GetStatus()
 	status.Refusal = core.ErrStopped
-	r.publish(status)
+	r.publishStatus(status)
 	return r.core.Close()
 }
 
@@ -179,12 +179,12 @@ func (r *Replica) runEventLoop(ctx context.Context) {
 		} else {
 			flushTimer.Stop()
 		}
-		r.publish(r.core.GetStatus())
+		r.publishStatus(r.core.GetStatus())
 	}
 }
 
-// post queues an event for the event loop. After the loop has ended, the event is dropped.
-func (r *Replica) post(event func()) {
+// postEvent queues an event for the event loop. After the loop has ended, the event is dropped.
+func (r *Replica) postEvent(event func()) {
 	select {
 	case r.events <- event:
 	case <-r.stopped:

@@ -20,7 +20,7 @@ func TestConcurrentProposalsGetTheirOwnResults(t *testing.T) {
 	for i := range 300 {
 		group.Go(func() error {
 			command := fmt.Sprint("command ", i)
-			if result, err := cluster.propose(uint64(i%3+1), command); err != nil || result != command {
+			if result, err := cluster.proposeCommand(uint64(i%3+1), command); err != nil || result != command {
 				return fmt.Errorf("%q returned %v: %w", command, result, err)
 			}
 			return nil

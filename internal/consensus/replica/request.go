@@ -67,7 +67,7 @@ func (r *Replica) joinReadBatch() *readBatch {
 		if !r.nextRead.CompareAndSwap(nil, batch) {
 			continue
 		}
-		r.post(func() {
+		r.postEvent(func() {
 			detachBatch := func() (readerCount int) {
 				r.nextRead.CompareAndSwap(batch, nil)
 				return int(batch.readerCount.Load())
@@ -94,7 +94,7 @@ func (r *Replica) callCore(ctx context.Context, start func(done func(any, error)
 	default:
 	}
 	outcomes := make(chan outcome, 1)
-	r.post(func() { start(func(result any, err error) { outcomes <- outcome{result, err} }) })
+	r.postEvent(func() { start(func(result any, err error) { outcomes <- outcome{result, err} }) })
 	select {
 	case received := <-outcomes:
 		return received.result, received.err

@@ -59,7 +59,7 @@ func startClusterWithLostDisk(t *testing.T) *testCluster {
 	cluster.replicas[3].stop()
 	delete(cluster.directories, 3)
 	for range 16 {
-		_, err := cluster.propose(1, strings.Repeat("\x00", retainedLogBytes/8))
+		_, err := cluster.proposeCommand(1, strings.Repeat("\x00", retainedLogBytes/8))
 		require.NoError(t, err)
 	}
 	for id := range uint64(2) {

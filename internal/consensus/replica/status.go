@@ -63,8 +63,8 @@ func (r *Replica) waitForStatus(ctx context.Context, isExpected func(Status) boo
 	}
 }
 
-// publish runs on the event loop.
-func (r *Replica) publish(status Status) {
+// publishStatus runs on the event loop.
+func (r *Replica) publishStatus(status Status) {
 	previous := r.published.Load()
 	if summarizeStatus(status) == summarizeStatus(previous.status) {
 		return

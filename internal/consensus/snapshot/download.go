@@ -41,7 +41,7 @@ type Download struct {
 	isStateRestored                                  atomic.Bool
 }
 
-func (d *Download) start(reader *bufio.Reader) {
+func (d *Download) startReading(reader *bufio.Reader) {
 	var stateWriter *io.PipeWriter
 	d.state, stateWriter = io.Pipe()
 	d.receivedIndex.Store(d.offer.GetAppliedIndex())

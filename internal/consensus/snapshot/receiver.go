@@ -66,7 +66,7 @@ func (r *Receiver) StartDownload(ctx context.Context, stream io.ReadWriteCloser,
 		ctx: ctx, receiver: r, stream: stream, offer: offer, initialAvailableBytes: usage.AvailBytes, startTime: time.Now(),
 		spool: spool{fs: r.fs, directory: r.directory},
 	}
-	download.start(reader)
+	download.startReading(reader)
 	return download, nil
 }
 

@@ -179,7 +179,7 @@ func (w *mergeWorker) runJobs(ctx context.Context, jobs <-chan partitionJob) err
 func (m *Merger) releaseInputPages(partitionBytes int64) {
 	if m.encodedBytes.Add(partitionBytes)%releaseInterval < partitionBytes {
 		for _, input := range m.inputs {
-			input.Advise(unix.MADV_DONTNEED)
+			input.AdviseMemory(unix.MADV_DONTNEED)
 		}
 	}
 }

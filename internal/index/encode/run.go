@@ -46,7 +46,7 @@ type posting struct {
 	heightOffset uint32
 }
 
-// RunBuilder turns consecutive blocks into a run: a segment on the heap. It belongs to one goroutine, and reuses its
+// RunBuilder converts consecutive blocks into a run: a segment on the heap. It belongs to one goroutine, and reuses its
 // buffers from run to run.
 type RunBuilder struct {
 	Summary    segment.Summary
@@ -64,8 +64,8 @@ type RunBuilder struct {
 	output    bytes.Buffer
 }
 
-// Begin starts an empty run at a height.
-func (b *RunBuilder) Begin(sourceID common.Hash, shard segment.Shard, from uint64) {
+// BeginRun starts an empty run at a height.
+func (b *RunBuilder) BeginRun(sourceID common.Hash, shard segment.Shard, from uint64) {
 	b.Summary = segment.Summary{SourceID: sourceID, Shard: shard, HeightRange: segment.HeightRange{From: from}}
 	b.NextHeight = from
 	b.keys.clearValues()

@@ -27,7 +27,7 @@ func newRandomChain(seed uint64, shape indextest.Shape) *randomChain {
 // buildRun encodes the given heights without any merge.
 func (c *randomChain) buildRun(t require.TestingT, heights segment.HeightRange) *segment.Segment {
 	var builder RunBuilder
-	builder.Begin(indextest.Source.ID, segment.Shard{Count: 1}, heights.From)
+	builder.BeginRun(indextest.Source.ID, segment.Shard{Count: 1}, heights.From)
 	require.NoError(t, c.ScanBlocks(context.Background(), heights.From, heights.Through, builder.AddBlock))
 	run, err := builder.Finish()
 	require.NoError(t, err)

@@ -112,7 +112,7 @@ func Map(file *os.File, name string) (*Segment, error) {
 		return nil, errors.Join(err, mapping.Unmap())
 	}
 	opened.isMapped = true
-	opened.Advise(mappingAdvice)
+	opened.AdviseMemory(mappingAdvice)
 	return opened, nil
 }
 
@@ -167,8 +167,8 @@ func CloseAll[Opened io.Closer](segments []Opened) (err error) {
 	return err
 }
 
-// Advise passes a madvise hint for a mapped segment.
-func (s *Segment) Advise(advice int) {
+// AdviseMemory passes a madvise hint for a mapped segment.
+func (s *Segment) AdviseMemory(advice int) {
 	if s.isMapped {
 		_ = unix.Madvise(s.Data, advice) // A hint that is refused changes no result.
 	}

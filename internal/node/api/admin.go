@@ -68,7 +68,7 @@ func (s *Server) SetSweepQuorum(ctx context.Context, request *bcrv1.SetSweepQuor
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeSweepQuorum(quorum))
+	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeSweepQuorum(quorum))
 	return &bcrv1.SetSweepQuorumResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
@@ -78,7 +78,7 @@ func (s *Server) SetLimits(ctx context.Context, request *bcrv1.SetLimitsRequest)
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeLimits(limits))
+	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeLimits(limits))
 	return &bcrv1.SetLimitsResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
@@ -88,13 +88,13 @@ func (s *Server) Unfreeze(ctx context.Context, request *bcrv1.UnfreezeRequest) (
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeUnfreeze(attestors, request.GetLastGoodHeight()))
+	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeUnfreeze(attestors, request.GetLastGoodHeight()))
 	return &bcrv1.UnfreezeResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // PinState implements AdminService.
 func (s *Server) PinState(ctx context.Context, _ *bcrv1.PinStateRequest) (*bcrv1.PinStateResponse, error) {
-	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodePinState())
+	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodePinState())
 	return &bcrv1.PinStateResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 

@@ -59,7 +59,7 @@ func (r certifyingReplica) ReadVerdicts(
 }
 
 func (r certifyingReplica) CommitCommand(ctx context.Context, command []byte) error {
-	_, err := r.server.propose(ctx, replica.PriorityNormal, command)
+	_, err := r.server.proposeCommand(ctx, replica.PriorityNormal, command)
 	return err
 }
 

@@ -110,7 +110,7 @@ func (s *Server) commitSeal(ctx context.Context, seal *registry.Seal, body []byt
 		return s.sealWithExternalBody(ctx, seal, body)
 	}
 	seal.InlineBody = body
-	return s.propose(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
+	return s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
 }
 
 // checkBondForSize refuses a claim whose bond is too small for the bytes that it stores.
@@ -202,7 +202,7 @@ func (s *Server) sealWithExternalBody(ctx context.Context, seal *registry.Seal, 
 		if err != nil {
 			break
 		}
-		result, err = s.propose(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
+		result, err = s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeSeal(seal))
 		if apierror.ReasonOf(err) != apierror.StaleSeal {
 			break
 		}

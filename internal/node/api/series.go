@@ -57,7 +57,7 @@ func (s *Server) checkSeriesMembers(ctx context.Context, seal *registry.Seal) er
 	if skipCommand == nil {
 		return refusal
 	}
-	_, err := s.propose(ctx, replica.PriorityNormal, skipCommand)
+	_, err := s.proposeCommand(ctx, replica.PriorityNormal, skipCommand)
 	return cmp.Or(err, refusal)
 }
 
@@ -70,13 +70,13 @@ func (s *Server) AddSeries(ctx context.Context, request *bcrv1.AddSeriesRequest)
 	if _, err := policy.ResolveChainFilter(s.config.Genesis.Source.ChainID, 0, "", request.GetDefinition().GetFilter()); err != nil {
 		return nil, err
 	}
-	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeAddSeries(definition))
+	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeAddSeries(definition))
 	return &bcrv1.AddSeriesResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // RetireSeries implements AdminService.
 func (s *Server) RetireSeries(ctx context.Context, request *bcrv1.RetireSeriesRequest) (*bcrv1.RetireSeriesResponse, error) {
-	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeRetireSeries(request.GetName()))
+	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeRetireSeries(request.GetName()))
 	return &bcrv1.RetireSeriesResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
@@ -86,6 +86,6 @@ func (s *Server) SetDesignatedAccounts(ctx context.Context, request *bcrv1.SetDe
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.propose(ctx, replica.PriorityNormal, registry.EncodeDesignatedAccounts(accounts))
+	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeDesignatedAccounts(accounts))
 	return &bcrv1.SetDesignatedAccountsResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }

@@ -98,8 +98,8 @@ func (s *Server) Run(ctx context.Context) {
 	group.Go(func() { s.verdicts.WarmSummaries(ctx, s.config.State) })
 }
 
-// Drain refuses new requests and ends the streams. Unary requests in progress continue. Call it once.
-func (s *Server) Drain() {
+// DrainRequests refuses new requests and ends the streams. Unary requests in progress continue. Call it once.
+func (s *Server) DrainRequests() {
 	close(s.draining)
 }
 

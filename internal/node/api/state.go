@@ -77,8 +77,8 @@ func isIndependentOfLag(refusal error) bool {
 	}
 }
 
-// propose commits command and returns the result of applying it, with a refusal as the error.
-func (s *Server) propose(ctx context.Context, priority replica.Priority, command []byte) (registry.Result, error) {
+// proposeCommand commits command and returns the result of applying it, with a refusal as the error.
+func (s *Server) proposeCommand(ctx context.Context, priority replica.Priority, command []byte) (registry.Result, error) {
 	applied, err := s.config.Replica.Propose(ctx, priority, command)
 	if err != nil {
 		return registry.Result{}, err
@@ -129,7 +129,7 @@ func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (regis
 				return registry.Result{}, refusal
 			}
 		}
-		result, changesState, err := s.simulate(ctx, write)
+		result, changesState, err := s.simulateWrite(ctx, write)
 		if errors.Is(err, errSuperseded) {
 			continue
 		}
@@ -145,7 +145,7 @@ func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (regis
 					return registry.Result{}, err
 				}
 			}
-			return write.publishResult(s.propose(ctx, write.priority, write.command))
+			return write.publishResult(s.proposeCommand(ctx, write.priority, write.command))
 		}
 	}
 }
@@ -153,7 +153,7 @@ func (s *Server) submitUnbonded(ctx context.Context, write unbondedWrite) (regis
 // errSuperseded means that a write with the same key was proposed while the simulation waited for its worker.
 var errSuperseded = errors.New("another write with the same key was proposed")
 
-func (s *Server) simulate(ctx context.Context, write unbondedWrite) (result registry.Result, changesState bool, err error) {
+func (s *Server) simulateWrite(ctx context.Context, write unbondedWrite) (result registry.Result, changesState bool, err error) {
 	isSuperseded := false
 	result, err = checkWrite(ctx, s, func(view *registry.View) (simulated registry.Result, err error) {
 		err = admission.RunTask(ctx, func() (err error) {

@@ -50,7 +50,7 @@ func newEntry(tag entryTag, header ledger.Header) (result entry) {
 }
 
 func (e *entry) eventsRoot() common.Hash { return common.Hash(e[:timestampOffset]) }
-func (e *entry) timestamp() uint64       { return binary.BigEndian.Uint64(e[timestampOffset:]) }
+func (e *entry) getTimestamp() uint64    { return binary.BigEndian.Uint64(e[timestampOffset:]) }
 
 // isValid rejects a zero root explicitly: among millions of unwritten entries, one checksum could be zero.
 func (e *entry) isValid(tag entryTag) bool {

@@ -38,7 +38,7 @@ func (v *View) GetEventsRoots(heights []uint64, roots []common.Hash) error {
 // GetTimestamp returns the timestamp of the block at height.
 func (v *View) GetTimestamp(height uint64) (uint64, error) {
 	found, err := v.getEntry(height)
-	return found.timestamp(), err
+	return found.getTimestamp(), err
 }
 
 func (v *View) getEntry(height uint64) (entry, error) {

@@ -53,7 +53,7 @@ func RotateCertificates(layout Layout) (paths []string, _ error) {
 		return nil, err
 	}
 	for _, previous := range issued {
-		pair, err := authority.Reissue(previous.certificate)
+		pair, err := authority.ReissueKeyPair(previous.certificate)
 		if err == nil {
 			err = writeKeyPair(previous.pathPrefix, pair)
 		}

@@ -16,7 +16,7 @@ func StartCall(ctx context.Context, procedure string, byteCount int) (context.Co
 	target := parent.gate.classes[findLimits(procedure, false)]
 	call := &Call{exchange: exchange{gate: parent.gate, class: target, party: parent.party, address: parent.address}, parent: parent}
 	err := call.openLeases()
-	if err == nil && !call.memory.acquire(target.overheadBytes+byteCount) {
+	if err == nil && !call.memory.acquireAmount(target.overheadBytes+byteCount) {
 		err = errFull
 	}
 	if err != nil {
@@ -33,8 +33,8 @@ func (c *Call) Finish(responseBytes int) error {
 	c.close()
 	c.parent.runningCallCount.Add(-1)
 	if responseBytes <= progressBytes {
-		c.parent.memory.charge(responseBytes)
-	} else if c.parent.largeResultBytes.Add(int64(responseBytes)) > maxTransitBytes || !c.parent.memory.extend(responseBytes) {
+		c.parent.memory.chargeAmount(responseBytes)
+	} else if c.parent.largeResultBytes.Add(int64(responseBytes)) > maxTransitBytes || !c.parent.memory.extendAmount(responseBytes) {
 		return errFull
 	}
 	return nil

@@ -80,7 +80,7 @@ func ReserveResponse(ctx context.Context, responseBytes int) error {
 // ReserveMemory charges the request for byteCount until it has its response. An error is a refusal.
 func ReserveMemory(ctx context.Context, byteCount int) error {
 	e := getExchange(ctx)
-	if !e.memory.extend(byteCount) {
+	if !e.memory.extendAmount(byteCount) {
 		return errFull
 	}
 	e.reservedBytes += byteCount

@@ -99,7 +99,7 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 func (e *exchange) openLeases() error {
 	e.memory = e.class.memory.openLease(e.party)
 	if e.class.maxConcurrency > 0 {
-		if e.active = e.class.active.openLease(e.party); !e.active.acquire(0) {
+		if e.active = e.class.active.openLease(e.party); !e.active.acquireAmount(0) {
 			return errQueueing
 		}
 	}
@@ -109,7 +109,7 @@ func (e *exchange) openLeases() error {
 // startProcessing returns the context of the handler.
 func (e *exchange) startProcessing(ctx context.Context) context.Context {
 	if e.active != nil {
-		e.active.charge(1)
+		e.active.chargeAmount(1)
 	}
 	return context.WithValue(ctx, exchangeKey{}, e)
 }
@@ -131,7 +131,7 @@ func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
 	defer releaseUpload()
 	// The spare byte lets the last read report io.EOF without a larger buffer.
 	bufferBytes := roundBufferSize(int(request.ContentLength) + 1)
-	if !e.memory.acquire(e.class.overheadBytes + bufferBytes) {
+	if !e.memory.acquireAmount(e.class.overheadBytes + bufferBytes) {
 		return nil, errFull
 	}
 	if e.class.isBidirectional {
@@ -156,7 +156,7 @@ func (e *exchange) readBody(body io.Reader) ([]byte, error) {
 			nextProgress = length + progressBytes
 		}
 		if length == len(*e.buffer) {
-			if !e.memory.extend(length) {
+			if !e.memory.extendAmount(length) {
 				return nil, errFull
 			}
 			larger := getBuffer(2 * length)
@@ -201,7 +201,7 @@ func (e *exchange) finishProcessing() {
 		e.active.close()
 	}
 	if e.reservedBytes > 0 && e.abortStream == nil { // A stream needs its reservation for its later messages.
-		e.memory.charge(-e.reservedBytes)
+		e.memory.chargeAmount(-e.reservedBytes)
 	}
 	e.active, e.reservedBytes = nil, 0
 }
@@ -209,8 +209,8 @@ func (e *exchange) finishProcessing() {
 // Write implements http.ResponseWriter. Large data is charged until the client has received it.
 func (e *exchange) Write(data []byte) (written int, err error) {
 	if len(data) > progressBytes {
-		e.memory.charge(len(data))
-		defer e.memory.charge(-len(data))
+		e.memory.chargeAmount(len(data))
+		defer e.memory.chargeAmount(-len(data))
 		if err := e.paceFeed(len(data)); err != nil {
 			return 0, err
 		}

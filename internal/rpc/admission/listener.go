@@ -36,11 +36,11 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 		slot := l.connections.openLease(getHost(socket.RemoteAddr().String()))
 		accepted := &connection{Conn: socket, connections: l.connections, slot: slot}
-		if slot.acquire(1) || slot.replaceOldest() {
-			slot.setAbort(accepted.reset, false)
+		if slot.acquireAmount(1) || slot.replaceOldest() {
+			slot.setAbort(accepted.sendReset, false)
 			return accepted, nil
 		}
-		accepted.reset()
+		accepted.sendReset()
 		slot.close()
 	}
 }
@@ -55,8 +55,8 @@ type connection struct {
 	isClosed bool
 }
 
-// reset tells a refusal from an orderly close. Its calls fail only if the connection is closed already.
-func (c *connection) reset() {
+// sendReset tells a refusal from an orderly close. Its calls fail only if the connection is closed already.
+func (c *connection) sendReset() {
 	if socket, ok := c.Conn.(*net.TCPConn); ok {
 		_ = socket.SetLinger(0)
 	}
@@ -87,8 +87,8 @@ func (c *connection) assignTo(account party) {
 		return
 	}
 	slot := c.connections.openLease(account)
-	if slot.acquire(1) {
-		slot.setAbort(c.reset, false)
+	if slot.acquireAmount(1) {
+		slot.setAbort(c.sendReset, false)
 		c.slot, slot = slot, c.slot
 	}
 	slot.close()
@@ -124,7 +124,7 @@ func limitStreams(next http.Handler) http.Handler {
 		carrier := request.Context().Value(connectionKey{}).(*connection)
 		slot := carrier.connections.openLease(carrier.getParty())
 		defer slot.close()
-		if !slot.acquire(1) {
+		if !slot.acquireAmount(1) {
 			panic(http.ErrAbortHandler) // Unlike a response, a reset is not subject to flow control.
 		}
 		next.ServeHTTP(writer, request)

@@ -11,7 +11,7 @@ func (g *Gate) AdmitPeerCall(ctx context.Context, procedure string, peerID uint6
 	e := &exchange{gate: g, class: g.classes[findLimits(procedure, false)], party: party{name: "replica " + strconv.FormatUint(peerID, 10)}}
 	e.memory = e.class.memory.openLease(e.party)
 	defer e.close()
-	if !e.memory.acquire(e.class.overheadBytes + requestBytes) {
+	if !e.memory.acquireAmount(e.class.overheadBytes + requestBytes) {
 		return nil, errFull
 	}
 	return handle(context.WithValue(ctx, exchangeKey{}, e))

@@ -101,8 +101,8 @@ func (l *lease) exceedsShare() bool {
 	return l.pool.exceedsShare(l.holder.used)
 }
 
-// acquire adds amount to a new lease, and reports whether the pool admitted it.
-func (l *lease) acquire(amount int) bool {
+// acquireAmount adds amount to a new lease, and reports whether the pool admitted it.
+func (l *lease) acquireAmount(amount int) bool {
 	p := l.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -122,15 +122,15 @@ func (l *lease) acquire(amount int) bool {
 	return isAdmitted
 }
 
-// extend is acquire for a lease that was admitted, whose work would be wasted by a refusal.
-func (l *lease) extend(amount int) bool {
+// extendAmount is acquireAmount for a lease that was admitted, whose work would be wasted by a refusal.
+func (l *lease) extendAmount(amount int) bool {
 	l.pool.mutex.Lock()
 	defer l.pool.mutex.Unlock()
 	return l.addWithinLimit(amount, 7)
 }
 
-// charge adds an amount that is in use already, or subtracts it if it is negative.
-func (l *lease) charge(amount int) {
+// chargeAmount adds an amount that is in use already, or subtracts it if it is negative.
+func (l *lease) chargeAmount(amount int) {
 	l.pool.mutex.Lock()
 	defer l.pool.mutex.Unlock()
 	l.addLocked(amount)

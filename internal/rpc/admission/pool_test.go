@@ -16,7 +16,7 @@ const testCapacity = 8 * shareCount
 func fillPool(shared resource, owner party, amount int, abort func()) (leases []*lease) {
 	for {
 		opened := shared.openLease(owner)
-		if !opened.acquire(amount) {
+		if !opened.acquireAmount(amount) {
 			opened.close()
 			return leases
 		}
@@ -98,7 +98,7 @@ func TestPoolIsEmptyAfterAnySequenceOfOperations(t *testing.T) {
 	var leases []*lease
 	for range 20_000 {
 		opened, amount := shared.openLease(newHost(random.IntN(1+random.IntN(300)))), 1+random.IntN(20)
-		if opened.acquire(amount) && opened.extend(amount) || opened.replaceOldest() {
+		if opened.acquireAmount(amount) && opened.extendAmount(amount) || opened.replaceOldest() {
 			opened.setAbort(func() {}, false)
 		}
 		require.Less(t, shared.public.used, testCapacity+20)

@@ -62,7 +62,7 @@ func (s *scheduler) enqueueWaiter(ctx context.Context, owner party, address stri
 		return nil
 	}
 	queued := waiter{started: make(chan struct{}), canceled: ctx.Done()}
-	s.waiting.push(queued, strconv.FormatBool(owner.isDesignated), owner.name, address)
+	s.waiting.pushWaiter(queued, strconv.FormatBool(owner.isDesignated), owner.name, address)
 	return queued.started
 }
 
@@ -84,7 +84,7 @@ func (s *scheduler) dequeueWaiter() (next waiter, ok bool) {
 		s.idleCount++
 		return next, false
 	}
-	return s.waiting.pop(), true
+	return s.waiting.popWaiter(), true
 }
 
 // pacer divides a rate between parties: the one worker of its queue waits for the next tokens.
@@ -116,8 +116,8 @@ type fairQueue struct {
 
 func (q *fairQueue) isEmpty() bool { return len(q.waiters) == 0 && len(q.childOrder) == 0 }
 
-// push appends queued to the leaf at path, and returns that leaf's length.
-func (q *fairQueue) push(queued waiter, path ...string) int {
+// pushWaiter appends queued to the leaf at path, and returns that leaf's length.
+func (q *fairQueue) pushWaiter(queued waiter, path ...string) int {
 	if len(path) == 0 {
 		q.waiters = append(q.waiters, queued)
 		return len(q.waiters)
@@ -131,11 +131,11 @@ func (q *fairQueue) push(queued waiter, path ...string) int {
 		q.children[child.key] = child
 		q.childOrder = append(q.childOrder, child)
 	}
-	return child.push(queued, path[1:]...)
+	return child.pushWaiter(queued, path[1:]...)
 }
 
-// pop removes the next waiter. The queue must not be empty.
-func (q *fairQueue) pop() waiter {
+// popWaiter removes the next waiter. The queue must not be empty.
+func (q *fairQueue) popWaiter() waiter {
 	if len(q.waiters) > 0 {
 		next := q.waiters[0]
 		q.waiters = q.waiters[1:]
@@ -143,7 +143,7 @@ func (q *fairQueue) pop() waiter {
 	}
 	child := q.childOrder[0]
 	q.childOrder = q.childOrder[1:]
-	next := child.pop()
+	next := child.popWaiter()
 	if child.isEmpty() {
 		delete(q.children, child.key)
 	} else {

@@ -74,8 +74,8 @@ func (a *Authority) HasIssued(certificate *x509.Certificate) bool {
 	return certificate.CheckSignatureFrom(a.issuer.Leaf) == nil
 }
 
-// Reissue returns credentials with the names and usages of previous, and a new key and validity period.
-func (a *Authority) Reissue(previous *x509.Certificate) (KeyPair, error) {
+// ReissueKeyPair returns credentials with the names and usages of previous, and a new key and validity period.
+func (a *Authority) ReissueKeyPair(previous *x509.Certificate) (KeyPair, error) {
 	return issueCertificate(&a.issuer, &x509.Certificate{
 		Subject:     previous.Subject,
 		DNSNames:    previous.DNSNames,

@@ -15,7 +15,7 @@ const (
 	heartbeatInterval = 500 * time.Millisecond
 	// heartbeatTimeout is the time without data after which a peer counts as unresponsive.
 	heartbeatTimeout = 800 * time.Millisecond
-	// laneIdleTimeout is the time without progress after which a lane connection counts as dead.
+	// laneIdleTimeout is the time without progress after which a lane connection counts as failed.
 	laneIdleTimeout   = 2 * time.Second
 	streamIdleTimeout = 30 * time.Second
 	maxQueuedBytes    = 64 << 20

@@ -54,7 +54,7 @@ func (l *link) maintainConnection(ctx context.Context) {
 	opening := frame{kind: frameOpenLane, method: laneNames[l.lane], payload: []byte(l.transport.config.Address)}
 	backoff := wait.Backoff{Min: minRedialDelay, Max: maxRedialDelay}
 	for {
-		if socket, err := l.transport.connect(ctx, l.peerID, l.address, opening); err == nil {
+		if socket, err := l.transport.connectPeer(ctx, l.peerID, l.address, opening); err == nil {
 			l.serveConnection(ctx, newConnection(socket))
 			backoff.Reset()
 		}

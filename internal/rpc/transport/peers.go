@@ -40,7 +40,7 @@ func (t *Transport) ListPeers() []uint64 {
 	return slices.Sorted(maps.Keys(t.peers))
 }
 
-// IsConnected reports whether the lane to a peer has a connection that is not known to be dead.
+// IsConnected reports whether the lane to a peer has a connection that is not known to have failed.
 func (t *Transport) IsConnected(peerID uint64, lane lanes.Lane) bool {
 	return t.findConnection(peerID, lane) != nil
 }
@@ -69,7 +69,7 @@ func (t *Transport) findConnection(peerID uint64, lane lanes.Lane) *connection {
 }
 
 // retainPeer records an inbound connection until release is called. The connection shows that the peer is
-// up, so disconnected links redial at once.
+// up, so disconnected links redial immediately.
 func (t *Transport) retainPeer(id uint64, advertisedAddress string) (release func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -149,7 +149,7 @@ func (t *Transport) OpenStream(ctx context.Context, to uint64, method string) (i
 	if laneLink == nil {
 		return nil, fmt.Errorf("open stream %s: replica %d is not a peer", method, to)
 	}
-	socket, err := t.connect(ctx, to, laneLink.address, frame{kind: frameOpenStream, method: method})
+	socket, err := t.connectPeer(ctx, to, laneLink.address, frame{kind: frameOpenStream, method: method})
 	if err != nil {
 		return nil, fmt.Errorf("open stream %s to replica %d: %w", method, to, err)
 	}
@@ -168,9 +168,9 @@ func (s *stream) Close() error {
 	return s.secureSocket.Close()
 }
 
-// connect dials a peer and waits until it accepts the opening frame. In TLS 1.3 the client completes its
+// connectPeer dials a peer and waits until it accepts the opening frame. In TLS 1.3 the client completes its
 // handshake before the server has checked the client's certificate, so only that response shows success.
-func (t *Transport) connect(ctx context.Context, peerID uint64, address string, opening frame) (*secureSocket, error) {
+func (t *Transport) connectPeer(ctx context.Context, peerID uint64, address string, opening frame) (*secureSocket, error) {
 	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	plain, err := t.config.Dial(dialCtx, peerID, address)

@@ -98,7 +98,7 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 	if config.KeeperCount == 0 && (config.BookReadRate > 0 || config.DefaultVerdicts) {
 		return errors.New("book_read_rate and default_verdicts need keepers")
 	}
-	if target.cores, err = affinity.Assign(config.ReplicaCount, config.CoresPerReplica); err != nil {
+	if target.cores, err = affinity.AssignCores(config.ReplicaCount, config.CoresPerReplica); err != nil {
 		return err
 	}
 	if err := target.watchers.configureProcesses(config, target.sourceDirectory); err != nil {

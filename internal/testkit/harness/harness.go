@@ -111,7 +111,7 @@ func (h *Harness) Run(ctx context.Context, config *workload.Workload, seed uint6
 		return nil, err
 	}
 	h.options.Logger.Info("checking the history", "decision_count", len(recorded.Decisions))
-	report.addAnalysis(checker.Analyze(recorded), config.Duration.Duration)
+	report.addAnalysis(checker.AnalyzeHistory(recorded), config.Duration.Duration)
 	if report.ViolationCount > 0 {
 		h.keepsDirectory = true
 		report.HistoryPath = cmp.Or(h.options.HistoryPath, filepath.Join(runDirectory, "history.jsonl"))

@@ -83,7 +83,7 @@ func TestFaultWorkloadKeepsEveryPromise(t *testing.T) {
 	require.Positive(t, report.FaultCount)
 	saved, err := history.Load(options.HistoryPath)
 	require.NoError(t, err)
-	requireNoViolation(t, checker.Analyze(saved).Check())
+	requireNoViolation(t, checker.AnalyzeHistory(saved).Check())
 }
 
 func TestFalseClaimsAreViolationsOnARunningClusterWithoutWatchers(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // counts in full.
 func summarizeNoQuorumWaits(analysis *checker.Analysis, injected []Fault) Latency {
 	var waits []time.Duration
-	for write := range analysis.Writes {
+	for write := range analysis.YieldWrites {
 		var wait time.Duration
 		for _, outage := range analysis.Availability {
 			wait = max(wait, min(outage.End, write.End)-max(outage.Start, write.Start))

@@ -247,7 +247,7 @@ func findMaxGap(times []float64, start, end float64) (maxGap float64) {
 func (r *Report) addWrites(analysis *checker.Analysis) {
 	r.WriteErrors = map[string]int{}
 	errorLatencies := map[apierror.Reason][]time.Duration{}
-	for write := range analysis.Writes {
+	for write := range analysis.YieldWrites {
 		if !write.IsSuccess() {
 			r.WriteErrors[strings.TrimPrefix(write.Reason.String(), "REASON_")]++
 			errorLatencies[write.Reason] = append(errorLatencies[write.Reason], write.End-write.Start)

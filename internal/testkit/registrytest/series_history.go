@@ -62,7 +62,7 @@ func (r *Registry) GrowSeries(count uint64) {
 	go func() {
 		merger := &snapshotMerger{writer: writer, pairs: pairs, keys: slices.Sorted(maps.Keys(pairs))}
 		history.writeTables(merger.addPair)
-		merger.finish()
+		merger.finishMerge()
 	}()
 	require.NoError(r.t, r.Store.RestoreSnapshot(io.MultiReader(bytes.NewReader(header), reader)))
 }
@@ -166,7 +166,7 @@ func (m *snapshotMerger) writeFrame() {
 	m.payload = m.payload[:0]
 }
 
-func (m *snapshotMerger) finish() {
+func (m *snapshotMerger) finishMerge() {
 	for _, key := range m.keys {
 		m.writePair([]byte(key), m.pairs[key])
 	}

@@ -37,7 +37,7 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 		getLatency func(direction) time.Duration
 		maxMedian  time.Duration
 	}{
-		"kill":                    {(*host).kill, getLANLatency, 100 * time.Millisecond},
+		"kill":                    {(*host).killProcess, getLANLatency, 100 * time.Millisecond},
 		"power loss":              {(*host).cutPower, getLANLatency, 500 * time.Millisecond},
 		"power loss across sites": {(*host).cutPower, getWANLatency, time.Second},
 		"stalled disk":            {func(h *host) { h.diskStalledUntil = h.cluster.now + 2*time.Second }, getLANLatency, 100 * time.Millisecond},
@@ -80,10 +80,10 @@ func TestForwardOfEarlierTermIsNotAppended(t *testing.T) {
 		return isDelayed
 	}
 	write := c.proposeTransfer(followers[0])
-	followers[1].kill()
-	followers[1].start() // The fence gives the same leader a new term, in which the write is forwarded again.
+	followers[1].killProcess()
+	followers[1].startProcess() // The fence gives the same leader a new term, in which the write is forwarded again.
 	require.NoError(t, c.waitForAnswer(write))
-	c.deliver(delayed[0])
+	c.deliverEnvelope(delayed[0])
 	c.requireWrite(leader)
 }
 
@@ -100,9 +100,9 @@ func TestCrashLoopBarelyInterruptsWrites(t *testing.T) {
 	c := startCluster(t, 5)
 	leader, followers := c.getRoles()
 	term := leader.getStatus().Term
-	c.repeat(func() time.Duration { return 100 * time.Millisecond }, func() bool {
-		followers[0].kill()
-		followers[0].start()
+	c.repeatEvent(func() time.Duration { return 100 * time.Millisecond }, func() bool {
+		followers[0].killProcess()
+		followers[0].startProcess()
 		return true
 	})
 	longest, total := c.measureWriteGap(followers[1], 5*time.Second)
@@ -113,10 +113,10 @@ func TestCrashLoopBarelyInterruptsWrites(t *testing.T) {
 
 func TestReplicaWithoutQuorumAnswersWithinOneSecond(t *testing.T) {
 	for name, isolate := range map[string]func(c *cluster, leader, follower *host) *host{
-		"leader":   func(c *cluster, leader, _ *host) *host { c.partition(leader); return leader },
-		"follower": func(c *cluster, _, follower *host) *host { c.partition(follower); return follower },
+		"leader":   func(c *cluster, leader, _ *host) *host { c.partitionNetwork(leader); return leader },
+		"follower": func(c *cluster, _, follower *host) *host { c.partitionNetwork(follower); return follower },
 		"follower of a minority leader": func(c *cluster, leader, follower *host) *host {
-			c.partition(leader, follower)
+			c.partitionNetwork(leader, follower)
 			return follower
 		},
 		"follower that cannot send": func(c *cluster, _, follower *host) *host {
@@ -128,7 +128,7 @@ func TestReplicaWithoutQuorumAnswersWithinOneSecond(t *testing.T) {
 			c := startCluster(t, 5)
 			leader, followers := c.getRoles()
 			isolated := isolate(c, leader, followers[0])
-			write, read := c.proposeTransfer(isolated), c.read(isolated)
+			write, read := c.proposeTransfer(isolated), c.requestRead(isolated)
 			c.runFor(time.Second)
 			require.Equal(t, apierror.OutcomeUnknown, apierror.ReasonOf(write.err))
 			require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(read.err))
@@ -145,7 +145,7 @@ func TestReplicaWithoutQuorumAnswersWithinOneSecond(t *testing.T) {
 func TestRefusalStatesDurationOfQuorumLoss(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, _ := c.getRoles()
-	c.partition(leader)
+	c.partitionNetwork(leader)
 	c.runFor(90 * time.Second)
 	require.Regexp(t, `no leader with a quorum for 1m30(\.\d)?s`, c.waitForAnswer(c.proposeTransfer(leader)))
 }
@@ -156,8 +156,8 @@ func TestSlowApplyDoesNotDelayRefusalWithoutQuorum(t *testing.T) {
 		leader, followers := c.getRoles()
 		c.applyDelay = applyDelay
 		c.runFor(300 * time.Millisecond)
-		c.partition(leader, followers[0])
-		requests := []*request{c.proposeTransfer(leader), c.proposeTransfer(followers[0]), c.read(followers[0])}
+		c.partitionNetwork(leader, followers[0])
+		requests := []*request{c.proposeTransfer(leader), c.proposeTransfer(followers[0]), c.requestRead(followers[0])}
 		c.runFor(800 * time.Millisecond)
 		for _, refused := range requests {
 			require.Error(t, refused.err)
@@ -169,7 +169,7 @@ func TestReadIsRefusedIfOnlyItsRepliesAreLost(t *testing.T) {
 	c := startCluster(t, 3)
 	_, followers := c.getRoles()
 	c.intercept = func(sent envelope) bool { return sent.message.GetReadReply() != nil }
-	read := c.read(followers[0])
+	read := c.requestRead(followers[0])
 	c.runFor(time.Second)
 	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(read.err))
 }
@@ -219,7 +219,7 @@ func TestRefutationOvertakesQueuedProposals(t *testing.T) {
 		writes = append(writes, c.proposeTransfer(followers[0]))
 	}
 	c.runFor(2 * time.Millisecond)
-	refutation := c.propose(followers[0], core.PriorityRefutation, c.workload.createTransfer())
+	refutation := c.proposeCommand(followers[0], core.PriorityRefutation, c.workload.createTransfer())
 	c.runFor(time.Second)
 
 	firstRefused := slices.IndexFunc(writes, func(write *request) bool { return write.err != nil })
@@ -245,7 +245,7 @@ func TestClockKeepsPaceWithHealthyQuorum(t *testing.T) {
 		c.getLatency = getLatency
 		c.startHosts()
 		leader, followers := c.getRoles()
-		followers[0].kill()
+		followers[0].killProcess()
 		leader.sheddingUntil = time.Hour
 		c.runFor(time.Second)
 		start := c.getClock()
@@ -263,7 +263,7 @@ func TestClockKeepsPaceWhileApplyIsOverloaded(t *testing.T) {
 		c.limits.PendingBytes, c.limits.UnappliedBytes, c.limits.ApplyBacklogBytes = 128<<10, 64<<10, 8<<10
 		c.limits.BatchBytes, c.limits.RetainedBytes = 16<<10, 1<<20
 		c.startHosts()
-		c.repeat(func() time.Duration { return c.entryApplyDelay / 3 }, func() bool { return c.proposeTransfer(c.hosts[0]) != nil })
+		c.repeatEvent(func() time.Duration { return c.entryApplyDelay / 3 }, func() bool { return c.proposeTransfer(c.hosts[0]) != nil })
 		c.runFor(time.Second)
 
 		const duration = 10 * time.Second
@@ -283,7 +283,7 @@ func TestClockStopsWithoutAcceptingQuorum(t *testing.T) {
 		"shedding":     func(h *host) { h.sheddingUntil = h.cluster.now + outage },
 		"pause":        func(h *host) { h.pausedUntil = h.cluster.now + outage },
 		"stalled disk": func(h *host) { h.diskStalledUntil = h.cluster.now + outage },
-		"partition":    func(h *host) { h.cluster.partition(h) },
+		"partition":    func(h *host) { h.cluster.partitionNetwork(h) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 3)

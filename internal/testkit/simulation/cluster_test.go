@@ -69,7 +69,7 @@ func newCluster(t *testing.T, seed uint64, voterCount int) *cluster {
 	for range voterCount {
 		c.initialMembers = append(c.initialMembers, core.Member{ID: c.addHost().id})
 	}
-	c.repeat(func() time.Duration { return core.TimerInterval }, c.sampleAvailability)
+	c.repeatEvent(func() time.Duration { return core.TimerInterval }, c.sampleAvailability)
 	t.Cleanup(func() {
 		for _, stopped := range c.hosts {
 			stopped.stopProcess()
@@ -107,7 +107,7 @@ func (c *cluster) listHostsExcept(excluded ...*host) []*host {
 // startHosts starts the hosts that are down and waits until all are ready.
 func (c *cluster) startHosts() {
 	for _, started := range c.hosts {
-		started.start()
+		started.startProcess()
 	}
 	c.waitUntilReady(c.hosts...)
 }
@@ -142,11 +142,11 @@ func (c *cluster) waitUntilReady(hosts ...*host) {
 func (c *cluster) waitUntil(description string, isDone func() bool) {
 	c.t.Helper()
 	if !c.runUntil(livenessTimeout, isDone) {
-		c.fail("liveness: timeout while waiting until %s", description)
+		c.failTest("liveness: timeout while waiting until %s", description)
 	}
 }
 
-func (c *cluster) fail(format string, arguments ...any) {
+func (c *cluster) failTest(format string, arguments ...any) {
 	c.t.Helper()
 	var statuses strings.Builder
 	for _, described := range c.hosts {

@@ -41,7 +41,7 @@ type host struct {
 	sendQueues         []*sendQueue // of the connections with unsent messages, in round-robin order
 }
 
-func (h *host) start() {
+func (h *host) startProcess() {
 	if h.process != nil {
 		return
 	}
@@ -68,15 +68,15 @@ func (h *host) start() {
 	started.fireTimer()
 }
 
-// kill ends the process. The page cache survives, and the peers see their connections close.
-func (h *host) kill() {
+// killProcess ends the process. The page cache survives, and the peers see their connections close.
+func (h *host) killProcess() {
 	if !h.stopProcess() {
 		return
 	}
 	c := h.cluster
 	for _, peer := range c.listHostsExcept(h) {
 		if link, notified := (direction{from: h.id, to: peer.id}), peer.process; notified != nil && !c.blocked[link] {
-			c.schedule(c.getLatency(link)+time.Millisecond, func() { notified.post(func() { notified.core.HandleDisconnect(h.id) }) })
+			c.scheduleEvent(c.getLatency(link)+time.Millisecond, func() { notified.postEvent(func() { notified.core.HandleDisconnect(h.id) }) })
 		}
 	}
 }
@@ -90,7 +90,7 @@ func (h *host) cutPower() {
 func (h *host) restartWithDisk(replacement disk) {
 	h.stopProcess()
 	h.disk = replacement.copySynced()
-	h.start()
+	h.startProcess()
 }
 
 func (h *host) stopProcess() (wasRunning bool) {

@@ -79,13 +79,13 @@ func (s observedStore) Apply(entries []statemachine.Entry, applied statemachine.
 		entry := statemachine.Entry{Index: index}
 		if len(remaining) > 0 && remaining[0].Index == index {
 			if entry, remaining = remaining[0], remaining[1:]; entry.RulesVersion != statemachine.RulesVersion {
-				s.host.cluster.fail("committed entries: index %d has rules version %d", index, entry.RulesVersion)
+				s.host.cluster.failTest("committed entries: index %d has rules version %d", index, entry.RulesVersion)
 			}
 		}
 		s.host.cluster.checkEntry(s.host, entry)
 	}
 	if len(remaining) > 0 {
-		s.host.cluster.fail("committed entries: replica %d applied index %d out of order", s.host.id, remaining[0].Index)
+		s.host.cluster.failTest("committed entries: replica %d applied index %d out of order", s.host.id, remaining[0].Index)
 	}
 	results, err := s.Store.Apply(entries, applied)
 	if view, viewErr := s.View(); viewErr == nil { // There is none while the store catches up after Reopen.
@@ -112,7 +112,7 @@ func (c *cluster) checkStatus(status core.Status) {
 		return
 	}
 	if known := c.leaders[status.Term]; known != 0 && known != status.LeaderID {
-		c.fail("election safety: term %d has leaders %d and %d", status.Term, known, status.LeaderID)
+		c.failTest("election safety: term %d has leaders %d and %d", status.Term, known, status.LeaderID)
 	}
 	c.leaders[status.Term] = status.LeaderID
 }
@@ -124,7 +124,7 @@ func (c *cluster) checkEntry(applier *host, entry statemachine.Entry) {
 	}
 	if entry.Index <= statemachine.CommitIndex(c.getLastAppliedIndex()) {
 		if expected := c.entries[entry.Index-1]; actual != expected {
-			c.fail("committed entries: replica %d applied an entry of term %d at index %d, which held one of term %d",
+			c.failTest("committed entries: replica %d applied an entry of term %d at index %d, which held one of term %d",
 				applier.id, actual.term, entry.Index, expected.term)
 		}
 		return
@@ -137,7 +137,7 @@ func (c *cluster) checkEntry(applier *host, entry statemachine.Entry) {
 		return
 	}
 	if index, isKnown := c.commandIndexes[actual.command]; isKnown {
-		c.fail("at most once: the command at index %d already had the outcome %d (0 is a refusal)", entry.Index, index)
+		c.failTest("at most once: the command at index %d already had the outcome %d (0 is a refusal)", entry.Index, index)
 	}
 	c.commandIndexes[actual.command] = uint64(entry.Index)
 }
@@ -145,14 +145,14 @@ func (c *cluster) checkEntry(applier *host, entry statemachine.Entry) {
 func (c *cluster) checkState(view *registry.View, applied statemachine.Applied) {
 	supply := view.GetSupply()
 	if sum := supply.GetAvailable() + supply.GetEscrowed() + supply.GetBurned(); sum != totalSupply {
-		c.fail("supply: the sum is %d at index %d", sum, applied.Index)
+		c.failTest("supply: the sum is %d at index %d", sum, applied.Index)
 	}
 	actual := stateSummary{
 		metadata: string(applied.Metadata), clockMs: uint64(view.ClockMs()), claimCount: uint64(view.LastSequence()),
 		escrowed: supply.GetEscrowed(), burned: supply.GetBurned(),
 	}
 	if expected, isKnown := c.states[uint64(applied.Index)]; isKnown && actual != expected {
-		c.fail("determinism: index %d has the states %+v and %+v", applied.Index, expected, actual)
+		c.failTest("determinism: index %d has the states %+v and %+v", applied.Index, expected, actual)
 	}
 	c.states[uint64(applied.Index)] = actual
 }
@@ -163,11 +163,11 @@ func (c *cluster) checkOutcome(command []byte, result any, err error) {
 	case err == nil:
 		// A repeated refutation is answered with the index of the first one, so the result may be older.
 		if resultIndex := result.(registry.Result).CommitIndex; resultIndex > statemachine.CommitIndex(index) {
-			c.fail("acknowledgements: the command at index %d got the result of index %d", index, resultIndex)
+			c.failTest("acknowledgements: the command at index %d got the result of index %d", index, resultIndex)
 		}
 	case apierror.ReasonOf(err) == apierror.OutcomeUnknown:
 	case index != 0 || !apierror.IsRetryable(err):
-		c.fail("definite refusals: the command at index %d was refused: %v", index, err)
+		c.failTest("definite refusals: the command at index %d was refused: %v", index, err)
 	default:
 		c.commandIndexes[string(command)] = 0
 	}
@@ -212,7 +212,7 @@ func (c *cluster) checkClock() {
 		total += time.Duration(tick.CreditMs) * time.Millisecond
 		lead := total - tick.availableTime
 		if lead > maxLead {
-			c.fail("clock credit: the tick applied at %v shortens a window by %v", tick.time, lead-maxLead)
+			c.failTest("clock credit: the tick applied at %v shortens a window by %v", tick.time, lead-maxLead)
 		}
 		maxLead = min(maxLead, lead+time.Duration(tick.StartDelayMs)*time.Millisecond)
 	}

@@ -41,12 +41,12 @@ func getWANLatency(link direction) time.Duration {
 	return 40 * time.Millisecond
 }
 
-func (c *cluster) send(sent envelope) {
+func (c *cluster) sendEnvelope(sent envelope) {
 	if c.blocked[sent.direction] || (c.intercept != nil && c.intercept(sent)) || c.drawChance(c.lossProbability) {
 		return
 	}
 	if c.drawChance(c.lossProbability) {
-		c.schedule(c.drawDuration(maxStrayDelay), func() { c.deliver(sent) })
+		c.scheduleEvent(c.drawDuration(maxStrayDelay), func() { c.deliverEnvelope(sent) })
 		return
 	}
 	if sender := c.getHost(sent.from); sender.sendBytesPerSecond > 0 {
@@ -76,13 +76,13 @@ func (h *host) enqueueMessage(sent envelope) {
 	}
 }
 
-// sendPacket serves the connections in turn, so that they share the link equally, as under TCP.
+// sendPacket serves the connections round-robin, so that they share the link equally, as under TCP.
 func (h *host) sendPacket() {
 	const maxPacketBytes = 256
 	queue := h.sendQueues[0]
 	messageBytes := proto.Size(queue.messages[0].message)
 	packetBytes := min(messageBytes-queue.sentBytes, maxPacketBytes)
-	h.cluster.schedule(time.Second*time.Duration(packetBytes)/time.Duration(h.sendBytesPerSecond), func() {
+	h.cluster.scheduleEvent(time.Second*time.Duration(packetBytes)/time.Duration(h.sendBytesPerSecond), func() {
 		if queue.sentBytes += packetBytes; queue.sentBytes == messageBytes {
 			h.cluster.scheduleArrival(queue.messages[0])
 			queue.messages, queue.sentBytes = queue.messages[1:], 0
@@ -100,17 +100,17 @@ func (c *cluster) scheduleArrival(sent envelope) {
 	connection, latency := sent.getConnection(), c.getLatency(sent.direction)+c.getHost(sent.from).sendDelay
 	arrival := max(c.now+latency+c.drawDuration(time.Millisecond), c.lastArrival[connection])
 	c.lastArrival[connection] = arrival
-	c.schedule(arrival-c.now, func() { c.deliver(sent) })
+	c.scheduleEvent(arrival-c.now, func() { c.deliverEnvelope(sent) })
 }
 
-func (c *cluster) deliver(sent envelope) {
+func (c *cluster) deliverEnvelope(sent envelope) {
 	if receiver := c.getHost(sent.to).process; receiver != nil {
-		receiver.post(func() { receiver.core.HandleMessage(sent.from, sent.message) })
+		receiver.postEvent(func() { receiver.core.HandleMessage(sent.from, sent.message) })
 	}
 }
 
-// partition blocks the traffic between side and the other hosts, in addition to what is blocked already.
-func (c *cluster) partition(side ...*host) {
+// partitionNetwork blocks the traffic between side and the other hosts, in addition to what is blocked already.
+func (c *cluster) partitionNetwork(side ...*host) {
 	c.blockLinks(side, func(link direction) {
 		c.blocked[link], c.blocked[direction{from: link.to, to: link.from}] = true, true
 	})

@@ -24,20 +24,20 @@ func TestPollAnswersAReadWithoutTheLeadersRound(t *testing.T) {
 	c, leader, followers := startPollingCluster(t)
 	c.intercept = isReadRequest
 	c.requireWrite(leader)
-	require.NoError(t, c.waitForAnswer(c.read(followers[0])))
+	require.NoError(t, c.waitForAnswer(c.requestRead(followers[0])))
 }
 
 func TestSparseReaderPolls(t *testing.T) {
 	c, _, followers := startPollingCluster(t)
 	c.readerCount, c.intercept = 1, isReadRequest
 	c.runFor(time.Second)
-	require.NoError(t, c.waitForAnswer(c.read(followers[0])))
+	require.NoError(t, c.waitForAnswer(c.requestRead(followers[0])))
 }
 
 func TestReplicaThatReachesOnlyTheLeaderStillReads(t *testing.T) {
 	c, leader, followers := startPollingCluster(t)
 	c.intercept = func(sent envelope) bool { return sent.from != leader.id && sent.to != leader.id }
-	require.NoError(t, c.waitForAnswer(c.read(followers[0])))
+	require.NoError(t, c.waitForAnswer(c.requestRead(followers[0])))
 }
 
 func TestPollsMoveAwayFromSilentVoters(t *testing.T) {
@@ -45,10 +45,10 @@ func TestPollsMoveAwayFromSilentVoters(t *testing.T) {
 	followers[1].cutPower()
 	followers[2].cutPower()
 	for range c.hosts {
-		require.NoError(t, c.waitForAnswer(c.read(followers[0])))
+		require.NoError(t, c.waitForAnswer(c.requestRead(followers[0])))
 	}
 	c.intercept = isReadRequest
-	require.NoError(t, c.waitForAnswer(c.read(followers[0])))
+	require.NoError(t, c.waitForAnswer(c.requestRead(followers[0])))
 }
 
 // The old leader and one follower hear only polls, so neither learns of the new term from Raft.
@@ -59,11 +59,11 @@ func TestPollDoesNotConfirmADeposedLeader(t *testing.T) {
 		isPoll := sent.message.GetTermRequest() != nil || sent.message.GetTermReply() != nil
 		return !isPoll && (sent.to == leader.id || sent.to == reader.id)
 	}
-	leader.process.post(func() { leader.process.core.HandleMessage(leader.id, newTransferMessage(successor.id)) })
+	leader.process.postEvent(func() { leader.process.core.HandleMessage(leader.id, newTransferMessage(successor.id)) })
 	c.waitUntil("the successor leads", successor.isLeader)
 	c.requireWrite(successor)
 	require.True(t, leader.isLeader())
-	reads := []*request{c.read(leader), c.read(reader)}
+	reads := []*request{c.requestRead(leader), c.requestRead(reader)}
 	for _, stale := range reads {
 		require.Error(t, c.waitForAnswer(stale))
 	}

@@ -26,9 +26,9 @@ type process struct {
 
 func (p *process) isRunning() bool { return p.host.process == p }
 
-func (p *process) post(event func()) {
+func (p *process) postEvent(event func()) {
 	if p.events = append(p.events, event); len(p.events) == 1 {
-		p.host.cluster.schedule(p.host.cluster.drawDuration(100*time.Microsecond), p.runEventLoop)
+		p.host.cluster.scheduleEvent(p.host.cluster.drawDuration(100*time.Microsecond), p.runEventLoop)
 	}
 }
 
@@ -37,7 +37,7 @@ func (p *process) runEventLoop() {
 	switch {
 	case !p.isRunning():
 	case p.host.isPaused():
-		c.schedule(p.host.pausedUntil-c.now, p.runEventLoop)
+		c.scheduleEvent(p.host.pausedUntil-c.now, p.runEventLoop)
 	default:
 		events := p.events
 		p.events = nil
@@ -46,7 +46,7 @@ func (p *process) runEventLoop() {
 		}
 		if delay := p.core.Flush(); delay != 0 && c.now+delay != p.flushAt {
 			p.flushAt = c.now + delay
-			c.schedule(delay, func() { p.post(func() {}) })
+			c.scheduleEvent(delay, func() { p.postEvent(func() {}) })
 		}
 		p.status = p.core.GetStatus()
 		c.checkStatus(p.status)
@@ -54,13 +54,13 @@ func (p *process) runEventLoop() {
 }
 
 func (p *process) fireTimer() {
-	p.post(func() { p.host.cluster.schedule(p.core.HandleTimer(), p.fireTimer) })
+	p.postEvent(func() { p.host.cluster.scheduleEvent(p.core.HandleTimer(), p.fireTimer) })
 }
 
 func (p *process) Now() time.Duration { return p.host.cluster.now + p.clockOffset }
 
 func (p *process) Send(to uint64, lane lanes.Lane, message *pb.Message) {
-	p.host.cluster.send(envelope{direction: direction{from: p.host.id, to: to}, lane: lane, message: message})
+	p.host.cluster.sendEnvelope(envelope{direction: direction{from: p.host.id, to: to}, lane: lane, message: message})
 }
 
 func (p *process) SetPeers(map[uint64]string) {}
@@ -79,12 +79,12 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 	if worker == core.WorkerState {
 		delay = max(delay, p.host.applyStalledUntil-c.now) + c.applyDelay
 	}
-	c.schedule(delay+c.drawDuration(duration), func() {
+	c.scheduleEvent(delay+c.drawDuration(duration), func() {
 		if p.isRunning() {
 			startIndex := p.store.GetApplied().Index
 			err := work()
 			entryDelay := c.entryApplyDelay * time.Duration(p.store.GetApplied().Index-startIndex)
-			c.schedule(entryDelay+c.drawDuration(duration), func() { p.post(func() { done(err) }) })
+			c.scheduleEvent(entryDelay+c.drawDuration(duration), func() { p.postEvent(func() { done(err) }) })
 		}
 	})
 }

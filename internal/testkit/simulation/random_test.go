@@ -62,10 +62,10 @@ func enableTermPolls(c *cluster) { c.readerCount = core.ReadersPerPoll }
 
 // scheduleSlowLeaders repeatedly delays the messages of the current leader, so that handovers overlap the other faults.
 func scheduleSlowLeaders(c *cluster) {
-	c.repeat(func() time.Duration { return c.drawDuration(1500 * time.Millisecond) }, func() bool {
+	c.repeatEvent(func() time.Duration { return c.drawDuration(1500 * time.Millisecond) }, func() bool {
 		if leader := c.findLeader(); leader != nil {
 			leader.sendDelay = 100*time.Millisecond + c.drawDuration(200*time.Millisecond)
-			c.schedule(c.drawDuration(2*time.Second), func() { leader.sendDelay = 0 })
+			c.scheduleEvent(c.drawDuration(2*time.Second), func() { leader.sendDelay = 0 })
 		}
 		return c.now < faultPhaseDuration
 	})
@@ -109,7 +109,7 @@ func runRandomFaults(t *testing.T, seed uint64, edits ...func(*cluster)) *faultI
 	}
 	c.addHost()
 	for _, started := range c.hosts {
-		c.schedule(c.drawDuration(100*time.Millisecond), started.start)
+		c.scheduleEvent(c.drawDuration(100*time.Millisecond), started.startProcess)
 	}
 
 	end := c.now + faultPhaseDuration
@@ -174,13 +174,13 @@ func (f *faultInjector) drawGroup(last *host) []*host {
 func (f *faultInjector) loseRecentWrites(target *host, side []*host) {
 	f.backups[target] = target.disk.copySynced()
 	f.healNetwork()
-	f.partition(side...)
+	f.partitionNetwork(side...)
 	f.runFor(f.drawDuration(300 * time.Millisecond))
 	f.replaceDisk(target)
 	f.replaceDisk(side[0])
 	for _, isolated := range [][]*host{{cmp.Or(f.findLeader(), side[0])}, f.drawGroup(target)} {
 		f.healNetwork()
-		f.partition(isolated...)
+		f.partitionNetwork(isolated...)
 		f.runFor(f.drawDuration(drawElement(&f.scheduler, 100*time.Millisecond, 1500*time.Millisecond)))
 	}
 	f.healNetwork()
@@ -192,7 +192,7 @@ func (f *faultInjector) impairHosts(targets []*host, duration time.Duration) {
 		f.logger.Info("fault", "kind", kind, "replica", target.id, "duration", duration)
 		switch until := f.now + duration; kind {
 		case "kill":
-			target.kill()
+			target.killProcess()
 		case "power loss":
 			target.cutPower()
 		case "pause":
@@ -205,7 +205,7 @@ func (f *faultInjector) impairHosts(targets []*host, duration time.Duration) {
 		case "shedding":
 			target.sheddingUntil = until
 		}
-		f.schedule(duration, target.start)
+		f.scheduleEvent(duration, target.startProcess)
 	}
 }
 
@@ -220,7 +220,7 @@ func (f *faultInjector) impairNetwork(side []*host, duration time.Duration) {
 		f.blocked[link] = isCut || kind == "no outbound traffic"
 		f.blocked[direction{from: link.to, to: link.from}] = isCut || kind == "no inbound traffic"
 	})
-	f.schedule(duration, f.healNetwork)
+	f.scheduleEvent(duration, f.healNetwork)
 }
 
 func (f *faultInjector) replaceDisk(target *host) {

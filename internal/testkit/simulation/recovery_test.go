@@ -24,13 +24,13 @@ func decodeRaftMessage(t *testing.T, sent envelope) *raftpb.Message {
 	return message
 }
 
-func (c *cluster) vouch(target *host) error {
+func (c *cluster) vouchForHost(target *host) error {
 	return c.waitForAnswer(c.startRequest(target, func(replica *core.Core, answer func(any, error)) { answer(nil, replica.Vouch()) }))
 }
 
 func (c *cluster) addVoter(proposer *host) *host {
 	added := c.addHost()
-	added.start()
+	added.startProcess()
 	for _, isLearner := range []bool{true, false} {
 		change := core.MembershipChange{Member: core.Member{ID: added.id, Learner: isLearner}}
 		require.NoError(c.t, c.waitForAnswer(c.changeMembership(proposer, change)))
@@ -43,16 +43,16 @@ func TestLeaderCannotCommitWithStaleAcknowledgement(t *testing.T) {
 	c := startCluster(t, 5)
 	leader, followers := c.getRoles()
 	target, backup := followers[0], followers[0].disk.copySynced()
-	c.partition(leader, target)
+	c.partitionNetwork(leader, target)
 	write := c.proposeTransfer(leader)
 	c.runFor(20 * time.Millisecond) // The leader now counts two of the three copies that it needs.
 
 	c.healNetwork()
-	c.partition(leader)
+	c.partitionNetwork(leader)
 	target.restartWithDisk(backup)
 	c.waitUntil("the target has recovered", target.hasStartedRaft)
 	c.healNetwork()
-	c.partition(leader, followers[1]) // This follower would be the third copy, in a minority.
+	c.partitionNetwork(leader, followers[1]) // This follower would be the third copy, in a minority.
 
 	require.Error(t, c.waitForAnswer(write))
 	c.waitUntilReady(target)
@@ -111,8 +111,8 @@ func TestForgottenVoteCannotElectSecondLeader(t *testing.T) {
 	target.restartWithDisk(backup)
 	c.waitUntil("the target has recovered", target.hasStartedRaft)
 	c.healNetwork()
-	c.partition(candidate, lateVoter)
-	c.deliver(lateRequest)
+	c.partitionNetwork(candidate, lateVoter)
+	c.deliverEnvelope(lateRequest)
 	c.runFor(4 * time.Second)
 
 	leader, _ := c.getRoles()
@@ -122,10 +122,10 @@ func TestForgottenVoteCannotElectSecondLeader(t *testing.T) {
 func TestPreVoteGrantsOfEarlierTermAreIgnored(t *testing.T) {
 	c := startCluster(t, 5)
 	term, staleGrants := startUnheardCampaign(c)
-	c.partition(c.hosts[0])
+	c.partitionNetwork(c.hosts[0])
 	c.runFor(2 * time.Second)
 	for _, grant := range staleGrants {
-		c.deliver(grant)
+		c.deliverEnvelope(grant)
 	}
 	c.runFor(time.Second)
 	require.Equal(t, term, c.hosts[0].getStatus().Term)
@@ -135,7 +135,7 @@ func TestOldDiskRegainsCommittedEntryBeforeVoting(t *testing.T) {
 	c := startCluster(t, 5)
 	leader, followers := c.getRoles()
 	target, holder, backup := followers[0], followers[1], followers[0].disk.copySynced()
-	c.partition(leader, target, holder)
+	c.partitionNetwork(leader, target, holder)
 	// The holder never learns that the entry is committed, so only the floor carries it to the target.
 	commitIndex := leader.getStatus().CommitIndex
 	c.intercept = func(sent envelope) bool {
@@ -154,7 +154,7 @@ func TestOldDiskRegainsCommittedEntryBeforeVoting(t *testing.T) {
 
 func TestEmptyMajorityNeverStartsSecondCluster(t *testing.T) {
 	c := startCluster(t, 5)
-	c.partition(c.hosts[0])
+	c.partitionNetwork(c.hosts[0])
 	for _, wiped := range c.hosts[1:] {
 		wiped.restartWithDisk(newDisk())
 	}
@@ -162,14 +162,14 @@ func TestEmptyMajorityNeverStartsSecondCluster(t *testing.T) {
 	c.healNetwork()
 	c.runFor(5 * time.Second)
 	require.False(t, slices.ContainsFunc(c.hosts[1:], (*host).hasStartedRaft))
-	require.ErrorContains(t, c.vouch(c.hosts[1]), "empty or damaged")
+	require.ErrorContains(t, c.vouchForHost(c.hosts[1]), "empty or damaged")
 }
 
 func TestFirstElectionWaitsUntilEveryLogIsComplete(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.intercept = func(sent envelope) bool { return sent.to == 1 && sent.message.GetProbeReply() != nil }
 	for _, started := range c.hosts {
-		started.start()
+		started.startProcess()
 	}
 	c.runFor(5 * time.Second)
 	require.Nil(t, c.findLeader())
@@ -181,11 +181,11 @@ func TestEmptyDisksDoNotWitnessForEachOther(t *testing.T) {
 	c := startCluster(t, 5)
 	c.runFor(15 * time.Second) // The log is compacted, so both need a snapshot.
 	leader, followers := c.getRoles()
-	c.partition(leader, followers[0], followers[1])
+	c.partitionNetwork(leader, followers[0], followers[1])
 	index := c.requireWrite(leader)
 
 	c.healNetwork()
-	c.partition(leader)
+	c.partitionNetwork(leader)
 	followers[0].restartWithDisk(newDisk())
 	followers[1].restartWithDisk(newDisk())
 	c.runFor(5 * time.Second)
@@ -249,14 +249,14 @@ func TestStateAheadOfLogSurvivesPowerLossOfAllReplicas(t *testing.T) {
 func TestVouchEndsWaitForUnreachableVoters(t *testing.T) {
 	c := startCluster(t, 5)
 	for _, stopped := range c.hosts[:3] {
-		stopped.kill()
+		stopped.killProcess()
 	}
 	waiting := c.hosts[0]
-	waiting.start()
+	waiting.startProcess()
 	c.runFor(5 * time.Second)
 	require.ErrorContains(t, waiting.getStatus().Refusal, "needs replies from 3 other voters")
 
-	require.NoError(t, c.vouch(waiting))
+	require.NoError(t, c.vouchForHost(waiting))
 	c.waitUntilReady(waiting)
 	c.requireWrite(waiting)
 }
@@ -267,9 +267,9 @@ func TestWrongVouchLeadsBackToRecovery(t *testing.T) {
 	target, backup := followers[0], followers[0].disk.copySynced()
 	c.requireWrite(target)
 	c.runFor(10 * time.Millisecond)
-	c.partition(target)
+	c.partitionNetwork(target)
 	target.restartWithDisk(backup)
-	require.NoError(t, c.vouch(target))
+	require.NoError(t, c.vouchForHost(target))
 	c.healNetwork()
 	c.waitUntilReady(target)
 }
@@ -283,13 +283,13 @@ func TestDiskWithOldMembershipRecovers(t *testing.T) {
 	c.runFor(time.Second)
 
 	// The other initial replicas cover the old membership, but not the current one.
-	c.partition(c.hosts[:3]...)
+	c.partitionNetwork(c.hosts[:3]...)
 	target.restartWithDisk(backup)
 	c.runFor(5 * time.Second)
 	require.ErrorContains(t, target.getStatus().Refusal, "[1 2 3 4 5 6]")
 
 	// The current one suffices, although the old one can no longer be covered.
-	c.hosts[2].kill()
+	c.hosts[2].killProcess()
 	c.healNetwork()
 	target.restartWithDisk(backup)
 	c.waitUntilReady(target)
@@ -298,7 +298,7 @@ func TestDiskWithOldMembershipRecovers(t *testing.T) {
 func TestRecoveryCoversVotersThatLeaderHasNotReplacedYet(t *testing.T) {
 	c := startCluster(t, 5)
 	added := c.addHost()
-	added.start()
+	added.startProcess()
 	change := core.MembershipChange{Member: core.Member{ID: added.id, Learner: true}}
 	require.NoError(t, c.waitForAnswer(c.changeMembership(c.hosts[0], change)))
 	c.waitUntilReady(added)
@@ -312,12 +312,12 @@ func TestRecoveryCoversVotersThatLeaderHasNotReplacedYet(t *testing.T) {
 	c.runFor(20 * time.Millisecond)
 	require.Len(t, added.getStatus().Membership.GetVoters(), 6)
 	backup := target.disk.copySynced()
-	c.partition(leader, target, holder)
+	c.partitionNetwork(leader, target, holder)
 	index := c.requireWrite(holder)
 
 	// The other three cover the six voters, and would form a majority with the target, but none has the write.
 	c.healNetwork()
-	c.partition(leader, holder)
+	c.partitionNetwork(leader, holder)
 	target.restartWithDisk(backup)
 	c.runFor(5 * time.Second)
 	require.ErrorContains(t, target.getStatus().Refusal, "[1 2 3 4 5]")
@@ -342,7 +342,7 @@ func TestNewMemberFindsClusterWithoutInitialMembers(t *testing.T) {
 	c := startCluster(t, 1)
 	second := c.addVoter(c.hosts[0])
 	require.NoError(t, c.waitForAnswer(c.changeMembership(c.hosts[0], core.MembershipChange{Member: core.Member{ID: 1}, Remove: true})))
-	c.hosts[0].kill()
+	c.hosts[0].killProcess()
 	c.waitUntil("the second replica leads", second.isLeader)
 	c.addVoter(second)
 }
@@ -355,7 +355,7 @@ func TestLogIsRetainedOnlyThroughAShortOutage(t *testing.T) {
 		leader, _ := c.getRoles()
 		leader.cutPower()
 		c.runFor(outage)
-		leader.start()
+		leader.startProcess()
 		c.waitUntilReady(leader)
 		require.Equal(t, expectedSnapshotCount, c.snapshotCount, "outage of %v", outage)
 	}
@@ -365,7 +365,7 @@ func TestLaggingFollowerInstallsSnapshotWithoutElection(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, followers := c.getRoles()
 	term := leader.getStatus().Term
-	c.partition(followers[0])
+	c.partitionNetwork(followers[0])
 	c.runFor(15 * time.Second)
 	c.healNetwork()
 	c.waitUntilReady(followers[0])
@@ -378,7 +378,7 @@ func TestEntriesAppliedWithSnapshotSurvivePowerLoss(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, followers := c.getRoles()
 	lagging := followers[0]
-	c.partition(lagging)
+	c.partitionNetwork(lagging)
 	c.runFor(15 * time.Second)
 	c.healNetwork()
 	c.waitUntil("the snapshot is opened", func() bool { return c.snapshotCount == 1 })
@@ -386,9 +386,9 @@ func TestEntriesAppliedWithSnapshotSurvivePowerLoss(t *testing.T) {
 	lagging.applyStalledUntil = c.now + time.Second
 	writtenIndex := c.requireWrite(leader)
 	c.waitUntil("the snapshot is installed", func() bool { return lagging.getStatus().AppliedIndex >= statemachine.CommitIndex(snapshotIndex) })
-	c.partition(lagging)
+	c.partitionNetwork(lagging)
 	c.waitUntil("the log is durable", lagging.hasStartedRaft)
 	lagging.cutPower()
-	lagging.start()
+	lagging.startProcess()
 	require.GreaterOrEqual(t, lagging.getStatus().AppliedIndex, statemachine.CommitIndex(writtenIndex))
 }

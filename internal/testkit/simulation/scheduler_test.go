@@ -19,22 +19,22 @@ type event struct {
 	run  func()
 }
 
-func (s *scheduler) schedule(delay time.Duration, run func()) {
+func (s *scheduler) scheduleEvent(delay time.Duration, run func()) {
 	index, _ := slices.BinarySearchFunc(s.events, s.now+delay, func(queued event, target time.Duration) int {
 		return cmp.Compare(target, queued.time)
 	})
 	s.events = slices.Insert(s.events, index, event{time: s.now + delay, run: run})
 }
 
-// repeat calls run after each getDelay until it returns false.
-func (s *scheduler) repeat(getDelay func() time.Duration, run func() bool) {
+// repeatEvent calls run after each getDelay until it returns false.
+func (s *scheduler) repeatEvent(getDelay func() time.Duration, run func() bool) {
 	var step func()
 	step = func() {
 		if run() {
-			s.schedule(getDelay(), step)
+			s.scheduleEvent(getDelay(), step)
 		}
 	}
-	s.schedule(getDelay(), step)
+	s.scheduleEvent(getDelay(), step)
 }
 
 // runUntil reports whether isDone became true within timeout.

@@ -82,7 +82,7 @@ func (c *cluster) startScaledLoad() {
 		MaxRetainedBytes: 1 << 30 / loadScale, SegmentBytes: 16 << 20 / loadScale,
 	}
 	c.startHosts()
-	c.repeat(func() time.Duration { return writeInterval }, func() bool {
+	c.repeatEvent(func() time.Duration { return writeInterval }, func() bool {
 		return c.proposeTransfer(drawElement(&c.scheduler, c.hosts...)) != nil
 	})
 	c.runFor(time.Second + c.drawDuration(100*time.Millisecond))
@@ -93,10 +93,10 @@ func TestLeaderWithSaturatedLinkHandsOver(t *testing.T) {
 		c.startScaledLoad()
 		saturated, followers := c.getRoles()
 		saturated.sendBytesPerSecond = slowLinkBytesPerSecond
-		c.schedule(2*time.Second, func() { require.False(t, saturated.isLeader()) })
+		c.scheduleEvent(2*time.Second, func() { require.False(t, saturated.isLeader()) })
 		for range 50 {
-			refutation := c.propose(drawElement(&c.scheduler, followers...), core.PriorityRefutation, c.workload.createTransfer())
-			c.schedule(1500*time.Millisecond, func() { require.True(t, refutation.isAnswered && refutation.err == nil, refutation.err) })
+			refutation := c.proposeCommand(drawElement(&c.scheduler, followers...), core.PriorityRefutation, c.workload.createTransfer())
+			c.scheduleEvent(1500*time.Millisecond, func() { require.True(t, refutation.isAnswered && refutation.err == nil, refutation.err) })
 			c.runFor(50 * time.Millisecond)
 		}
 		c.runFor(2 * time.Second)

@@ -98,23 +98,23 @@ type request struct {
 // startRequest passes a request to the running replica on target, and checks that it is answered once and in time.
 func (c *cluster) startRequest(target *host, start func(replica *core.Core, answer func(any, error))) *request {
 	started, running := &request{}, target.process
-	running.post(func() {
+	running.postEvent(func() {
 		start(running.core, func(result any, err error) {
 			if started.isAnswered {
-				c.fail("explicit outcomes: a request was answered twice")
+				c.failTest("explicit outcomes: a request was answered twice")
 			}
 			*started = request{isAnswered: true, result: result, err: err}
 		})
-		c.schedule(maxResponseTime, func() {
+		c.scheduleEvent(maxResponseTime, func() {
 			if !started.isAnswered && running.isRunning() && c.now > target.pausedUntil+electionTimeout {
-				c.fail("explicit outcomes: replica %d dropped a request", target.id)
+				c.failTest("explicit outcomes: replica %d dropped a request", target.id)
 			}
 		})
 	})
 	return started
 }
 
-func (c *cluster) propose(target *host, priority core.Priority, command []byte) *request {
+func (c *cluster) proposeCommand(target *host, priority core.Priority, command []byte) *request {
 	return c.startRequest(target, func(replica *core.Core, answer func(any, error)) {
 		replica.Propose(priority, command, func(result any, err error) {
 			c.checkOutcome(command, result, err)
@@ -124,10 +124,10 @@ func (c *cluster) propose(target *host, priority core.Priority, command []byte) 
 }
 
 func (c *cluster) proposeTransfer(target *host) *request {
-	return c.propose(target, core.PriorityNormal, c.workload.createTransfer())
+	return c.proposeCommand(target, core.PriorityNormal, c.workload.createTransfer())
 }
 
-func (c *cluster) read(target *host) *request {
+func (c *cluster) requestRead(target *host) *request {
 	requiredIndex := c.getLastAppliedIndex()
 	started := func() int {
 		requiredIndex = c.getLastAppliedIndex()
@@ -136,7 +136,7 @@ func (c *cluster) read(target *host) *request {
 	return c.startRequest(target, func(replica *core.Core, answer func(any, error)) {
 		replica.Read(started, func(appliedIndex uint64, err error) {
 			if visibleIndex := min(statemachine.CommitIndex(appliedIndex), target.process.store.GetApplied().Index); err == nil && visibleIndex < statemachine.CommitIndex(requiredIndex) {
-				c.fail("linearizability: replica %d read index %d after index %d was applied", target.id, visibleIndex, requiredIndex)
+				c.failTest("linearizability: replica %d read index %d after index %d was applied", target.id, visibleIndex, requiredIndex)
 			}
 			answer(appliedIndex, err)
 		})
@@ -170,12 +170,12 @@ func (c *cluster) requireWrite(target *host) uint64 {
 // startRandomLoad sends requests to random replicas until the given time.
 func (c *cluster) startRandomLoad(until time.Duration) {
 	if leader := c.findLeader(); leader != nil {
-		c.propose(leader, core.PriorityNormal, registry.EncodeCheckpoint(getLedger().checkpoint, nil))
+		c.proposeCommand(leader, core.PriorityNormal, registry.EncodeCheckpoint(getLedger().checkpoint, nil))
 	}
 	getDelay := func() time.Duration {
 		return c.drawDuration(drawElement(&c.scheduler, time.Millisecond, 200*time.Millisecond))
 	}
-	c.repeat(getDelay, func() bool {
+	c.repeatEvent(getDelay, func() bool {
 		if target := drawElement(&c.scheduler, c.hosts...); target.process != nil {
 			c.sendRandomRequest(target)
 		}
@@ -186,12 +186,12 @@ func (c *cluster) startRandomLoad(until time.Duration) {
 func (c *cluster) sendRandomRequest(target *host) {
 	switch c.random.IntN(8) {
 	case 0, 1:
-		c.propose(target, core.PriorityNormal, c.workload.createSeal())
+		c.proposeCommand(target, core.PriorityNormal, c.workload.createSeal())
 	case 2:
-		c.propose(target, core.PriorityRefutation, c.workload.createRefutation())
+		c.proposeCommand(target, core.PriorityRefutation, c.workload.createRefutation())
 	case 3:
 		c.proposeTransfer(target)
 	default:
-		c.read(target)
+		c.requestRead(target)
 	}
 }

@@ -16,8 +16,8 @@ type Assignment struct {
 	replicaCount, coresPerReplica int
 }
 
-// Assign gives each replica coresPerReplica cores, from core 0. With 0 it pins nothing.
-func Assign(replicaCount, coresPerReplica int) (Assignment, error) {
+// AssignCores gives each replica coresPerReplica cores, from core 0. With 0 it pins nothing.
+func AssignCores(replicaCount, coresPerReplica int) (Assignment, error) {
 	if coresPerReplica == 0 {
 		return Assignment{}, nil
 	}

@@ -81,8 +81,8 @@ func isDecidedAt(decision *history.Decision, commitIndex uint64) bool {
 	return decision != nil && decision.CommitIndex <= commitIndex
 }
 
-// Analyze indexes a history.
-func Analyze(recorded *history.History) *Analysis {
+// AnalyzeHistory indexes a history.
+func AnalyzeHistory(recorded *history.History) *Analysis {
 	analysis := &Analysis{
 		History:                 recorded,
 		Timeline:                history.NewTimeline(recorded),

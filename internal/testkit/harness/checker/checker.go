@@ -22,9 +22,9 @@ type Result struct {
 	Examples       []string `json:"examples,omitempty"`
 }
 
-// require counts one condition, and a violation if it is false. Pass records by pointer: args are built for every
+// checkCondition counts one condition, and a violation if it is false. Pass records by pointer: args are built for every
 // call.
-func (r *Result) require(condition bool, format string, args ...any) bool {
+func (r *Result) checkCondition(condition bool, format string, args ...any) bool {
 	r.CheckedCount++
 	if condition {
 		return true
@@ -80,11 +80,11 @@ func (a *Analysis) Check() Results {
 // checkRun reports the failures that the run recorded, and a run that tested nothing.
 func (a *Analysis) checkRun(result *Result) {
 	for _, failure := range a.Failures {
-		result.require(false, "%s", failure)
+		result.checkCondition(false, "%s", failure)
 	}
 	hasSeal := false
 	for i := range a.Outcomes {
 		hasSeal = hasSeal || a.Outcomes[i].Seal != nil
 	}
-	result.require(hasSeal, "none of the %d planned claims is sealed in the decision feed", len(a.Claims))
+	result.checkCondition(hasSeal, "none of the %d planned claims is sealed in the decision feed", len(a.Claims))
 }

@@ -78,7 +78,7 @@ func newLegalHistory() *history.History {
 }
 
 func listFailedChecks(recorded *history.History) (names []string) {
-	for _, result := range Analyze(recorded).Check() {
+	for _, result := range AnalyzeHistory(recorded).Check() {
 		if result.ViolationCount > 0 {
 			names = append(names, result.Name)
 		}
@@ -87,7 +87,7 @@ func listFailedChecks(recorded *history.History) (names []string) {
 }
 
 func TestLegalHistoryPassesEveryCheck(t *testing.T) {
-	for _, result := range Analyze(newBookHistory()).Check() {
+	for _, result := range AnalyzeHistory(newBookHistory()).Check() {
 		require.Empty(t, result.Examples)
 		require.Positive(t, result.CheckedCount, result.Name)
 	}
@@ -164,7 +164,7 @@ func TestPorcupineFindsAStaleReadWithoutCommitIndexes(t *testing.T) {
 	run := newLegalHistory()
 	run.ClaimReads[0].Call = newCall(200, 210, 21, 0)
 	var result Result
-	Analyze(run).checkLinearizability(&result)
+	AnalyzeHistory(run).checkLinearizability(&result)
 	require.Equal(t, 1, result.ViolationCount)
 }
 
@@ -178,12 +178,12 @@ func TestPorcupineDecidesManyConcurrentEqualReads(t *testing.T) {
 			history.ClaimRead{Call: newCall(70, 300+i, 11, 0), ClaimIndex: 1, Status: statusOpen})
 	}
 	var result Result
-	Analyze(run).checkLinearizability(&result)
+	AnalyzeHistory(run).checkLinearizability(&result)
 	require.Empty(t, result.Examples)
 
 	staleRead := history.ClaimRead{Call: newCall(111, 350, 11, 0), ClaimIndex: 1, Status: statusOpen}
 	run.ClaimReads = slices.Insert(run.ClaimReads, len(run.ClaimReads)/2, staleRead)
-	Analyze(run).checkLinearizability(&result)
+	AnalyzeHistory(run).checkLinearizability(&result)
 	require.Len(t, result.Examples, 1)
 	require.Contains(t, result.Examples[0], "Porcupine: Illegal")
 }

@@ -20,12 +20,12 @@ func (a *Analysis) checkCleanVerdicts(result *Result) {
 		}
 		cleanEnd := max(read.SweptEnd, read.FinalEnd)
 		if attestedHeight, isKnown := a.FindAttestedHeight(read.Start - read.MaxLag); isKnown {
-			result.require(read.RequiredEnd > attestedHeight && read.SweptEnd >= read.RequiredEnd,
+			result.checkCondition(read.RequiredEnd > attestedHeight && read.SweptEnd >= read.RequiredEnd,
 				"the verdict %+v is CLEAN without swept coverage of height %d, which was attested %v earlier", read, attestedHeight, read.MaxLag)
 			cleanEnd = max(cleanEnd, attestedHeight+1)
 		}
 		if height, isLiquidated := a.FirstLiquidationHeights[read.Policy.Subject]; isLiquidated {
-			result.require(height >= cleanEnd, "the verdict %+v is CLEAN, but the wallet was liquidated at height %d", read, height)
+			result.checkCondition(height >= cleanEnd, "the verdict %+v is CLEAN, but the wallet was liquidated at height %d", read, height)
 		}
 	}
 }
@@ -46,6 +46,6 @@ func (a *Analysis) checkVerdictChanges(result *Result) {
 		cleanTime, wasClean := cleanTimes[read.Policy.Subject]
 		hasChange = hasChange || (wasClean && read.MaxLag > 0 && read.Kind == eventsFound && read.Start >= cleanTime)
 	}
-	result.require(len(cleanTimes) > 0, "no default verdict is CLEAN")
-	result.require(hasChange, "no default verdict changed from CLEAN to EVENTS_FOUND")
+	result.checkCondition(len(cleanTimes) > 0, "no default verdict is CLEAN")
+	result.checkCondition(hasChange, "no default verdict changed from CLEAN to EVENTS_FOUND")
 }

@@ -68,8 +68,8 @@ func (o observations[Key]) addInterval(key Key, added history.Interval) {
 	o[key] = kept
 }
 
-// all is an iterator over the kept intervals.
-func (o observations[Key]) all(yield func(Key, history.Interval) bool) {
+// yieldIntervals is an iterator over the kept intervals.
+func (o observations[Key]) yieldIntervals(yield func(Key, history.Interval) bool) {
 	for key, kept := range o {
 		if !yield(key, kept.firstEnded) || !yield(key, kept.lastStarted) {
 			return
@@ -82,7 +82,7 @@ func (o observations[Key]) all(yield func(Key, history.Interval) bool) {
 func (a *Analysis) checkLinearizability(result *Result) {
 	for claimIndex, operations := range a.listClaimOperations() {
 		outcome := porcupine.CheckOperationsTimeout(claimModel, operations, searchTimeout)
-		result.require(outcome == porcupine.Ok, "the %d operations on claim %v are not linearizable (Porcupine: %s)",
+		result.checkCondition(outcome == porcupine.Ok, "the %d operations on claim %v are not linearizable (Porcupine: %s)",
 			len(operations), &a.Claims[claimIndex].ID, outcome)
 		if outcome == porcupine.Unknown {
 			return
@@ -112,10 +112,10 @@ func (a *Analysis) listClaimOperations() map[int][]porcupine.Operation {
 			losses.addInterval(write.Target, write.Interval)
 		}
 	}
-	for key, read := range reads.all {
+	for key, read := range reads.yieldIntervals {
 		add(key.claimIndex, read.Start, read.End, newReadStep(key.observed))
 	}
-	for claimIndex, loss := range losses.all {
+	for claimIndex, loss := range losses.yieldIntervals {
 		add(claimIndex, loss.Start, loss.End, applyLostRefutation)
 	}
 	for _, write := range a.SealWrites {

@@ -18,10 +18,10 @@ import (
 func (a *Analysis) checkSettlements(result *Result) {
 	for i := range a.Outcomes {
 		if outcome := &a.Outcomes[i]; outcome.Seal != nil && !a.Setup.AllowsOpenClaims {
-			result.require(outcome.Settlement != nil, "the bond of %+v never settled", &a.Claims[i])
+			result.checkCondition(outcome.Settlement != nil, "the bond of %+v never settled", &a.Claims[i])
 		}
 		if settlement := a.Outcomes[i].Settlement; settlement != nil {
-			result.require(settlement.Status == statusFinal || settlement.Status == statusRefuted,
+			result.checkCondition(settlement.Status == statusFinal || settlement.Status == statusRefuted,
 				"%+v settled with status %v", &a.Claims[i], settlement.Status)
 		}
 	}
@@ -52,14 +52,14 @@ func (a *Analysis) listBalanceChecks(result *Result) (checks []balanceCheck) {
 		if read := &a.BalanceReads[i]; read.IsSuccess() {
 			checks = append(checks, balanceCheck{read.CommitIndex, func(state *balances) {
 				expected := state.getAccount(read.Account)
-				result.require(read.Funds == *expected, "the balance %+v differs from the feed's %+v", read, expected)
+				result.checkCondition(read.Funds == *expected, "the balance %+v differs from the feed's %+v", read, expected)
 			}})
 		}
 	}
 	for i := range a.SupplyReads {
 		if read := &a.SupplyReads[i]; read.IsSuccess() {
 			checks = append(checks, balanceCheck{read.CommitIndex, func(state *balances) {
-				result.require(read.Total == state.genesisSupply && read.Funds == state.sum,
+				result.checkCondition(read.Total == state.genesisSupply && read.Funds == state.sum,
 					"the supply %+v differs from the feed's %+v, with %d at genesis", read, &state.sum, state.genesisSupply)
 			}})
 		}
@@ -69,7 +69,7 @@ func (a *Analysis) listBalanceChecks(result *Result) (checks []balanceCheck) {
 			checks = append(checks, balanceCheck{write.CommitIndex, func(state *balances) {
 				planned := &a.Claims[write.Target]
 				funds := state.getAccount(planned.Account)
-				result.require(funds.Available < planned.Bond, "%+v was refused by %+v although its account had %+v", planned, write, funds)
+				result.checkCondition(funds.Available < planned.Bond, "%+v was refused by %+v although its account had %+v", planned, write, funds)
 			}})
 		}
 	}
@@ -94,11 +94,11 @@ func (b *balances) getAccount(address common.Address) *history.Funds {
 }
 
 func (b *balances) applyDecision(decision *history.Decision, result *Result) {
-	result.require(decision.CommitIndex >= b.commitIndex, "the feed is out of order at %+v", decision)
+	result.checkCondition(decision.CommitIndex >= b.commitIndex, "the feed is out of order at %+v", decision)
 	b.commitIndex = decision.CommitIndex
 	switch decision.Kind {
 	case history.GenesisBalance:
-		result.require(len(b.requests) == 0, "the genesis balance %+v follows another decision", decision)
+		result.checkCondition(len(b.requests) == 0, "the genesis balance %+v follows another decision", decision)
 		b.genesisSupply += decision.Amount
 		b.creditAccount(decision.Account, decision.Amount)
 	case history.AppliedTransfer:
@@ -123,16 +123,16 @@ func (b *balances) creditAccount(account common.Address, amount uint64) {
 
 func (b *balances) debitAccount(decision *history.Decision, result *Result) {
 	_, isRepeated := b.requests[decision.ID]
-	result.require(!isRepeated, "%+v was applied twice", decision)
+	result.checkCondition(!isRepeated, "%+v was applied twice", decision)
 	funds := b.getAccount(decision.Account)
-	result.require(funds.Available >= decision.Amount, "%+v overdraws %+v", decision, funds)
+	result.checkCondition(funds.Available >= decision.Amount, "%+v overdraws %+v", decision, funds)
 	funds.Available -= decision.Amount
 	b.sum.Available -= decision.Amount
 }
 
 func (b *balances) settleBond(settlement *history.Decision, result *Result) {
 	seal := b.requests[settlement.ID]
-	if !result.require(seal != nil, "%+v settles a claim that is not open", settlement) {
+	if !result.checkCondition(seal != nil, "%+v settles a claim that is not open", settlement) {
 		return
 	}
 	b.requests[settlement.ID] = nil
@@ -141,7 +141,7 @@ func (b *balances) settleBond(settlement *history.Decision, result *Result) {
 	if settlement.Status == statusRefuted {
 		expected = [3]uint64{0, bond / 2, bond - bond/2}
 	}
-	result.require(expected == [3]uint64{settlement.Amount, settlement.PaidAmount, settlement.BurnedAmount} && settlement.Account == seal.Account,
+	result.checkCondition(expected == [3]uint64{settlement.Amount, settlement.PaidAmount, settlement.BurnedAmount} && settlement.Account == seal.Account,
 		"%+v does not settle the bond of %+v", settlement, seal)
 	b.getAccount(seal.Account).Escrowed -= bond
 	b.sum.Escrowed -= bond

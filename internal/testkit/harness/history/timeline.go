@@ -27,10 +27,10 @@ type observation struct {
 // NewTimeline indexes the calls of a history.
 func NewTimeline(history *History) *Timeline {
 	var firstSeen, lastRead []observation
-	for call := range history.Writes {
+	for call := range history.YieldWrites {
 		firstSeen = append(firstSeen, observation{call.CommitIndex, call.End})
 	}
-	for call := range history.Reads {
+	for call := range history.YieldReads {
 		firstSeen = append(firstSeen, observation{call.CommitIndex, call.End})
 		if call.IsSuccess() {
 			lastRead = append(lastRead, observation{call.CommitIndex, call.Start})
@@ -66,14 +66,14 @@ func countBelow(observations []observation, commitIndex uint64) int {
 	return sort.Search(len(observations), func(i int) bool { return observations[i].commitIndex >= commitIndex })
 }
 
-// Writes yields every write attempt.
-func (h *History) Writes(yield func(*Call) bool) {
+// YieldWrites yields every write attempt.
+func (h *History) YieldWrites(yield func(*Call) bool) {
 	_ = yieldCalls(h.SealWrites, yield) && yieldCalls(h.TransferWrites, yield) &&
 		yieldCalls(h.RefutationWrites, yield) && yieldCalls(h.InvalidRefutationWrites, yield)
 }
 
-// Reads yields every linearizable read.
-func (h *History) Reads(yield func(*Call) bool) {
+// YieldReads yields every linearizable read.
+func (h *History) YieldReads(yield func(*Call) bool) {
 	for read := range h.Verdicts {
 		if !read.IsStale && !yield(&read.Call) {
 			return

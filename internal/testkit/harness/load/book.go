@@ -24,7 +24,7 @@ const (
 	checkpointPollTimeout              = 3 * time.Second
 )
 
-// readBook makes one request for default verdicts, without retries. It takes the replicas in turn, available or not,
+// readBook makes one request for default verdicts, without retries. It takes the replicas round-robin, available or not,
 // with every combination of consistency, clock, lag and batching.
 func (d *Driver) readBook(ctx context.Context, sequenceNumber int, scheduled time.Duration) {
 	target, variant := d.replicas[sequenceNumber%len(d.replicas)], sequenceNumber/len(d.replicas)

@@ -24,7 +24,7 @@ const (
 	recentWindowCount = 2
 )
 
-// readClocks reads the clock from each replica in turn, available or not, until ctx ends.
+// readClocks reads the clock from each replica round-robin, available or not, until ctx ends.
 func (d *Driver) readClocks(ctx context.Context) {
 	schedule := Schedule{Start: d.history.Setup.StartTime, Rate: clockReadRate, RequestCount: math.MaxInt}
 	schedule.Run(ctx, func(index int, scheduled time.Duration) {
@@ -115,7 +115,7 @@ func convertToEnd(height *uint64) uint64 {
 	return *height + 1
 }
 
-// readRecentState makes one read without retries. It takes the replicas in turn, available or not, because a
+// readRecentState makes one read without retries. It takes the replicas round-robin, available or not, because a
 // partitioned replica is the one that could answer from stale state.
 func (d *Driver) readRecentState(ctx context.Context, sequenceNumber int, scheduled time.Duration) {
 	const kindCount = 8

@@ -38,7 +38,7 @@ type poolKey struct {
 }
 
 // takeMemberSet returns the member set for the useCount-th claim of a class and truth: a new one until the pool is
-// full, and then the pooled ones in turn.
+// full, and then the pooled ones round-robin.
 func (c *Corpus) takeMemberSet(random *rand.Rand, class workload.SizeClass, truth history.Truth, useCounts map[poolKey]int) (*memberSet, error) {
 	key := poolKey{class.MinMembers, class.MaxMembers, truth}
 	poolSize := class.MemberSetCount

@@ -1,4 +1,4 @@
-// Package plan turns a workload into the requests of one run. The oracle labels each claim as complete, false or
+// Package plan converts a workload into the requests of one run. The oracle labels each claim as complete, false or
 // forged. Proving and signing happen here, before the timed part, except for the claims that are left to the source.
 package plan
 
@@ -232,7 +232,7 @@ func (d *claimDrawer) drawClass() (class workload.SizeClass) {
 	return class
 }
 
-// drawTruth takes the kinds of omission in turn, so that a short run has all of them.
+// drawTruth takes the kinds of omission round-robin, so that a short run has all of them.
 func (d *claimDrawer) drawTruth(class workload.SizeClass) history.Truth {
 	switch draw := d.random.Float64(); {
 	case draw < d.workload.FalseShare && class.MaxMembers == 0:

@@ -15,7 +15,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// IsDuplicated reports whether the claim at index goes to two replicas at once.
+// IsDuplicated reports whether the claim at index goes to two replicas concurrently.
 func (p *Plan) IsDuplicated(index int) bool { return p.submissions[index].isDuplicated }
 
 // IsLeftToSource reports whether the claim at index is neither proven nor signed. A source builds only complete claims.

@@ -52,14 +52,14 @@ type Workload struct {
 	PackedUploads bool `json:"packed_uploads"`
 
 	WalletCount int `json:"wallets"`
-	// WalletSkew is the Zipf exponent of the subjects of empty claims, below 1; 0 takes the wallets in turn.
+	// WalletSkew is the Zipf exponent of the subjects of empty claims, below 1; 0 takes the wallets round-robin.
 	WalletSkew float64     `json:"wallet_skew"`
 	Mix        []SizeClass `json:"mix"`
 	// FalseShare of the claims omit one event.
 	FalseShare float64 `json:"false_share"`
 	// ForgedShare of the non-empty claims hold a member that is not on the chain.
 	ForgedShare float64 `json:"forged_share"`
-	// DuplicateShare of the claims go to two replicas at once.
+	// DuplicateShare of the claims go to two replicas concurrently.
 	DuplicateShare float64 `json:"duplicate_share"`
 	// OverdraftShare of the claims are sent in concurrent pairs from an account that can fund only one.
 	OverdraftShare float64 `json:"overdraft_share"`
@@ -78,7 +78,7 @@ type Workload struct {
 	ReadRate              float64 `json:"read_rate"`
 	TransferRate          float64 `json:"transfer_rate"`
 	InvalidRefutationRate float64 `json:"invalid_refutation_rate"`
-	// RefuterCount is the number of payees for which the harness itself refutes each false claim, all at once.
+	// RefuterCount is the number of payees for which the harness itself refutes each false claim concurrently.
 	RefuterCount int `json:"refuters"`
 	// RefuteAtDeadline delays those refutations until the window closes, so that some of them lose.
 	RefuteAtDeadline bool `json:"refute_at_deadline"`

@@ -40,7 +40,7 @@ type unsyncedEntry struct {
 
 // undoJournal records how to undo each change to the real file system that no fsync has covered. A file's
 // content needs an fsync of the file, and its name an fsync of the directory. Creating a directory, and removing
-// one recursively, count as durable at once.
+// one recursively, count as durable immediately.
 //
 // Callers hold mutex across each change and its record, and for every method except dropUnsynced.
 type undoJournal struct {
