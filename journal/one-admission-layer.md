@@ -45,6 +45,8 @@ outcome, every attempt was answered. The two changes were measured only together
 
 ## All hostile clients at once
 
+The full runs are in [hostile-clients.md](hostile-clients.md).
+
 The first run of `hostile-all.json` did not finish. Each of 10,000 streams asked for every new filter of 54 KB, about 30 GB/s, and nothing bounded
 that. Anonymous feeds now share 128 MiB/s for each processor, round-robin between hosts. A lower rate would starve the 300 watchers of `filters-large.json`.
 

@@ -16,11 +16,10 @@ import (
 
 const burstClaimCount, burstConnectionCount = 30, 280
 
-// connectRefuters opens burstConnectionCount HTTP/2 connections, spread over the replicas.
+// connectRefuters opens burstConnectionCount HTTP/2 connections to one replica.
 func (c *testCluster) connectRefuters() (refuters []bcrv1connect.RegistryServiceClient) {
-	urls := c.ListClientURLs()
 	for index := range burstConnectionCount {
-		refuters = append(refuters, newHTTP2Client(c.t, urls[index%len(urls)], &http.Transport{}))
+		refuters = append(refuters, newHTTP2Client(c.t, c.GetReplica(1).ClientURL, &http.Transport{}))
 		require.NoError(c.t, getError(refuters[index].GetRegistry(c.t.Context(), &bcrv1.GetRegistryRequest{})))
 	}
 	return refuters

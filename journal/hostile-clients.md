@@ -1,0 +1,85 @@
+# Every hostile client at once
+
+`hostile-all.json` had never finished, so nothing showed that the defenses of [one-admission-layer.md](one-admission-layer.md) work together.
+
+## Results
+
+Single runs at about 17d01d9, none with a violation. *One machine* is an idle 32-core AMD EPYC. *Separate machines* are 12 VMs of 8 cores, over TLS:
+five replicas pinned to 4 cores, three for the source, watchers and held requests, and four generators with a quarter of each rate. A temporary patch gave the hostile
+clients TLS, and a script restarted the watchers. There, and in `hostile-all-restarts` on one machine, each process of the cluster had a hard limit of 4 GiB.
+
+| Workload | Machines | Clock | Slowest refutation, s | Also |
+|---|---|---|---|---|
+| `hostile-all-restarts` | One | 95.8% | 1.91 | 2,419 of 2,419 CLEAN; 2 term changes; replicas 1.7 GiB |
+| | Separate | 96.4% | 1.23 | 2,075 CLEAN, 265 unanswered, none otherwise |
+| `hostile-all` | Separate | 99.7% | 1.13 | 1,130 CLEAN, 987 `TAIL_UNSWEPT`, 311 unanswered |
+| `late-evidence` | Separate | 100% | 0.48 | 264,000 self-refuted claims; all CLEAN |
+| `refutation-bursts` | One | 99.5% | 0.58 | p99 211 ms for winners, and 299 ms for losers, against a target of 250 |
+| `overload` | One | 99.3% | 2.30 | 16,883 claims/s; the slow refutations are not diagnosed |
+| `hostile-clients` (earlier commit) | One VM | 98.6% | 0.16 | The generator fell behind its 50,000 a second |
+| `filters-small` | One | 100% | 0.72 | Heap of 300 watchers 2.1 GiB |
+| | Separate | 99.7% | 0.38 | 1.7 GiB |
+| `filters-large` | Separate | 99.6% | 0.27 | 1.4 GiB; all sealed after 69 s |
+
+`BenchmarkMemoryUnderFlood` passes, with peaks of 224 to 575 MiB, and 1,067 MiB for unread streams.
+
+In `hostile-all`, two of three designated watchers run for at most 0.5 s and are then down for up to 30 s. Without a sweep quorum, `TAIL_UNSWEPT` is the
+right verdict. That fault is unchanged. `hostile-all-restarts` kills all three about every 3 s, for under 1 s.
+
+Nearly all unanswered verdicts belong to one generator in each run. Its 70 refuters asked for more TLS handshakes than its host's share, were refused, and asked again
+until the load ended. The other hosts kept their rates. This is not fixed.
+
+## What was wrong
+
+I expected the timeouts to come from the busy machine alone. A goroutine dump showed 7,700 goroutines of the generator waiting for one mutex of its
+`http.Transport`, behind 950 runnable feed readers. Each refuter now has its own client, and held requests their own process. The requests are the same.
+
+| Finding | Change | Gain |
+|---|---|---|
+| Backlog reads of lagging subscribers took 25% of a replica's CPU time | Read records in growing chunks | 19% |
+| | Charge the reads of a host with over 8 streams to its feed bandwidth. Charging everyone would slow a lone audit. | 3%, but on separate machines |
+| Each watcher kept its own copy of every small filter | Share the decoded filter, and weigh the backlog by its size | Heap from 10.1 to 2.1 GiB, together with faster counts |
+| Queued losers of a burst were still simulated | Check again on the worker | Not measured alone |
+| Borrowers could have a keeper's calls to a source refused or queued | Reserved capacity and workers | `TestKeeperIsServedWhileBorrowersSaturateTheSource` |
+| Large verdict scans polled for one lock, so the host with most requests won it | One worker, with hosts in turn | `TestOneHostsLargeScansStarveNoOtherVerdict` |
+
+A source is untrusted, so its credential is signed for the source id, which no replica accepts. It can be replayed to another source of the chain, so there an account
+has a share for each host.
+
+## Failures without enough cores
+
+With a whole cluster and its generator on one VM of 8 cores:
+
+| Workload | Result |
+|---|---|
+| `refutation-bursts`, which needs 10 cores and has no watcher | 122 false claims became final with one client, and 465 with 280: the generator ran more than a window late. v0.2.0, without keepers, lost none. |
+| `hostile-all-restarts` | Clock 53%, 6 term changes, slowest refutation 12.4 s, and 5 failures of the client behind nginx |
+| `overload`, `filters-small` | Clock 72% and 66%, slowest refutation 1.4 and 9.1 s, no violation |
+| `filters-large` | Had not finished reading back after 280 s |
+| `late-evidence`, twice | Clock 95.2%, slowest refutation 1.7 and 2.6 s, no violation |
+
+On 32 cores shared with other work, three combined runs timed out, and one exhausted the generator's file descriptors.
+
+## What reproduces each failure of v0.2.0
+
+| Case | Test or workload | On v0.2.0 |
+|---|---|---|
+| Stalled refutations | `TestClockRunsWhileOneHostStallsRefutationsOnAMajority` | Fails¹ |
+| Held streams | `TestWatcherSubscribesWhileTwoHostsHoldSweepStreams` | Fails¹ |
+| Unfunded resends | `TestUnfundedAccountStoresNothing` | 40 MB are written |
+| A bond of 2 | `TestMinimumBondGrowsWithTheSizeOfAClaim` | Sealed |
+| Distinct filters | `filters-small`, `filters-large` | Timeout, 20 GiB¹ |
+| Late evidence | `TestOpenClaimsGoBeforePendingLateEvidence`, `late-evidence` | The test fails¹; the workload was not run |
+| Bursts | `BenchmarkRefutationBurst` | 998 to 1,818 `OVERLOADED` in a burst, in three runs; now none in three |
+| nginx | `TestFeedsFlowThroughNginx`, `TestClaimOverTheBodyLimitOfNginxIsAnError` | Fail¹ |
+| Slow leader | `TestDelayedLeaderHandsOver`, `TestLeaderWithSaturatedLinkHandsOver` | Fail¹ |
+| Snapshots | `TestSnapshotIsRefusedUntilDiskHasSpace`, `TestSnapshotThatOutlastsRetainedLogConverges` | Fail¹ |
+| Resend with other members | `TestResendWithOtherProvenMembersIsRefused` | Acknowledged |
+| Leaks | `TestErrorOmitsTheURLAndTheEndpointsText`, `TestRedactRemovesOnlySecretInputs`, `TestLoadKeyRefusesAFileThatOthersCanRead` | Not run |
+| Range just past the head | A case in internal/node/bad_input_test.go | Not run |
+| Watchers' backoff | `TestRefutationsBackOffWithoutAQuorumAndResumeWithIt` | Not run |
+
+¹ As recorded with its fix, and not repeated.
+
+`refutation-bursts` passes on v0.2.0, with a winners' p99 of 193 ms, and so did the benchmark while it spread its connections over five replicas. The failure
+needs them on one replica, where every client of that release started. There the p99 is now 464 to 637 ms, with everything on one VM of 8 cores.
