@@ -62,7 +62,7 @@ type benchmark struct {
 }
 
 func (b *benchmark) runBenchmark(ctx context.Context) error {
-	cores, err := affinity.Assign(nodeCount, b.coresPerNode)
+	cores, err := affinity.AssignCores(nodeCount, b.coresPerNode)
 	if err != nil {
 		return err
 	}
