@@ -48,16 +48,16 @@ linters:
           files: ["${base-path}/client/**", "${base-path}/genesis/**", "${base-path}/policy/**", "!$test"]
           deny: [*cmd, *testkit, *ops, *node, *watcher, *keeper, *source, *index, *registry, *consensus, &rpc {pkg: github.com/wuyan-lending/bcr/internal/rpc}]
         verifiers:
-          files: ["${base-path}/certificate/**", "${base-path}/claim/**", "${base-path}/ledger/**", "${base-path}/merkle/**", "!$test"]
+          files: ["${base-path}/certificate/**", "${base-path}/claim/**", "${base-path}/ledger/**", "${base-path}/merkle/**", "${base-path}/internal/encoding/**", "!$test"]
           deny: [*cmd, *testkit, *ops, *node, *watcher, *keeper, *source, *index, *registry, *consensus, *rpc, &client {pkg: github.com/wuyan-lending/bcr/client}, &genesis {pkg: github.com/wuyan-lending/bcr/genesis}, &policy {pkg: github.com/wuyan-lending/bcr/policy}]
         api:
           files: ["${base-path}/apierror/**", "${base-path}/proto/**", "!$test"]
-          deny: [*cmd, *testkit, *ops, *node, *watcher, *keeper, *source, *index, *registry, *consensus, *rpc, *client, *genesis, *policy, &certificate {pkg: github.com/wuyan-lending/bcr/certificate}, &claim {pkg: github.com/wuyan-lending/bcr/claim}, &ledger {pkg: github.com/wuyan-lending/bcr/ledger}, &merkle {pkg: github.com/wuyan-lending/bcr/merkle}]
+          deny: [*cmd, *testkit, *ops, *node, *watcher, *keeper, *source, *index, *registry, *consensus, *rpc, *client, *genesis, *policy, &certificate {pkg: github.com/wuyan-lending/bcr/certificate}, &claim {pkg: github.com/wuyan-lending/bcr/claim}, &ledger {pkg: github.com/wuyan-lending/bcr/ledger}, &merkle {pkg: github.com/wuyan-lending/bcr/merkle}, &encoding {pkg: github.com/wuyan-lending/bcr/internal/encoding}]
         base:
           files: ["${base-path}/internal/base/**", "!$test"]
-          deny: [*cmd, *testkit, *ops, *node, *watcher, *keeper, *source, *index, *registry, *consensus, *rpc, *client, *genesis, *policy, *certificate, *claim, *ledger, *merkle, &apierror {pkg: github.com/wuyan-lending/bcr/apierror}, &proto {pkg: github.com/wuyan-lending/bcr/proto}]
+          deny: [*cmd, *testkit, *ops, *node, *watcher, *keeper, *source, *index, *registry, *consensus, *rpc, *client, *genesis, *policy, *certificate, *claim, *ledger, *merkle, *encoding, &apierror {pkg: github.com/wuyan-lending/bcr/apierror}, &proto {pkg: github.com/wuyan-lending/bcr/proto}]
         verifiers-without-io:
-          files: ["${base-path}/certificate/**", "${base-path}/claim/**", "${base-path}/ledger/**", "${base-path}/merkle/**", "${base-path}/apierror/*.go", "!$test"]
+          files: ["${base-path}/certificate/**", "${base-path}/claim/**", "${base-path}/ledger/**", "${base-path}/merkle/**", "${base-path}/internal/encoding/**", "${base-path}/apierror/*.go", "!$test"]
           deny: [{pkg: net}, {pkg: os}, {pkg: connectrpc.com}, {pkg: github.com/wuyan-lending/bcr/apierror/connecterror}, {pkg: github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect}]
         deterministic-core:
           files: ["${base-path}/internal/consensus/core/**", "!$test"]

@@ -5,7 +5,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -14,7 +14,7 @@ func (c *Certificate) ToProto() *bcrv1.Certificate {
 	message := &bcrv1.Certificate{
 		RegistryId: c.RegistryID.Hex(), RegistryEpoch: c.RegistryEpoch, AttestorEpoch: c.AttestorEpoch, ChainId: c.ChainID,
 		SignerSet: c.SignerSet.ToProto(), Policy: c.Policy.ToProto(),
-		Proof: ledger.FormatHashes(c.Proof), Signatures: formatSignatures(c.Signatures),
+		Proof: hexfield.FormatHashes(c.Proof), Signatures: formatSignatures(c.Signatures),
 	}
 	if c.Verdict != nil {
 		message.Verdict = c.Verdict.ToProto()
@@ -30,7 +30,7 @@ func (c *Certificate) ToProto() *bcrv1.Certificate {
 
 // FromProto is the inverse of Certificate.ToProto. It verifies nothing.
 func FromProto(message *bcrv1.Certificate) (*Certificate, error) {
-	var parser ledger.FieldParser
+	var parser hexfield.FieldParser
 	terms := message.GetPolicy()
 	parsed := &Certificate{
 		RegistryID:    parser.ParseHash("registry_id", message.GetRegistryId()),
@@ -76,12 +76,12 @@ func (p Policy) ToProto() *bcrv1.CertifiedPolicy {
 // ToProto returns the API form of v.
 func (v Verdict) ToProto() *bcrv1.CertifiedVerdict {
 	return &bcrv1.CertifiedVerdict{
-		Wallet: ledger.FormatAddress(v.Wallet), Kind: v.Kind, FinalHeight: v.FinalHeight, SweptHeight: v.SweptHeight, SweptTimestamp: v.SweptTimestamp,
+		Wallet: hexfield.FormatAddress(v.Wallet), Kind: v.Kind, FinalHeight: v.FinalHeight, SweptHeight: v.SweptHeight, SweptTimestamp: v.SweptTimestamp,
 	}
 }
 
-// VerdictMessage is a *bcrv1.Verdict or a *bcrv1.CertifiedVerdict.
-type VerdictMessage interface {
+// verdictMessage is a *bcrv1.Verdict or a *bcrv1.CertifiedVerdict.
+type verdictMessage interface {
 	GetWallet() string
 	GetKind() bcrv1.VerdictKind
 	GetFinalHeight() uint64
@@ -90,13 +90,13 @@ type VerdictMessage interface {
 }
 
 // VerdictFromProto returns the signed fields of message.
-func VerdictFromProto(message VerdictMessage) (Verdict, error) {
-	wallet, err := ledger.ParseAddress("verdict.wallet", message.GetWallet())
+func VerdictFromProto(message verdictMessage) (Verdict, error) {
+	wallet, err := hexfield.ParseAddress("verdict.wallet", message.GetWallet())
 	return Verdict{wallet, message.GetKind(), message.GetFinalHeight(), message.GetSweptHeight(), message.GetSweptTimestamp()}, err
 }
 
 // VerdictsFromProto applies VerdictFromProto to each message.
-func VerdictsFromProto[Message VerdictMessage](messages []Message) (verdicts []Verdict, err error) {
+func VerdictsFromProto[Message verdictMessage](messages []Message) (verdicts []Verdict, err error) {
 	verdicts = make([]Verdict, len(messages))
 	for i, message := range messages {
 		if verdicts[i], err = VerdictFromProto(message); err != nil {
@@ -110,7 +110,7 @@ func VerdictsFromProto[Message VerdictMessage](messages []Message) (verdicts []V
 func (s SignerSet) ToProto() *bcrv1.SignerSet {
 	message := &bcrv1.SignerSet{Sequence: s.Sequence}
 	for _, signer := range s.Signers {
-		message.Signers = append(message.Signers, ledger.FormatAddress(signer))
+		message.Signers = append(message.Signers, hexfield.FormatAddress(signer))
 	}
 	return message
 }
@@ -120,7 +120,7 @@ func (s Succession) ToProto() *bcrv1.Succession {
 	return &bcrv1.Succession{NextSet: s.NextSet.ToProto(), Signatures: formatSignatures(s.Signatures)}
 }
 
-func parseSignerSet(parser *ledger.FieldParser, message *bcrv1.SignerSet) SignerSet {
+func parseSignerSet(parser *hexfield.FieldParser, message *bcrv1.SignerSet) SignerSet {
 	set := SignerSet{Sequence: message.GetSequence()}
 	for _, text := range message.GetSigners() {
 		set.Signers = append(set.Signers, parser.ParseAddress("signers", text))
@@ -128,7 +128,7 @@ func parseSignerSet(parser *ledger.FieldParser, message *bcrv1.SignerSet) Signer
 	return set
 }
 
-func parseSignatures(parser *ledger.FieldParser, texts []string) []claim.Signature {
+func parseSignatures(parser *hexfield.FieldParser, texts []string) []claim.Signature {
 	signatures := make([]claim.Signature, len(texts))
 	for i, text := range texts {
 		copy(signatures[i][:], parser.ParseBytes("signatures", text, crypto.SignatureLength))

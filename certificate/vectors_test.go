@@ -18,7 +18,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/eip712"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -251,7 +251,7 @@ func TestVerifyMatchesVectors(t *testing.T) {
 			require.NoError(t, err)
 			require.ErrorIs(t, parsed.Verify(Requirements{
 				RegistryID: required.RegistryID, ChainID: required.ChainID, PolicyHash: required.PolicyHash,
-				SignerSet:        parseSignerSet(new(ledger.FieldParser), trusted),
+				SignerSet:        parseSignerSet(new(hexfield.FieldParser), trusted),
 				MinRegistryEpoch: required.MinRegistryEpoch, MinAttestorEpoch: required.MinAttestorEpoch,
 				MaxAge: time.Duration(required.MaxAgeSeconds) * time.Second, Now: time.Unix(required.NowTimestamp, 0),
 			}, required.Wallet), errorsByName[vector.Error])

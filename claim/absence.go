@@ -7,6 +7,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/encoding/leafhash"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/merkle"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -49,7 +51,7 @@ func (m Members) ProveAbsence(position ledger.Position) (AbsenceProof, error) {
 	if found {
 		return AbsenceProof{}, newMembershipError(position, successor)
 	}
-	leaves, err := m.hashLeaves(new(merkle.LeafHasher))
+	leaves, err := m.hashLeaves(new(leafhash.Hasher))
 	if err != nil {
 		return AbsenceProof{}, err
 	}
@@ -106,7 +108,7 @@ func (p *MemberProof) toProto() *bcrv1.MemberProof {
 	if p == nil {
 		return nil
 	}
-	return &bcrv1.MemberProof{Index: p.Index, Member: p.Member.ToProto(), Path: ledger.FormatHashes(p.Path)}
+	return &bcrv1.MemberProof{Index: p.Index, Member: p.Member.ToProto(), Path: hexfield.FormatHashes(p.Path)}
 }
 
 func memberProofFromProto(message *bcrv1.MemberProof) (*MemberProof, error) {
@@ -114,6 +116,6 @@ func memberProofFromProto(message *bcrv1.MemberProof) (*MemberProof, error) {
 		return nil, nil
 	}
 	member, memberErr := ledger.EventFromProto(message.GetMember())
-	path, pathErr := ledger.ParseHashes("path", message.GetPath())
+	path, pathErr := hexfield.ParseHashes("path", message.GetPath())
 	return &MemberProof{Index: message.GetIndex(), Member: member, Path: path}, cmp.Or(memberErr, pathErr)
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/eip712"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -43,7 +43,7 @@ func (a *Authorization) encodeWords(rest ...common.Hash) []common.Hash {
 // ToProto returns the API form of a.
 func (a *Authorization) ToProto() *bcrv1.Authorization {
 	return &bcrv1.Authorization{
-		Account:       ledger.FormatAddress(a.Account),
+		Account:       hexfield.FormatAddress(a.Account),
 		RegistryId:    a.RegistryID.Hex(),
 		RegistryEpoch: a.RegistryEpoch,
 		Salt:          a.Salt.Hex(),
@@ -53,7 +53,7 @@ func (a *Authorization) ToProto() *bcrv1.Authorization {
 
 // AuthorizationFromProto is the inverse of Authorization.ToProto.
 func AuthorizationFromProto(message *bcrv1.Authorization) (Authorization, error) {
-	var parser ledger.FieldParser
+	var parser hexfield.FieldParser
 	authorization := Authorization{
 		Account:       parser.ParseAddress("authorization.account", message.GetAccount()),
 		RegistryID:    parser.ParseHash("authorization.registry_id", message.GetRegistryId()),

@@ -9,15 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // buildSparseClaim returns a claim with one member in each block of 50 to 150 token transfers, and the
 // events root of each height.
-func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, *claim.Builder, []common.Hash) {
+func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, *memberproof.Builder, []common.Hash) {
 	random := rand.New(rand.NewPCG(1, 1))
-	var builder claim.Builder
+	var builder memberproof.Builder
 	var roots []common.Hash
 	template := ledger.Event{Contract: topicTerm.Contract, Topics: []common.Hash{topicTerm.Topic0, walletWord, {}}}
 	template.SetData(make([]byte, 32))

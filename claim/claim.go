@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/base/eip712"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -77,7 +77,7 @@ func (c *Claim) buildProto(scope *bcrv1.Scope) *bcrv1.Claim {
 func FromProto(message *bcrv1.Claim) (Claim, error) {
 	authorization, authorizationErr := AuthorizationFromProto(message.GetAuthorization())
 	scope, scopeErr := ScopeFromProto(message.GetScope())
-	membersRoot, rootErr := ledger.ParseHash("members_root", message.GetMembersRoot())
+	membersRoot, rootErr := hexfield.ParseHash("members_root", message.GetMembersRoot())
 	return Claim{
 		Authorization: authorization,
 		Scope:         scope,

@@ -13,7 +13,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/cache"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -167,7 +167,7 @@ func clausesToProto(clauses []Clause) *bcrv1.Filter {
 	for _, clause := range clauses {
 		message := &bcrv1.Clause{Topic0S: []string{clause.Topic0.Hex()}}
 		for _, contract := range clause.Contracts {
-			message.Contracts = append(message.Contracts, ledger.FormatAddress(contract))
+			message.Contracts = append(message.Contracts, hexfield.FormatAddress(contract))
 		}
 		for slot := range (clause.Slots &^ NoSlot.Mask()).All() {
 			message.Slots = append(message.Slots, slot.String())
@@ -211,7 +211,7 @@ func appendProtoTerms(terms []Term, message *bcrv1.Clause) ([]Term, error) {
 		clause.Slots |= slot.Mask()
 	}
 	clause.Slots = cmp.Or(clause.Slots, NoSlot.Mask())
-	var parser ledger.FieldParser
+	var parser hexfield.FieldParser
 	for _, contract := range message.GetContracts() {
 		clause.Contracts = append(clause.Contracts, parser.ParseAddress("filter.contracts", contract))
 	}

@@ -6,16 +6,14 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/encoding/leafhash"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/merkle"
 )
 
-const (
-	// MaxMembers is the most members of one claim.
-	MaxMembers = 10_000
-	// MaxMembersSize is the size of the largest Members.
-	MaxMembersSize = MaxMembers * ledger.MaxPackedEventSize
-)
+// MaxMembers is the most members of one claim.
+const MaxMembers = bodycodec.MaxMembers
 
 // EmptyMembersRoot is the members root of a claim without members.
 var EmptyMembersRoot = merkle.ComputeRoot(nil)
@@ -39,7 +37,7 @@ func (m Members) ListPositions() ([]ledger.Position, error) {
 
 // ComputeRoot returns the members root.
 func (m Members) ComputeRoot() (common.Hash, error) {
-	hasher := leafHashers.Get().(*merkle.LeafHasher)
+	hasher := leafHashers.Get().(*leafhash.Hasher)
 	defer leafHashers.Put(hasher)
 	leaves, err := m.hashLeaves(hasher)
 	if err != nil {
@@ -48,9 +46,9 @@ func (m Members) ComputeRoot() (common.Hash, error) {
 	return merkle.ComputeRoot(leaves), nil
 }
 
-var leafHashers = sync.Pool{New: func() any { return new(merkle.LeafHasher) }}
+var leafHashers = sync.Pool{New: func() any { return new(leafhash.Hasher) }}
 
-func (m Members) hashLeaves(hasher *merkle.LeafHasher) ([]common.Hash, error) {
+func (m Members) hashLeaves(hasher *leafhash.Hasher) ([]common.Hash, error) {
 	hasher.Reset()
 	err := m.visitMembers(func(_ *ledger.Event, packed []byte) { hasher.Add(packed) })
 	return hasher.Flush(), err

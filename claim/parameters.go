@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -118,7 +118,7 @@ func SweepQuorumFromProto(message *bcrv1.SweepQuorum) (SweepQuorum, error) {
 	if err := checkWatcherCount(len(message.GetWatchers())); err != nil {
 		return SweepQuorum{}, err
 	}
-	var parser ledger.FieldParser
+	var parser hexfield.FieldParser
 	quorum := SweepQuorum{Watchers: parseAddresses(&parser, "watchers", message.GetWatchers()), Threshold: int(message.GetThreshold())}
 	return quorum, cmp.Or(parser.Err(), quorum.Validate())
 }

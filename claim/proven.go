@@ -7,19 +7,18 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
 const (
 	// countSize is the size of a member count, a body size or an event count in ProvenMembers.
 	countSize = 4
-	// compressedFlag marks a body size. It exceeds MaxBodySize and MaxMembers.
-	compressedFlag = 1 << 24
 	// maxEventPathLength is the height of the events tree of a block with ledger.MaxBlockEvents events.
 	maxEventPathLength = 20
 
 	// MaxProvenMembersSize bounds the size of valid ProvenMembers.
-	MaxProvenMembersSize = countSize + MaxBodySize + MaxMembers*(countSize+maxEventPathLength*common.HashLength)
+	MaxProvenMembersSize = countSize + bodycodec.MaxBodySize + MaxMembers*(countSize+maxEventPathLength*common.HashLength)
 )
 
 // ProvenMembers is the members of a claim, the event count of each block with a member, and each such block's
@@ -28,11 +27,13 @@ const (
 type ProvenMembers []byte
 
 // IsCompressed reports whether p has the compressed form.
-func (p ProvenMembers) IsCompressed() bool { return len(p) >= countSize && p[0] == compressedFlag>>24 }
+func (p ProvenMembers) IsCompressed() bool {
+	return len(p) >= countSize && p[0] == bodycodec.CompressedFlag>>24
+}
 
 // splitBody splits the compressed form. body is empty if p is truncated.
 func (p ProvenMembers) splitBody() (body, proofs []byte) {
-	end := countSize + int(binary.BigEndian.Uint32(p)-compressedFlag)
+	end := countSize + int(binary.BigEndian.Uint32(p)-bodycodec.CompressedFlag)
 	if end > len(p) {
 		return nil, nil
 	}
@@ -47,7 +48,7 @@ func (p ProvenMembers) GetMembersSize() int {
 	}
 	if p.IsCompressed() {
 		body, _ := p.splitBody()
-		return (&decompressor{unread: body}).readHeader()
+		return bodycodec.GetMembersSize(body)
 	}
 	var event ledger.Event
 	unread := p[countSize:]
@@ -67,7 +68,7 @@ func (p ProvenMembers) ListPositions() ([]ledger.Position, error) {
 		return Members(p[min(countSize, len(p)):][:p.GetMembersSize()]).ListPositions()
 	}
 	body, _ := p.splitBody()
-	members, err := DecompressBody(body)
+	members, err := bodycodec.DecompressBody(body)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +84,7 @@ func (v *memberVerifier) readPacked(c *Claim, proven ProvenMembers) (result Veri
 // readCompressed is readPacked for the compressed form. It also sets result.Body.
 func (v *memberVerifier) readCompressed(c *Claim, proven ProvenMembers) (result VerifiedMembers, proofs []byte, err error) {
 	body, proofs := proven.splitBody()
-	packed, err := DecompressBody(body)
+	packed, err := bodycodec.DecompressBody(body)
 	if err != nil {
 		return result, nil, apierror.New(apierror.InvalidProof, "invalid proof: %v", err)
 	}
@@ -93,7 +94,7 @@ func (v *memberVerifier) readCompressed(c *Claim, proven ProvenMembers) (result 
 	if len(result.Members) < len(packed) {
 		return result, nil, apierror.New(apierror.MembersMismatch, "proven_members has more members than member_count, which is %d", c.MemberCount)
 	}
-	if result.Body = CompressMembers(packed); !bytes.Equal(result.Body, body) {
+	if result.Body = bodycodec.CompressMembers(packed); !bytes.Equal(result.Body, body) {
 		return result, nil, apierror.New(apierror.InvalidProof, "invalid proof: the body in proven_members is not canonical")
 	}
 	return result, proofs, nil

@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -122,14 +123,14 @@ func (s *Scope) ToEncodedProto() *bcrv1.Scope { return s.buildProto(s.Filter.ToE
 func (s *Scope) buildProto(filter *bcrv1.Filter) *bcrv1.Scope {
 	message := &bcrv1.Scope{SourceId: s.SourceID.Hex(), FromHeight: s.FromHeight, ThroughHeight: s.ThroughHeight, Filter: filter}
 	if s.Subject != nil {
-		message.Subject = ledger.FormatAddress(*s.Subject)
+		message.Subject = hexfield.FormatAddress(*s.Subject)
 	}
 	return message
 }
 
 // ScopeFromProto is the inverse of Scope.ToProto. The result is valid.
 func ScopeFromProto(message *bcrv1.Scope) (Scope, error) {
-	var parser ledger.FieldParser
+	var parser hexfield.FieldParser
 	scope := Scope{
 		SourceID:      parser.ParseHash("scope.source_id", message.GetSourceId()),
 		FromHeight:    message.GetFromHeight(),

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -122,23 +123,6 @@ func (f *Filter) CountMatches(events []ledger.Event) int {
 	return matchCount
 }
 
-// FitSeriesClaim returns the length of the longest prefix of the ascending events that consists of whole blocks and
-// fits one all-wallet claim. isOversized reports that the block after that prefix exceeds MaxBlockMatches.
-func (f *Filter) FitSeriesClaim(events []ledger.Event) (eventCount int, isOversized bool) {
-	for matchCount := 0; eventCount < len(events); {
-		end := eventCount + 1
-		for end < len(events) && events[end].Height == events[eventCount].Height {
-			end++
-		}
-		blockMatchCount := f.CountMatches(events[eventCount:end])
-		if matchCount += blockMatchCount; blockMatchCount > MaxBlockMatches || matchCount > MaxSeriesMatches {
-			return eventCount, blockMatchCount > MaxBlockMatches
-		}
-		eventCount = end
-	}
-	return eventCount, false
-}
-
 // DesignatedAccounts names the keepers and checkpoint relays that have reserved capacity on every replica.
 type DesignatedAccounts struct {
 	Keepers []common.Address `json:"keepers,omitempty"`
@@ -169,7 +153,7 @@ func (a DesignatedAccounts) ToProto() *bcrv1.DesignatedAccounts {
 
 // DesignatedAccountsFromProto is the inverse of DesignatedAccounts.ToProto. The result is valid.
 func DesignatedAccountsFromProto(message *bcrv1.DesignatedAccounts) (DesignatedAccounts, error) {
-	var parser ledger.FieldParser
+	var parser hexfield.FieldParser
 	accounts := DesignatedAccounts{
 		Keepers: parseAddresses(&parser, "keepers", message.GetKeepers()),
 		Relays:  parseAddresses(&parser, "relays", message.GetRelays()),
@@ -179,12 +163,12 @@ func DesignatedAccountsFromProto(message *bcrv1.DesignatedAccounts) (DesignatedA
 
 func formatAddresses(addresses []common.Address) (texts []string) {
 	for _, address := range addresses {
-		texts = append(texts, ledger.FormatAddress(address))
+		texts = append(texts, hexfield.FormatAddress(address))
 	}
 	return texts
 }
 
-func parseAddresses(parser *ledger.FieldParser, field string, texts []string) (addresses []common.Address) {
+func parseAddresses(parser *hexfield.FieldParser, field string, texts []string) (addresses []common.Address) {
 	for _, text := range texts {
 		addresses = append(addresses, parser.ParseAddress(field, text))
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/eip712"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 )
 
 // Signature is a secp256k1 signature r, s, v. s is in the lower half of the group order, and v is 0, 1, 27
@@ -20,7 +20,7 @@ type Signature [crypto.SignatureLength]byte
 // ParseSignature is the inverse of Signature.Hex.
 func ParseSignature(text string) (Signature, error) {
 	var signature Signature
-	if err := ledger.ParseHex("signature", text, signature[:]); err != nil {
+	if err := hexfield.ParseHex("signature", text, signature[:]); err != nil {
 		return Signature{}, apierror.New(apierror.InvalidSignature, "%v", err)
 	}
 	return signature, nil

@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/base/eip712"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -40,12 +40,12 @@ func (t *Transfer) VerifySignature(signature Signature) error {
 
 // ToProto returns the API form of t.
 func (t *Transfer) ToProto() *bcrv1.Transfer {
-	return &bcrv1.Transfer{Authorization: t.Authorization.ToProto(), Recipient: ledger.FormatAddress(t.Recipient), Amount: t.Amount}
+	return &bcrv1.Transfer{Authorization: t.Authorization.ToProto(), Recipient: hexfield.FormatAddress(t.Recipient), Amount: t.Amount}
 }
 
 // TransferFromProto is the inverse of Transfer.ToProto.
 func TransferFromProto(message *bcrv1.Transfer) (Transfer, error) {
 	authorization, authorizationErr := AuthorizationFromProto(message.GetAuthorization())
-	recipient, recipientErr := ledger.ParseAddress("recipient", message.GetRecipient())
+	recipient, recipientErr := hexfield.ParseAddress("recipient", message.GetRecipient())
 	return Transfer{Authorization: authorization, Recipient: recipient, Amount: message.GetAmount()}, cmp.Or(authorizationErr, recipientErr)
 }

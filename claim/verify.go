@@ -8,6 +8,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/encoding/leafhash"
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/merkle"
 )
@@ -25,7 +28,7 @@ type BatchRootLookup func(heights []uint64, roots []common.Hash) error
 // VerifiedMembers is what a registry keeps of ProvenMembers. Members and LastMatches may alias the input.
 type VerifiedMembers struct {
 	Members Members
-	// Body is the result of CompressMembers, or nil for a claim without members.
+	// Body is the result of bodycodec.CompressMembers, or nil for a claim without members.
 	Body      []byte
 	Positions Positions
 	// LastMatches has, in ascending order, each member that is the last one with its contract, its topic 0
@@ -74,7 +77,7 @@ func (c *Claim) VerifyMembersInBatches(proven ProvenMembers, lookup BatchRootLoo
 		return VerifiedMembers{}, err
 	}
 	if result.Body == nil {
-		result.Body = CompressMembers(result.Members)
+		result.Body = bodycodec.CompressMembers(result.Members)
 	}
 	result.Positions, result.LastMatches = EncodePositions(verifier.positions), verifier.decodeLastMatches(result.Members)
 	return result, nil
@@ -121,8 +124,8 @@ type memberVerifier struct {
 	blockStarts []int
 	// lastMatches[group][slot] is 1 plus the offset in Members of the last such match, or 0.
 	lastMatches [][Data7 + 1]uint32
-	hasher      merkle.LeafHasher
-	batch       merkle.Batch
+	hasher      leafhash.Hasher
+	batch       treehash.Batch
 	// firstMembers has the entries of blockStarts whose blocks are in batch.
 	firstMembers []int
 	// heights and roots have the height and the attested events root of each block in batch.

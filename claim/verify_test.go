@@ -12,6 +12,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -100,7 +102,7 @@ func TestVerifyMembersNamesTheInvalidMember(t *testing.T) {
 		"forged event":         {forged, []uint32{4}, apierror.InvalidProof, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var builder claim.Builder
+			var builder memberproof.Builder
 			builder.AddBlock(readBlock(t, chain, 1), []uint32{0, 3})
 			builder.AddBlock(test.block, test.logIndexes)
 			statement.MemberCount, statement.MembersRoot = uint32(builder.MemberCount()), builder.MembersRoot()
@@ -145,7 +147,7 @@ func TestZeroRootOrMissingHeaderProvesNothing(t *testing.T) {
 func TestProvenMembersHaveOneEncodingAndFailuresLeaveNoState(t *testing.T) {
 	chain, statement := newHistory(t, 3)
 	requireOneEncoding(t, chain, statement, chain.ProveMembers(statement))
-	requireOneEncoding(t, chain, statement, compressProven(chain.ProveMembers(statement), claim.CompressMembers))
+	requireOneEncoding(t, chain, statement, compressProven(chain.ProveMembers(statement), bodycodec.CompressMembers))
 }
 
 // compressProven converts the packed form to the compressed one, with the body that encodeBody returns.
@@ -158,7 +160,7 @@ func compressProven(packed claim.ProvenMembers, encodeBody func(members []byte) 
 func TestBothFormsHaveTheSameMembersAndSize(t *testing.T) {
 	chain, statement := newHistory(t, 30)
 	packed := chain.ProveMembers(statement)
-	compressed := compressProven(packed, claim.CompressMembers)
+	compressed := compressProven(packed, bodycodec.CompressMembers)
 	expected, err := statement.VerifyMembers(packed, chain.LookupRoot)
 	require.NoError(t, err)
 	actual, err := statement.VerifyMembers(compressed, chain.LookupRoot)
@@ -173,12 +175,14 @@ func TestCompressedFormRejectsEveryOtherBody(t *testing.T) {
 	packed := chain.ProveMembers(statement)
 	for expectedError, encodeBody := range map[string]func([]byte) []byte{
 		"not canonical": func(members []byte) []byte { // The first height has a redundant continuation byte.
-			body, offset := claim.CompressMembers(members), len(binary.AppendUvarint([]byte{claim.BodyFormat}, uint64(len(members))))
+			body, offset := bodycodec.CompressMembers(members), len(binary.AppendUvarint([]byte{bodycodec.BodyFormat}, uint64(len(members))))
 			return slices.Concat(body[:offset], []byte{body[offset] | 0x80, 0}, body[offset+1:])
 		},
-		"more members": func(members []byte) []byte { return claim.CompressMembers(slices.Concat(members, []byte{0})) },
-		"truncated":    func(members []byte) []byte { return claim.CompressMembers(members[:len(members)-1]) },
-		"malformed":    func([]byte) []byte { return binary.AppendUvarint([]byte{claim.BodyFormat}, claim.MaxMembersSize) },
+		"more members": func(members []byte) []byte { return bodycodec.CompressMembers(slices.Concat(members, []byte{0})) },
+		"truncated":    func(members []byte) []byte { return bodycodec.CompressMembers(members[:len(members)-1]) },
+		"malformed": func([]byte) []byte {
+			return binary.AppendUvarint([]byte{bodycodec.BodyFormat}, bodycodec.MaxMembersSize)
+		},
 	} {
 		proven := compressProven(packed, encodeBody)
 		require.LessOrEqual(t, proven.GetMembersSize(), len(packed))
@@ -186,7 +190,7 @@ func TestCompressedFormRejectsEveryOtherBody(t *testing.T) {
 		require.ErrorContains(t, err, expectedError)
 	}
 	statement.MemberCount, statement.MembersRoot = 0, claim.EmptyMembersRoot
-	_, err := statement.VerifyMembers(compressProven(make([]byte, 4), claim.CompressMembers), chain.LookupRoot)
+	_, err := statement.VerifyMembers(compressProven(make([]byte, 4), bodycodec.CompressMembers), chain.LookupRoot)
 	require.ErrorContains(t, err, "trailing bytes")
 }
 
@@ -210,9 +214,9 @@ func requireOneEncoding(t *testing.T, chain *ledgertest.Chain, statement *claim.
 
 func TestAppendedBuildersEqualOneBuilder(t *testing.T) {
 	chain, statement := newHistory(t, 3)
-	var joined claim.Builder
+	var joined memberproof.Builder
 	for height := range uint64(3) {
-		var part claim.Builder
+		var part memberproof.Builder
 		part.AddBlock(readBlock(t, chain, height), []uint32{0, 3})
 		joined.Append(&part)
 	}
@@ -223,7 +227,7 @@ func TestAppendedBuildersEqualOneBuilder(t *testing.T) {
 func FuzzVerifyMembers(f *testing.F) {
 	chain, statement := newHistory(f, 3)
 	expected := chain.ProveMembers(statement)
-	compressed := compressProven(expected, claim.CompressMembers)
+	compressed := compressProven(expected, bodycodec.CompressMembers)
 	f.Add([]byte(expected))
 	f.Add([]byte(compressed))
 	f.Fuzz(func(t *testing.T, proven []byte) {

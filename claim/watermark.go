@@ -6,7 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/base/eip712"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -56,7 +56,7 @@ func (w *Watermark) VerifySignature(signature Signature) error {
 // ToProto returns the API form of w.
 func (w *Watermark) ToProto() *bcrv1.Watermark {
 	return &bcrv1.Watermark{
-		Watcher:       ledger.FormatAddress(w.Watcher),
+		Watcher:       hexfield.FormatAddress(w.Watcher),
 		RegistryId:    w.RegistryID.Hex(),
 		RegistryEpoch: w.RegistryEpoch,
 		CommitIndex:   w.CommitIndex,
@@ -66,7 +66,7 @@ func (w *Watermark) ToProto() *bcrv1.Watermark {
 
 // WatermarkFromProto is the inverse of Watermark.ToProto.
 func WatermarkFromProto(message *bcrv1.Watermark) (Watermark, error) {
-	var parser ledger.FieldParser
+	var parser hexfield.FieldParser
 	watermark := Watermark{
 		Watcher:       parser.ParseAddress("watermark.watcher", message.GetWatcher()),
 		RegistryID:    parser.ParseHash("watermark.registry_id", message.GetRegistryId()),

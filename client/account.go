@@ -14,7 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -100,7 +100,7 @@ func (a *Account) newAuthorization(ctx context.Context) (claim.Authorization, er
 		ExpiryClockMs: registry.GetClockMs() + uint64(requestLifetime.Milliseconds()),
 	}
 	rand.Read(authorization.Salt[:])
-	authorization.RegistryID, err = ledger.ParseHash("registry_id", registry.GetRegistryId())
+	authorization.RegistryID, err = hexfield.ParseHash("registry_id", registry.GetRegistryId())
 	return authorization, err
 }
 

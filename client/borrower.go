@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -53,8 +54,8 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 		return nil, err
 	}
 	gaps, err := a.client.GetGaps(ctx, &bcrv1.GetGapsRequest{
-		Wallet:        ledger.FormatAddress(history.Wallet),
-		Account:       ledger.FormatAddress(a.Address()),
+		Wallet:        hexfield.FormatAddress(history.Wallet),
+		Account:       hexfield.FormatAddress(a.Address()),
 		IgnoresSeries: history.IgnoresSeries,
 		Policy: &bcrv1.Policy{
 			ChainId:     registry.GetSource().GetChainId(),

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -64,7 +64,7 @@ func splitVerdictRequest(request *bcrv1.StreamVerdictsRequest) (shards []*bcrv1.
 		return nil, apierror.New(apierror.InvalidArgument, "cannot follow %d wallets with %d cursors", len(wallets), len(cursors))
 	}
 	for i, address := range request.GetWallets() {
-		if _, err := ledger.ParseAddress("wallet", address); err != nil {
+		if _, err := hexfield.ParseAddress("wallet", address); err != nil {
 			return nil, fmt.Errorf("wallets[%d]: %w", i, err)
 		}
 		if wallets[i].address = strings.ToLower(address); len(cursors) > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -31,9 +32,9 @@ func (a Attestation) ToProto() *bcrv1.Attestation {
 	return &bcrv1.Attestation{PublicKey: hexutil.Encode(a.PublicKey), Signature: hexutil.Encode(a.Signature)}
 }
 
-// AttestationFromProto is the inverse of Attestation.ToProto.
-func AttestationFromProto(message *bcrv1.Attestation) (Attestation, error) {
-	var parser FieldParser
+// attestationFromProto is the inverse of Attestation.ToProto.
+func attestationFromProto(message *bcrv1.Attestation) (Attestation, error) {
+	var parser hexfield.FieldParser
 	attestation := Attestation{
 		PublicKey: parser.ParseBytes("attestation.public_key", message.GetPublicKey(), ed25519.PublicKeySize),
 		Signature: parser.ParseBytes("attestation.signature", message.GetSignature(), ed25519.SignatureSize),
@@ -56,7 +57,7 @@ func attestationsFromProto(messages []*bcrv1.Attestation) ([]Attestation, error)
 	}
 	attestations := make([]Attestation, len(messages))
 	for i, message := range messages {
-		if attestations[i], err = AttestationFromProto(message); err != nil {
+		if attestations[i], err = attestationFromProto(message); err != nil {
 			return nil, err
 		}
 	}
@@ -160,7 +161,7 @@ func AttestorSetFromProto(message *bcrv1.AttestorSet) (AttestorSet, error) {
 	if err := checkAttestorCount("attestors.public_keys", len(message.GetPublicKeys())); err != nil {
 		return AttestorSet{}, err
 	}
-	var parser FieldParser
+	var parser hexfield.FieldParser
 	set := AttestorSet{Epoch: message.GetEpoch(), Threshold: int(message.GetThreshold())}
 	for _, key := range message.GetPublicKeys() {
 		set.PublicKeys = append(set.PublicKeys, parser.ParseBytes("attestors.public_keys", key, ed25519.PublicKeySize))

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/leafhash"
 	"github.com/wuyan-lending/bcr/merkle"
 )
 
@@ -56,9 +57,9 @@ func (b *Block) Validate() error {
 	return nil
 }
 
-var leafHashers = sync.Pool{New: func() any { return new(merkle.LeafHasher) }}
+var leafHashers = sync.Pool{New: func() any { return new(leafhash.Hasher) }}
 
-func (b *Block) hashLeaves(hasher *merkle.LeafHasher) []common.Hash {
+func (b *Block) hashLeaves(hasher *leafhash.Hasher) []common.Hash {
 	hasher.Reset()
 	var packed [MaxPackedEventSize]byte
 	for i := range b.Events {
@@ -69,14 +70,14 @@ func (b *Block) hashLeaves(hasher *merkle.LeafHasher) []common.Hash {
 
 // EventsRoot returns the root of the block's events tree. It does not allocate.
 func (b *Block) EventsRoot() common.Hash {
-	hasher := leafHashers.Get().(*merkle.LeafHasher)
+	hasher := leafHashers.Get().(*leafhash.Hasher)
 	defer leafHashers.Put(hasher)
 	return merkle.ComputeRoot(b.hashLeaves(hasher))
 }
 
 // BuildTree replaces tree with the block's events tree.
 func (b *Block) BuildTree(tree *merkle.Tree) {
-	hasher := leafHashers.Get().(*merkle.LeafHasher)
+	hasher := leafHashers.Get().(*leafhash.Hasher)
 	defer leafHashers.Put(hasher)
 	tree.Build(b.hashLeaves(hasher))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -47,7 +48,7 @@ func (c Checkpoint) ToProto() *bcrv1.Checkpoint {
 
 // CheckpointFromProto is the inverse of Checkpoint.ToProto.
 func CheckpointFromProto(message *bcrv1.Checkpoint) (Checkpoint, error) {
-	var parser FieldParser
+	var parser hexfield.FieldParser
 	checkpoint := Checkpoint{
 		SourceID:      parser.ParseHash("checkpoint.source_id", message.GetSourceId()),
 		AttestorEpoch: message.GetAttestorEpoch(),

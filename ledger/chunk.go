@@ -10,6 +10,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 )
 
 const (
@@ -31,7 +32,7 @@ func (s Source) BuildHeaderChunk(log tlog.HashReader, headers []Header, checkpoi
 	if err := cmp.Or(s.CheckHeight(first.Height, checkpointHeight), s.CheckHeight(last.Height, checkpointHeight)); err != nil {
 		return nil, err
 	}
-	chunk := make([]byte, 0, chunkPrefixSize+len(headers)*chunkEntrySize+MaxProofHashes*common.HashLength)
+	chunk := make([]byte, 0, chunkPrefixSize+len(headers)*chunkEntrySize+hexfield.MaxProofHashes*common.HashLength)
 	chunk = binary.BigEndian.AppendUint64(chunk, first.Height)
 	chunk = binary.BigEndian.AppendUint32(chunk, uint32(len(headers)))
 	chunk = append(chunk, first.ParentHash[:]...)

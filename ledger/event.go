@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/merkle"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -179,10 +180,10 @@ func newTruncatedError(name string, size, requiredSize int) error {
 func (e *Event) ToProto() *bcrv1.Event {
 	message := &bcrv1.Event{
 		Position:   e.Position.ToProto(),
-		Contract:   FormatAddress(e.Contract),
-		Topics:     FormatHashes(e.Topics),
+		Contract:   hexfield.FormatAddress(e.Contract),
+		Topics:     hexfield.FormatHashes(e.Topics),
 		DataLength: e.DataLength,
-		DataPrefix: formatHex(e.DataPrefix),
+		DataPrefix: hexfield.FormatHex(e.DataPrefix),
 	}
 	if e.DataLength > DataPrefixSize {
 		message.DataRestHash = e.DataRestHash.Hex()
@@ -195,7 +196,7 @@ func EventFromProto(message *bcrv1.Event) (Event, error) {
 	if len(message.GetTopics()) > MaxTopics {
 		return Event{}, newTopicCountError(len(message.GetTopics()))
 	}
-	var parser FieldParser
+	var parser hexfield.FieldParser
 	event := Event{
 		Position:   PositionFromProto(message.GetPosition()),
 		Contract:   parser.ParseAddress("event.contract", message.GetContract()),

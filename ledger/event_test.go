@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -88,21 +87,6 @@ func TestPackedBlockMustHaveItsDeclaredSize(t *testing.T) {
 	binary.BigEndian.PutUint32(packed[80:], ledger.MaxBlockEvents)
 	require.Error(t, block.Decode(packed))
 	require.Zero(t, cap(block.Events), "the count is checked before allocation")
-}
-
-func TestAddressInMixedCaseNeedsItsChecksum(t *testing.T) {
-	const address = "0x7d2768dE32b0b80b7a3454c06BdAc94A69DDc7A9"
-	for _, text := range []string{address, strings.ToLower(address), strings.ToUpper(address)} {
-		parsed, err := ledger.ParseAddress("wallet", text)
-		require.NoError(t, err)
-		require.Equal(t, address, parsed.Hex())
-	}
-	_, err := ledger.ParseAddress("wallet", strings.Replace(address, "d", "D", 1))
-	require.ErrorContains(t, err, "checksum")
-	for _, text := range []string{"", "0x", address[2:], address[:41], address + "0", " " + address, address[:41] + "g"} {
-		_, err := ledger.ParseAddress("wallet", text)
-		require.ErrorContains(t, err, "wallet: expected 0x and 40 hex digits")
-	}
 }
 
 func FuzzDecodeBlock(f *testing.F) {

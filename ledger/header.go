@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -52,7 +53,7 @@ func (h Header) ToProto() *bcrv1.Header {
 
 // HeaderFromProto is the inverse of Header.ToProto.
 func HeaderFromProto(message *bcrv1.Header) (Header, error) {
-	var parser FieldParser
+	var parser hexfield.FieldParser
 	header := Header{
 		SourceID:   parser.ParseHash("header.source_id", message.GetSourceId()),
 		Height:     message.GetHeight(),

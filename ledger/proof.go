@@ -7,6 +7,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/merkle"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -68,18 +69,18 @@ func (p *EventProof) ToProto() *bcrv1.EventProof {
 	return &bcrv1.EventProof{
 		Event:      p.Event.ToProto(),
 		EventCount: p.EventCount,
-		EventPath:  FormatHashes(p.EventPath),
+		EventPath:  hexfield.FormatHashes(p.EventPath),
 		Header:     p.Header.ToProto(),
-		HeaderPath: FormatHashes(p.HeaderPath),
+		HeaderPath: hexfield.FormatHashes(p.HeaderPath),
 	}
 }
 
 // EventProofFromProto is the inverse of EventProof.ToProto. It does not verify the proof.
 func EventProofFromProto(message *bcrv1.EventProof) (EventProof, error) {
 	event, eventErr := EventFromProto(message.GetEvent())
-	eventPath, eventPathErr := ParseHashes("event_path", message.GetEventPath())
+	eventPath, eventPathErr := hexfield.ParseHashes("event_path", message.GetEventPath())
 	header, headerErr := HeaderFromProto(message.GetHeader())
-	headerPath, headerPathErr := ParseHashes("header_path", message.GetHeaderPath())
+	headerPath, headerPathErr := hexfield.ParseHashes("header_path", message.GetHeaderPath())
 	proof := EventProof{Event: event, EventCount: message.GetEventCount(), EventPath: eventPath, Header: header, HeaderPath: headerPath}
 	return proof, cmp.Or(eventErr, eventPathErr, headerErr, headerPathErr)
 }

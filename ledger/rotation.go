@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -53,7 +54,7 @@ func (r Rotation) ToProto() *bcrv1.Rotation {
 
 // RotationFromProto is the inverse of Rotation.ToProto.
 func RotationFromProto(message *bcrv1.Rotation) (Rotation, error) {
-	sourceID, sourceErr := ParseHash("rotation.source_id", message.GetSourceId())
+	sourceID, sourceErr := hexfield.ParseHash("rotation.source_id", message.GetSourceId())
 	next, nextErr := AttestorSetFromProto(message.GetNext())
 	attestations, attestationsErr := attestationsFromProto(message.GetAttestations())
 	return Rotation{SourceID: sourceID, Next: next, Attestations: attestations}, cmp.Or(sourceErr, nextErr, attestationsErr)

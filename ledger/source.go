@@ -7,6 +7,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -30,7 +31,7 @@ func (s Source) ToProto(attestors AttestorSet) *bcrv1.SourceDescriptor {
 
 // SourceFromProto is the inverse of Source.ToProto.
 func SourceFromProto(message *bcrv1.SourceDescriptor) (Source, AttestorSet, error) {
-	id, err := ParseHash("source_id", message.GetSourceId())
+	id, err := hexfield.ParseHash("source_id", message.GetSourceId())
 	if err != nil {
 		return Source{}, AttestorSet{}, err
 	}

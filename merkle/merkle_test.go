@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/merkle"
 )
 
@@ -63,7 +64,7 @@ func TestRootAndPathsMatchTheRecursiveDefinition(t *testing.T) {
 
 func TestBatchRecomputesTheRootsOfTreesOfDifferentHeights(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var batch merkle.Batch
+	var batch treehash.Batch
 	for treeCount := range 40 {
 		var expected []common.Hash
 		for range treeCount {
@@ -116,16 +117,16 @@ func TestZeroNodesAndRootsProveNothing(t *testing.T) {
 func TestEverySiblingIsConsumedExactlyOnce(t *testing.T) {
 	tree, leaves := buildTree(7)
 	path := tree.Prove(2)
-	for _, invalid := range [][]common.Hash{nil, path[:2], path[1:], append(slices.Clone(path), path[2]), make([]common.Hash, merkle.MaxDepth+1)} {
+	for _, invalid := range [][]common.Hash{nil, path[:2], path[1:], append(slices.Clone(path), path[2]), make([]common.Hash, treehash.MaxDepth+1)} {
 		require.Error(t, merkle.VerifyPath(tree.Root(), 7, 2, leaves[2], invalid))
 		require.NoError(t, merkle.VerifyPath(tree.Root(), 7, 2, leaves[2], path))
 	}
-	require.Error(t, merkle.VerifyPath(tree.Root(), math.MaxUint32, 2, leaves[2], make([]common.Hash, merkle.MaxDepth)))
+	require.Error(t, merkle.VerifyPath(tree.Root(), math.MaxUint32, 2, leaves[2], make([]common.Hash, treehash.MaxDepth)))
 }
 
 func TestEveryLeafIsConsumedExactlyOnce(t *testing.T) {
 	for _, indexes := range [][]uint32{nil, {1, 1}, {2, 1}, {4}} {
-		_, err := new(merkle.Batch).Add(4, indexes, make([]common.Hash, len(indexes)), make([]byte, 256))
+		_, err := new(treehash.Batch).Add(4, indexes, make([]common.Hash, len(indexes)), make([]byte, 256))
 		require.Error(t, err, "indexes %v", indexes)
 	}
 }
@@ -138,7 +139,7 @@ func FuzzMultiproof(f *testing.F) {
 		for _, index := range indexBytes {
 			indexes = append(indexes, uint32(index%13))
 		}
-		var batch merkle.Batch
+		var batch treehash.Batch
 		rest, err := batch.Add(leafCount, indexes, selectLeaves(leaves, indexes), proof)
 		if err == nil && batch.ComputeRoots()[0] == tree.Root() {
 			require.EqualValues(t, 13, leafCount)
@@ -147,27 +148,11 @@ func FuzzMultiproof(f *testing.F) {
 	})
 }
 
-func TestLeafHasherEqualsHashLeafForEverySize(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{1})
-	var hasher merkle.LeafHasher
-	for firstSize := range 600 {
-		hasher.Reset()
-		var expected []common.Hash
-		for i := range 1 + firstSize%67 {
-			encoding := make([]byte, firstSize+i%3*40)
-			_, _ = random.Read(encoding)
-			hasher.Add(encoding)
-			expected = append(expected, merkle.HashLeaf(encoding))
-		}
-		require.Equal(t, expected, hasher.Flush(), "first size %d", firstSize)
-	}
-}
-
 func TestGroupProverEqualsWholeTrees(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	var prover merkle.GroupProver
+	var prover treehash.GroupProver
 	for _, maxIndexCount := range []int{200, 1, 3} {
-		var trees []merkle.PartialTree
+		var trees []treehash.PartialTree
 		var knownLeaves, groupNodes, expectedRoots []common.Hash
 		var expectedProofs []byte
 		for leafCount := 1; leafCount <= 200; leafCount++ {
@@ -178,11 +163,11 @@ func TestGroupProverEqualsWholeTrees(t *testing.T) {
 			}
 			slices.Sort(indexes)
 			for leafIndex, leaf := range leaves {
-				if slices.ContainsFunc(indexes, func(index uint32) bool { return int(index)/merkle.GroupSize == leafIndex/merkle.GroupSize }) {
+				if slices.ContainsFunc(indexes, func(index uint32) bool { return int(index)/treehash.GroupSize == leafIndex/treehash.GroupSize }) {
 					knownLeaves = append(knownLeaves, leaf)
 				}
 			}
-			trees, groupNodes = append(trees, merkle.PartialTree{LeafCount: uint32(leafCount), Indexes: indexes}), append(groupNodes, tree.GroupNodes()...)
+			trees, groupNodes = append(trees, treehash.PartialTree{LeafCount: uint32(leafCount), Indexes: indexes}), append(groupNodes, tree.GroupNodes()...)
 			expectedProofs, expectedRoots = tree.AppendMultiproof(expectedProofs, indexes), append(expectedRoots, tree.Root())
 		}
 		proofs, roots := prover.AppendMultiproofs(nil, trees, knownLeaves, groupNodes)

@@ -133,11 +133,5 @@ func (c Chain) GetBuiltin(name string) (Policy, error) {
 		"%.200q is not a built-in policy of chain %d (%s)", name, builtins[0].ChainID, strings.Join(names, ", "))
 }
 
-// ListProtocols returns the protocols of Mainnet.
-func ListProtocols() []Protocol { return Mainnet.ListProtocols() }
-
-// ListBuiltins returns the built-in policies of Mainnet.
-func ListBuiltins() []Policy { return Mainnet.ListBuiltins() }
-
 // GetBuiltin returns the named built-in policy of Mainnet.
 func GetBuiltin(name string) (Policy, error) { return Mainnet.GetBuiltin(name) }

@@ -1,13 +1,9 @@
 package policy
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/ledger"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // Chain is an EIP-155 chain id. It selects the contracts behind the name of a built-in policy. As a receiver, 0
@@ -21,25 +17,6 @@ const (
 	Base      Chain = 8453
 	Arbitrum  Chain = 42161
 )
-
-// ResolveChainFilter returns the filter of a request that gives either the name of a built-in policy or a filter,
-// for a registry or source of the chain sourceChainID. policyChainID is the chain that the request names, or 0.
-func ResolveChainFilter(sourceChainID, policyChainID uint64, builtin string, message *bcrv1.Filter) (*claim.Filter, error) {
-	var resolved Policy
-	var err error
-	switch {
-	case (builtin == "") == (message == nil):
-		err = apierror.New(apierror.InvalidArgument, "set exactly one of builtin and filter")
-	case message != nil:
-		resolved.Filter, err = claim.FilterFromProto(message)
-	default:
-		resolved, err = Chain(sourceChainID).GetBuiltin(builtin)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return resolved.Filter, CheckChain(sourceChainID, cmp.Or(policyChainID, resolved.ChainID), resolved.Filter)
-}
 
 // CheckChain returns a FailedPrecondition error unless a registry of the chain sourceChainID can answer for filter,
 // which is about the chain policyChainID. If that is 0, a filter with a contract that is listed for another chain
@@ -76,18 +53,4 @@ func findOtherChain(sourceChain Chain, filter *claim.Filter) Chain {
 		}
 	}
 	return 0
-}
-
-// ResolveFirstHeight returns the height from which filter needs coverage under a policy that starts at firstHeight.
-// That is the source's first height if it is higher and no contract of filter existed below it. So every height that
-// the source has stays required, which the simulated chain relies on: its contracts emit events from height 0.
-func ResolveFirstHeight(source ledger.Source, filter *claim.Filter, firstHeight uint64) uint64 {
-	mayPrecedeSource := func(term claim.Term) bool {
-		protocol := Chain(source.ChainID).FindProtocol(term.Contract)
-		return source.ChainID == 0 || protocol == nil || protocol.MinDeploymentHeight < source.FirstHeight
-	}
-	if firstHeight >= source.FirstHeight || slices.ContainsFunc(filter.Terms(), mayPrecedeSource) {
-		return firstHeight
-	}
-	return source.FirstHeight
 }

@@ -6,24 +6,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 )
-
-func TestPolicyOfAnotherChainIsRefused(t *testing.T) {
-	mainnetFilter := getBuiltin(t, "aave-v3").Filter.ToEncodedProto()
-	for _, sourceChainID := range []uint64{0, 1337, 8453} {
-		for _, policyChainID := range []uint64{0, 1} {
-			_, err := policy.ResolveChainFilter(sourceChainID, policyChainID, "", mainnetFilter)
-			require.Equal(t, apierror.FailedPrecondition, apierror.ReasonOf(err), "source %d, policy %d", sourceChainID, policyChainID)
-		}
-	}
-	for _, chainIDs := range [][2]uint64{{0, 0}, {1337, 0}, {1337, 1337}, {8453, 1}, {1, 8453}} {
-		_, err := policy.ResolveChainFilter(chainIDs[0], chainIDs[1], policy.NeverLiquidated, nil)
-		require.Equal(t, apierror.FailedPrecondition, apierror.ReasonOf(err), chainIDs)
-	}
-}
 
 func TestUnlistedContractsSuitAnyChain(t *testing.T) {
 	parsed, err := policy.Chain(1337).Parse(formatClause(unlistedContract, aaveLiquidation, "user"))
@@ -39,7 +25,7 @@ func TestBuiltinFollowsTheSourceChain(t *testing.T) {
 		8453:  "0xA238Dd80C259a72e81d7e4664a9801593F98d1c5",
 		42161: "0x794a61358D6845594F94dc1DB02A252b5b4814aD",
 	} {
-		filter, err := policy.ResolveChainFilter(chainID, 0, policy.NeverLiquidated, nil)
+		filter, err := chainpolicy.ResolveChainFilter(chainID, 0, policy.NeverLiquidated, nil)
 		require.NoError(t, err)
 		require.NoError(t, policy.CheckChain(chainID, 0, filter), "Morpho Blue has one address on Base and mainnet")
 		wallet := common.Address{7}
@@ -57,26 +43,6 @@ func TestMainnetClauseDoesNotFollowAnIncludeToAnotherChain(t *testing.T) {
 	parsed, err := policy.Parse(append(content, "chain_id: 8453"...))
 	require.NoError(t, err)
 	require.NoError(t, policy.CheckChain(8453, parsed.ChainID, parsed.Filter))
-}
-
-func TestCoverageIsWaivedOnlyBelowBothSourceAndDeployment(t *testing.T) {
-	const mergeHeight = 15_537_394
-	for _, test := range []struct {
-		name     string
-		source   ledger.Source
-		expected uint64
-	}{
-		{"aave-v3", ledger.Source{ChainID: 1, FirstHeight: mergeHeight}, mergeHeight},
-		{"aave-v3", ledger.Source{ChainID: 1, FirstHeight: 17_000_000}, 0},
-		{"aave-v3", ledger.Source{ChainID: 1}, 0},
-		{"aave-v3", ledger.Source{FirstHeight: mergeHeight}, 0},
-		{"aave-v3", ledger.Source{ChainID: 8453, FirstHeight: mergeHeight}, 0},
-		{"morpho-blue", ledger.Source{ChainID: 8453, FirstHeight: mergeHeight}, 0},
-		{"compound-v3", ledger.Source{ChainID: 1, FirstHeight: mergeHeight}, 0},
-		{policy.NeverLiquidated, ledger.Source{ChainID: 1, FirstHeight: mergeHeight}, 0},
-	} {
-		require.Equal(t, test.expected, policy.ResolveFirstHeight(test.source, getBuiltin(t, test.name).Filter, 0), test)
-	}
 }
 
 func TestRollupContractIsRefusedOnAnotherListedChain(t *testing.T) {

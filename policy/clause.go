@@ -10,7 +10,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 )
 
 // overrideKey is the key with which a clause says that it means an unknown event, or a slot other than the borrower's.
@@ -92,7 +92,7 @@ func (f fileClause) buildClause(contracts []common.Address, event string) (claim
 func resolveLayout(event string) (EventLayout, error) {
 	var layout EventLayout
 	if strings.HasPrefix(strings.ToLower(event), "0x") {
-		topic0, err := ledger.ParseHash("topic 0", event)
+		topic0, err := hexfield.ParseHash("topic 0", event)
 		if err != nil {
 			return EventLayout{}, err
 		}

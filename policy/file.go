@@ -22,8 +22,8 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 )
 
-// MaxFileSize is the size of the largest policy file.
-const MaxFileSize = 1 << 20
+// maxFileSize is the size of the largest policy file.
+const maxFileSize = 1 << 20
 
 // Load is Chain.Load for a source of any chain, with the built-in policies of Mainnet.
 func Load(nameOrPath string) (Policy, error) { return Chain(0).Load(nameOrPath) }
@@ -45,7 +45,7 @@ func (c Chain) Load(nameOrPath string) (Policy, error) {
 		return Policy{}, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	content, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
 	if err != nil {
 		return Policy{}, err
 	}
@@ -93,8 +93,8 @@ func (c Chain) Parse(content []byte) (Policy, error) {
 }
 
 func parseDocument(content []byte) (*yaml.Node, error) {
-	if len(content) > MaxFileSize {
-		return nil, fmt.Errorf("the file is larger than the limit of %d bytes", MaxFileSize)
+	if len(content) > maxFileSize {
+		return nil, fmt.Errorf("the file is larger than the limit of %d bytes", maxFileSize)
 	}
 	if json.Valid(content) {
 		content = jsonStringPattern.ReplaceAllFunc(content, convertJSONString)

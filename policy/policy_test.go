@@ -12,6 +12,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -60,7 +61,7 @@ func TestBuiltinsSelectTheBorrowerOfEachLiquidation(t *testing.T) {
 func TestNeverLiquidatedIsTheUnionOfTheProtocols(t *testing.T) {
 	union := getBuiltin(t, policy.NeverLiquidated)
 	var terms []claim.Term
-	for _, protocol := range policy.ListProtocols() {
+	for _, protocol := range policy.Mainnet.ListProtocols() {
 		terms = append(terms, getBuiltin(t, protocol.Name).Filter.Terms()...)
 		require.Contains(t, union.Description, protocol.Title)
 	}
@@ -94,7 +95,7 @@ func TestProtocolsMatchTheReferenceTable(t *testing.T) {
 			}
 		}
 	}
-	for _, protocol := range policy.ListProtocols() {
+	for _, protocol := range policy.Mainnet.ListProtocols() {
 		listed = append(listed, protocol.Contracts...)
 	}
 	require.ElementsMatch(t, expected, listed)
@@ -122,16 +123,16 @@ func TestTailSettingsAreSentWithTheLendersClock(t *testing.T) {
 
 func TestResolveChainFilterNeedsExactlyOneOfNameAndFilter(t *testing.T) {
 	expected := getBuiltin(t, "spark").Filter
-	byName, err := policy.ResolveChainFilter(1, 0, "spark", nil)
+	byName, err := chainpolicy.ResolveChainFilter(1, 0, "spark", nil)
 	require.NoError(t, err)
 	require.Same(t, expected, byName)
-	byValue, err := policy.ResolveChainFilter(1, 0, "", expected.ToProto())
+	byValue, err := chainpolicy.ResolveChainFilter(1, 0, "", expected.ToProto())
 	require.NoError(t, err)
 	require.Equal(t, expected.Hash(), byValue.Hash())
 
-	_, neitherErr := policy.ResolveChainFilter(1, 0, "", nil)
-	_, bothErr := policy.ResolveChainFilter(1, 0, "spark", expected.ToProto())
-	_, unknownErr := policy.ResolveChainFilter(1, 0, "maker", nil)
+	_, neitherErr := chainpolicy.ResolveChainFilter(1, 0, "", nil)
+	_, bothErr := chainpolicy.ResolveChainFilter(1, 0, "spark", expected.ToProto())
+	_, unknownErr := chainpolicy.ResolveChainFilter(1, 0, "maker", nil)
 	for _, err := range []error{neitherErr, bothErr, unknownErr} {
 		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 )
 
 // EventKind is the meaning of a lending event.
@@ -122,7 +122,7 @@ func defineContracts(addresses ...string) []common.Address {
 }
 
 func parseContracts(addresses []string) ([]common.Address, error) {
-	var parser ledger.FieldParser
+	var parser hexfield.FieldParser
 	contracts := make([]common.Address, len(addresses))
 	for i, address := range addresses {
 		contracts[i] = parser.ParseAddress("contracts", address)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/plan"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
@@ -52,7 +53,7 @@ func prepareValues(ctx context.Context, workloadPath string, claimCount int) (va
 			return err
 		}
 		encoded, err := proto.Marshal(request)
-		prepared.submissions[index], prepared.bodies[index] = string(encoded), string(claim.CompressMembers(verified.Members))
+		prepared.submissions[index], prepared.bodies[index] = string(encoded), string(bodycodec.CompressMembers(verified.Members))
 		return err
 	})
 }

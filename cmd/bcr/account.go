@@ -9,7 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -37,7 +37,7 @@ func newAccountNewCommand(flags *clientFlags) *cobra.Command {
 				return err
 			}
 			account := crypto.PubkeyToAddress(key.PublicKey)
-			report := &bcrv1.AccountReport{Account: ledger.FormatAddress(account), KeyFile: path}
+			report := &bcrv1.AccountReport{Account: hexfield.FormatAddress(account), KeyFile: path}
 			return printResult(command, report, fmt.Sprintf("Account   %s\nKey file  %s", account, path))
 		},
 	}
@@ -53,7 +53,7 @@ func newAccountBalanceCommand(flags *clientFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			balance, err := registry.GetBalance(command.Context(), &bcrv1.GetBalanceRequest{Account: ledger.FormatAddress(account)})
+			balance, err := registry.GetBalance(command.Context(), &bcrv1.GetBalanceRequest{Account: hexfield.FormatAddress(account)})
 			if err != nil {
 				return err
 			}
@@ -68,7 +68,7 @@ func newAccountTransferCommand(flags *clientFlags) *cobra.Command {
 	amount := command.Flags().Uint64("amount", 0, "the `amount` to move")
 	requireFlags(command, "to", "amount")
 	command.RunE = flags.withClient(func(command *cobra.Command, registry *client.Client, _ []string) error {
-		recipient, recipientErr := ledger.ParseAddress("--to", *recipientText)
+		recipient, recipientErr := hexfield.ParseAddress("--to", *recipientText)
 		account, accountErr := flags.loadAccount(registry)
 		if err := cmp.Or(recipientErr, accountErr); err != nil {
 			return err

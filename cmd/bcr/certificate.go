@@ -12,7 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/cmd/internal/certificatefile"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -136,7 +136,7 @@ func printCertificateReport(command *cobra.Command, signed *certificate.Certific
 	}
 	text := summary.String()
 	if verdict := signed.Verdict; verdict != nil {
-		report.Verdict, text = verdict.ToProto(), display.FormatVerdictKind(verdict.Kind)+" "+ledger.FormatAddress(verdict.Wallet)
+		report.Verdict, text = verdict.ToProto(), display.FormatVerdictKind(verdict.Kind)+" "+hexfield.FormatAddress(verdict.Wallet)
 		if verdict.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
 			text += fmt.Sprintf(": final through height %d, swept through height %d (%s)",
 				verdict.FinalHeight, verdict.SweptHeight, time.Unix(int64(verdict.SweptTimestamp), 0).UTC().Format(time.RFC3339))
@@ -173,7 +173,7 @@ func loadCertificate(command *cobra.Command, path, walletText string) (_ *certif
 	if err != nil || !command.Flags().Changed("wallet") {
 		return signed, leaves, err
 	}
-	wallet, err := ledger.ParseAddress("--wallet", walletText)
+	wallet, err := hexfield.ParseAddress("--wallet", walletText)
 	if err == nil {
 		signed, err = signed.ExtractWallet(leaves, wallet)
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/policy"
 )
 
@@ -64,7 +64,7 @@ func (f *clientFlags) loadAccount(registry *client.Client) (*client.Account, err
 // resolveAddress parses the named address argument. If it is empty, the result is the address of the key.
 func (f *clientFlags) resolveAddress(registry *client.Client, name, text string) (common.Address, error) {
 	if text != "" {
-		return ledger.ParseAddress(name, text)
+		return hexfield.ParseAddress(name, text)
 	}
 	if f.keyPath == "" {
 		return common.Address{}, errors.New("set " + name + ", or --key (BCR_KEY) to use the key's address")

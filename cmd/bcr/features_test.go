@@ -17,10 +17,10 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/evidence"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
-	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -188,7 +188,7 @@ func (f *featureBench) measureRefutations(size string, source bcrv1connect.Sourc
 func (f *featureBench) measureBulkReads() {
 	wallets := make([]string, 10_000)
 	for i := range wallets {
-		if wallets[i] = ledger.FormatAddress(f.chain.Wallet(i)); i%10 == 0 {
+		if wallets[i] = hexfield.FormatAddress(f.chain.Wallet(i)); i%10 == 0 {
 			f.sealClaim(i, policy.NeverLiquidated)
 		}
 	}

@@ -17,12 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
-	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -58,7 +58,7 @@ func startFollowedBook(t testing.TB, config devnet.Config, walletCount int) *fol
 	require.NoError(t, f.WaitForSeries(t.Context()))
 	var rows bytes.Buffer
 	for i := range walletCount {
-		fmt.Fprintln(&rows, ledger.FormatAddress(registrytest.DeriveWallet(i)))
+		fmt.Fprintln(&rows, hexfield.FormatAddress(registrytest.DeriveWallet(i)))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(f.directory, "book.csv"), rows.Bytes(), 0o600))
 	output, err := os.Create(filepath.Join(f.directory, "changes.csv"))

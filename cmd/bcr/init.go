@@ -13,9 +13,9 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/source"
-	"github.com/wuyan-lending/bcr/ledger"
 )
 
 func init() { registerCommand(newInitCommand) }
@@ -115,7 +115,7 @@ func (f *initFlags) buildConfig() (provision.Config, error) {
 	config.Source, config.Attestors, config.Replicas = descriptor.Source, descriptor.Attestors, f.listReplicas()
 	config.Limits.MinWindowMs, config.Limits.MaxWindowMs = uint64(f.minWindow.Milliseconds()), uint64(f.maxWindow.Milliseconds())
 	for _, text := range f.watcherAddresses {
-		address, err := ledger.ParseAddress("--watcher-address", text)
+		address, err := hexfield.ParseAddress("--watcher-address", text)
 		if err != nil {
 			return config, err
 		}
@@ -156,7 +156,7 @@ func checkHosts(hosts []string) error {
 func parseBalances(texts map[string]string) (map[common.Address]uint64, error) {
 	balances := make(map[common.Address]uint64)
 	for addressText, amountText := range texts {
-		address, err := ledger.ParseAddress("--balance", addressText)
+		address, err := hexfield.ParseAddress("--balance", addressText)
 		if err != nil {
 			return nil, err
 		}

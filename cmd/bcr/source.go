@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/source"
@@ -68,7 +69,7 @@ func newSourceInitCommand(dataDirectory *string) *cobra.Command {
 }
 
 func parsePublicKeys(texts []string) ([]ed25519.PublicKey, error) {
-	var parser ledger.FieldParser
+	var parser hexfield.FieldParser
 	var keys []ed25519.PublicKey
 	for _, text := range texts {
 		keys = append(keys, parser.ParseBytes("attestor public key", text, ed25519.PublicKeySize))

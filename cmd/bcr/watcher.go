@@ -9,8 +9,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/watcher"
-	"github.com/wuyan-lending/bcr/ledger"
 )
 
 func init() { registerCommand(newWatcherCommand) }
@@ -65,7 +65,7 @@ func newWatcherCommand() *cobra.Command {
 func loadWatcherIdentities(payees, keyPaths []string) ([]watcher.Identity, error) {
 	var identities []watcher.Identity
 	for _, text := range payees {
-		payee, err := ledger.ParseAddress("--payee", text)
+		payee, err := hexfield.ParseAddress("--payee", text)
 		if err != nil {
 			return nil, err
 		}

@@ -182,7 +182,7 @@ func (g *scopeGenerator) newSignatureFilter(termCount int) *claim.Filter {
 // tokens pad it to termCount.
 func (g *scopeGenerator) newLendingFilter(termCount int) *claim.Filter {
 	var terms []claim.Term
-	for _, protocol := range policy.ListProtocols() {
+	for _, protocol := range policy.Mainnet.ListProtocols() {
 		for _, contract := range protocol.Contracts {
 			for _, event := range protocol.Events {
 				terms = append(terms, claim.Term{Contract: contract, Topic0: event.Topic0, Slot: event.BorrowerSlot})

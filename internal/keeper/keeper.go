@@ -26,6 +26,7 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -166,7 +167,7 @@ func checkActiveSeries(state *snapshot) error {
 // checkFunds returns an error unless the account can bond a claim of each active series.
 func (k *keeper) checkFunds(ctx context.Context, state *snapshot) error {
 	balance, err := k.Registry.GetBalance(ctx, &bcrv1.GetBalanceRequest{
-		Account:     ledger.FormatAddress(k.account),
+		Account:     hexfield.FormatAddress(k.account),
 		Consistency: &bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}},
 	})
 	if err != nil {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -156,7 +158,7 @@ func (k *keeper) proveMembers(ctx context.Context, state *snapshot, next draft) 
 			return provenClaim{}, fmt.Errorf("the source proved %d events, but the keeper counts %d", memberCount, next.MemberCount)
 		}
 		proven := provenClaim{draft: next, members: response.GetProvenMembers()}
-		proven.MembersRoot, err = ledger.ParseHash("members_root", response.GetClaim().GetMembersRoot())
+		proven.MembersRoot, err = hexfield.ParseHash("members_root", response.GetClaim().GetMembersRoot())
 		return proven, err
 	}
 	proven, sourceIndex, err := callSources(ctx, &k.sources, int(next.MemberCount), prepareClaim)
@@ -166,8 +168,8 @@ func (k *keeper) proveMembers(ctx context.Context, state *snapshot, next draft) 
 
 // proveOversizedBlock builds the proof itself, because a source proves either all the events of a block or none.
 func (k *keeper) proveOversizedBlock(ctx context.Context, state *snapshot, next draft) (provenClaim, error) {
-	members, sourceIndex, err := callSources(ctx, &k.sources, blocksPerScan, func(ctx context.Context, source bcrv1connect.SourceServiceClient) (*claim.Builder, error) {
-		members, blocks := new(claim.Builder), remote.NewAttestedBlocks(source, k.Genesis.Source, state.checkpoint)
+	members, sourceIndex, err := callSources(ctx, &k.sources, blocksPerScan, func(ctx context.Context, source bcrv1connect.SourceServiceClient) (*memberproof.Builder, error) {
+		members, blocks := new(memberproof.Builder), remote.NewAttestedBlocks(source, k.Genesis.Source, state.checkpoint)
 		return members, blocks.ScanBlocks(ctx, next.ThroughHeight, next.ThroughHeight, func(block *ledger.Block) error {
 			logIndexes := listLogIndexes(next.Scope, block)
 			members.AddBlock(block, logIndexes[:min(len(logIndexes), claim.MaxBlockMatches+1)])

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -19,7 +20,7 @@ import (
 
 // setMembers replaces the members with the events at positions, in that order.
 func (d *claimDraft) setMembers(positions ...ledger.Position) {
-	var builder claim.Builder
+	var builder memberproof.Builder
 	for _, position := range positions {
 		var block ledger.Block
 		_ = getChain().ReadBlock(position.Height, &block)

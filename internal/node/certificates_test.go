@@ -14,7 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/certificate"
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -116,7 +116,7 @@ func TestBookIsCertifiedAcrossTheLossOfTwoReplicas(t *testing.T) {
 	require.NoError(t, err)
 	wallets := []string{emptyHistory.wallet.Hex()}
 	for i := range int64(walletCount - 1) {
-		wallets = append(wallets, ledger.FormatAddress(common.BigToAddress(big.NewInt(1<<40+i))))
+		wallets = append(wallets, hexfield.FormatAddress(common.BigToAddress(big.NewInt(1<<40+i))))
 	}
 	for index, size := range certifier.ListBatchSizes() {
 		_, err := certifier.CertifyBatch(t.Context(), index, &bcrv1.CertifyBookRequest{Wallets: wallets[:size], Policy: pastPolicy})

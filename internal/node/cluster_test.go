@@ -25,6 +25,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/source"
@@ -42,7 +43,7 @@ const (
 	waitTimeout  = time.Minute
 )
 
-var testPayee = ledger.FormatAddress(common.Address{0xaa})
+var testPayee = hexfield.FormatAddress(common.Address{0xaa})
 
 // testCluster is five replicas over getChain, with sweep threshold 0.
 type testCluster struct {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -17,7 +17,7 @@ func TestCompressedClaimNeedsTheBondOfItsPackedSizeAndFitsTheSmallestBudget(t *t
 	cluster := startCluster(t, "--upload-memory-bytes=1048576")
 	draft := cluster.draftClaim(largestHistory)
 	membersSize := draft.proven.GetMembersSize()
-	body := claim.CompressMembers(draft.proven[4:][:membersSize])
+	body := bodycodec.CompressMembers(draft.proven[4:][:membersSize])
 	draft.proven = slices.Concat(binary.BigEndian.AppendUint32(nil, 1<<24|uint32(len(body))), body, draft.proven[4+membersSize:])
 
 	draft.Bond = cluster.Genesis.Limits.GetMinBond(draft.Filter, membersSize) - 1

@@ -5,8 +5,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -17,7 +17,7 @@ type funds struct{ available, escrowed uint64 }
 
 func (f funds) checkAvailable(account common.Address, amount uint64) error {
 	if f.available < amount {
-		values := []any{ledger.FormatAddress(account), f.available, amount}
+		values := []any{hexfield.FormatAddress(account), f.available, amount}
 		return attachValues(apierror.New(apierror.InsufficientFunds, refusalFormats[apierror.InsufficientFunds], values...), values...)
 	}
 	return nil
@@ -85,8 +85,8 @@ func (t *transaction) moveFunds(id common.Hash, transfer *claim.Transfer) error 
 	}
 	t.appendFeed(&registrypb.FeedRecord{Transfer: &bcrv1.AppliedTransfer{
 		TransferId: id.Hex(),
-		Sender:     ledger.FormatAddress(transfer.Account),
-		Recipient:  ledger.FormatAddress(transfer.Recipient),
+		Sender:     hexfield.FormatAddress(transfer.Account),
+		Recipient:  hexfield.FormatAddress(transfer.Recipient),
 		Amount:     transfer.Amount,
 	}})
 	return t.updateBalance(transfer.Recipient, funds{}, amount)

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -52,7 +53,7 @@ func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension)
 		return err
 	}
 	if latest := t.settings.checkpoint; latest != nil {
-		proof, err := ledger.ParseHashes("consistency_proof", extension.GetConsistencyProof())
+		proof, err := hexfield.ParseHashes("consistency_proof", extension.GetConsistencyProof())
 		if err != nil {
 			return err
 		}

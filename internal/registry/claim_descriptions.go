@@ -4,7 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -82,13 +82,13 @@ func describeSettlement(stored storedClaim) *bcrv1.Settlement {
 		Status:      stored.getStatus(),
 		CommitIndex: stored.settlement.GetCommitIndex(),
 		ClockMs:     stored.settlement.GetClockMs(),
-		Account:     ledger.FormatAddress(getAccount(stored.record)),
+		Account:     hexfield.FormatAddress(getAccount(stored.record)),
 	}
 	if stored.getStatus() != statusRefuted {
 		described.ReturnedAmount = stored.record.GetBond()
 		return described
 	}
-	described.Payee = ledger.FormatAddress(common.BytesToAddress(stored.settlement.GetPayee()))
+	described.Payee = hexfield.FormatAddress(common.BytesToAddress(stored.settlement.GetPayee()))
 	described.PaidAmount, described.BurnedAmount = claim.SplitBond(stored.record.GetBond())
 	described.Omission = stored.settlement.GetOmission()
 	return described

@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -120,7 +121,7 @@ func EncodeWatermark(watermark *claim.Watermark) []byte {
 
 // EncodeCheckpoint returns the command that commits a checkpoint.
 func EncodeCheckpoint(signed ledger.SignedCheckpoint, consistencyProof []common.Hash) []byte {
-	extension := &registrypb.CheckpointExtension{Checkpoint: signed.ToProto(), ConsistencyProof: ledger.FormatHashes(consistencyProof)}
+	extension := &registrypb.CheckpointExtension{Checkpoint: signed.ToProto(), ConsistencyProof: hexfield.FormatHashes(consistencyProof)}
 	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Checkpoint{Checkpoint: extension}})
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -48,7 +48,7 @@ func (s *Store) writeGenesis(db *database) error {
 			if err := txn.updateBalance(account, funds{}, funds{available: amount}); err != nil {
 				return err
 			}
-			record.GenesisBalances = append(record.GenesisBalances, &bcrv1.Balance{Account: ledger.FormatAddress(account), Amount: amount})
+			record.GenesisBalances = append(record.GenesisBalances, &bcrv1.Balance{Account: hexfield.FormatAddress(account), Amount: amount})
 		}
 		decisionCount += uint64(len(chunk))
 		txn.putMessage(feedTable.makeKey(0, decisionCount-1), &record)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -103,7 +104,7 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	t.putMessage(settlementTable.makeKey(uint64(target.sequence)), target.settlement)
 	evidence := &bcrv1.Evidence{ClaimId: getID(target.record).Hex(), Event: proof.Event.ToProto()}
 	if subject := getSubject(target.record); subject != nil {
-		evidence.Subject = ledger.FormatAddress(*subject)
+		evidence.Subject = hexfield.FormatAddress(*subject)
 	}
 	t.appendFeed(&registrypb.FeedRecord{Evidence: evidence})
 	return nil

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -76,7 +77,7 @@ func BenchmarkCurrentVerdicts(b *testing.B) {
 	required := builtin.ToProtoAtTime(time.Unix(int64(head.GetClaim().GetThroughTimestamp()), 0))
 	wallets := make([]string, scaleWalletCount)
 	for i := range wallets {
-		wallets[i] = ledger.FormatAddress(registrytest.DeriveWallet(i))
+		wallets[i] = hexfield.FormatAddress(registrytest.DeriveWallet(i))
 	}
 	full.measureBook("book", required, wallets, scaleWalletCount/liquidationInterval)
 	full.measureBookCommand(wallets)

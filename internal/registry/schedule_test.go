@@ -9,9 +9,9 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -96,7 +96,7 @@ func TestClaimAwaitsTheSweepQuorum(t *testing.T) {
 	state.AdvanceClock(10 * windowMs)
 	waiting := state.GetClaim(seal.ID)
 	require.True(t, waiting.GetAwaitingSweep())
-	require.Equal(t, []string{ledger.FormatAddress(sweepQuorum.Watchers[0]), ledger.FormatAddress(sweepQuorum.Watchers[2])}, waiting.GetLaggingWatchers())
+	require.Equal(t, []string{hexfield.FormatAddress(sweepQuorum.Watchers[0]), hexfield.FormatAddress(sweepQuorum.Watchers[2])}, waiting.GetLaggingWatchers())
 
 	reportSweep(state, 2)
 	state.Tick(0)

@@ -68,7 +68,7 @@ func (r *reader) checkSeriesMembers(record *registrypb.Claim, members []ledger.E
 	if err != nil {
 		return nil, err
 	}
-	switch fittingCount, isOversized := filter.FitSeriesClaim(members); {
+	switch fittingCount, isOversized := fitSeriesClaim(filter, members); {
 	case isOversized:
 		block := &registrypb.OversizedBlock{SeriesId: record.GetSeriesId(), Height: members[fittingCount].Height, AttestorEpoch: record.GetAttestorEpoch()}
 		return block, r.newRefusal(apierror.TooManyMembers,
@@ -138,4 +138,21 @@ func (v *View) buildSeriesRecord(seal *Seal) (record *registrypb.Claim, err erro
 	record = buildRecord(seal)
 	record.FilterId, err = v.findFilterID(seal.Claim.Filter.Hash())
 	return record, err
+}
+
+// fitSeriesClaim returns the length of the longest prefix of the ascending events that consists of whole blocks and
+// fits one all-wallet claim. isOversized reports that the block after that prefix exceeds claim.MaxBlockMatches.
+func fitSeriesClaim(filter *claim.Filter, events []ledger.Event) (eventCount int, isOversized bool) {
+	for matchCount := 0; eventCount < len(events); {
+		end := eventCount + 1
+		for end < len(events) && events[end].Height == events[eventCount].Height {
+			end++
+		}
+		blockMatchCount := filter.CountMatches(events[eventCount:end])
+		if matchCount += blockMatchCount; blockMatchCount > claim.MaxBlockMatches || matchCount > claim.MaxSeriesMatches {
+			return eventCount, blockMatchCount > claim.MaxBlockMatches
+		}
+		eventCount = end
+	}
+	return eventCount, false
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -25,7 +25,7 @@ func (t *transaction) applyWatermark(message *bcrv1.Watermark, entryIndex Commit
 	}
 	watcherIndex := slices.Index(t.settings.sweep.Watchers, watermark.Watcher)
 	if watcherIndex < 0 {
-		return apierror.New(apierror.PermissionDenied, "watcher %s is not designated", ledger.FormatAddress(watermark.Watcher))
+		return apierror.New(apierror.PermissionDenied, "watcher %s is not designated", hexfield.FormatAddress(watermark.Watcher))
 	}
 	if CommitIndex(watermark.CommitIndex) >= entryIndex {
 		return apierror.New(apierror.FailedPrecondition, "watermark %d is ahead of commit index %d", watermark.CommitIndex, entryIndex-1)
@@ -101,7 +101,7 @@ func (s *settings) listLaggingWatchers(stored storedClaim) []string {
 	var lagging []string
 	for i, watermark := range s.listWatermarks(stored.isInSeries()) {
 		if CommitIndex(watermark) < getSealIndex(stored.record) {
-			lagging = append(lagging, ledger.FormatAddress(s.sweep.Watchers[i]))
+			lagging = append(lagging, hexfield.FormatAddress(s.sweep.Watchers[i]))
 		}
 	}
 	return lagging

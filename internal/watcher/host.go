@@ -16,9 +16,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
-	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -124,7 +124,7 @@ func (h HostConfig) newClient(identity Identity) (*client.Client, error) {
 }
 
 func (h HostConfig) newWatcher(config Config, identity Identity, registry Registry) *Watcher {
-	name := ledger.FormatAddress(identity.Payee)
+	name := hexfield.FormatAddress(identity.Payee)
 	config.Registry, config.Payee, config.Key = registry, identity.Payee, identity.Key
 	config.Logger = h.Logger.With("watcher", name)
 	if h.DataDirectory != "" {

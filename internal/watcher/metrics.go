@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 )
 
 // Metrics holds the metrics of every watcher of a process, labeled by payee.
@@ -41,7 +41,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 }
 
 func (m *Metrics) bindWatcher(payee common.Address) watcherMetrics {
-	label := ledger.FormatAddress(payee)
+	label := hexfield.FormatAddress(payee)
 	m.remainingWindow.WithLabelValues(label).Set(math.Inf(1))
 	return watcherMetrics{
 		checkedClaims:   m.checkedClaims.WithLabelValues(label),

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -26,7 +26,7 @@ func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
 	if err != nil {
 		return outcome{err: err}
 	}
-	_, err = s.Registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: finder.claimID, Payee: ledger.FormatAddress(s.Payee), Proof: proofs[0]})
+	_, err = s.Registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: finder.claimID, Payee: hexfield.FormatAddress(s.Payee), Proof: proofs[0]})
 	if apierror.ReasonOf(err) == apierror.ClaimSettled {
 		s.metrics.lostRefutations.Inc()
 		return outcome{status: statusUnknown}

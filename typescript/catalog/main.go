@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/policy"
 )
 
@@ -23,7 +23,7 @@ func main() {
 		for _, builtin := range chain.ListBuiltins() {
 			policies = append(policies, json.RawMessage(protojson.Format(builtin.ToReport())))
 			for _, group := range builtin.Filter.Groups() {
-				eventNames[ledger.FormatAddress(group.Contract)+" "+group.Topic0.Hex()] = policy.NameEvent(group.Contract, group.Topic0)
+				eventNames[hexfield.FormatAddress(group.Contract)+" "+group.Topic0.Hex()] = policy.NameEvent(group.Contract, group.Topic0)
 			}
 		}
 	}

@@ -17,7 +17,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -143,13 +143,13 @@ func TestVerdictsKeepTheOrderOfTheBook(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, records, 1+len(entries))
 	for i, entry := range entries {
-		require.Equal(t, []string{fmt.Sprint(entry.Line), ledger.FormatAddress(entry.Wallet), "CLEAN"}, records[1+i][:3])
+		require.Equal(t, []string{fmt.Sprint(entry.Line), hexfield.FormatAddress(entry.Wallet), "CLEAN"}, records[1+i][:3])
 	}
 }
 
 func TestFailedBatchFailsTheBook(t *testing.T) {
 	entries := listEntries(50_000)
-	underwriter := book.Underwriter{Registry: cleanRegistry{failingWallet: ledger.FormatAddress(entries[0].Wallet)}}
+	underwriter := book.Underwriter{Registry: cleanRegistry{failingWallet: hexfield.FormatAddress(entries[0].Wallet)}}
 	var output bytes.Buffer
 	_, err := underwriter.WriteVerdicts(t.Context(), entries, &output)
 	require.ErrorContains(t, err, "from line 1: no quorum")

@@ -13,7 +13,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -61,7 +61,7 @@ func (f Follower) WriteChanges(ctx context.Context, entries []Entry, output io.W
 	}
 	request := &bcrv1.StreamVerdictsRequest{Policy: f.Policy, Wallets: make([]string, len(writer.wallets)), Cursors: make([]uint64, len(writer.wallets))}
 	for i, wallet := range writer.wallets {
-		request.Wallets[i], request.Cursors[i] = ledger.FormatAddress(wallet), writer.cursors.getCursor(i)
+		request.Wallets[i], request.Cursors[i] = hexfield.FormatAddress(wallet), writer.cursors.getCursor(i)
 	}
 	return f.FollowVerdicts(ctx, request, writer.writeResponse)
 }
@@ -79,7 +79,7 @@ func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) err
 	needsSync := false
 	for _, change := range response.GetChanges() {
 		for _, text := range change.GetWallets() {
-			wallet, err := ledger.ParseAddress("wallet", text)
+			wallet, err := hexfield.ParseAddress("wallet", text)
 			index, isInBook := slices.BinarySearchFunc(w.wallets, wallet, common.Address.Cmp)
 			if err != nil || !isInBook {
 				return fmt.Errorf("the registry reported the wallet %.50q, which is not in the book", text)
@@ -122,7 +122,7 @@ func (w *changeWriter) encodeChanges(output io.Writer, commitIndex uint64, chang
 				row = newResult(commitIndex, &bcrv1.Verdict{Kind: change.GetKind(), Reason: change.GetReason(), Event: change.GetEvent()})
 				row.Time = time.Now().UTC().Format(time.RFC3339)
 			}
-			row.Wallet = ledger.FormatAddress(w.wallets[change.index])
+			row.Wallet = hexfield.FormatAddress(w.wallets[change.index])
 			for _, entry := range w.listEntries(change.index) {
 				if !yield(row.forEntry(entry)) {
 					return

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 )
 
 const (
@@ -87,7 +87,7 @@ func (r row) findCells(text string) (columns []int) {
 
 func (r row) toEntry(walletColumn int, keptColumns []int) Entry {
 	entry := Entry{Line: r.line, KeptCells: make([]string, len(keptColumns))}
-	entry.Wallet, entry.Err = ledger.ParseAddress("wallet", r.getCell(walletColumn))
+	entry.Wallet, entry.Err = hexfield.ParseAddress("wallet", r.getCell(walletColumn))
 	for i, column := range keptColumns {
 		if column < len(r.cells) {
 			entry.KeptCells[i] = strings.Clone(r.cells[column]) // A cell shares the memory of its whole row.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -165,7 +165,7 @@ func (u Underwriter) fetchResults(ctx context.Context, batchIndex int, entries [
 	request := &bcrv1.BatchGetVerdictsRequest{Policy: u.Policy}
 	for _, entry := range entries {
 		if entry.Err == nil {
-			request.Wallets = append(request.Wallets, ledger.FormatAddress(entry.Wallet))
+			request.Wallets = append(request.Wallets, hexfield.FormatAddress(entry.Wallet))
 		}
 	}
 	response, err := u.fetchVerdicts(ctx, batchIndex, request)

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wuyan-lending/bcr/certificate"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -36,7 +36,7 @@ func Write(output io.Writer, message *bcrv1.Certificate, leaves []certificate.Ve
 	fmt.Fprintf(buffered, "%s\n", encoded)
 	for _, leaf := range leaves {
 		fmt.Fprintf(buffered, `["%s","%d","%d","%d","%d"]`+"\n",
-			ledger.FormatAddress(leaf.Wallet), int32(leaf.Kind), leaf.FinalHeight, leaf.SweptHeight, leaf.SweptTimestamp)
+			hexfield.FormatAddress(leaf.Wallet), int32(leaf.Kind), leaf.FinalHeight, leaf.SweptHeight, leaf.SweptTimestamp)
 	}
 	return buffered.Flush()
 }
@@ -75,7 +75,7 @@ func parseLeaf(line []byte) (certificate.Verdict, error) {
 	if fastjson.Unmarshal(line, &fields) != nil || len(fields) != leafFieldCount {
 		return certificate.Verdict{}, fmt.Errorf("expected a JSON array of %d strings", leafFieldCount)
 	}
-	wallet, err := ledger.ParseAddress("wallet", fields[0])
+	wallet, err := hexfield.ParseAddress("wallet", fields[0])
 	parseNumber := func(index, bitSize int) uint64 {
 		number, parseErr := strconv.ParseUint(fields[index], 10, bitSize)
 		err = cmp.Or(err, parseErr)

@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/jsonfile"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -79,7 +80,7 @@ func Verify(bundle *bcrv1.EvidenceBundle, source ledger.Source, attestors ledger
 	if bundle.GetFormatVersion() != formatVersion {
 		return nil, apierror.New(apierror.InvalidArgument, "format_version is %d; expected %d", bundle.GetFormatVersion(), formatVersion)
 	}
-	claimID, idErr := ledger.ParseHash("claim_id", bundle.GetClaimId())
+	claimID, idErr := hexfield.ParseHash("claim_id", bundle.GetClaimId())
 	statement, claimErr := claim.FromProto(bundle.GetClaim())
 	checkpoint, checkpointErr := verifyCheckpoint(bundle, source, attestors)
 	omission, omissionErr := ledger.EventProofFromProto(bundle.GetOmission())

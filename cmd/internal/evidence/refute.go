@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -33,7 +33,7 @@ func Refute(ctx context.Context, registry bcrv1connect.RegistryServiceClient, so
 	for i, proof := range omissions.GetProofs() {
 		report.OmittedEvents = append(report.OmittedEvents, proof.GetEvent())
 		if i == 0 {
-			refuted, err := registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: claimID, Payee: ledger.FormatAddress(payee), Proof: proof})
+			refuted, err := registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: claimID, Payee: hexfield.FormatAddress(payee), Proof: proof})
 			if err == nil {
 				report.CommitIndex, report.Settlement = refuted.GetCommitIndex(), refuted.GetSettlement()
 				continue

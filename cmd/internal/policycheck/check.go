@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/source/unlisted"
@@ -39,7 +40,7 @@ func (c Checker) CheckFilter(ctx context.Context, filter *claim.Filter, scanBloc
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelTasks)
 	for _, term := range filter.Terms() {
-		activity := &bcrv1.PolicyCheck_Activity{Contract: ledger.FormatAddress(term.Contract), Topic0: term.Topic0.Hex(), Slot: term.Slot.String()}
+		activity := &bcrv1.PolicyCheck_Activity{Contract: hexfield.FormatAddress(term.Contract), Topic0: term.Topic0.Hex(), Slot: term.Slot.String()}
 		report.Terms = append(report.Terms, activity)
 		group.Go(func() error { return c.countTerm(ctx, term, activity) })
 	}
@@ -59,7 +60,7 @@ func (c Checker) CheckFilter(ctx context.Context, filter *claim.Filter, scanBloc
 	}
 	for _, emitter := range tracker.ListEmitters() {
 		report.Unlisted = append(report.Unlisted, &bcrv1.PolicyCheck_Activity{
-			Contract: ledger.FormatAddress(emitter.Contract), Topic0: emitter.Topic0.Hex(), EventCount: emitter.EventCount, LastHeight: emitter.LastHeight,
+			Contract: hexfield.FormatAddress(emitter.Contract), Topic0: emitter.Topic0.Hex(), EventCount: emitter.EventCount, LastHeight: emitter.LastHeight,
 		})
 	}
 	return report, nil
@@ -85,7 +86,7 @@ func (c Checker) countTerm(ctx context.Context, term claim.Term, activity *bcrv1
 		for i := range block.Events {
 			for _, match := range claim.AppendMatches(nil, &block.Events[i]) {
 				if scope.Contains(&block.Events[i]) && match.Slots&term.Slot.Mask() != 0 && match.Subject != (common.Address{}) {
-					activity.LastWallet = ledger.FormatAddress(match.Subject)
+					activity.LastWallet = hexfield.FormatAddress(match.Subject)
 				}
 			}
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -53,7 +53,7 @@ func encodeBatch(scopes []claim.Scope) (request *bcrv1.CountEventsRequest, scope
 
 // decodeBatch returns the scopes of request. Their subjects alias it.
 func decodeBatch(request *bcrv1.CountEventsRequest) ([]claim.Scope, error) {
-	sourceID, err := ledger.ParseHash("source_id", request.GetSourceId())
+	sourceID, err := hexfield.ParseHash("source_id", request.GetSourceId())
 	if err != nil {
 		return nil, err
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/index"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -118,7 +118,7 @@ func (c *Client) GetCoverage(ctx context.Context) (index.Coverage, error) {
 		})
 	}
 	coverage.AttestorEpoch = response.GetAttestorEpoch()
-	coverage.SourceID, err = ledger.ParseHash("source_id", response.GetSourceId())
+	coverage.SourceID, err = hexfield.ParseHash("source_id", response.GetSourceId())
 	return coverage, err
 }
 

@@ -7,10 +7,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/node/certify"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -18,7 +18,7 @@ import (
 type certificateService struct{ *certify.Certifier }
 
 func (s certificateService) CertifyVerdict(ctx context.Context, request *bcrv1.CertifyVerdictRequest) (*bcrv1.CertifyVerdictResponse, error) {
-	wallet, err := ledger.ParseAddress("wallet", request.GetWallet())
+	wallet, err := hexfield.ParseAddress("wallet", request.GetWallet())
 	if err != nil {
 		return nil, err
 	}

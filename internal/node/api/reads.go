@@ -8,9 +8,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/version"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -30,7 +30,7 @@ func (s *Server) GetCheckpoint(ctx context.Context, request *bcrv1.GetCheckpoint
 
 // GetBalance implements RegistryService.
 func (s *Server) GetBalance(ctx context.Context, request *bcrv1.GetBalanceRequest) (*bcrv1.GetBalanceResponse, error) {
-	account, err := ledger.ParseAddress("account", request.GetAccount())
+	account, err := hexfield.ParseAddress("account", request.GetAccount())
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (s *Server) GetClaim(ctx context.Context, request *bcrv1.GetClaimRequest) (
 }
 
 func findClaim(view *registry.View, claimIDText string) (sequence registry.Sequence, err error) {
-	claimID, err := ledger.ParseHash("claim_id", claimIDText)
+	claimID, err := hexfield.ParseHash("claim_id", claimIDText)
 	if err != nil {
 		return 0, err
 	}
@@ -113,7 +113,7 @@ func parseOptionalAddress(field, text string) (*common.Address, error) {
 	if text == "" {
 		return nil, nil
 	}
-	address, err := ledger.ParseAddress(field, text)
+	address, err := hexfield.ParseAddress(field, text)
 	return &address, err
 }
 

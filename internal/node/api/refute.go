@@ -7,8 +7,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -28,7 +28,7 @@ func (s *Server) Refute(ctx context.Context, request *bcrv1.RefuteRequest) (*bcr
 	if err != nil {
 		return nil, err
 	}
-	payee, err := ledger.ParseAddress("payee", request.GetPayee())
+	payee, err := hexfield.ParseAddress("payee", request.GetPayee())
 	if err != nil {
 		return nil, err
 	}

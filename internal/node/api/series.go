@@ -8,7 +8,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/policy"
+	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -67,7 +67,7 @@ func (s *Server) AddSeries(ctx context.Context, request *bcrv1.AddSeriesRequest)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := policy.ResolveChainFilter(s.config.Genesis.Source.ChainID, 0, "", request.GetDefinition().GetFilter()); err != nil {
+	if _, err := chainpolicy.ResolveChainFilter(s.config.Genesis.Source.ChainID, 0, "", request.GetDefinition().GetFilter()); err != nil {
 		return nil, err
 	}
 	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeAddSeries(definition))

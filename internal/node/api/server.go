@@ -103,7 +103,7 @@ func (s *Server) DrainRequests() {
 	close(s.draining)
 }
 
-// WaitForHandlers returns once no handler uses the replica's stores. Call it after Drain.
+// WaitForHandlers returns once no handler uses the replica's stores. Call it after DrainRequests.
 func (s *Server) WaitForHandlers() {
 	for !s.handlers.TryLock() { // A goroutine in Lock would stop the injected time of tests.
 		time.Sleep(time.Millisecond)

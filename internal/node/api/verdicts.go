@@ -15,10 +15,10 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -158,7 +158,7 @@ func (s *Server) parsePolicy(message *bcrv1.Policy) (*verdict.Policy, error) {
 }
 
 func (s *Server) parseWalletQuery(walletText string, policyMessage *bcrv1.Policy) (common.Address, *verdict.Policy, error) {
-	wallet, err := ledger.ParseAddress("wallet", walletText)
+	wallet, err := hexfield.ParseAddress("wallet", walletText)
 	if err != nil {
 		return common.Address{}, nil, err
 	}
@@ -222,7 +222,7 @@ func parseWallets(texts []string) (wallets []common.Address, err error) {
 	}
 	wallets = make([]common.Address, len(texts))
 	for i, text := range texts {
-		if wallets[i], err = ledger.ParseAddress("wallet", text); err != nil {
+		if wallets[i], err = hexfield.ParseAddress("wallet", text); err != nil {
 			return nil, fmt.Errorf("wallets[%d]: %w", i, err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -31,7 +32,7 @@ func (s *Server) SubmitEvidence(ctx context.Context, request *bcrv1.SubmitEviden
 }
 
 func parseOmission(claimIDText string, proofMessage *bcrv1.EventProof) (common.Hash, ledger.EventProof, error) {
-	claimID, err := ledger.ParseHash("claim_id", claimIDText)
+	claimID, err := hexfield.ParseHash("claim_id", claimIDText)
 	if err != nil {
 		return common.Hash{}, ledger.EventProof{}, err
 	}
@@ -82,7 +83,7 @@ func (s *Server) SubmitCheckpoint(ctx context.Context, request *bcrv1.SubmitChec
 	if err != nil {
 		return nil, err
 	}
-	proof, err := ledger.ParseHashes("consistency_proof", request.GetConsistencyProof())
+	proof, err := hexfield.ParseHashes("consistency_proof", request.GetConsistencyProof())
 	if err != nil {
 		return nil, err
 	}

@@ -14,9 +14,9 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -209,8 +209,8 @@ func (r *restoration) restoreBodies(ctx context.Context, stream io.Reader, view 
 
 func (r *restoration) readBody(stream io.Reader) ([]byte, error) {
 	if r.version == packedFormatVersion {
-		members, err := readSection(stream, claim.MaxMembersSize)
-		return claim.CompressMembers(members), err
+		members, err := readSection(stream, bodycodec.MaxMembersSize)
+		return bodycodec.CompressMembers(members), err
 	}
 	return readSection(stream, bodystore.MaxBodyBytes)
 }

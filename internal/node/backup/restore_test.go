@@ -15,6 +15,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -45,7 +46,7 @@ func buildStream(t testing.TB) ([]byte, provision.Layout) {
 	state.MustApply(registry.EncodeSeal(seal))
 	var stream bytes.Buffer
 	require.NoError(t, Write(t.Context(), &stream, document, state.View(), func(context.Context, bodysync.Reference) ([]byte, error) {
-		return claim.CompressMembers(seal.Members.Members), nil
+		return bodycodec.CompressMembers(seal.Members.Members), nil
 	}))
 	return stream.Bytes(), layout
 }

@@ -7,7 +7,7 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -50,7 +50,7 @@ func buildCatalog(chain policy.Chain) catalog {
 	for _, protocol := range chain.ListProtocols() {
 		for _, contract := range protocol.Contracts {
 			for _, event := range protocol.Events {
-				result.EventNames[ledger.FormatAddress(contract)+" "+event.Topic0.Hex()] = policy.NameEvent(contract, event.Topic0)
+				result.EventNames[hexfield.FormatAddress(contract)+" "+event.Topic0.Hex()] = policy.NameEvent(contract, event.Topic0)
 			}
 		}
 	}

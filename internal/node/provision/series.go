@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 )
@@ -33,7 +34,7 @@ func DefineSeries(lenderPolicy policy.Policy, limits claim.Limits) claim.SeriesD
 
 // ListDefaultSeries returns the never-liquidated series, or none if the chain of source has no such policy.
 func ListDefaultSeries(source ledger.Source, limits claim.Limits) []claim.SeriesDefinition {
-	filter, err := policy.ResolveChainFilter(cmp.Or(source.ChainID, ledger.MainnetChainID), 0, policy.NeverLiquidated, nil)
+	filter, err := chainpolicy.ResolveChainFilter(cmp.Or(source.ChainID, ledger.MainnetChainID), 0, policy.NeverLiquidated, nil)
 	if err != nil {
 		return nil
 	}

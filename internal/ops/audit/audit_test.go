@@ -19,6 +19,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/ops/audit"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -97,7 +98,7 @@ func (m *mockCluster) GetClaim(_ context.Context, request *bcrv1.GetClaimRequest
 func (m *mockCluster) GetBody(_ context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
 	sequence, _ := m.view.FindClaim(common.HexToHash(request.GetClaimId()))
 	body, err := m.view.GetBody(sequence)
-	return applyTamper(m, &bcrv1.GetBodyResponse{Body: claim.CompressMembers(body.Inline)}, err)
+	return applyTamper(m, &bcrv1.GetBodyResponse{Body: bodycodec.CompressMembers(body.Inline)}, err)
 }
 
 func (m *mockCluster) StreamDecisions(_ context.Context, request *bcrv1.StreamDecisionsRequest, stream *connect.ServerStream[bcrv1.StreamDecisionsResponse]) error {
@@ -223,7 +224,7 @@ func TestEachDefectIsReported(t *testing.T) {
 		"its members_root": editResponse(func(r *bcrv1.GetBodyResponse) {
 			members, _ := bodystore.Decompress(r.GetBody())
 			members, _ = new(ledger.Event).Decode(members)
-			r.Body = claim.CompressMembers(members)
+			r.Body = bodycodec.CompressMembers(members)
 		}),
 		"is unreadable":         editResponse(func(r *bcrv1.GetBodyResponse) { r.Body = r.Body[:len(r.Body)-1] }),
 		"positions of claim":    editResponse(func(r *bcrv1.GetClaimResponse) { r.Positions = nil }),

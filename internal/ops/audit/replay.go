@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -109,7 +109,7 @@ func (r *replay) applySeal(sealed *bcrv1.SealedClaim, clockMs uint64) error {
 	if err != nil {
 		return fmt.Errorf("claim %s: %w", id, err)
 	}
-	open := &openClaim{account: ledger.FormatAddress(statement.Account), bond: statement.Bond, earliestFinalMs: clockMs + statement.WindowMs}
+	open := &openClaim{account: hexfield.FormatAddress(statement.Account), bond: statement.Bond, earliestFinalMs: clockMs + statement.WindowMs}
 	r.claims[id] = open
 	if statement.IsAllWallet() {
 		r.seriesClaims[id] = seriesClaim{seriesID: sealed.GetSeriesId(), fromHeight: statement.FromHeight, throughHeight: statement.ThroughHeight}

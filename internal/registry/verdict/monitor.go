@@ -12,8 +12,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -75,7 +75,7 @@ func (e *Evaluator) NewMonitor(wallets []common.Address, cursors []uint64) (*Mon
 	sort.Slice(m.wallets, func(i, j int) bool { return m.wallets[i].address.Cmp(m.wallets[j].address) < 0 })
 	for i := range m.wallets[1:] {
 		if wallet := m.wallets[i].address; wallet == m.wallets[i+1].address {
-			return nil, apierror.New(apierror.InvalidArgument, "wallets repeats %s", ledger.FormatAddress(wallet))
+			return nil, apierror.New(apierror.InvalidArgument, "wallets repeats %s", hexfield.FormatAddress(wallet))
 		}
 	}
 	return m, nil
@@ -279,5 +279,5 @@ func (m *Monitor) recordVerdict(wallet *monitoredWallet, change *bcrv1.VerdictCh
 		m.changes = append(m.changes, change)
 	}
 	last := m.changes[len(m.changes)-1]
-	wallet.cursor, last.Wallets = change.GetCursor(), append(last.Wallets, ledger.FormatAddress(wallet.address))
+	wallet.cursor, last.Wallets = change.GetCursor(), append(last.Wallets, hexfield.FormatAddress(wallet.address))
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
@@ -39,7 +40,7 @@ func newSubscriber(t require.TestingT, required verdict.Policy, wallets []common
 func (s *subscriber) resumeOnNewReplica(t require.TestingT) {
 	var cursors []uint64
 	for _, wallet := range s.wallets {
-		cursors = append(cursors, s.latest[ledger.FormatAddress(wallet)].GetCursor())
+		cursors = append(cursors, s.latest[hexfield.FormatAddress(wallet)].GetCursor())
 	}
 	var err error
 	s.evaluator = verdict.NewEvaluator(loadInlineMembers)

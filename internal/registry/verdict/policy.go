@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -49,7 +50,7 @@ func (p *Policy) getKey() policyKey { return policyKey{p.Filter.Hash(), p.MinWin
 // PolicyFromProto validates message for a registry of source, and applies its defaults. now stands in for an absent
 // clock of the lender.
 func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time) (*Policy, error) {
-	filter, err := policy.ResolveChainFilter(source.ChainID, message.GetChainId(), message.GetBuiltin(), message.GetFilter())
+	filter, err := chainpolicy.ResolveChainFilter(source.ChainID, message.GetChainId(), message.GetBuiltin(), message.GetFilter())
 	if err == nil {
 		err = checkPolicy(message, filter)
 	}
@@ -61,7 +62,7 @@ func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time)
 	}
 	required := &Policy{
 		Filter:      filter,
-		FirstHeight: policy.ResolveFirstHeight(source, filter, message.GetFirstHeight()),
+		FirstHeight: chainpolicy.ResolveFirstHeight(source, filter, message.GetFirstHeight()),
 		MinBond:     message.GetMinBond(),
 		MinWindowMs: message.GetMinWindowMs(),
 	}

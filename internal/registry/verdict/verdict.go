@@ -14,8 +14,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -81,7 +81,7 @@ func (e *Evaluator) evaluatePage(
 	slices.SortFunc(order, func(i, j int) int { return wallets[i].Cmp(wallets[j]) })
 	verdicts := make([]*bcrv1.Verdict, len(wallets))
 	for _, i := range order {
-		verdicts[i] = &bcrv1.Verdict{Wallet: ledger.FormatAddress(wallets[i]), Frozen: view.IsFrozen(), ChainId: view.Source().ChainID}
+		verdicts[i] = &bcrv1.Verdict{Wallet: hexfield.FormatAddress(wallets[i]), Frozen: view.IsFrozen(), ChainId: view.Source().ChainID}
 		if err := run.evaluateWallet(ctx, wallets[i], verdicts[i]); err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/policy"
 )
 
@@ -40,7 +41,7 @@ func (e *Evaluator) warmWallet(ctx context.Context, store *registry.Store, walle
 	defer view.Release()
 	recent := e.recentPolicies.Values()
 	recent = recent[max(len(recent)-maxWarmedPolicies, 0):]
-	if filter, err := policy.ResolveChainFilter(view.Source().ChainID, 0, policy.NeverLiquidated, nil); err == nil {
+	if filter, err := chainpolicy.ResolveChainFilter(view.Source().ChainID, 0, policy.NeverLiquidated, nil); err == nil {
 		recent = append(recent, preparedPolicy{policy: &Policy{Filter: filter}})
 	}
 	for _, prepared := range recent {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/internal/source/evm"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
@@ -86,7 +87,7 @@ func TestOmissionFromLargestReceiptHasSmallProof(t *testing.T) {
 			logIndexes = append(logIndexes, event.LogIndex)
 		}
 	}
-	var members claim.Builder
+	var members memberproof.Builder
 	members.AddBlock(&blocks[0], logIndexes)
 
 	key := devnettest.LoadFundedKey(t, cluster.Cluster)

@@ -10,9 +10,9 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/internal/source/groups"
 	"github.com/wuyan-lending/bcr/ledger"
-	"github.com/wuyan-lending/bcr/merkle"
 )
 
 // A record is a packed block, split into frames that can be read separately: one of the fields before the events,
@@ -21,7 +21,7 @@ import (
 const (
 	// eventsPerFrame trades disk space for proving time: see journal/proving.md.
 	eventsPerFrame = 64
-	groupsPerFrame = eventsPerFrame / merkle.GroupSize
+	groupsPerFrame = eventsPerFrame / treehash.GroupSize
 
 	frameHeaderSize = 8
 	// The factor covers the frame header and the growth of incompressible input.
@@ -117,7 +117,7 @@ func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
 
 // AppendCursors implements groups.Reader.
 func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, error) {
-	endIndex := len(dst) + merkle.CountGroups(len(block.Events))
+	endIndex := len(dst) + treehash.CountGroups(len(block.Events))
 	err := c.visitFrames(block.Height, func(offset int, frame []byte) error {
 		for i := 0; offset > 0 && i < groupsPerFrame && len(dst) < endIndex; i++ {
 			dst = append(dst, uint64(offset)<<32|uint64(len(frame)))
@@ -146,8 +146,8 @@ func (c *Chain) ReadGroup(height uint64, groupIndex int, cursor uint64, group *g
 		cache.height, cache.cursor = height, cursor
 		cache.events, err = c.decodeFrame(cache)
 	}
-	events := cache.events[min(groupIndex%groupsPerFrame*merkle.GroupSize, len(cache.events)):]
-	group.Events = events[:min(merkle.GroupSize, len(events))]
+	events := cache.events[min(groupIndex%groupsPerFrame*treehash.GroupSize, len(cache.events)):]
+	group.Events = events[:min(treehash.GroupSize, len(events))]
 	return wrapReadError(height, err)
 }
 

@@ -8,9 +8,11 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/leafhash"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/ledger"
-	"github.com/wuyan-lending/bcr/merkle"
 )
 
 // proofBatch is the reusable memory of ProveMembers.
@@ -18,14 +20,14 @@ type proofBatch struct {
 	encoder tableEncoder
 	table   []byte
 	group   Group
-	prover  merkle.GroupProver
+	prover  treehash.GroupProver
 
 	// heights and trees have an element for each block, and groupNodes one for each of their groups.
 	heights    []uint64
-	trees      []merkle.PartialTree
+	trees      []treehash.PartialTree
 	groupNodes []common.Hash
 	// hasher has the leafCount leaves of the groups with a member.
-	hasher    merkle.LeafHasher
+	hasher    leafhash.Hasher
 	leafCount int
 	// logIndexes, leafIndexes and memberLeaves have an element for each member. leafIndexes refers to hasher.
 	logIndexes   []uint32
@@ -37,7 +39,7 @@ type proofBatch struct {
 }
 
 // ProveMembers adds to members the events of query in blocks, which are ascending and have headers and positive counts.
-func (s *Store) ProveMembers(members *claim.Builder, query *Query, blocks []index.HeightCount) error {
+func (s *Store) ProveMembers(members *memberproof.Builder, query *Query, blocks []index.HeightCount) error {
 	batch := s.batches.Get().(*proofBatch)
 	defer s.batches.Put(batch)
 	if storedErr := s.proveBatch(batch, query, blocks, s.NextHeight()); storedErr != nil {
@@ -86,7 +88,7 @@ func (s *Store) readTable(buffer []byte, height uint64) ([]byte, error) {
 	if err := s.tables.Data.ReadMapped(table, offset); err != nil {
 		return nil, err
 	}
-	if size < eventCountSize || size != eventCountSize+merkle.CountGroups(int(binary.BigEndian.Uint32(table)))*entrySize {
+	if size < eventCountSize || size != eventCountSize+treehash.CountGroups(int(binary.BigEndian.Uint32(table)))*entrySize {
 		return nil, apierror.New(apierror.StorageFailure, "the table of block %d has %d bytes, which does not fit its event count", height, size)
 	}
 	return table, nil
@@ -101,7 +103,7 @@ func (b *proofBatch) resetBuffers() {
 // addBlock adds the members of the block that b.table describes.
 func (b *proofBatch) addBlock(chain Reader, query *Query, block index.HeightCount) error {
 	eventCount, firstMember := int(binary.BigEndian.Uint32(b.table)), len(b.logIndexes)
-	for groupIndex := range merkle.CountGroups(eventCount) {
+	for groupIndex := range treehash.CountGroups(eventCount) {
 		entry := (*[entrySize]byte)(b.table[eventCountSize+groupIndex*entrySize:])
 		b.groupNodes = append(b.groupNodes, common.Hash(entry[:]))
 		// The search continues after block.Count members, so that it also detects an index that counts too few.
@@ -111,8 +113,8 @@ func (b *proofBatch) addBlock(chain Reader, query *Query, block index.HeightCoun
 		if err := chain.ReadGroup(block.Height, groupIndex, binary.BigEndian.Uint64(entry[cursorOffset:]), &b.group); err != nil {
 			return err
 		}
-		firstLogIndex := groupIndex * merkle.GroupSize
-		if expected := min(merkle.GroupSize, eventCount-firstLogIndex); len(b.group.Events) != expected {
+		firstLogIndex := groupIndex * treehash.GroupSize
+		if expected := min(treehash.GroupSize, eventCount-firstLogIndex); len(b.group.Events) != expected {
 			return apierror.New(apierror.StorageFailure, "group %d of block %d has %d events; expected %d", groupIndex, block.Height, len(b.group.Events), expected)
 		}
 		b.addGroup(query, firstLogIndex)
@@ -122,7 +124,7 @@ func (b *proofBatch) addBlock(chain Reader, query *Query, block index.HeightCoun
 		return apierror.New(apierror.StorageFailure, "block %d has %d events in the scope, but the index counts %d", block.Height, len(logIndexes), block.Count)
 	}
 	b.heights = append(b.heights, block.Height)
-	b.trees = append(b.trees, merkle.PartialTree{LeafCount: uint32(eventCount), Indexes: logIndexes})
+	b.trees = append(b.trees, treehash.PartialTree{LeafCount: uint32(eventCount), Indexes: logIndexes})
 	return nil
 }
 

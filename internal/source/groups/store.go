@@ -1,6 +1,6 @@
 // Package groups proves members without reading or hashing their whole blocks.
 //
-// A group is merkle.GroupSize consecutive events. Each block has a stored table: its event count and, for each group,
+// A group is treehash.GroupSize consecutive events. Each block has a stored table: its event count and, for each group,
 // the group's tree node, a Bloom filter of its events, and a cursor with which the chain reads them. A proof reads only
 // the groups that may hold a member.
 //

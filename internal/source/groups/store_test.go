@@ -14,6 +14,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/groups"
@@ -61,7 +62,7 @@ func newFixture(t *testing.T, blockCount uint64, eventsPerBlock float64) *fixtur
 type request struct {
 	query    *groups.Query
 	blocks   []index.HeightCount
-	expected claim.Builder
+	expected memberproof.Builder
 }
 
 func (f *fixture) newRequest(t *testing.T, subject *common.Address) *request {
@@ -90,7 +91,7 @@ func (f *fixture) newRequest(t *testing.T, subject *common.Address) *request {
 }
 
 func (f *fixture) requireExpectedProof(t *testing.T, request *request) {
-	var actual claim.Builder
+	var actual memberproof.Builder
 	require.NoError(t, f.Groups.ProveMembers(&actual, request.query, request.blocks))
 	require.Equal(t, []byte(request.expected.ProvenMembers()), []byte(actual.ProvenMembers()))
 	require.Equal(t, request.expected.MembersRoot(), actual.MembersRoot())
@@ -155,7 +156,7 @@ func TestWrongIndexCountIsAnError(t *testing.T) {
 	request := f.newRequest(t, nil)
 	block := slices.MaxFunc(request.blocks, func(left, right index.HeightCount) int { return int(left.Count) - int(right.Count) })
 	for _, count := range []uint32{block.Count - 1, block.Count + 1} {
-		err := f.Groups.ProveMembers(new(claim.Builder), request.query, []index.HeightCount{{Height: block.Height, Count: count}})
+		err := f.Groups.ProveMembers(new(memberproof.Builder), request.query, []index.HeightCount{{Height: block.Height, Count: count}})
 		require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(err))
 	}
 }
@@ -166,7 +167,7 @@ func TestBlockThatDiffersFromItsHeaderIsAnError(t *testing.T) {
 	require.NoError(t, os.RemoveAll(f.getPath("")))
 	f.reopenSource(t)
 	f.chain.Chain = newChain(t, 8, 75, simulated.ExtraEvent{Height: request.blocks[0].Height})
-	require.ErrorContains(t, f.Groups.ProveMembers(new(claim.Builder), request.query, request.blocks), "differs from its stored header")
+	require.ErrorContains(t, f.Groups.ProveMembers(new(memberproof.Builder), request.query, request.blocks), "differs from its stored header")
 }
 
 // A data directory of v0.2.0 differs only in having no group tables.

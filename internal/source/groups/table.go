@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/merkle"
 )
@@ -19,13 +20,13 @@ const (
 	cursorOffset   = emittersOffset + 8
 	entrySize      = cursorOffset + 8
 
-	maxTableSize = eventCountSize + ledger.MaxBlockEvents/merkle.GroupSize*entrySize
+	maxTableSize = eventCountSize + ledger.MaxBlockEvents/treehash.GroupSize*entrySize
 )
 
 // EstimateBytes returns the disk space of the tables of a chain.
 func EstimateBytes(blockCount, eventCount uint64) uint64 {
 	const recordOffsetSize = 8
-	return blockCount*(recordOffsetSize+eventCountSize+entrySize/2) + eventCount*entrySize/merkle.GroupSize
+	return blockCount*(recordOffsetSize+eventCountSize+entrySize/2) + eventCount*entrySize/treehash.GroupSize
 }
 
 // bloomFilter summarizes a set of events.
@@ -124,7 +125,7 @@ func (e *tableEncoder) encodeTable(chain Reader, height uint64) (table []byte, e
 	table = binary.BigEndian.AppendUint32(make([]byte, 0, eventCountSize+len(e.cursors)*entrySize), uint32(len(events)))
 	for groupIndex, node := range e.tree.GroupNodes() {
 		var filter bloomFilter
-		for i := groupIndex * merkle.GroupSize; i < min((groupIndex+1)*merkle.GroupSize, len(events)); i++ {
+		for i := groupIndex * treehash.GroupSize; i < min((groupIndex+1)*treehash.GroupSize, len(events)); i++ {
 			filter.addEvent(&events[i])
 		}
 		table = append(table, node[:]...)

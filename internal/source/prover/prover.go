@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source/groups"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
@@ -37,7 +38,7 @@ type Prover struct {
 	largeClaimMutex sync.Mutex
 	// blockPool holds *ledger.Block values whose buffers Blocks can reuse.
 	blockPool sync.Pool
-	// claimBuilders and taskBuilders hold *claim.Builder values, of the sizes that a claim and a task need.
+	// claimBuilders and taskBuilders hold *memberproof.Builder values, of the sizes that a claim and a task need.
 	claimBuilders, taskBuilders sync.Pool
 }
 
@@ -83,8 +84,8 @@ func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim, isCo
 	return members.ProvenMembers(), nil
 }
 
-func (p *Prover) proveInParallel(ctx context.Context, members *claim.Builder, query *groups.Query, heights []index.HeightCount) error {
-	results := make([]*claim.Builder, (len(heights)+blocksPerTask-1)/blocksPerTask)
+func (p *Prover) proveInParallel(ctx context.Context, members *memberproof.Builder, query *groups.Query, heights []index.HeightCount) error {
+	results := make([]*memberproof.Builder, (len(heights)+blocksPerTask-1)/blocksPerTask)
 	group := p.startTasks(ctx, len(results), func(taskIndex int) error {
 		remaining := heights[taskIndex*blocksPerTask:]
 		results[taskIndex] = takeBuilder(&p.taskBuilders)
@@ -100,12 +101,12 @@ func (p *Prover) proveInParallel(ctx context.Context, members *claim.Builder, qu
 	return nil
 }
 
-func takeBuilder(pool *sync.Pool) *claim.Builder {
-	if builder, ok := pool.Get().(*claim.Builder); ok {
+func takeBuilder(pool *sync.Pool) *memberproof.Builder {
+	if builder, ok := pool.Get().(*memberproof.Builder); ok {
 		builder.Reset()
 		return builder
 	}
-	return new(claim.Builder)
+	return new(memberproof.Builder)
 }
 
 // startTasks waits for one worker at a time. Workers is a FIFO queue, so a small claim shares the workers

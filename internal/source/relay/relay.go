@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -114,5 +115,5 @@ func buildSuccessor(ctx context.Context, origin *source.Source, message *bcrv1.C
 	if latest.Height == committed.Height {
 		return nil, nil
 	}
-	return &bcrv1.SubmitCheckpointRequest{Checkpoint: latest.ToProto(), ConsistencyProof: ledger.FormatHashes(proof)}, nil
+	return &bcrv1.SubmitCheckpointRequest{Checkpoint: latest.ToProto(), ConsistencyProof: hexfield.FormatHashes(proof)}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -82,7 +83,7 @@ func TestNewCheckpointExtendsCommittedOne(t *testing.T) {
 	require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
 	submitted := registry.requireSubmission(t)
 	require.EqualValues(t, 4, submitted.Height)
-	proof, err := ledger.ParseHashes("proof", registry.submissions[0].GetConsistencyProof())
+	proof, err := hexfield.ParseHashes("proof", registry.submissions[0].GetConsistencyProof())
 	require.NoError(t, err)
 	require.NoError(t, origin.Headers.Source().VerifyConsistency(committed, submitted, proof))
 }

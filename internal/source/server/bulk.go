@@ -10,8 +10,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/ledger"
-	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -47,7 +47,7 @@ func (s *service) parseDraft(request *bcrv1.PrepareClaimRequest) (claim.Claim, e
 	}
 	// A claim is about the source's chain, whatever contracts its filter names.
 	chainID := s.source.GetIdentity().ChainID
-	filter, err := policy.ResolveChainFilter(chainID, chainID, request.GetBuiltin(), draft.Scope.GetFilter())
+	filter, err := chainpolicy.ResolveChainFilter(chainID, chainID, request.GetBuiltin(), draft.Scope.GetFilter())
 	if err != nil {
 		return claim.Claim{}, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -75,7 +76,7 @@ func parseExtraEvent(line []byte) (ExtraEvent, error) {
 	if fields.Height == nil {
 		return ExtraEvent{}, errors.New("height is missing")
 	}
-	contract, err := ledger.ParseAddress("contract", fields.Contract)
+	contract, err := hexfield.ParseAddress("contract", fields.Contract)
 	event := ExtraEvent{Height: *fields.Height, Contract: contract, Topics: fields.Topics, Data: fields.Data}
 	return event, cmp.Or(err, event.validateFields())
 }

@@ -1,9 +1,9 @@
 package simulated
 
 import (
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/internal/source/groups"
 	"github.com/wuyan-lending/bcr/ledger"
-	"github.com/wuyan-lending/bcr/merkle"
 )
 
 // cursor locates an event in the pseudorandom stream of its block. The zero value locates the first event.
@@ -33,7 +33,7 @@ func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, erro
 			current = cursor{drawCount: generator.random.countDrawsSince(start), txIndex: txIndex}
 			generator.drawTransaction()
 		}
-		if logIndex%merkle.GroupSize == 0 {
+		if logIndex%treehash.GroupSize == 0 {
 			dst = append(dst, encodeCursor(current))
 		}
 		if logIndex < generatedCount {
@@ -46,6 +46,6 @@ func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, erro
 
 // ReadGroup implements groups.Reader.
 func (c *Chain) ReadGroup(height uint64, groupIndex int, encodedCursor uint64, group *groups.Group) error {
-	group.Events = c.generateEvents(group.Events, height, groupIndex*merkle.GroupSize, merkle.GroupSize, decodeCursor(encodedCursor))
+	group.Events = c.generateEvents(group.Events, height, groupIndex*treehash.GroupSize, treehash.GroupSize, decodeCursor(encodedCursor))
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 )
@@ -98,6 +99,6 @@ func (t *Tracker) Describe(descriptions chan<- *prometheus.Desc) { descriptions 
 func (t *Tracker) Collect(metrics chan<- prometheus.Metric) {
 	for _, emitter := range t.ListEmitters() {
 		metrics <- prometheus.MustNewConstMetric(timestampMetric, prometheus.GaugeValue, float64(emitter.LastTimestamp),
-			ledger.FormatAddress(emitter.Contract), emitter.Topic0.Hex())
+			hexfield.FormatAddress(emitter.Contract), emitter.Topic0.Hex())
 	}
 }

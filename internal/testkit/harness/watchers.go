@@ -14,10 +14,10 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -92,7 +92,7 @@ func (g *watcherGroup) configureProcesses(config *workload.Workload, sourceDirec
 	}
 	for number := processCount; number < config.WatcherCount; number++ {
 		host := &g.processes[number%processCount]
-		host.args = append(host.args, "--payee", ledger.FormatAddress(load.DerivePayee("watcher", number)))
+		host.args = append(host.args, "--payee", hexfield.FormatAddress(load.DerivePayee("watcher", number)))
 	}
 	return nil
 }

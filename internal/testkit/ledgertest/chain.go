@@ -14,6 +14,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -173,7 +174,7 @@ func (c *Chain) ProveEvent(position ledger.Position, checkpointHeight uint64) *l
 func (c *Chain) ProveMembers(statement *claim.Claim, omitted ...ledger.Position) claim.ProvenMembers {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	var builder claim.Builder
+	var builder memberproof.Builder
 	for _, block := range c.blocks {
 		var logIndexes []uint32
 		for i := range block.Events {

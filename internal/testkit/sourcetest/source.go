@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/groups"
@@ -20,7 +21,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/prover"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/ledger"
-	"github.com/wuyan-lending/bcr/merkle"
 )
 
 // Chain makes a ledgertest.Chain with at least one block a source.Chain.
@@ -40,14 +40,14 @@ func (c Chain) Sync(context.Context) (uint64, bool, error) { return c.Head() + 1
 
 // AppendCursors implements groups.Reader. A group needs no cursor.
 func (c Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, error) {
-	return append(dst, make([]uint64, merkle.CountGroups(len(block.Events)))...), nil
+	return append(dst, make([]uint64, treehash.CountGroups(len(block.Events)))...), nil
 }
 
 // ReadGroup implements groups.Reader.
 func (c Chain) ReadGroup(height uint64, groupIndex int, _ uint64, group *groups.Group) error {
 	var block ledger.Block
 	err := c.ReadBlock(height, &block)
-	group.Events = block.Events[min(groupIndex*merkle.GroupSize, len(block.Events)):min((groupIndex+1)*merkle.GroupSize, len(block.Events))]
+	group.Events = block.Events[min(groupIndex*treehash.GroupSize, len(block.Events)):min((groupIndex+1)*treehash.GroupSize, len(block.Events))]
 	return err
 }
 

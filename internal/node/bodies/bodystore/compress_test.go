@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -41,7 +42,7 @@ func requireDecompressed(t *testing.T, expectedMembers, body []byte) {
 
 func TestCompressStoresRepeatedFieldsOnce(t *testing.T) {
 	members := packTransfers(claim.MaxMembers)
-	body := claim.CompressMembers(members)
+	body := bodycodec.CompressMembers(members)
 	requireDecompressed(t, members, body)
 	require.Less(t, len(body), len(members)/4)
 }
@@ -61,8 +62,8 @@ func TestIncompressibleMembersFitMaxBodyBytes(t *testing.T) {
 		_, _ = source.Read(packed[ledger.MinPackedEventSize:])
 		members = append(members, packed...)
 	}
-	require.Len(t, members, claim.MaxMembersSize)
-	body := claim.CompressMembers(members)
+	require.Len(t, members, bodycodec.MaxMembersSize)
+	body := bodycodec.CompressMembers(members)
 	requireDecompressed(t, members, body)
 	require.LessOrEqual(t, len(body), MaxBodyBytes)
 }
@@ -82,16 +83,16 @@ func TestDecompressReadsEncoding2Fixture(t *testing.T) {
 	require.NoError(t, Verify(body, common.HexToHash("0xc299578449b5dec8986f9f7d2b6cea33118147bb9c30a7914103e116052bb52d")))
 	members, err := Decompress(body)
 	require.NoError(t, err)
-	require.Equal(t, body, claim.CompressMembers(members), "the canonical body is a wire format")
+	require.Equal(t, body, bodycodec.CompressMembers(members), "the canonical body is a wire format")
 }
 
 func TestDecompressRejectsOversizedContent(t *testing.T) {
-	_, err := Decompress(claim.CompressMembers(make([]byte, claim.MaxMembersSize+1)))
+	_, err := Decompress(bodycodec.CompressMembers(make([]byte, bodycodec.MaxMembersSize+1)))
 	require.Error(t, err)
 }
 
 func TestDecompressRejectsWrongLength(t *testing.T) {
-	body := claim.CompressMembers(packTransfers(10))
+	body := bodycodec.CompressMembers(packTransfers(10))
 	for length := 1; length < len(body); length++ {
 		_, err := Decompress(body[:length])
 		require.ErrorContains(t, err, "malformed", "length %d", length)
@@ -102,11 +103,11 @@ func TestDecompressRejectsWrongLength(t *testing.T) {
 
 func FuzzDecompress(f *testing.F) {
 	f.Add(packTransfers(10))
-	f.Add(claim.CompressMembers(packTransfers(10)))
+	f.Add(bodycodec.CompressMembers(packTransfers(10)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		members, _ := Decompress(input)
-		require.LessOrEqual(t, len(members), claim.MaxMembersSize)
-		requireDecompressed(t, input, claim.CompressMembers(input))
+		require.LessOrEqual(t, len(members), bodycodec.MaxMembersSize)
+		requireDecompressed(t, input, bodycodec.CompressMembers(input))
 	})
 }
 
@@ -114,7 +115,7 @@ func BenchmarkCompress(b *testing.B) {
 	members := packTransfers(claim.MaxMembers)
 	var body []byte
 	for b.Loop() {
-		body = claim.CompressMembers(members)
+		body = bodycodec.CompressMembers(members)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*claim.MaxMembers), "ns/member")
 	b.ReportMetric(float64(len(body))/claim.MaxMembers, "bytes/member")

@@ -8,22 +8,23 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 )
 
 // MaxBodyBytes is the size limit of a stored body.
-const MaxBodyBytes = claim.MaxBodySize
+const MaxBodyBytes = bodycodec.MaxBodySize
 
-// getZstdDecoder returns the decoder of the bodies that v0.1.0 wrote. No zstd frame starts with claim.BodyFormat.
+// getZstdDecoder returns the decoder of the bodies that v0.1.0 wrote. No zstd frame starts with bodycodec.BodyFormat.
 var getZstdDecoder = sync.OnceValue(func() *zstd.Decoder {
 	// The constructor fails only for invalid options.
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(claim.MaxMembersSize))
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(bodycodec.MaxMembersSize))
 	return decoder
 })
 
-// Decompress returns the packed members in a body. It fails if they exceed claim.MaxMembersSize.
+// Decompress returns the packed members in a body. It fails if they exceed bodycodec.MaxMembersSize.
 func Decompress(body []byte) (members []byte, err error) {
-	if len(body) > 0 && body[0] == claim.BodyFormat {
-		members, err = claim.DecompressBody(body)
+	if len(body) > 0 && body[0] == bodycodec.BodyFormat {
+		members, err = bodycodec.DecompressBody(body)
 	} else {
 		members, err = getZstdDecoder().DecodeAll(body, nil)
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/rpc/pki"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
@@ -93,7 +94,7 @@ func (c *testCluster) sealClaim(holders ...uint64) (Reference, []byte) {
 	require.NoError(c.t, err)
 	reference := Reference{ClaimID: event.LeafHash(), MembersRoot: root}
 	for _, holder := range holders {
-		_, err := c.replicas[holder].Replicate(c.t.Context(), reference.ClaimID, claim.CompressMembers(members), []uint64{holder})
+		_, err := c.replicas[holder].Replicate(c.t.Context(), reference.ClaimID, bodycodec.CompressMembers(members), []uint64{holder})
 		require.NoError(c.t, err)
 	}
 	c.state.mutex.Lock()
@@ -173,7 +174,7 @@ func TestGetBodyReadsThroughWithFullDisk(t *testing.T) {
 	cluster.replicas[1].isDiskFull.Store(true)
 	body, err := cluster.replicas[1].GetBody(t.Context(), reference)
 	require.NoError(t, err)
-	require.Equal(t, claim.CompressMembers(expected), body)
+	require.Equal(t, bodycodec.CompressMembers(expected), body)
 }
 
 func TestGetBodyRejectsPeerBodyWithAnotherRoot(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -85,7 +85,7 @@ func (f *fault) withdrawKeeperFunds(ctx context.Context) error {
 }
 
 func transferAvailableFunds(ctx context.Context, registry *client.Client, sender, recipient *client.Account) error {
-	balance, err := registry.GetBalance(ctx, &bcrv1.GetBalanceRequest{Account: ledger.FormatAddress(sender.Address())})
+	balance, err := registry.GetBalance(ctx, &bcrv1.GetBalanceRequest{Account: hexfield.FormatAddress(sender.Address())})
 	if balance.GetAvailable() > 0 {
 		_, err = sender.Transfer(ctx, recipient.Address(), balance.GetAvailable())
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -63,7 +63,7 @@ func (d *Driver) sealAndRefuteClaim(ctx context.Context, account *client.Account
 		}
 		proofs.Store(checkpointHeight, proof)
 	}
-	payee := ledger.FormatAddress(DerivePayee("claimant", 0))
+	payee := hexfield.FormatAddress(DerivePayee("claimant", 0))
 	_, err = d.Registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: seal.GetClaimId(), Payee: payee, Proof: proof.(*bcrv1.EventProof)})
 	if apierror.ReasonOf(err) == apierror.ClaimSettled { // checkEvidenceFlood detects a final claim.
 		return nil
@@ -77,7 +77,7 @@ func (d *Driver) checkEvidenceFlood(ctx context.Context) error {
 	if account.Key == nil {
 		return nil
 	}
-	balance, err := d.Registry.GetBalance(ctx, &bcrv1.GetBalanceRequest{Account: ledger.FormatAddress(account.Address)})
+	balance, err := d.Registry.GetBalance(ctx, &bcrv1.GetBalanceRequest{Account: hexfield.FormatAddress(account.Address)})
 	if balance.GetAvailable()+balance.GetEscrowed() > 0 {
 		return fmt.Errorf("its account has %d available and %d escrowed, expected 0", balance.GetAvailable(), balance.GetEscrowed())
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -66,7 +67,7 @@ func (d *Driver) readVerdict(ctx context.Context, target *replica, scheduled tim
 var staleConsistency = &bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}}
 
 func (d *Driver) buildVerdictRequest(question *history.VerdictRead) *bcrv1.GetVerdictRequest {
-	request := &bcrv1.GetVerdictRequest{Wallet: ledger.FormatAddress(question.Policy.Subject), Policy: d.plan.BuildPolicy(question), OmitFullGapTerms: true}
+	request := &bcrv1.GetVerdictRequest{Wallet: hexfield.FormatAddress(question.Policy.Subject), Policy: d.plan.BuildPolicy(question), OmitFullGapTerms: true}
 	if question.IsStale {
 		request.Consistency = staleConsistency
 	}
@@ -78,7 +79,7 @@ func (d *Driver) buildBatchRequest(questions []history.VerdictRead) *bcrv1.Batch
 	first := d.buildVerdictRequest(&questions[0])
 	request := &bcrv1.BatchGetVerdictsRequest{Consistency: first.GetConsistency(), Policy: first.GetPolicy()}
 	for i := range questions {
-		request.Wallets = append(request.Wallets, ledger.FormatAddress(questions[i].Policy.Subject))
+		request.Wallets = append(request.Wallets, hexfield.FormatAddress(questions[i].Policy.Subject))
 	}
 	return request
 }
@@ -172,7 +173,7 @@ func (d *Driver) readMembers(ctx context.Context, target *replica, scheduled tim
 }
 
 func (d *Driver) readBalance(ctx context.Context, target *replica, scheduled time.Duration, account common.Address) history.Call {
-	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetBalance, &bcrv1.GetBalanceRequest{Account: ledger.FormatAddress(account)})
+	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetBalance, &bcrv1.GetBalanceRequest{Account: hexfield.FormatAddress(account)})
 	funds := history.Funds{Available: answer.GetAvailable(), Escrowed: answer.GetEscrowed()}
 	appendRecords(d, &d.history.BalanceReads, history.BalanceRead{Call: attempt, Account: account, Funds: funds})
 	return attempt

@@ -7,8 +7,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -44,7 +44,7 @@ func (d *Driver) sendRefutation(ctx context.Context, refuterNumber, index int, p
 	sender, replicaIndex := &d.refuters[refuterNumber], (index+refuterNumber)%len(d.replicas)
 	sender.connectionSlots[replicaIndex] <- struct{}{}
 	defer func() { <-sender.connectionSlots[replicaIndex] }()
-	request := &bcrv1.RefuteRequest{ClaimId: d.plan.Claims[index].ID.Hex(), Payee: ledger.FormatAddress(sender.payee), Proof: proof}
+	request := &bcrv1.RefuteRequest{ClaimId: d.plan.Claims[index].ID.Hex(), Payee: hexfield.FormatAddress(sender.payee), Proof: proof}
 	_, result := sendWithRetries(ctx, d, replicaIndex, scheduled, sender.client.Refute, request, func(_ *bcrv1.RefuteResponse, attempt history.Call) {
 		appendRecords(d, &d.history.RefutationWrites, history.Write{Call: attempt, Target: index, Payee: sender.payee})
 	})

@@ -12,8 +12,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -130,7 +130,7 @@ func (d *Driver) findOmission(ctx context.Context, request *bcrv1.FindOmissionsR
 func (d *Driver) submitInvalidRefutation(ctx context.Context, sequenceNumber int, scheduled time.Duration) {
 	index := int(d.lastSealedIndex.Load())
 	planned := &d.plan.Claims[index]
-	request := &bcrv1.RefuteRequest{ClaimId: planned.ID.Hex(), Payee: ledger.FormatAddress(planned.Account), Proof: d.plan.BuildInvalidProof(index)}
+	request := &bcrv1.RefuteRequest{ClaimId: planned.ID.Hex(), Payee: hexfield.FormatAddress(planned.Account), Proof: d.plan.BuildInvalidProof(index)}
 	_, attempt := sendOnce(ctx, d.chooseReplica(sequenceNumber), scheduled, d.client.Refute, request)
 	appendRecords(d, &d.history.InvalidRefutationWrites, history.Write{Call: attempt, Target: index})
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/oracle"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
@@ -104,9 +105,9 @@ func New(ctx context.Context, corpus *Corpus, config *workload.Workload, registr
 	if err := plan.drawClaims(random); err != nil {
 		return nil, err
 	}
-	encodeMembers := (*claim.Builder).CompressedMembers
+	encodeMembers := (*memberproof.Builder).CompressedMembers
 	if config.PackedUploads {
-		encodeMembers = (*claim.Builder).ProvenMembers
+		encodeMembers = (*memberproof.Builder).ProvenMembers
 	}
 	if err := proveMemberSets(ctx, corpus.chain, plan.listSetsToProve(), encodeMembers); err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/merkle"
@@ -25,13 +26,13 @@ type blockGroup struct {
 
 // partialProof is the proven members of one set within the heights of one task.
 type partialProof struct {
-	builder claim.Builder
+	builder memberproof.Builder
 	digest  uint64
 }
 
 // proveMemberSets builds the proofs of sets. It works in height order, so that a block is read and hashed once
 // however many sets have members in it.
-func proveMemberSets(ctx context.Context, blocks ledger.BlockReader, sets []*memberSet, encodeMembers func(*claim.Builder) claim.ProvenMembers) error {
+func proveMemberSets(ctx context.Context, blocks ledger.BlockReader, sets []*memberSet, encodeMembers func(*memberproof.Builder) claim.ProvenMembers) error {
 	tasks := slices.Collect(slices.Chunk(listBlockGroups(sets), blockGroupsPerTask))
 	partials := make([]map[*memberSet]*partialProof, len(tasks))
 	err := parallel.ForEach(ctx, len(tasks), func(index int) (err error) {
@@ -43,7 +44,7 @@ func proveMemberSets(ctx context.Context, blocks ledger.BlockReader, sets []*mem
 	}
 	return parallel.ForEach(ctx, len(sets), func(index int) error {
 		set := sets[index]
-		var builder claim.Builder
+		var builder memberproof.Builder
 		for _, proofs := range partials {
 			if partial := proofs[set]; partial != nil {
 				builder.Append(&partial.builder)

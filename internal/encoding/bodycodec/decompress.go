@@ -1,4 +1,4 @@
-package claim
+package bodycodec
 
 import (
 	"encoding/binary"
@@ -25,6 +25,9 @@ func (d *decompressor) readHeader() int {
 	}
 	return int(membersSize)
 }
+
+// GetMembersSize returns the size of the packed members that the header of body states, or 0 if it is malformed.
+func GetMembersSize(body []byte) int { return (&decompressor{unread: body}).readHeader() }
 
 // DecompressBody returns the packed members in a body, which need not be canonical. It fails if they exceed MaxMembersSize.
 func DecompressBody(body []byte) ([]byte, error) {

@@ -1,4 +1,5 @@
-package claim
+// Package memberproof assembles the members of a claim with their inclusion proofs.
+package memberproof
 
 import (
 	"encoding/binary"
@@ -6,11 +7,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/merkle"
 )
 
-// Builder assembles ProvenMembers from blocks in ascending order. It checks nothing; Claim.VerifyMembers
+// Builder assembles claim.ProvenMembers from blocks in ascending order. It checks nothing; Claim.VerifyMembers
 // does. The zero value is empty, and a Builder belongs to one goroutine.
 type Builder struct {
 	members     []byte
@@ -43,7 +47,7 @@ func (b *Builder) AddProven(events []ledger.Event, eventCount uint32, multiproof
 }
 
 // AddHashed adds members, with their leaves, from the blocks that have trees. multiproofs concatenates those of trees.
-func (b *Builder) AddHashed(members Members, leaves []common.Hash, trees []merkle.PartialTree, multiproofs []byte) {
+func (b *Builder) AddHashed(members claim.Members, leaves []common.Hash, trees []treehash.PartialTree, multiproofs []byte) {
 	b.Append(&Builder{members: members, proofs: multiproofs, leaves: leaves})
 	for _, tree := range trees {
 		b.eventCounts = binary.BigEndian.AppendUint32(b.eventCounts, tree.LeafCount)
@@ -76,7 +80,7 @@ func (b *Builder) MemberCount() int { return len(b.leaves) }
 func (b *Builder) MembersRoot() common.Hash { return merkle.ComputeRoot(slices.Clone(b.leaves)) }
 
 // ProvenMembers encodes the members added, in the packed form.
-func (b *Builder) ProvenMembers() ProvenMembers {
+func (b *Builder) ProvenMembers() claim.ProvenMembers {
 	if len(b.leaves) == 0 {
 		return nil
 	}
@@ -84,10 +88,10 @@ func (b *Builder) ProvenMembers() ProvenMembers {
 }
 
 // CompressedMembers is ProvenMembers in the compressed form, which v0.2.0 does not accept.
-func (b *Builder) CompressedMembers() ProvenMembers {
+func (b *Builder) CompressedMembers() claim.ProvenMembers {
 	if len(b.leaves) == 0 {
 		return nil
 	}
-	body := CompressMembers(b.members)
-	return slices.Concat(binary.BigEndian.AppendUint32(nil, compressedFlag|uint32(len(body))), body, b.eventCounts, b.proofs)
+	body := bodycodec.CompressMembers(b.members)
+	return slices.Concat(binary.BigEndian.AppendUint32(nil, bodycodec.CompressedFlag|uint32(len(body))), body, b.eventCounts, b.proofs)
 }

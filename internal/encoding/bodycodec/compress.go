@@ -1,4 +1,5 @@
-package claim
+// Package bodycodec compresses the packed members of a claim into its canonical body.
+package bodycodec
 
 import (
 	"bytes"
@@ -28,8 +29,16 @@ const (
 	maxDictionaryBits   = 13
 )
 
-// MaxBodySize is the size limit of a compressed body.
-const MaxBodySize = maxBodyHeaderBytes + MaxMembersSize + MaxMembers*maxEventGrowthBytes
+const (
+	// MaxMembers is the most members of one body.
+	MaxMembers = 10_000
+	// MaxMembersSize is the size limit of the packed members of one body.
+	MaxMembersSize = MaxMembers * ledger.MaxPackedEventSize
+	// MaxBodySize is the size limit of a compressed body.
+	MaxBodySize = maxBodyHeaderBytes + MaxMembersSize + MaxMembers*maxEventGrowthBytes
+	// CompressedFlag marks a body size in claim.ProvenMembers. It exceeds MaxBodySize and MaxMembers.
+	CompressedFlag = 1 << 24
+)
 
 // compressor holds the state of one call of CompressMembers.
 type compressor struct {

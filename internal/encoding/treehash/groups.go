@@ -1,4 +1,4 @@
-package merkle
+package treehash
 
 import (
 	"slices"
@@ -14,15 +14,6 @@ const (
 
 // CountGroups returns the number of groups in a tree of leafCount leaves.
 func CountGroups(leafCount int) int { return (leafCount + GroupSize - 1) / GroupSize }
-
-// GroupNodes returns the top node of each group. The result is valid until the next call of Build.
-func (t *Tree) GroupNodes() []common.Hash {
-	level, width := t.nodes, t.leafCount
-	for width > CountGroups(t.leafCount) {
-		level, width = level[width:], (width+1)/2
-	}
-	return level[:width]
-}
 
 // PartialTree is a tree of which a prover knows the group nodes, and the leaves of only the groups that hold Indexes.
 type PartialTree struct {
@@ -55,7 +46,7 @@ func (p *GroupProver) AppendMultiproofs(dst []byte, trees []PartialTree, leaves,
 	lowerIndexes := p.lowerIndexes
 	for treeIndex, top := range p.upper.buildLevels(groupNodes) {
 		tree := trees[treeIndex]
-		visitSiblings(int(tree.LeafCount), tree.Indexes, func(depth, index int) {
+		VisitSiblings(int(tree.LeafCount), tree.Indexes, func(depth, index int) {
 			if shift := groupDepth - depth; shift > 0 {
 				dst = append(dst, p.lower.getNode(lowerIndexes[index>>shift], depth, index&(1<<shift-1))[:]...)
 			} else {

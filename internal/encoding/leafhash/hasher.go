@@ -1,10 +1,14 @@
-package merkle
+// Package leafhash hashes the leaves of the trees of package merkle, in batches that use SIMD lanes.
+package leafhash
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
+	"github.com/wuyan-lending/bcr/merkle"
 )
 
 const (
@@ -12,24 +16,13 @@ const (
 	maxLaneBlocks = 8
 	// minPaddingSize is SHA-256's end marker and length.
 	minPaddingSize = 1 + 8
-	// minUsedLanes is the number of leaves from which one call of hashLanes is faster than HashLeaf on each.
+	// minUsedLanes is the number of leaves from which one call of treehash.HashLanes is faster than merkle.HashLeaf on each.
 	minUsedLanes = 5
 )
 
-// HashLeaf returns the leaf for an encoding, which must be self-delimiting. An encoding of 64 bytes gets a
-// zero byte appended, so no leaf has the preimage of an inner node.
-func HashLeaf(encoding []byte) common.Hash {
-	if len(encoding) == innerNodeSize {
-		var padded [innerNodeSize + 1]byte
-		copy(padded[:], encoding)
-		return sha256.Sum256(padded[:])
-	}
-	return sha256.Sum256(encoding)
-}
-
-// LeafHasher computes HashLeaf of many encodings, several at once where the CPU can. The zero value is
+// Hasher computes merkle.HashLeaf of many encodings, several at once where the CPU can. The zero value is
 // empty. It is large, so reuse it; it belongs to one goroutine.
-type LeafHasher struct {
+type Hasher struct {
 	leaves []common.Hash
 	// queues[n-1] holds the encodings of n blocks that are not hashed yet.
 	queues [maxLaneBlocks]laneQueue
@@ -37,16 +30,16 @@ type LeafHasher struct {
 
 type laneQueue struct {
 	usedLanes   int
-	leafIndexes [laneCount]int
-	sizes       [laneCount]int
-	messages    [laneCount * maxLaneBlocks * sha256.BlockSize]byte
+	leafIndexes [treehash.LaneCount]int
+	sizes       [treehash.LaneCount]int
+	messages    [treehash.LaneCount * maxLaneBlocks * sha256.BlockSize]byte
 }
 
 // Add appends the leaf of encoding, and keeps no reference to encoding.
-func (h *LeafHasher) Add(encoding []byte) {
+func (h *Hasher) Add(encoding []byte) {
 	blockCount := (len(encoding) + minPaddingSize + sha256.BlockSize - 1) / sha256.BlockSize
-	if !hasLanes || blockCount > maxLaneBlocks || len(encoding) == innerNodeSize {
-		h.leaves = append(h.leaves, HashLeaf(encoding))
+	if !treehash.HasLanes || blockCount > maxLaneBlocks || len(encoding) == treehash.InnerNodeSize {
+		h.leaves = append(h.leaves, merkle.HashLeaf(encoding))
 		return
 	}
 	queue := &h.queues[blockCount-1]
@@ -57,7 +50,7 @@ func (h *LeafHasher) Add(encoding []byte) {
 	binary.BigEndian.PutUint64(padding[len(padding)-8:], 8*uint64(len(encoding)))
 	queue.leafIndexes[queue.usedLanes], queue.sizes[queue.usedLanes] = len(h.leaves), len(encoding)
 	h.leaves = append(h.leaves, common.Hash{})
-	if queue.usedLanes++; queue.usedLanes == laneCount {
+	if queue.usedLanes++; queue.usedLanes == treehash.LaneCount {
 		h.flushQueue(blockCount)
 	}
 }
@@ -67,18 +60,18 @@ func (q *laneQueue) getMessage(lane, blockCount int) []byte {
 	return q.messages[lane*size:][:size]
 }
 
-func (h *LeafHasher) flushQueue(blockCount int) {
+func (h *Hasher) flushQueue(blockCount int) {
 	queue := &h.queues[blockCount-1]
 	leafIndexes := queue.leafIndexes[:queue.usedLanes]
 	queue.usedLanes = 0
 	if len(leafIndexes) < minUsedLanes {
 		for lane, leafIndex := range leafIndexes {
-			h.leaves[leafIndex] = HashLeaf(queue.getMessage(lane, blockCount)[:queue.sizes[lane]])
+			h.leaves[leafIndex] = merkle.HashLeaf(queue.getMessage(lane, blockCount)[:queue.sizes[lane]])
 		}
 		return
 	}
-	var digests [laneCount]common.Hash
-	hashLanes(&digests, &queue.messages[0], blockCount, false)
+	var digests [treehash.LaneCount]common.Hash
+	treehash.HashLanes(&digests, &queue.messages[0], blockCount, false)
 	for lane, leafIndex := range leafIndexes {
 		h.leaves[leafIndex] = digests[lane]
 	}
@@ -86,7 +79,7 @@ func (h *LeafHasher) flushQueue(blockCount int) {
 
 // Flush returns the leaves added since Reset. The caller may overwrite them; they are valid until the next
 // call of Add.
-func (h *LeafHasher) Flush() []common.Hash {
+func (h *Hasher) Flush() []common.Hash {
 	for i := range h.queues {
 		h.flushQueue(i + 1)
 	}
@@ -94,7 +87,7 @@ func (h *LeafHasher) Flush() []common.Hash {
 }
 
 // Reset empties the hasher.
-func (h *LeafHasher) Reset() {
+func (h *Hasher) Reset() {
 	h.leaves = h.leaves[:0]
 	for i := range h.queues {
 		h.queues[i].usedLanes = 0

@@ -1,9 +1,8 @@
-package merkle
+package treehash
 
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 )
@@ -129,38 +128,4 @@ func (b *Batch) Reset() {
 		}
 	}
 	b.tops = b.tops[:0]
-}
-
-// pathVerifier is the reusable memory of VerifyPath.
-type pathVerifier struct {
-	batch Batch
-	leaf  [1]common.Hash
-	proof []byte
-}
-
-var pathVerifiers = sync.Pool{New: func() any { return new(pathVerifier) }}
-
-// VerifyPath checks that path proves leaf at index in the tree with the given root and leaf count.
-func VerifyPath(root common.Hash, leafCount, index uint32, leaf common.Hash, path []common.Hash) error {
-	if len(path) > MaxDepth {
-		return fmt.Errorf("the path has %d hashes; the limit is %d", len(path), MaxDepth)
-	}
-	verifier := pathVerifiers.Get().(*pathVerifier)
-	defer pathVerifiers.Put(verifier)
-	defer verifier.batch.Reset()
-	verifier.leaf[0], verifier.proof = leaf, verifier.proof[:0]
-	for i := range path {
-		verifier.proof = append(verifier.proof, path[i][:]...)
-	}
-	unused, err := verifier.batch.Add(leafCount, []uint32{index}, verifier.leaf[:], verifier.proof)
-	if err != nil {
-		return err
-	}
-	if len(unused) > 0 {
-		return fmt.Errorf("the path has %d unused hashes", len(unused)/common.HashLength)
-	}
-	if verifier.batch.ComputeRoots()[0] != root {
-		return errors.New("the path does not lead to the root")
-	}
-	return nil
 }

@@ -1,6 +1,6 @@
 //go:build !purego
 
-package merkle
+package treehash
 
 import (
 	"math"
@@ -11,14 +11,14 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// hasLanes reports whether hashLanes is available. See journal/hashing.md for what it gains.
-var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+// HasLanes reports whether HashLanes is available. See journal/hashing.md for what it gains.
+var HasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 
-// hashLanes hashes laneCount consecutive messages of blockCount SHA-256 blocks each. The messages include
+// HashLanes hashes LaneCount consecutive messages of blockCount SHA-256 blocks each. The messages include
 // their padding, unless padInnerNode is set. digests may overlap messages.
 //
 //go:noescape
-func hashLanes(digests *[laneCount]common.Hash, messages *byte, blockCount int, padInnerNode bool)
+func HashLanes(digests *[LaneCount]common.Hash, messages *byte, blockCount int, padInnerNode bool)
 
 // Only lanes_amd64.s reads these tables, which linters cannot see.
 var _ = []any{initialState, paddingConstants, byteSwapIndexes, lowHalfIndexes, highHalfIndexes}
@@ -49,7 +49,7 @@ func deriveConstants(count int, root func(float64) float64) []uint32 {
 // computePaddingConstants adds to the round constants the message schedule of an inner node's second block,
 // which holds only padding.
 func computePaddingConstants() [64]uint32 {
-	words := [64]uint32{0: 1 << 31, 15: 8 * innerNodeSize}
+	words := [64]uint32{0: 1 << 31, 15: 8 * InnerNodeSize}
 	for i := 16; i < len(words); i++ {
 		older, newer := words[i-15], words[i-2]
 		sigma0 := bits.RotateLeft32(older, -7) ^ bits.RotateLeft32(older, -18) ^ older>>3

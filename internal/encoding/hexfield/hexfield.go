@@ -1,4 +1,5 @@
-package ledger
+// Package hexfield parses and formats the hexadecimal fields of API messages and files.
+package hexfield
 
 import (
 	"encoding/hex"
@@ -14,6 +15,9 @@ import (
 const MaxProofHashes = 128
 
 const maxQuotedLength = 140
+
+// stackValueSize is the size of the largest value that FormatHex encodes on the stack: the data prefix of an event.
+const stackValueSize = 256
 
 // privateKeyPattern matches a private key, also one that lacks a few digits. An error never quotes it.
 var privateKeyPattern = regexp.MustCompile(`[[:xdigit:]]{48,}`)
@@ -71,19 +75,19 @@ func ParseHashes(field string, texts []string) ([]common.Hash, error) {
 
 // FormatAddress returns an address in lower case. Unlike Address.Hex, it computes no checksum.
 func FormatAddress(address common.Address) string {
-	return formatHex(address[:])
+	return FormatHex(address[:])
 }
 
-// formatHex is hexutil.Encode with one allocation instead of two.
-func formatHex(value []byte) string {
-	return string(hex.AppendEncode(append(make([]byte, 0, 2+2*DataPrefixSize), "0x"...), value))
+// FormatHex is hexutil.Encode with one allocation instead of two.
+func FormatHex(value []byte) string {
+	return string(hex.AppendEncode(append(make([]byte, 0, 2+2*stackValueSize), "0x"...), value))
 }
 
 // FormatHashes is the inverse of ParseHashes.
 func FormatHashes(hashes []common.Hash) []string {
 	texts := make([]string, len(hashes))
 	for i, hash := range hashes {
-		texts[i] = formatHex(hash[:])
+		texts[i] = FormatHex(hash[:])
 	}
 	return texts
 }
