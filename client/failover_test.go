@@ -84,6 +84,20 @@ func newClient(t *testing.T, config client.Config) *client.Client {
 	return created
 }
 
+func TestNewClientsStartAtDifferentReplicas(t *testing.T) {
+	first, second := &fakeReplica{script: []error{nil}}, &fakeReplica{script: []error{nil}}
+	config := client.Config{ReplicaURLs: []string{startReplica(t, first), startReplica(t, second)}}
+	for range 64 {
+		registry, err := client.New(config)
+		require.NoError(t, err)
+		_, err = registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+		require.NoError(t, err)
+		registry.Close()
+	}
+	require.NotEmpty(t, first.signatures)
+	require.NotEmpty(t, second.signatures)
+}
+
 func TestWriteOutcome(t *testing.T) {
 	unknown, noQuorum := newError(apierror.OutcomeUnknown), newError(apierror.NoQuorum)
 	storedRefusal := &apierror.Error{Reason: apierror.InsufficientFunds, Stored: true}

@@ -36,8 +36,8 @@ I expected the timeouts to come from the busy machine alone. A goroutine dump sh
 
 | Finding | Change | Gain |
 |---|---|---|
-| Backlog reads of lagging subscribers took 25% of a replica's CPU time | Read records in growing chunks | 19% |
-| | Charge the reads of a host with over 8 streams to its feed bandwidth. Charging everyone would slow a lone audit. | 3%, but on separate machines |
+| Backlog reads of lagging subscribers took 25% of a replica's CPU time | Read records in growing chunks | From 25% to 19% |
+| | Charge the reads of a host with over 8 streams to its feed bandwidth. Charging everyone would slow a lone audit. | To about 3%, but on separate machines |
 | Each watcher kept its own copy of every small filter | Share the decoded filter, and weigh the backlog by its size | Heap from 10.1 to 2.1 GiB, together with faster counts |
 | Queued losers of a burst were still simulated | Check again on the worker | Not measured alone |
 | Borrowers could have a keeper's calls to a source refused or queued | Reserved capacity and workers | `TestKeeperIsServedWhileBorrowersSaturateTheSource` |
@@ -77,6 +77,7 @@ On 32 cores shared with other work, three combined runs timed out, and one exhau
 | Resend with other members | `TestResendWithOtherProvenMembersIsRefused` | Acknowledged |
 | Leaks | `TestErrorOmitsTheURLAndTheEndpointsText`, `TestRedactRemovesOnlySecretInputs`, `TestLoadKeyRefusesAFileThatOthersCanRead` | Not run |
 | Range just past the head | A case in internal/node/bad_input_test.go | Not run |
+| Clients start at one replica | `TestNewClientsStartAtDifferentReplicas` | Not run |
 | Watchers' backoff | `TestRefutationsBackOffWithoutAQuorumAndResumeWithIt` | Not run |
 
 ¹ As recorded with its fix, and not repeated.
