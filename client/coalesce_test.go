@@ -47,7 +47,7 @@ func (r *echoReplica) Multiplex(ctx context.Context, request *bcrv1.MultiplexReq
 	if err != nil {
 		return err
 	}
-	defer func() { _ = call.Finish(0) }()
+	defer func() { _ = call.FinishCall(0) }()
 	time.Sleep(overlapTime)
 	if apierror.ReasonOf(r.failure) == apierror.OutcomeUnknown {
 		return nil // The stream ends without results.

@@ -51,7 +51,7 @@ func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Inspect and administer the replicas"}
 	flags.bindFlags(command)
 	command.AddCommand(newClusterStatusCommand(flags), newAddReplicaCommand(flags), newRemoveReplicaCommand(flags),
-		newTransferLeaderCommand(flags), newVouchCommand(flags), newSetWatchersCommand(flags), newSetLimitsCommand(flags),
+		newHandoverCommand(flags), newVouchCommand(flags), newSetWatchersCommand(flags), newSetLimitsCommand(flags),
 		newSetAccountsCommand(flags), newUnfreezeCommand(flags))
 	return command
 }
@@ -129,7 +129,7 @@ func (f *clusterFlags) findMember(ctx context.Context, id uint64) (*bcrv1.Replic
 	return nil, fmt.Errorf("no replica reports %d as a member: see bcr cluster status", id)
 }
 
-func newTransferLeaderCommand(flags *clusterFlags) *cobra.Command {
+func newHandoverCommand(flags *clusterFlags) *cobra.Command {
 	return newReplicaCommand("transfer-leader ID", "Make a voter the leader", func(command *cobra.Command, id uint64) error {
 		return callAdmin(command, flags, fmt.Sprintf("Replica %d is the leader", id),
 			bcrv1connect.AdminServiceClient.TransferLeader, &bcrv1.TransferLeaderRequest{ReplicaId: id})

@@ -26,7 +26,7 @@ func newEvidenceExportCommand(flags *clientFlags) *cobra.Command {
 	outputPath := command.Flags().StringP("output", "o", "", "`file` to write (default: standard output)")
 	cliflag.BindForce(command)
 	command.RunE = flags.withClaim(func(command *cobra.Command, registry *client.Client, claimID string) error {
-		bundle, err := evidence.Export(command.Context(), registry, claimID)
+		bundle, err := evidence.ExportBundle(command.Context(), registry, claimID)
 		if err != nil {
 			return err
 		}

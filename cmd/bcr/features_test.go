@@ -181,7 +181,7 @@ func (f *featureBench) measureRefutations(size string, source bcrv1connect.Sourc
 		}}
 	})
 	f.measureOperation("evidence_export/"+size, "evidence export "+claimID, func(ctx context.Context) (any, error) {
-		return evidence.Export(ctx, f.registry, claimID)
+		return evidence.ExportBundle(ctx, f.registry, claimID)
 	})
 }
 

@@ -104,7 +104,7 @@ func (f *indexFlags) serveIndex(command *cobra.Command, _ []string) error {
 	defer follower.Wait()
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
-	follower.Go(func() { upstream.Follow(ctx, writer, slog.Default(), newProgressLogger()) })
+	follower.Go(func() { upstream.FollowSource(ctx, writer, slog.Default(), newProgressLogger()) })
 	return f.serveReader(ctx, writer.Reader)
 }
 

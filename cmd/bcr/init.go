@@ -52,7 +52,7 @@ func newInitCommand() *cobra.Command {
 			if config.Designated, err = provision.EnsureDesignatedKeys(layout, options.keeperCount); err != nil {
 				return err
 			}
-			document, err := provision.Initialize(layout, config)
+			document, err := provision.InitializeCluster(layout, config)
 			if err != nil {
 				return err
 			}

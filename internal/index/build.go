@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxAppendedBlocks is the longest backlog that Extend indexes block by block.
+	// maxAppendedBlocks is the longest backlog that ExtendIndex indexes block by block.
 	maxAppendedBlocks = 32
 	// minScanHeights keeps a short build from splitting into ranges that are mostly overhead.
 	minScanHeights = 64
@@ -54,9 +54,9 @@ func (f progressFunc) reportProgress(progress Progress) {
 	}
 }
 
-// Extend indexes every missing height up to throughHeight: a short backlog by Append, which never waits for a merge,
+// ExtendIndex indexes every missing height up to throughHeight: a short backlog by Append, which never waits for a merge,
 // and a long one by Build.
-func (w *Writer) Extend(ctx context.Context, throughHeight uint64, scan ScanFunc, onProgress func(Progress)) error {
+func (w *Writer) ExtendIndex(ctx context.Context, throughHeight uint64, scan ScanFunc, onProgress func(Progress)) error {
 	gaps := w.getMappedCoverage().listGaps(HeightRange{From: w.config.Source.FirstHeight, Through: throughHeight})
 	if len(gaps) == 1 && gaps[0].CountHeights() <= maxAppendedBlocks {
 		return scan(ctx, gaps[0].From, gaps[0].Through, w.Append)
@@ -206,7 +206,7 @@ func (s *batchScanner) scanRange(ctx context.Context, builder *encode.RunBuilder
 }
 
 func (s *batchScanner) finishRun(builder *encode.RunBuilder) error {
-	run, err := builder.Finish()
+	run, err := builder.FinishRun()
 	if err != nil {
 		return err
 	}

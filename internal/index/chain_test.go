@@ -103,7 +103,7 @@ func (c *randomChain) buildRun(t require.TestingT, heights HeightRange) *segment
 	var builder encode.RunBuilder
 	builder.BeginRun(indextest.Source.ID, Shard{Count: 1}, heights.From)
 	require.NoError(t, c.ScanBlocks(context.Background(), heights.From, heights.Through, builder.AddBlock))
-	run, err := builder.Finish()
+	run, err := builder.FinishRun()
 	require.NoError(t, err)
 	return run
 }

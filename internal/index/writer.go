@@ -160,7 +160,7 @@ func (w *Writer) Append(block *ledger.Block) error {
 	if err := w.builder.AddBlock(block); err != nil {
 		return err
 	}
-	run, err := w.builder.Finish()
+	run, err := w.builder.FinishRun()
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func TestQueriesStayCorrectWhileSegmentsAreReplaced(t *testing.T) {
 	chain := newRandomChain(2, indextest.DefaultShape)
 	writer := openTestWriter(t, t.TempDir(), Shard{})
 	writer.tuning = smallTuning
-	require.NoError(t, writer.Extend(t.Context(), 1019, chain.ScanBlocks, nil))
+	require.NoError(t, writer.ExtendIndex(t.Context(), 1019, chain.ScanBlocks, nil))
 	scope := chain.DrawNonEmptyScope(t, 1000, 1019)
 	expected := chain.ScanCount(scope)
 	var group errgroup.Group

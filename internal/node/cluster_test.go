@@ -141,10 +141,10 @@ func (c *testCluster) splitRoles() (leader *devnet.Replica, followers []*devnet.
 func (c *testCluster) newClientFrom(index int) *client.Client {
 	urls := c.ListClientURLs()
 	index %= len(urls)
-	rotated, err := client.New(client.Config{ReplicaURLs: append(urls[index:], urls[:index]...), StartsAtFirstReplica: true, RetryTimeout: waitTimeout})
+	reordered, err := client.New(client.Config{ReplicaURLs: append(urls[index:], urls[:index]...), StartsAtFirstReplica: true, RetryTimeout: waitTimeout})
 	assert.NoError(c.t, err)
-	c.t.Cleanup(rotated.Close)
-	return rotated
+	c.t.Cleanup(reordered.Close)
+	return reordered
 }
 
 func (c *testCluster) newAuthorization(key *ecdsa.PrivateKey) claim.Authorization {

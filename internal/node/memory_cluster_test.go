@@ -67,7 +67,7 @@ func startMemoryCluster(t *testing.T, config node.Config) *memoryCluster {
 		replicas = append(replicas, genesis.Replica{ID: id, PeerAddress: fmt.Sprint("127.0.0.1:", 7600+id), ClientURL: c.urls[id-1]})
 	}
 	var err error
-	c.Genesis, err = provision.Initialize(c.Layout, provision.Config{
+	c.Genesis, err = provision.InitializeCluster(c.Layout, provision.Config{
 		Source: getChain().Source, Attestors: getChain().Attestors, Replicas: replicas, FundedBalance: provision.DefaultFundedBalance,
 		Limits: claim.Limits{MinBond: 2, MinWindowMs: minWindowMs, MaxWindowMs: longWindowMs},
 	})

@@ -90,9 +90,9 @@ func (s *Store) applyBatch(current *state, entries []statemachine.Entry, results
 	return s.database.recordFailure(err)
 }
 
-// Simulate evaluates command against v without writing, and reports whether applying it would change the state.
+// SimulateCommand evaluates command against v without writing, and reports whether applying it would change the state.
 // It lets a replica refuse invalid and duplicate commands before they reach the log. It is not meant for seals.
-func (v *View) Simulate(command []byte) (result Result, changes bool, err error) {
+func (v *View) SimulateCommand(command []byte) (result Result, changes bool, err error) {
 	txn := &transaction{reader: v.reader, cache: newWriterCache(v.CommitIndex()), rulesVersion: statemachine.RulesVersion}
 	result, err = txn.finishResult(txn.applyCommand(&statemachine.Entry{Index: v.CommitIndex() + 1, Command: command}))
 	if result.Err != nil && txn.hasWrites {

@@ -70,7 +70,7 @@ func TestStateDoesNotDependOnBatchingOrRestarts(t *testing.T) {
 		replica := registrytest.New(t)
 		for entries := original.Log; len(entries) > 0; {
 			batchSize := rapid.IntRange(1, len(entries)).Draw(t, "batchSize")
-			replica.Replay(entries[:batchSize])
+			replica.ReplayEntries(entries[:batchSize])
 			entries = entries[batchSize:]
 			if replica.View().CommitIndex() < pinIndex && rapid.Bool().Draw(t, "restart") {
 				replica.Restart(func() {})
@@ -95,7 +95,7 @@ func TestReplayedEntriesAreSkipped(t *testing.T) {
 	state := newRegistry(t)
 	state.Tick(100)
 	expected := hashState(t, state)
-	state.Replay(state.Log)
+	state.ReplayEntries(state.Log)
 	require.Equal(t, expected, hashState(t, state))
 }
 
@@ -117,7 +117,7 @@ func FuzzApplyCommand(f *testing.F) {
 	f.Add([]byte{0xff})
 	f.Fuzz(func(t *testing.T, command []byte) {
 		state := registrytest.New(t, enableSweepQuorum)
-		state.Replay(seeds.Log)
+		state.ReplayEntries(seeds.Log)
 		state.Apply(command)
 		state.AdvanceClock(windowMs)
 		requireSupplyConserved(t, state)

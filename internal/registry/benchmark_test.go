@@ -100,7 +100,7 @@ func (l *standardLoad) applyBatch() (claims []*claim.Claim) {
 		statement.MemberCount, statement.WindowMs = drawStandardMemberCount(l.random), ticksPerWindow*100
 		claims = append(claims, statement)
 	})
-	l.sealTime += l.measureCall(func() { require.Nil(l.b, l.state.Replay(entries)[0].Err) })
+	l.sealTime += l.measureCall(func() { require.Nil(l.b, l.state.ReplayEntries(entries)[0].Err) })
 	l.claimCount += claimsPerBatch
 	for _, entry := range entries {
 		if l.unsyncedBytes += len(entry.Command); l.unsyncedBytes >= syncIntervalBytes {

@@ -131,7 +131,7 @@ func (f *fullRegistry) beginState(directory string, checkpoint ledger.SignedChec
 
 func (f *fullRegistry) sealClaims(state *registrytest.Registry, template *claim.Claim, count int, edit func(*claim.Claim)) {
 	for ; count > 0; count -= 2000 {
-		require.Nil(f.b, state.Replay(state.BuildSealEntries(template, min(count, 2000), edit))[0].Err)
+		require.Nil(f.b, state.ReplayEntries(state.BuildSealEntries(template, min(count, 2000), edit))[0].Err)
 	}
 }
 

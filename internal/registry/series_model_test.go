@@ -180,7 +180,7 @@ func (m *seriesModel) unfreezeRegistry() {
 
 func (m *seriesModel) syncFollower() {
 	for batch := range slices.Chunk(m.state.Log, 1+m.random.IntN(60)) {
-		m.follower.Replay(batch)
+		m.follower.ReplayEntries(batch)
 	}
 	m.state.Log = nil
 	require.Equal(m.t, hashState(m.t, m.state), hashState(m.t, m.follower))

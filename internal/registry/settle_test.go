@@ -35,7 +35,7 @@ func TestInvalidRefutationDoesNotBlockAValidOne(t *testing.T) {
 		apierror.InvalidProof:  registry.EncodeRefutation(seal.ID, watcher, state.Chain.ProveEvent(firstEvent, 11)),
 		apierror.NotFound:      state.EncodeRefutation(state.BuildSeal(state.NewClaim(0, 20)), watcher, firstEvent),
 	} {
-		simulated, changes, err := state.View().Simulate(command)
+		simulated, changes, err := state.View().SimulateCommand(command)
 		require.NoError(t, err)
 		require.False(t, changes)
 		requireRefusal(t, reason, simulated)
@@ -47,7 +47,7 @@ func TestInvalidRefutationDoesNotBlockAValidOne(t *testing.T) {
 func TestSimulationWritesNothing(t *testing.T) {
 	state := newRegistry(t)
 	seal := state.Seal(state.NewClaim(0, 20), firstEvent)
-	result, changes, err := state.View().Simulate(state.EncodeRefutation(seal, watcher, firstEvent))
+	result, changes, err := state.View().SimulateCommand(state.EncodeRefutation(seal, watcher, firstEvent))
 	require.NoError(t, err)
 	require.Nil(t, result.Err)
 	require.True(t, changes)
@@ -60,7 +60,7 @@ func TestSimulatedOverdraftIsNotReportedAsStored(t *testing.T) {
 	state := newRegistry(t)
 	command := encodeTransfer(state, watcher, supply+1)
 	for _, isStored := range []bool{false, true} {
-		result, changes, err := state.View().Simulate(command)
+		result, changes, err := state.View().SimulateCommand(command)
 		require.NoError(t, err)
 		require.Equal(t, isStored, result.Err.Stored)
 		require.Equal(t, !isStored, changes)

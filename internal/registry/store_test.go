@@ -169,7 +169,7 @@ func TestFullDiskAtAnyWriteFailsExplicitlyAndReopenRecovers(t *testing.T) {
 
 				remainingCount.Store(1 << 40)
 				require.NoError(t, state.Store.Reopen())
-				state.Replay(state.Log)
+				state.ReplayEntries(state.Log)
 				require.Equal(t, expected, hashState(t, state))
 				_, err := state.Config.FS.Stat("/data/state/quarantine")
 				require.Error(t, err, "a full disk is not corruption")

@@ -83,8 +83,8 @@ func TestDecisionsDoNotDependOnTheIndexOfTheUpgrade(t *testing.T) {
 				if uint64(i) == seed {
 					upgraded.Restart(func() { upgraded.RulesVersion = statemachine.RulesVersion })
 				}
-				released.Replay(batch)
-				upgraded.Replay(batch)
+				released.ReplayEntries(batch)
+				upgraded.ReplayEntries(batch)
 				require.Equal(t, describeState(t, released.View()), describeState(t, upgraded.View()))
 			}
 		})

@@ -82,7 +82,7 @@ func (s *Source) addBlocks(ctx context.Context, onProgress func(index.Progress))
 		return false, err
 	}
 	firstHeight := s.Headers.Source().FirstHeight
-	err = s.Headers.Extend(ctx, s.Chain, nextHeight, func() {
+	err = s.Headers.ExtendLog(ctx, s.Chain, nextHeight, func() {
 		if reachedHeight := s.Headers.NextHeight(); reachedHeight < nextHeight {
 			onProgress(index.Progress{Phase: "headers", Done: reachedHeight - firstHeight, Total: nextHeight - firstHeight})
 		}
@@ -95,7 +95,7 @@ func (s *Source) addBlocks(ctx context.Context, onProgress func(index.Progress))
 
 func (s *Source) extendIndex(ctx context.Context, onProgress func(index.Progress)) error {
 	if nextHeight := s.Headers.NextHeight(); s.Index.NextHeight() < nextHeight {
-		return s.Index.Extend(ctx, nextHeight-1, s.scanBlocks, onProgress)
+		return s.Index.ExtendIndex(ctx, nextHeight-1, s.scanBlocks, onProgress)
 	}
 	return nil
 }

@@ -146,7 +146,7 @@ func (s *Source) CheckpointUpdates() <-chan struct{} { return s.checkpointUpdate
 
 // Attest returns the highest checkpoint, at or below height, that the threshold of attestors signs.
 func (s *Source) Attest(ctx context.Context, height uint64) (ledger.SignedCheckpoint, error) {
-	return s.collector.Collect(ctx, s.GetAttestors(), height)
+	return s.collector.CollectAttestations(ctx, s.GetAttestors(), height)
 }
 
 // CheckReady returns an error until the source has an attested checkpoint.

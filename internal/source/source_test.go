@@ -151,7 +151,7 @@ func TestStopDuringAnIndexBuildIsNotAStall(t *testing.T) {
 	chain := sourcetest.NewChain(100)
 	opened, err := sourcetest.Open(t, t.TempDir(), chain)
 	require.NoError(t, err)
-	require.NoError(t, opened.Headers.Extend(t.Context(), chain, chain.Head()+1, func() {}))
+	require.NoError(t, opened.Headers.ExtendLog(t.Context(), chain, chain.Head()+1, func() {}))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	opened.Run(ctx, pollInterval, sourcetest.IgnoreProgress)

@@ -21,8 +21,8 @@ const (
 	maxBundleSize = 16 << 20
 )
 
-// Export returns the bundle for a claim that is refuted or has late evidence.
-func Export(ctx context.Context, registry bcrv1connect.RegistryServiceClient, claimID string) (*bcrv1.EvidenceBundle, error) {
+// ExportBundle returns the bundle for a claim that is refuted or has late evidence.
+func ExportBundle(ctx context.Context, registry bcrv1connect.RegistryServiceClient, claimID string) (*bcrv1.EvidenceBundle, error) {
 	stored, err := registry.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: claimID})
 	if err != nil {
 		return nil, err

@@ -49,7 +49,7 @@ func (c *Core) compactLog() {
 			c.handleStateFailure(err)
 		default:
 			c.compaction.durableIndex = index
-			c.log.Compact(index, c.getRetainedBytes())
+			c.log.CompactEntries(index, c.getRetainedBytes())
 		}
 	})
 }

@@ -58,9 +58,9 @@ type proposals struct {
 	unconfirmed []*forward
 }
 
-// Propose replicates command and calls done once: with the result of this replica's Apply, with a definite refusal,
+// ProposeCommand replicates command and calls done once: with the result of this replica's Apply, with a definite refusal,
 // or with apierror.OutcomeUnknown.
-func (c *Core) Propose(priority Priority, command []byte, done func(result any, err error)) {
+func (c *Core) ProposeCommand(priority Priority, command []byte, done func(result any, err error)) {
 	queue := pb.Queue_QUEUE_NORMAL
 	if priority == PriorityRefutation {
 		queue = pb.Queue_QUEUE_REFUTATION
@@ -68,7 +68,7 @@ func (c *Core) Propose(priority Priority, command []byte, done func(result any, 
 	c.addProposal(queue, &pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_Command{Command: command}}, done)
 }
 
-// ChangeMembership is like Propose. A nil error means that the entry was applied; Status shows whether the change
+// ChangeMembership is like ProposeCommand. A nil error means that the entry was applied; Status shows whether the change
 // took effect.
 func (c *Core) ChangeMembership(change MembershipChange, done func(error)) {
 	payload := &pb.Payload{Body: &pb.Payload_MembershipChange{MembershipChange: change.toProto()}}

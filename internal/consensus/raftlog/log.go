@@ -123,8 +123,8 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 	l.changed = true
 }
 
-// Compact discards the oldest entries until the rest fits retainedBytes, but none above maxIndex.
-func (l *Log) Compact(maxIndex, retainedBytes uint64) {
+// CompactEntries discards the oldest entries until the rest fits retainedBytes, but none above maxIndex.
+func (l *Log) CompactEntries(maxIndex, retainedBytes uint64) {
 	if maxIndex <= l.base.Index || l.GetSizeAfter(0) <= retainedBytes {
 		return
 	}

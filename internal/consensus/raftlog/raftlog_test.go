@@ -71,7 +71,7 @@ func changeRandomly(t *rapid.T, log *Log) {
 	case 9:
 		log.Reset(EntryID{Term: log.Term, Index: rapid.Uint64Range(0, 2*index).Draw(t, "base")})
 	case 7, 8:
-		log.Compact(index, 0)
+		log.CompactEntries(index, 0)
 	case 6:
 		log.Append(createEntries(index+1, log.Term, 1, 10))
 	default:
@@ -162,7 +162,7 @@ func TestMissingSegmentMakesLogIncomplete(t *testing.T) {
 func TestCompactionDeletesObsoleteSegments(t *testing.T) {
 	disk := vfs.NewMem()
 	log, writer := writeRecords(t, disk, 10, 10_000)
-	log.Compact(9, 25_000)
+	log.CompactEntries(9, 25_000)
 	require.Equal(t, EntryID{Term: 1, Index: 8}, log.GetBase())
 	require.NoError(t, writer.Write(log.TakeRecord()))
 	names, err := disk.List("/log")
@@ -173,7 +173,7 @@ func TestCompactionDeletesObsoleteSegments(t *testing.T) {
 func TestReusedSegmentHidesItsOldRecords(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	log, writer := writeRecords(t, disk, 30, 1000)
-	log.Compact(25, 0)
+	log.CompactEntries(25, 0)
 	for range 12 {
 		log.Append(createEntries(log.GetLast().Index+1, 1, 1, 1000))
 		require.NoError(t, writer.Write(log.TakeRecord()))

@@ -34,7 +34,7 @@ func (r *Replica) Propose(ctx context.Context, priority Priority, command []byte
 	if len(command) == 0 || len(command) > MaxCommandBytes {
 		return nil, apierror.New(apierror.LimitExceeded, "the command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes)
 	}
-	return r.callCore(ctx, func(done func(any, error)) { r.core.Propose(priority, command, done) })
+	return r.callCore(ctx, func(done func(any, error)) { r.core.ProposeCommand(priority, command, done) })
 }
 
 // WaitLinearizable returns once the state reflects every write that completed on any replica before the call.

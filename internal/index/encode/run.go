@@ -112,8 +112,8 @@ func (b *RunBuilder) addPosting(owner *common.Address, key *segment.ListKey) {
 	b.Summary.PostingCount++
 }
 
-// Finish encodes the run, which must have at least one block.
-func (b *RunBuilder) Finish() (*segment.Segment, error) {
+// FinishRun encodes the run, which must have at least one block.
+func (b *RunBuilder) FinishRun() (*segment.Segment, error) {
 	keys, sortedKeyIDs := b.sortKeys()
 	b.output.Reset()
 	output := segmentEncoder{output: &b.output}

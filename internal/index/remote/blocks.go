@@ -133,7 +133,7 @@ func (b *AttestedBlocks) BuildIndex(ctx context.Context, writer *index.Writer, o
 			return err
 		}
 	}
-	return writer.Extend(ctx, b.Checkpoint.Height, b.ScanBlocks, onProgress)
+	return writer.ExtendIndex(ctx, b.Checkpoint.Height, b.ScanBlocks, onProgress)
 }
 
 // bindAttestorEpoch gives an empty index the checkpoint's epoch. An index with blocks keeps its epoch, because nothing

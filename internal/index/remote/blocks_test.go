@@ -101,7 +101,7 @@ func TestFollowIndexesEachNewBlock(t *testing.T) {
 	writer := openWriter(t, chain, t.TempDir(), index.Shard{})
 	var follower sync.WaitGroup
 	t.Cleanup(follower.Wait)
-	follower.Go(func() { newUpstream(&fakeSource{chain: chain}).Follow(t.Context(), writer, slog.Default(), nil) })
+	follower.Go(func() { newUpstream(&fakeSource{chain: chain}).FollowSource(t.Context(), writer, slog.Default(), nil) })
 	for range 3 {
 		height := chain.AddBlock().Height
 		require.Eventually(t, func() bool { return writer.NextHeight() > height }, time.Minute, time.Millisecond)

@@ -14,8 +14,8 @@ const (
 	failureRetryDelay = time.Second
 )
 
-// Follow extends writer with each newly attested block until ctx ends. It logs failures and retries.
-func (u *Upstream) Follow(ctx context.Context, writer *index.Writer, logger *slog.Logger, onProgress func(index.Progress)) {
+// FollowSource extends writer with each newly attested block until ctx ends. It logs failures and retries.
+func (u *Upstream) FollowSource(ctx context.Context, writer *index.Writer, logger *slog.Logger, onProgress func(index.Progress)) {
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		delay = pollInterval
 		if err := u.catchUp(ctx, writer, onProgress); err != nil && ctx.Err() == nil {

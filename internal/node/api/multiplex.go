@@ -75,7 +75,7 @@ func (s *Server) Multiplex(ctx context.Context, request *bcrv1.MultiplexRequest,
 		}
 		go func() {
 			response, err := handler(callCtx, encoded)
-			err = cmp.Or(call.Finish(len(response)), err)
+			err = cmp.Or(call.FinishCall(len(response)), err)
 			s.metrics.observeDuration(procedure, startTime)
 			s.metrics.countRequest(procedure, err)
 			results <- newCallResult(index, response, err)

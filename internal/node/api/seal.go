@@ -196,7 +196,7 @@ func (s *Server) sealWithExternalBody(ctx context.Context, seal *registry.Seal, 
 		seal.Term, seal.ConfigurationIndex = status.AppliedTerm, registry.CommitIndex(status.Membership.Index)
 		writeCtx, cancel := s.config.Replica.CancelOnRefusal(ctx)
 		var keepUntilIndex uint64
-		keepUntilIndex, err = s.config.Bodies.Replicate(writeCtx, seal.ID, body, status.Membership.GetVoters())
+		keepUntilIndex, err = s.config.Bodies.ReplicateBody(writeCtx, seal.ID, body, status.Membership.GetVoters())
 		seal.KeepUntilIndex = registry.CommitIndex(keepUntilIndex)
 		cancel()
 		if err != nil {

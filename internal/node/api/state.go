@@ -161,7 +161,7 @@ func (s *Server) simulateWrite(ctx context.Context, write unbondedWrite) (result
 			if isSuperseded = isProposed || write.getSharedRefusal != nil && write.getSharedRefusal() != nil; isSuperseded {
 				return nil
 			}
-			simulated, changesState, err = view.Simulate(write.command)
+			simulated, changesState, err = view.SimulateCommand(write.command)
 			return err
 		})
 		if err == nil && simulated.Err != nil {

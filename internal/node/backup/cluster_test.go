@@ -114,7 +114,7 @@ func (c *testCluster) initializeSuccessor() devnet.Config {
 	config := c.config
 	config.Directory = c.t.TempDir()
 	layout := provision.Layout(config.Directory)
-	_, err := provision.Initialize(layout, provision.Config{
+	_, err := provision.InitializeCluster(layout, provision.Config{
 		Source: c.Genesis.Source, Attestors: c.Genesis.Attestors, Replicas: c.Genesis.Replicas, Limits: claim.DefaultLimits(),
 	})
 	require.NoError(c.t, err)

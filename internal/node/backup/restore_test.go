@@ -25,7 +25,7 @@ import (
 
 func initializeCluster(t testing.TB) (provision.Layout, *genesis.Genesis) {
 	layout, chain := provision.Layout(t.TempDir()), ledgertest.NewChain(0)
-	document, err := provision.Initialize(layout, provision.Config{
+	document, err := provision.InitializeCluster(layout, provision.Config{
 		Source: chain.Source, Attestors: chain.Attestors, Limits: claim.DefaultLimits(),
 		Replicas: []genesis.Replica{
 			{ID: 1, PeerAddress: "127.0.0.1:1", ClientURL: "http://127.0.0.1:2"},

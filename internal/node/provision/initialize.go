@@ -52,9 +52,9 @@ type Config struct {
 	Series        []claim.SeriesDefinition
 }
 
-// Initialize writes a new cluster directory, and fails if it already has a genesis file. It uses the account
+// InitializeCluster writes a new cluster directory, and fails if it already has a genesis file. It uses the account
 // keys that exist in it, and generates the others.
-func Initialize(layout Layout, config Config) (*genesis.Genesis, error) {
+func InitializeCluster(layout Layout, config Config) (*genesis.Genesis, error) {
 	// A source of another chain refuses to relay its checkpoints to this registry.
 	config.Source.ChainID = cmp.Or(config.Source.ChainID, ledger.MainnetChainID)
 	if _, err := os.Stat(layout.GenesisPath()); err == nil {

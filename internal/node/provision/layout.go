@@ -72,7 +72,7 @@ func GetDataDirectory(replicaDirectory string) string { return filepath.Join(rep
 // operatorTokenPattern matches the result of crypto/rand.Text, so that no key file is sent as a token.
 var operatorTokenPattern = regexp.MustCompile(`^[A-Z2-7]+$`)
 
-// ReadOperatorToken returns the token in a file that Initialize wrote.
+// ReadOperatorToken returns the token in a file that InitializeCluster wrote.
 func ReadOperatorToken(path string) (string, error) {
 	content, err := secret.ReadFile(path)
 	if err != nil {

@@ -31,7 +31,7 @@ func newConfig() provision.Config {
 
 func initializeLayout(t *testing.T) provision.Layout {
 	layout := provision.Layout(t.TempDir())
-	_, err := provision.Initialize(layout, newConfig())
+	_, err := provision.InitializeCluster(layout, newConfig())
 	require.NoError(t, err)
 	return layout
 }
@@ -73,9 +73,9 @@ func TestSecretsArePrivate(t *testing.T) {
 func TestInvalidConfigLeavesDirectoryUsable(t *testing.T) {
 	layout, invalid := provision.Layout(t.TempDir()), newConfig()
 	invalid.SweepThreshold++
-	_, err := provision.Initialize(layout, invalid)
+	_, err := provision.InitializeCluster(layout, invalid)
 	require.Error(t, err)
-	_, err = provision.Initialize(layout, newConfig())
+	_, err = provision.InitializeCluster(layout, newConfig())
 	require.NoError(t, err)
 }
 

@@ -167,7 +167,7 @@ func (c *Cluster) createGenesis() (err error) {
 	if err != nil {
 		return err
 	}
-	c.Genesis, err = provision.Initialize(c.Layout, provision.Config{
+	c.Genesis, err = provision.InitializeCluster(c.Layout, provision.Config{
 		Source:         descriptor.Source,
 		Attestors:      descriptor.Attestors,
 		Replicas:       members,

@@ -54,7 +54,7 @@ func sealOneHeightClaims(state *registrytest.Registry, filter *claim.Filter, cla
 	template := state.NewClaim(0, 0)
 	template.Filter, template.Bond = filter, 2
 	for index := uint64(0); index < claimCount; {
-		state.Replay(state.BuildSealEntries(template, int(min(500, claimCount-index)), func(statement *claim.Claim) {
+		state.ReplayEntries(state.BuildSealEntries(template, int(min(500, claimCount-index)), func(statement *claim.Claim) {
 			statement.FromHeight, statement.ThroughHeight = index, index
 			edit(index, statement)
 			index++

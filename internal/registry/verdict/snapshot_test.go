@@ -25,7 +25,7 @@ func TestLateEvidenceInASnapshotInvalidatesCachedVerdicts(t *testing.T) {
 		leader.Seal(leader.NewClaim(height, height))
 	}
 	leader.AdvanceClock(registrytest.WindowMs)
-	follower.Replay(leader.Log)
+	follower.ReplayEntries(leader.Log)
 	required := &verdict.Policy{Filter: leader.NewFilter(registrytest.Liquidation), TargetHeight: 49}
 	lender := newSubscriber(t, *required, []common.Address{registrytest.Borrower})
 	for range 2 { // The second read also caches the empty search for events.

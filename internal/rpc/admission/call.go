@@ -27,9 +27,9 @@ func StartCall(ctx context.Context, procedure string, byteCount int) (context.Co
 	return call.startProcessing(ctx), call, nil
 }
 
-// Finish releases the call, and charges its response to the multiplexed request, whose handler must still be running. Any
+// FinishCall releases the call, and charges its response to the multiplexed request, whose handler must still be running. Any
 // goroutine may call it, once. It refuses only a large response, which no write has.
-func (c *Call) Finish(responseBytes int) error {
+func (c *Call) FinishCall(responseBytes int) error {
 	c.close()
 	c.parent.runningCallCount.Add(-1)
 	if responseBytes <= progressBytes {

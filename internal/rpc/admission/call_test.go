@@ -20,10 +20,10 @@ func TestMultiplexedCallsAreLimitedByTheirOwnClass(t *testing.T) {
 				calls = append(calls, call)
 			}
 		}
-		require.NoError(t, calls[0].Finish(maxTransitBytes))
-		require.ErrorIs(t, calls[1].Finish(mib), errFull)
+		require.NoError(t, calls[0].FinishCall(maxTransitBytes))
+		require.ErrorIs(t, calls[1].FinishCall(mib), errFull)
 		for _, call := range calls[2:] {
-			require.NoError(t, call.Finish(100), "the response of a write must not be refused")
+			require.NoError(t, call.FinishCall(100), "the response of a write must not be refused")
 		}
 	}))
 	handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil))

@@ -20,8 +20,8 @@ type Collector struct {
 	Signers []Signer
 }
 
-// Collect returns the highest checkpoint, at or below height, that the threshold of set signs.
-func (c Collector) Collect(ctx context.Context, set ledger.AttestorSet, height uint64) (ledger.SignedCheckpoint, error) {
+// CollectAttestations returns the highest checkpoint, at or below height, that the threshold of set signs.
+func (c Collector) CollectAttestations(ctx context.Context, set ledger.AttestorSet, height uint64) (ledger.SignedCheckpoint, error) {
 	signed, agreedHeights, err := c.collectAt(ctx, set, height)
 	if err != nil && len(agreedHeights) >= set.Threshold {
 		slices.Sort(agreedHeights)

@@ -28,7 +28,7 @@ func newSigners(t *testing.T, chain sourcetest.Chain, firstKeyIndex int, heads .
 // collectHeight returns the height of the verified checkpoint that signers give for a chain with the head 9.
 func collectHeight(t *testing.T, signers []attestor.Signer) (uint64, error) {
 	chain := sourcetest.NewChain(10)
-	signed, err := attestor.Collector{Log: sourcetest.BuildLog(t, chain, 10), Signers: signers}.Collect(t.Context(), chain.Attestors, 9)
+	signed, err := attestor.Collector{Log: sourcetest.BuildLog(t, chain, 10), Signers: signers}.CollectAttestations(t.Context(), chain.Attestors, 9)
 	if err == nil {
 		require.NoError(t, chain.Attestors.VerifyCheckpoint(chain.Source.ID, signed))
 	}

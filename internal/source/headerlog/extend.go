@@ -7,12 +7,12 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// extendBatchSize is the most headers that a crash during Extend loses.
+// extendBatchSize is the most headers that a crash during ExtendLog loses.
 const extendBatchSize = 1 << 17
 
-// Extend computes the headers of the blocks below nextHeight that the log lacks, on all cores, and appends
+// ExtendLog computes the headers of the blocks below nextHeight that the log lacks, on all cores, and appends
 // them in batches. It calls onProgress after each batch.
-func (l *Log) Extend(ctx context.Context, blocks ledger.BlockReader, nextHeight uint64, onProgress func()) error {
+func (l *Log) ExtendLog(ctx context.Context, blocks ledger.BlockReader, nextHeight uint64, onProgress func()) error {
 	for l.NextHeight() < nextHeight {
 		headers := make([]ledger.Header, min(nextHeight-l.NextHeight(), extendBatchSize))
 		if err := l.computeHeaders(ctx, blocks, headers); err != nil {

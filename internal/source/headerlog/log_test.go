@@ -31,7 +31,7 @@ func openExtended(t *testing.T, directory string, chain *ledgertest.Chain, heade
 	log, err := Open(directory, chain.Source)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
-	require.NoError(t, log.Extend(t.Context(), chain, firstHeight+headerCount, func() {}))
+	require.NoError(t, log.ExtendLog(t.Context(), chain, firstHeight+headerCount, func() {}))
 	return log
 }
 
@@ -149,6 +149,6 @@ func TestCancelledExtendAppendsNothing(t *testing.T) {
 	log := openExtended(t, t.TempDir(), chain, 0)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, log.Extend(ctx, chain, firstHeight+10, func() {}), context.Canceled)
+	require.ErrorIs(t, log.ExtendLog(ctx, chain, firstHeight+10, func() {}), context.Canceled)
 	require.EqualValues(t, firstHeight, log.NextHeight())
 }

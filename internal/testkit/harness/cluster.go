@@ -73,7 +73,7 @@ func (c *cluster) connectClients() error {
 }
 
 func (c *cluster) attachRunningCluster(running RunningCluster, config *workload.Workload) (err error) {
-	if config.Faults != nil || config.WatcherFaults.Count() > 0 || config.CoresPerReplica > 0 {
+	if config.Faults != nil || config.WatcherFaults.CountWatchers() > 0 || config.CoresPerReplica > 0 {
 		return errors.New("a workload for a running cluster cannot have faults, watcher_faults or cores_per_replica")
 	}
 	if config.Hostile != (workload.HostileClients{}) || config.MemoryLimitBytes > 0 {

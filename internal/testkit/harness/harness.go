@@ -176,7 +176,7 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 	err = restoreAffinity()
 
 	h.options.Logger.Info("reading the state back from every replica")
-	recorded := driver.Finish(ctx, target.agedCursor)
+	recorded := driver.FinishRun(ctx, target.agedCursor)
 	report.DistinctMemberSetCount = planned.CountMemberSets(len(recorded.Claims))
 	recorded.Setup.Seed, recorded.Setup.AllowsOpenClaims = report.Seed, target.lacksSweepQuorum
 	recorded.Setup.Keepers = target.genesis.DesignatedAccounts.Keepers

@@ -60,9 +60,9 @@ func countDesignatedWatchers(config *workload.Workload) int {
 
 func (g *watcherGroup) configureProcesses(config *workload.Workload, sourceDirectory string) error {
 	processCount := min(config.WatcherCount, max(cmp.Or(config.WatcherProcessCount, config.WatcherCount), countDesignatedWatchers(config)))
-	healthyCount := processCount - config.WatcherFaults.Count()
+	healthyCount := processCount - config.WatcherFaults.CountWatchers()
 	if healthyCount < 0 {
-		return fmt.Errorf("watcher_faults names %d processes, but only %d host watchers", config.WatcherFaults.Count(), processCount)
+		return fmt.Errorf("watcher_faults names %d processes, but only %d host watchers", config.WatcherFaults.CountWatchers(), processCount)
 	}
 	if config.WatcherFaults.LossyIndex > 0 {
 		g.lossyIndex = httptest.NewUnstartedServer(nil)

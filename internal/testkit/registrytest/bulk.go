@@ -21,11 +21,11 @@ func DeriveWallet(index int) common.Address {
 	return common.Address(hash[:common.AddressLength])
 }
 
-// BuildSealEntries returns the next count entries of the log, for Replay. Each seals a copy of template that edit has
+// BuildSealEntries returns the next count entries of the log, for ReplayEntries. Each seals a copy of template that edit has
 // changed. If edit sets a member count, the members are random bytes.
 func (r *Registry) BuildSealEntries(template *claim.Claim, count int, edit func(*claim.Claim)) []statemachine.Entry {
 	checkpoint, _ := r.View().LatestCheckpoint()
-	isFilterKnown, _ := r.View().HasFilter(template.Filter) // After an error, Replay fails.
+	isFilterKnown, _ := r.View().HasFilter(template.Filter) // After an error, ReplayEntries fails.
 	entries := make([]statemachine.Entry, count)
 	for i := range entries {
 		statement := *template

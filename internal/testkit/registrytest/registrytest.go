@@ -46,7 +46,7 @@ type Registry struct {
 	Chain  *ledgertest.Chain
 	// Log holds every entry that Append has applied.
 	Log []statemachine.Entry
-	// RulesVersion is set in every entry that Replay applies.
+	// RulesVersion is set in every entry that ReplayEntries applies.
 	RulesVersion uint32
 
 	t         TB
@@ -95,8 +95,8 @@ func (r *Registry) View() *registry.View {
 	return view
 }
 
-// Replay applies entries, which already have indexes, as one batch.
-func (r *Registry) Replay(entries []statemachine.Entry) []registry.Result {
+// ReplayEntries applies entries, which already have indexes, as one batch.
+func (r *Registry) ReplayEntries(entries []statemachine.Entry) []registry.Result {
 	for i := range entries {
 		entries[i].RulesVersion = r.RulesVersion
 	}
@@ -115,7 +115,7 @@ func (r *Registry) Append(entries ...statemachine.Entry) []registry.Result {
 		entries[i].Index = r.Store.GetApplied().Index + registry.CommitIndex(i) + 1
 	}
 	r.Log = append(r.Log, entries...)
-	return r.Replay(entries)
+	return r.ReplayEntries(entries)
 }
 
 // Apply applies one command.

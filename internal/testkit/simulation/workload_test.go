@@ -116,7 +116,7 @@ func (c *cluster) startRequest(target *host, start func(replica *core.Core, answ
 
 func (c *cluster) proposeCommand(target *host, priority core.Priority, command []byte) *request {
 	return c.startRequest(target, func(replica *core.Core, answer func(any, error)) {
-		replica.Propose(priority, command, func(result any, err error) {
+		replica.ProposeCommand(priority, command, func(result any, err error) {
 			c.checkOutcome(command, result, err)
 			answer(result, err)
 		})

@@ -86,7 +86,7 @@ func BuildLog(t testing.TB, chain Chain, nextHeight uint64) *headerlog.Log {
 	log, err := headerlog.Open(t.TempDir(), chain.Source)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
-	require.NoError(t, log.Extend(t.Context(), chain, nextHeight, func() {}))
+	require.NoError(t, log.ExtendLog(t.Context(), chain, nextHeight, func() {}))
 	return log
 }
 

@@ -25,9 +25,9 @@ const (
 	putHeaderBytes      = common.HashLength + 8
 )
 
-// Replicate sends a compressed body to every voter, and returns once it is durable on a majority. They keep it
+// ReplicateBody sends a compressed body to every voter, and returns once it is durable on a majority. They keep it
 // until their applied index passes keepUntilIndex, which the seal must carry. An error is a retryable refusal.
-func (s *Syncer) Replicate(ctx context.Context, claimID common.Hash, body []byte, voters []uint64) (keepUntilIndex uint64, err error) {
+func (s *Syncer) ReplicateBody(ctx context.Context, claimID common.Hash, body []byte, voters []uint64) (keepUntilIndex uint64, err error) {
 	keepUntilIndex = s.config.State.GetAppliedIndex() + retentionEntryCount
 	request := slices.Concat(claimID[:], binary.BigEndian.AppendUint64(nil, keepUntilIndex), body)
 	ctx, cancel := s.cancelWithoutQuorum(ctx, voters)

@@ -94,7 +94,7 @@ func (c *testCluster) sealClaim(holders ...uint64) (Reference, []byte) {
 	require.NoError(c.t, err)
 	reference := Reference{ClaimID: event.LeafHash(), MembersRoot: root}
 	for _, holder := range holders {
-		_, err := c.replicas[holder].Replicate(c.t.Context(), reference.ClaimID, bodycodec.CompressMembers(members), []uint64{holder})
+		_, err := c.replicas[holder].ReplicateBody(c.t.Context(), reference.ClaimID, bodycodec.CompressMembers(members), []uint64{holder})
 		require.NoError(c.t, err)
 	}
 	c.state.mutex.Lock()
@@ -111,7 +111,7 @@ func (c *testCluster) hasEveryBody(replicaID uint64) bool {
 }
 
 func (c *testCluster) replicateBody() error {
-	_, err := c.replicas[1].Replicate(c.t.Context(), common.Hash{}, []byte("body"), allVoters)
+	_, err := c.replicas[1].ReplicateBody(c.t.Context(), common.Hash{}, []byte("body"), allVoters)
 	return err
 }
 
@@ -163,7 +163,7 @@ func TestReplicateNeedsResponsiveMajority(t *testing.T) {
 
 	isPaused.Store(true)
 	defer isPaused.Store(false)
-	_, err = New(Config{Transport: sender, State: new(sharedState)}).Replicate(t.Context(), common.Hash{}, []byte("body"), []uint64{2})
+	_, err = New(Config{Transport: sender, State: new(sharedState)}).ReplicateBody(t.Context(), common.Hash{}, []byte("body"), []uint64{2})
 	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(err))
 	require.ErrorContains(t, err, "unresponsive")
 }

@@ -73,7 +73,7 @@ func (c *Cluster) Close() {
 	c.HTTPClient.CloseIdleConnections()
 }
 
-// Driver performs one run. Call SendLoad, then WaitForSettlement once the faults have ended, then Finish.
+// Driver performs one run. Call SendLoad, then WaitForSettlement once the faults have ended, then FinishRun.
 type Driver struct {
 	*Cluster
 	// client sends the recorded calls, whose contexts must have an attemptObserver.
@@ -101,7 +101,7 @@ type Driver struct {
 	history *history.History
 }
 
-// Start starts the run's clock and its clock reads. The caller must call Finish.
+// Start starts the run's clock and its clock reads. The caller must call FinishRun.
 func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *workload.Workload, logger *slog.Logger) (*Driver, error) {
 	const spareCapacityPercent = 110 // Growing these lists during the run would stall every sender.
 	driver := &Driver{Cluster: cluster, plan: planned, workload: config, logger: logger, history: &history.History{

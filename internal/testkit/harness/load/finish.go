@@ -44,9 +44,9 @@ func (d *Driver) WaitForSettlement(ctx context.Context) {
 	}
 }
 
-// Finish reads the claims, balances and decision feed back from every replica, and returns the complete history.
+// FinishRun reads the claims, balances and decision feed back from every replica, and returns the complete history.
 // Unless agedCursor is nil, it skips the decisions between genesis and that cursor, which leave every balance unchanged.
-func (d *Driver) Finish(ctx context.Context, agedCursor *bcrv1.Cursor) *history.History {
+func (d *Driver) FinishRun(ctx context.Context, agedCursor *bcrv1.Cursor) *history.History {
 	defer d.closeClients()
 	d.RecordFailure("refute the flood of false claims", d.checkEvidenceFlood(ctx))
 	if d.history.Setup.HasBook {

@@ -34,8 +34,8 @@ type Query struct {
 // Positions is a list of event positions in ledger order.
 type Positions []ledger.Position
 
-// Select returns the positions within heights.
-func (p Positions) Select(heights HeightRange) Positions {
+// SelectRange returns the positions within heights.
+func (p Positions) SelectRange(heights HeightRange) Positions {
 	start := sort.Search(len(p), func(i int) bool { return p[i].Height >= heights.From })
 	end := sort.Search(len(p), func(i int) bool { return p[i].Height > heights.Through })
 	return p[start:end]
@@ -44,8 +44,8 @@ func (p Positions) Select(heights HeightRange) Positions {
 // Result holds the events of one query by subject.
 type Result map[common.Address]Positions
 
-// Scan reads each block of heights once, on all cores, and returns one result for each query.
-func Scan(ctx context.Context, blocks ledger.BlockReader, heights HeightRange, queries ...Query) ([]Result, error) {
+// ScanBlocks reads each block of heights once, on all cores, and returns one result for each query.
+func ScanBlocks(ctx context.Context, blocks ledger.BlockReader, heights HeightRange, queries ...Query) ([]Result, error) {
 	matcher := newMatcher(queries)
 	blockCount := heights.Through - heights.From + 1
 	partitions := make([][]Result, partitionCount)

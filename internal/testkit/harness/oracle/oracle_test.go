@@ -19,7 +19,7 @@ var (
 
 func scanChain(t *testing.T, chain *ledgertest.Chain, query Query) Positions {
 	t.Helper()
-	results, err := Scan(t.Context(), chain, HeightRange{Through: chain.Head()}, query)
+	results, err := ScanBlocks(t.Context(), chain, HeightRange{Through: chain.Head()}, query)
 	require.NoError(t, err)
 	return results[0][wallet]
 }
@@ -51,6 +51,6 @@ func TestScanKeepsTheListedHeightsInOrder(t *testing.T) {
 		all = append(all, chain.AddBlock(ledgertest.NewEvent(topicTerm, wallet)).Events[0].Position)
 	}
 	heights := HeightRange{From: 10, Through: 700}
-	require.Equal(t, all[10:701], all.Select(heights))
+	require.Equal(t, all[10:701], all.SelectRange(heights))
 	require.Equal(t, all[10:701], scanChain(t, chain, Query{Terms: []claim.Term{topicTerm}, Subjects: map[common.Address]HeightRange{wallet: heights}}))
 }

@@ -74,7 +74,7 @@ func ScanCorpus(ctx context.Context, chain *simulated.Chain, headHeight, seed ui
 		return nil, err
 	}
 	allHeights := oracle.HeightRange{Through: headHeight}
-	results, err := oracle.Scan(ctx, chain, allHeights,
+	results, err := oracle.ScanBlocks(ctx, chain, allHeights,
 		oracle.Query{Terms: corpus.filters[history.LiquidationFilter].Terms()},
 		oracle.Query{Terms: corpus.filters[history.TransferFilter].Terms(), Subjects: tracked})
 	if err != nil {
@@ -102,13 +102,13 @@ func ScanCorpus(ctx context.Context, chain *simulated.Chain, headHeight, seed ui
 // AdvanceHead prepares the corpus for a run that starts at headHeight and ends by lastHeight. chain may have gained extra
 // events above the previous head.
 func (c *Corpus) AdvanceHead(ctx context.Context, chain *simulated.Chain, headHeight, lastHeight uint64) error {
-	results, err := oracle.Scan(ctx, chain, oracle.HeightRange{From: c.headHeight + 1, Through: lastHeight},
+	results, err := oracle.ScanBlocks(ctx, chain, oracle.HeightRange{From: c.headHeight + 1, Through: lastHeight},
 		oracle.Query{Terms: c.filters[history.LiquidationFilter].Terms()})
 	if err != nil {
 		return err
 	}
 	for wallet, positions := range c.liquidations {
-		if earlier := positions.Select(oracle.HeightRange{Through: c.headHeight}); len(earlier) > 0 {
+		if earlier := positions.SelectRange(oracle.HeightRange{Through: c.headHeight}); len(earlier) > 0 {
 			results[0][wallet] = slices.Concat(earlier, results[0][wallet])
 		}
 	}
@@ -137,7 +137,7 @@ func (c *Corpus) buildFilters() error {
 func (c *Corpus) chooseTrackedRanges(ctx context.Context, random *rand.Rand) (map[common.Address]oracle.HeightRange, error) {
 	blockCount := c.headHeight + 1
 	sampleBlockCount := min(densitySampleBlockCount, blockCount/10+1)
-	sample, err := oracle.Scan(ctx, c.chain, oracle.HeightRange{Through: sampleBlockCount - 1}, oracle.Query{Terms: c.filters[history.TransferFilter].Terms()})
+	sample, err := oracle.ScanBlocks(ctx, c.chain, oracle.HeightRange{Through: sampleBlockCount - 1}, oracle.Query{Terms: c.filters[history.TransferFilter].Terms()})
 	if err != nil {
 		return nil, fmt.Errorf("sample the event density: %w", err)
 	}

@@ -261,7 +261,7 @@ func (d *claimDrawer) drawEmptyScope() (history.Scope, error) {
 			heights.From = heights.Through - d.random.Uint64N(heights.Through/10+1)
 		}
 		wallet := d.corpus.chain.Wallet(d.drawWalletRank())
-		if len(d.corpus.liquidations[wallet].Select(heights)) == 0 {
+		if len(d.corpus.liquidations[wallet].SelectRange(heights)) == 0 {
 			return history.Scope{Subject: wallet, FilterIndex: history.LiquidationFilter, FromHeight: heights.From, ThroughHeight: heights.Through}, nil
 		}
 	}

@@ -137,8 +137,8 @@ type WatcherFaults struct {
 	LossyIndex int `json:"lossy_index"`
 }
 
-// Count returns the number of faulty watcher processes.
-func (f WatcherFaults) Count() int {
+// CountWatchers returns the number of faulty watcher processes.
+func (f WatcherFaults) CountWatchers() int {
 	return f.Slow + f.Crashing + f.Restarting + f.Stalled + f.LossyIndex
 }
 
