@@ -45,7 +45,7 @@ const (
 type triggers struct {
 	// heights ends with the end of the wallet's claims, which also stands in for each shared frontier.
 	heights    [5]uint64
-	timestamps [3]uint64
+	timestamps [4]uint64
 	sweep      [1]uint64
 }
 
@@ -92,7 +92,7 @@ func (e *evaluation) findDependencies(wallet common.Address, covered *coverage, 
 			described.sharedHeight = end.nextHeight
 			continue
 		}
-		if found.heights[i] = end.nextHeight; end.last != nil && i < len(found.timestamps) {
+		if found.heights[i] = end.nextHeight; end.last != nil {
 			found.timestamps[i] = end.last.ThroughTimestamp
 			described.reachesTarget, described.isRecent = e.policy.isReachedBy(end), end.last.ThroughTimestamp >= inputs.minHeadTimestamp
 		}

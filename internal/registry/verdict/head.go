@@ -99,10 +99,11 @@ func (e *evaluation) applyHeadAge(covered *coverage, swept frontier) requiredHea
 	}
 	checkpoint, _ := e.view.LatestCheckpoint()
 	head := covered.extendChain(chain{frontier: frontier{nextHeight: checkpoint.Height}}, tailLayer, unsweptRank)
+	claimed := covered.extendChain(chain{frontier: swept}, tailLayer, unsweptRank).frontier
 	switch {
 	case head.last != nil && head.last.ThroughTimestamp < e.policy.MinHeadTimestamp:
 		return requiredHead{refusal: bcrv1.VerdictReason_VERDICT_REASON_HEAD_TOO_OLD}
-	case e.head.isReachedBy(swept):
+	case e.head.isReachedBy(swept), e.head.isReachedBy(claimed) && claimed.last.ThroughTimestamp < e.policy.MinHeadTimestamp:
 		return requiredHead{height: &checkpoint.Height}
 	default:
 		return e.head

@@ -146,6 +146,18 @@ func TestOldHeadIsUnknownUntilANewerOneIsSwept(t *testing.T) {
 	requireVerdict(t, clean, noReason, readStale(t, evaluator, state, required, now))
 }
 
+func TestUnsweptClaimOnAnOldHeadIsNotPending(t *testing.T) {
+	state, evaluator, now := newCleanRegistry(t), verdict.NewEvaluator(loadInlineMembers), time.Now()
+	state.AddBlocks(1)
+	state.Seal(state.NewClaim(10, 10))
+	evaluator.RecordHead(state.View(), now)
+	state.AddBlocks(1)
+	required := withTail
+	requireVerdict(t, pending, tailUnswept, readStale(t, evaluator, state, required, now))
+	required.MinHeadTimestamp = state.Chain.Header(11).Timestamp + 1
+	requireVerdict(t, unknown, tailUnclaimed, readStale(t, evaluator, state, required, now))
+}
+
 func TestCleanWaitsForANewerCheckpoint(t *testing.T) {
 	for name, discardHead := range map[string]func(*registrytest.Registry){
 		"restore": func(state *registrytest.Registry) { require.NoError(t, state.Store.BeginEpoch(2, false)) },
