@@ -35,13 +35,14 @@ func TestTransfersPastTheHostQuotaAreRefusedAndMoveNoFunds(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	replica := cluster.GetReplica(1).Client
-	var appliedCount atomic.Uint64
+	var appliedCount, refusedCount atomic.Uint64
 	runConcurrently(64, func(int) {
-		for {
+		for refusedCount.Load() < 64 { // The senders stop together, because the last one alone can be slower than the quota.
 			request := cluster.signTransfer(cluster.key, 1)
 			_, err := replica.SubmitTransfer(t.Context(), request)
 			if apierror.ReasonOf(err) == apierror.Overloaded && strings.Contains(err.Error(), "quota") {
-				return
+				refusedCount.Add(1)
+				continue
 			}
 			if err != nil && !assert.NoError(t, getError(cluster.client.SubmitTransfer(t.Context(), request))) {
 				return
