@@ -12,11 +12,12 @@ clients TLS, and a script restarted the watchers. There, and in `hostile-all-res
 |---|---|---|---|---|
 | `hostile-all-restarts` | One | 95.8% | 1.91 | 2,419 of 2,419 CLEAN; 2 term changes; replicas 1.7 GiB |
 | | Separate | 96.4% | 1.23 | 2,075 CLEAN, 265 unanswered, none otherwise |
+| | Separate, again | 99.7% | 1.10 | 2,163 CLEAN, 210 unanswered, none otherwise |
 | `hostile-all` | Separate | 99.7% | 1.13 | 1,130 CLEAN, 987 `TAIL_UNSWEPT`, 311 unanswered |
 | `late-evidence` | Separate | 100% | 0.48 | 264,000 self-refuted claims; all CLEAN |
 | `refutation-bursts` | One | 99.5% | 0.58 | p99 211 ms for winners, and 299 ms for losers, against a target of 250 |
 | `overload` | One | 99.3% | 2.30 | 16,883 claims/s; the slow refutations are not diagnosed |
-| `hostile-clients` (earlier commit) | One VM | 98.6% | 0.16 | The generator fell behind its 50,000 a second |
+| `hostile-clients` | Separate | 100% | 0.11 | With a sweep threshold of 2 |
 | `filters-small` | One | 100% | 0.72 | Heap of 300 watchers 2.1 GiB |
 | | Separate | 99.7% | 0.38 | 1.7 GiB |
 | `filters-large` | Separate | 99.6% | 0.27 | 1.4 GiB; all sealed after 69 s |
@@ -58,7 +59,7 @@ With a whole cluster and its generator on one VM of 8 cores:
 | `filters-large` | Had not finished reading back after 280 s |
 | `late-evidence`, twice | Clock 95.2%, slowest refutation 1.7 and 2.6 s, no violation |
 
-On 32 cores shared with other work, three combined runs timed out, and one exhausted the generator's file descriptors.
+On 32 cores shared with other work, three combined runs did not finish, and a fourth exhausted the generator's file descriptors.
 
 ## What reproduces each failure of v0.2.0
 
