@@ -118,7 +118,7 @@ func newClaimListCommand(flags *clientFlags) *cobra.Command {
 		Short: "List claims in the order of their seals",
 		Args:  cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, registry *client.Client, _ []string) (err error) {
-			if request.Status, err = display.ParseClaimStatus(statusName); err != nil {
+			if request.Status, request.HasLateEvidence, err = display.ParseClaimStatus(statusName); err != nil {
 				return err
 			}
 			list, err := listClaims(command.Context(), registry, &request, int(cmp.Or(limit, math.MaxInt32)))
@@ -130,7 +130,7 @@ func newClaimListCommand(flags *clientFlags) *cobra.Command {
 	}
 	command.Flags().StringVar(&request.Subject, "wallet", "", "only claims about this `address`")
 	command.Flags().StringVar(&request.Account, "account", "", "only claims bonded by this `address`")
-	command.Flags().StringVar(&statusName, "status", "", "only claims that are open, final, refuted or void")
+	command.Flags().StringVar(&statusName, "status", "", "only claims that are open, final, disproved, refuted or void")
 	command.Flags().Uint64Var(&request.FromSequence, "from-sequence", 1, "first sequence `number`")
 	command.Flags().Uint32Var(&limit, "limit", 100, "largest `number` of claims, or 0 for all")
 	return command

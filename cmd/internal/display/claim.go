@@ -10,13 +10,18 @@ import (
 
 const claimStatusPrefix = "CLAIM_STATUS_"
 
-// ParseClaimStatus parses a status such as "open", in any letter case. The empty name is the zero status.
-func ParseClaimStatus(name string) (bcrv1.ClaimStatus, error) {
-	status := bcrv1.ClaimStatus_value[claimStatusPrefix+strings.ToUpper(name)]
-	if status == 0 && name != "" {
-		return 0, fmt.Errorf("unknown status %q; expected open, final, refuted or void", name)
+// ParseClaimStatus parses a status such as "open", in any letter case, into the conditions of ListClaims. The empty name
+// sets neither.
+func ParseClaimStatus(name string) (_ bcrv1.ClaimStatus, hasLateEvidence *bool, _ error) {
+	status := bcrv1.ClaimStatus(bcrv1.ClaimStatus_value[claimStatusPrefix+strings.ToUpper(name)])
+	switch isDisproved := strings.EqualFold(name, "disproved"); {
+	case isDisproved, status == bcrv1.ClaimStatus_CLAIM_STATUS_FINAL:
+		return bcrv1.ClaimStatus_CLAIM_STATUS_FINAL, &isDisproved, nil
+	case status == 0 && name != "":
+		return 0, nil, fmt.Errorf("unknown status %q; expected open, final, disproved, refuted or void", name)
+	default:
+		return status, nil, nil
 	}
-	return bcrv1.ClaimStatus(status), nil
 }
 
 // formatStatus never calls a claim with late evidence FINAL.
