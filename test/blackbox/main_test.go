@@ -63,7 +63,8 @@ func findChildProcess(parentID int, argument string) (int, error) {
 // waitForLeaderUnderLoad returns the leader's replica id once the load has sealed claims, or 0 if ctx ends.
 func waitForLeaderUnderLoad(ctx context.Context, to endpoint) (leaderID uint64) {
 	retryUntil(ctx, func() bool {
-		if sendWithRetry(ctx, to, registry.GetRegistry, &bcrv1.GetRegistryRequest{}).GetClaimCount() > 0 {
+		open := sendWithRetry(ctx, to, registry.ListClaims, &bcrv1.ListClaimsRequest{Status: statusOpen}).GetClaims()
+		if slices.ContainsFunc(open, func(claim *bcrv1.SealedClaim) bool { return claim.GetSeriesId() == 0 }) {
 			leaderID = sendWithRetry(ctx, to, registry.GetReplicaStatus, &bcrv1.GetReplicaStatusRequest{}).GetLeaderId()
 		}
 		return leaderID != 0
