@@ -1,6 +1,8 @@
 # Measuring capacity
 
-The targets are 10,000 claims a second and 5 times etcd. At 65dab8b the result is 8,500 with sweep threshold 0 and 9,400 with
+[request-path.md](request-path.md) continues this page.
+
+The targets were 10,000 claims a second and 5 times etcd. At 65dab8b the result is 8,500 with sweep threshold 0 and 9,400 with
 threshold 2, which is 4.0 and 4.5 times etcd. That is within the noise of the 8,500 and 9,000 of 1b6b7af. Saturation no longer delays
 refutations, but it starts at about the same rate.
 

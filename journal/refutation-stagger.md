@@ -21,7 +21,7 @@ The figures are from `go test -v -run FewOf300 ./internal/watcher`: 300 watchers
 simulated clock and one replica. The estimating options include the time in which the estimate rises from its initial 32.
 
 With five replicas at 8,000 claims/s, assignment lowered the `Refute` calls for each false claim from 6.8 to 4.5, and they stayed
-at 4.5 when 12,600 claims/s saturated the cluster. Assigning on fewer replicas was not built: five independent attempts shorten
+at 4.5 when 12,600 claims/s saturated the cluster. Assigning on fewer replicas was not built then: five independent attempts shorten
 the tail, and survive a failed replica without a backup's delay. [sweep-feed.md](sweep-feed.md) has the latencies.
 
 On a busy machine, `watchers-faulty.json` had a median detection of 18 ms and a maximum of 514 ms. In
@@ -57,3 +57,5 @@ withholds the proof, so the watcher retries and holds its watermark.
 Each win shortens a backup's delay and raises
 its concurrency, up to 32 refutations, so a few healthy watchers take over when the others fail. Without a quorum, a watcher
 resends one refutation at a time, up to 15 s apart, and resumes when the feed does.
+
+Busy feeds now assign each claim on two replicas: see [request-path.md](request-path.md).
