@@ -11,8 +11,24 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// bookWorkerCount is the number of wallets that ClaimBook has in progress.
-const bookWorkerCount = 1024
+const (
+	// bookWorkerCount is the number of wallets that ClaimBook has in progress.
+	bookWorkerCount = 2048
+	// maxBookSourceCalls is below the number of calls that a source admits from one host.
+	maxBookSourceCalls = 96
+)
+
+// limitedSource bounds the concurrent calls of PrepareClaim.
+type limitedSource struct {
+	bcrv1connect.SourceServiceClient
+	slots chan struct{}
+}
+
+func (s limitedSource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	s.slots <- struct{}{} // The calls that hold the slots end with the same context.
+	defer func() { <-s.slots }()
+	return s.SourceServiceClient.PrepareClaim(ctx, request)
+}
 
 // ClaimBook is ClaimHistory for each of wallets, which must be distinct, through all replicas. It calls report
 // concurrently with each wallet's result, and starts no further wallet once that returns an error.
@@ -22,6 +38,7 @@ func (a *Account) ClaimBook(
 	ctx context.Context, source bcrv1connect.SourceServiceClient, history History, wallets []common.Address,
 	report func(wallet common.Address, seals []*bcrv1.SubmitClaimResponse, err error) error,
 ) error {
+	source = limitedSource{source, make(chan struct{}, maxBookSourceCalls)}
 	var startedCount atomic.Int64
 	// A failure does not cancel the claims in flight, whose outcome would then be unknown.
 	group, untilFailure := errgroup.WithContext(ctx)

@@ -153,7 +153,7 @@ func (a *Account) claimRanges(
 	previousMemberCount := uint32(0)
 	for {
 		statement := claim.Claim{Scope: scope, WindowMs: windowMs}
-		provenMembers, err := prepareClaim(ctx, source, &statement)
+		provenMembers, err := a.prepareClaim(ctx, source, &statement)
 		if err != nil {
 			return seals, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
 		}
@@ -178,8 +178,13 @@ func (a *Account) claimRanges(
 
 // prepareClaim sets the statement's member count and root, and lowers its ThroughHeight if the source splits
 // the range.
-func prepareClaim(ctx context.Context, source bcrv1connect.SourceServiceClient, statement *claim.Claim) (provenMembers []byte, err error) {
-	response, err := source.PrepareClaim(ctx, &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto(), CompressMembers: true, OmitTypedData: true})
+func (a *Account) prepareClaim(ctx context.Context, source bcrv1connect.SourceServiceClient, statement *claim.Claim) (provenMembers []byte, err error) {
+	request := &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
+	response, err := source.PrepareClaim(ctx, request)
+	backoff, deadline := wait.Backoff{Min: minBackoff, Max: maxBackoff}, time.Now().Add(a.client.config.RetryTimeout)
+	for apierror.ReasonOf(err) == apierror.Overloaded && time.Now().Before(deadline) && backoff.Sleep(ctx) == nil {
+		response, err = source.PrepareClaim(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
@@ -34,7 +35,7 @@ func (*fakeReplica) SubmitClaim(_ context.Context, request *bcrv1.SubmitClaimReq
 	return &bcrv1.SubmitClaimResponse{BurnIfRefuted: request.GetClaim().GetBond() / 2}, nil
 }
 
-func claimThreeBlocks(t *testing.T, source splittingSource) ([]*bcrv1.SubmitClaimResponse, error) {
+func claimThreeBlocks(t *testing.T, source bcrv1connect.SourceServiceClient) ([]*bcrv1.SubmitClaimResponse, error) {
 	key, err := crypto.GenerateKey()
 	require.NoError(t, err)
 	filter, err := claim.NewFilter([]claim.Term{{Contract: common.Address{1}, Topic0: common.Hash{1}}})
@@ -54,6 +55,25 @@ func TestClaimScopeStopsAtANeedlessSplit(t *testing.T) {
 	seals, err := claimThreeBlocks(t, splittingSource{memberCount: 5000})
 	require.ErrorContains(t, err, "without need")
 	require.Len(t, seals, 1)
+}
+
+// busySource refuses every other call.
+type busySource struct {
+	splittingSource
+	callCount int
+}
+
+func (s *busySource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	if s.callCount++; s.callCount%2 == 1 {
+		return nil, apierror.New(apierror.Overloaded, "busy")
+	}
+	return s.splittingSource.PrepareClaim(ctx, request)
+}
+
+func TestClaimScopeRetriesAnOverloadedSource(t *testing.T) {
+	seals, err := claimThreeBlocks(t, &busySource{splittingSource: splittingSource{memberCount: 5001}})
+	require.NoError(t, err)
+	require.Len(t, seals, 3)
 }
 
 // omittingSource leaves out every member.
