@@ -71,4 +71,9 @@ cores busy. `bcr verdict --wallets` on that machine, shared with five replicas, 
 | Address order | 16.2 s | 11.0 to 17.9 s |
 | Address order, 16 batches in flight | 14.2 s | 11.3 to 16.1 s |
 
-That version allocated each buffered row separately, which added 7 s of the command's CPU time. A batch now shares one allocation.
+That version allocated each buffered row separately, which added 7 s of the command's CPU time. With one allocation for each batch
+(2f87bf4), it gained nothing in two runs there. On 32 quiet cores it took 5.5, 5.5 and 7.0 s, against 4.8 s in book order with 16 batches
+(one run; two others hit the time limit of the measurement). So only the 16 batches stay.
+
+On those cores, after 31M series claims, batches took a median of 3.1 to 3.6 s with two arenas (0.8 to 0.9 GiB), and 2.9 s without the limit
+(1.9 GiB; one run, with less steal time).

@@ -1,8 +1,6 @@
 package book
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"io"
@@ -127,24 +125,6 @@ func (f Format) encodeResults(output io.Writer, results iter.Seq[result], needsH
 	}
 	writer.Flush()
 	return writer.Error()
-}
-
-// encodeRows returns the encoding of each result, in one allocation.
-func (f Format) encodeRows(results []result) ([][]byte, error) {
-	const typicalRowBytes = 256
-	encoded := bytes.NewBuffer(make([]byte, 0, len(results)*typicalRowBytes))
-	buffered, ends := bufio.NewWriter(encoded), make([]int, len(results)) // A CSV writer adopts this buffer as its own.
-	err := f.encodeResults(buffered, func(yield func(result) bool) {
-		for i := 0; i < len(results) && yield(results[i]); i++ {
-			ends[i] = encoded.Len() + buffered.Buffered()
-		}
-	}, false)
-	_ = buffered.Flush() // A bytes.Buffer cannot fail.
-	rows, start := make([][]byte, len(results)), 0
-	for i := 0; i < len(ends) && err == nil; i++ {
-		rows[i], start = encoded.Bytes()[start:ends[i]], ends[i]
-	}
-	return rows, err
 }
 
 func (f Format) encodeJSONLines(output io.Writer, results iter.Seq[result]) error {

@@ -1,16 +1,14 @@
 package book
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,8 +22,6 @@ import (
 const (
 	batchSize          = 2000
 	maxBatchesInFlight = 16
-	// maxBufferedRows take about 500 MiB.
-	maxBufferedRows = 1 << 21
 
 	// Invalid is the kind of a row without a valid wallet.
 	Invalid = bcrv1.VerdictKind_VERDICT_KIND_UNSPECIFIED
@@ -62,92 +58,65 @@ type Underwriter struct {
 	// Certifier, unless nil, requests the verdicts in place of Registry. Its wallets are the valid entries.
 	Certifier *client.BookCertifier
 	Format
-	// ReportProgress is called with the row count of each batch that is received, never concurrently.
+	// ReportProgress is called with the row count of each batch that is written, never concurrently.
 	ReportProgress func(rowCount int)
 }
 
 // WriteVerdicts writes one result for each entry, in order. Batches are requested concurrently, and each is
 // evaluated at its own commit index.
 func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output io.Writer) (Summary, error) {
-	summary, buffered, rowCount := make(Summary), bufio.NewWriterSize(output, 1<<20), maxBufferedRows
-	if u.Certifier != nil {
-		rowCount = len(entries)
-	}
-	for start := 0; start < len(entries); start += rowCount {
-		rows, err := u.fetchRows(ctx, entries[start:min(start+rowCount, len(entries))], summary)
-		if err == nil {
-			err = u.encodeResults(buffered, slices.Values([]result{}), start == 0)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for _, row := range rows {
-			_, _ = buffered.Write(row) // The next flush reports a failure.
-		}
-	}
-	return summary, buffered.Flush()
-}
-
-// fetchRows returns the encoded result of each entry, and counts it in summary.
-func (u Underwriter) fetchRows(ctx context.Context, entries []Entry, summary Summary) ([][]byte, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxBatchesInFlight)
-	rows := make([][]byte, len(entries))
-	var summaryMutex sync.Mutex
-	for batchIndex, entryIndexes := range u.splitBatches(entries) {
+	summary := make(Summary)
+	// A batch owns output and summary from when its predecessor is written until it is written itself.
+	lastWritten := make(chan struct{})
+	close(lastWritten)
+	for batchIndex, batch := range u.splitBatches(entries) {
+		previousWritten, written := lastWritten, make(chan struct{})
+		lastWritten = written
 		group.Go(func() error {
-			batch := make([]Entry, len(entryIndexes))
-			for i, entryIndex := range entryIndexes {
-				batch[i] = entries[entryIndex]
-			}
 			results, err := u.fetchResults(ctx, batchIndex, batch)
 			if err != nil {
 				return err
 			}
-			encoded, err := u.encodeRows(results)
-			for i, row := range encoded {
-				rows[entryIndexes[i]] = row
+			var encoded bytes.Buffer
+			if err := u.encodeResults(&encoded, slices.Values(results), batchIndex == 0); err != nil {
+				return err
 			}
-			summaryMutex.Lock()
-			defer summaryMutex.Unlock()
+			select {
+			case <-previousWritten:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if _, err := encoded.WriteTo(output); err != nil {
+				return err
+			}
 			for i := range results {
 				summary[results[i].kind]++
 			}
 			u.ReportProgress(len(results))
-			return err
+			close(written)
+			return nil
 		})
 	}
-	return rows, group.Wait()
+	return summary, group.Wait()
 }
 
-// splitBatches returns the indexes of the entries of each batch. The leaves of a certificate keep the order of the book.
-func (u Underwriter) splitBatches(entries []Entry) (batches [][]int32) {
+func (u Underwriter) splitBatches(entries []Entry) (batches [][]Entry) {
 	if u.Certifier == nil {
-		return slices.Collect(slices.Chunk(sortByWalletPrefix(entries), batchSize))
+		return slices.Collect(slices.Chunk(entries, batchSize))
 	}
 	sizes := u.Certifier.ListBatchSizes()
-	batches = make([][]int32, len(sizes))
-	batchIndex, walletCount := 0, 0
-	for i := range entries {
-		if walletCount == sizes[batchIndex] && batchIndex < len(sizes)-1 {
-			batchIndex, walletCount = batchIndex+1, 0
+	for _, walletCount := range sizes[:len(sizes)-1] {
+		end := 0
+		for ; walletCount > 0; end++ {
+			if entries[end].Err == nil {
+				walletCount--
+			}
 		}
-		if batches[batchIndex] = append(batches[batchIndex], int32(i)); entries[i].Err == nil {
-			walletCount++
-		}
+		batches, entries = append(batches, entries[:end]), entries[end:]
 	}
-	return batches
-}
-
-// sortByWalletPrefix returns the indexes of entries in the order of the first two bytes of their wallets. A replica then
-// reads each block of its state once, instead of once for each wallet in it.
-func sortByWalletPrefix(entries []Entry) []int32 {
-	buckets := make([][]int32, 1<<16)
-	for i := range entries {
-		bucket := &buckets[binary.BigEndian.Uint16(entries[i].Wallet[:])]
-		*bucket = append(*bucket, int32(i))
-	}
-	return slices.Concat(buckets...)
+	return append(batches, entries)
 }
 
 func (u Underwriter) fetchVerdicts(ctx context.Context, batchIndex int, request *bcrv1.BatchGetVerdictsRequest) (*bcrv1.BatchGetVerdictsResponse, error) {
