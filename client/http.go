@@ -85,13 +85,17 @@ func (d *tlsDialer) dialConnection(ctx context.Context, network, address string)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
+	queueCtx, cancelQueue := context.WithTimeout(ctx, dialTimeout)
+	defer cancelQueue()
 	slots, _ := d.slots.LoadOrStore(address, semaphore.NewWeighted(maxConcurrentHandshakes))
-	if err := slots.(*semaphore.Weighted).Acquire(ctx, 1); err != nil {
+	if err := slots.(*semaphore.Weighted).Acquire(queueCtx, 1); err != nil {
 		return nil, err
 	}
 	defer slots.(*semaphore.Weighted).Release(1)
+	// dialTimeout restarts here. Otherwise each dial of a backlog would expire during its handshake, which still counts against
+	// the server's rate limit, and the backlog would last as long as the load.
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
 	socket, err := d.dialSocket(ctx, network, address)
 	if err != nil {
 		return nil, err
