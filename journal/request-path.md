@@ -1,7 +1,7 @@
 # Raising capacity toward 15,000 claims a second
 
 The targets are 15,000 claims a second through a leader kill, and 800 µs of CPU over five replicas. Neither is met. Five replicas
-on separate machines seal 15,000 a second, four seal 11,000 to 13,500, and a claim costs 1,040 to 1,400 µs. [capacity.md](capacity.md)
+on separate machines sealed 15,000 a second in one of three runs, four seal 10,000 to 13,500, and a claim costs 1,040 to 1,900 µs. [capacity.md](capacity.md)
 has the earlier work, and [multiplexing.md](multiplexing.md) the largest change.
 
 "Separate machines" are five replicas of 8 virtual cores with TLS, three hosts of 100 watchers, and four generators of `standard.json`.
@@ -36,11 +36,27 @@ Compactions also start to double at about that time, and a rejoin still takes 15
 | Offered | Commit | Seal p99 before the kill | Seal p99, maximum | Slowest refutation | History |
 |---|---|---|---|---|---|
 | 10,000 | d6caa82 | | 457 ms, 1.4 s | 415 ms | no violation |
-| 11,500 | e5e6c68 | | 2.3 s, 6.0 s | 374 ms | no violation |
+| 11,500 | e5e6c68 | | 2.0 s, 3.7 s | 374 ms | no violation |
 | 12,000 | about fe25eb1 | 204 ms | 726 ms, 3.6 s | 422 ms | no violation |
 | 12,000 | e5e6c68 | 243 ms | 5.0 s, 7.0 s | | not checked |
 | 12,000 | d6caa82 | 172 ms | 1.6 s, 3.1 s | | not checked |
 | 15,000 | fe25eb1 | 262 ms | 7.6 s, 11 s | | not checked |
+| 15,000, of which 10,870 a second were sealed | 86de71b | | 25 s, 29 s | 672 ms | no violation |
+
+The last run was saturated before the kill, and why is not known: its watchers had just started, and two hosts soon afterwards lost 8 to 10%
+to steal. On its 900,000 claims, five replicas then sealed 11,500 a second at 1,880 µs, with verdicts at 15% and compactions at 11%.
+
+## A state larger than memory
+
+Five replicas of 2 cores at fe25eb1, with 2.8 GiB of memory left to each host, 3 watchers, and 2,000 claims and verdicts a second. The mix
+has a quarter of the standard share of claims over 100 members. Each row covers three minutes, and the history was not checked.
+
+| Minute | State, bodies in GiB | Sealed a second | Seal p50, p99, maximum in ms | Verdict p99 in ms |
+|---|---|---|---|---|
+| 3 | 0.2, 0.2 | 1,999 | 34, 130, 476 | 105 |
+| 15 | 1.3, 1.5 | 1,999 | 34, 176, 1,366 | 156 |
+| 27 | 2.3, 2.7 | 1,999 | 73, 476, 1,604 | 470 |
+| 30 | | 2,001 | 72, 507, 3,125 | 595 |
 
 ## What is left
 
