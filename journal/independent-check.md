@@ -9,13 +9,13 @@ all from `docs/formats.md`. Ground truth is the source's latest 1,000 blocks; re
 go run ./test/blackbox -genesis cluster/genesis.json -source SOURCE_URL -key cluster/funded.key -duration 100s -seed 11
 ```
 
-The cluster needs `--min-window 1s`, and the checker must reach every running replica. Faults come from outside.
+The cluster needs `--min-window 1s` and a keeper, and the checker must reach every running replica. Faults come from outside.
 Requests go over gRPC, and over Connect with protobuf and JSON on HTTP/1.1 and HTTP/2. The history stays in memory: a 60 s run
 (seed 31) held 487 MiB of live heap.
 
 ## Promises listed
 
-`test/blackbox/report.go` has the 48 rules. A unit test makes each one fail on a tampered history.
+`test/blackbox/report.go` has these 48 rules, and [17 later ones](#p6-certificates-and-monitoring). A unit test makes each one fail on a tampered history.
 
 | Promise | Checked consequences |
 |---|---|
@@ -210,3 +210,54 @@ local mock with 13 recorded mainnet blocks. It found:
 | `index verify` on a segment with 4 overwritten bytes | Failed correctly, but gave two equal posting counts as the difference |
 | Malformed JSON, or an unknown field | An error without the documented `ErrorDetail`; the docs now state the exception |
 | SIGSTOP of a replica for 2 s | A few retryable `STORAGE_FAILURE` answers after it resumed, which blame the disk |
+
+## Review of the tests changed after v0.2.0
+
+A model that wrote none of the product compared the changed fault and overload tests with those of v0.2.0.
+
+| Change | Judgment | Action |
+|---|---|---|
+| The decode queue's test no longer required waiting bodies to be refused within 1 s | Looser, and it hid a regression: all 98 waited without a timeout | e13aaf4 fixed the product and restored the assertion |
+| Three tests of stored overdrafts were deleted | Storing one contradicts the design. But nothing tested a flood of them any more, nor `EXPIRED` for a transfer on a replica. | Added `TestFloodOfOverdraftsReachesNoLogAndWithholdsNoOtherAnswer` |
+| The harness allows a seal after an unstored refusal for funds (seed 81) | The old rule contradicts the API. The seal must be later, and still needs an attempt that was not refused. | The advice for that error was to sign a new request, which could pay twice; reported |
+| The harness accepts `HISTORY_UNCLAIMED` under a replica's clock | A new rule; the one for past verdicts is as strict as before. It also accepts any `UNKNOWN` about the head. | `test/blackbox` requires a justification of each reason |
+| Nine tests run in `synctest`, and two on memory disks | The same assertions, but injected time hides CPU contention, and "no quorum" stopped replicas instead of killing them. All 11 old versions passed once on the new code. | Added `TestQueuedUploadIsRefusedWhenAMajorityIsKilled` |
+| Lateness tests became a worker probe's | The link from the probe to "accepting refutations" was untested | Added `TestProbeFailsWhileARefutationWouldWaitForAWorker` |
+| A full listener's first host keeps half, plus or minus 1 | The exact form fails. The second host's half is still exact, and the new shares allow the difference. | |
+| Unread responses: 20 for one host, 24 in all; no share for each connection | The same memory bound. Refusing a second host contradicts shares by host. | |
+| A request that is alone in its budget may reserve more | Bounded by one request's limits | |
+| `TestEmptyDiskIsRefilledFromStreamedSnapshot` caps log retention | The same assertion. The cap only ensures that the log cannot refill the disk. | |
+| Index pages are verified after a read; a watcher's readiness needs a flowing feed | Stricter: they also catch damage after a first read, and a lost quorum | |
+| The transfer quota's test stops after 64 refusals in all; higher bonds in workloads; `WaitForSettlement` ignores later claims | The same assertions. Bonds now grow with size, and keepers never stop claiming. | |
+| `test/blackbox` ran without keepers or a tail, and accepted v0.2.0's burn | Looser | Undone |
+
+## P6, certificates and monitoring
+
+The same model wrote 17 rules from the docs and the protobuf comments, before it read the code of verdicts, series or certificates.
+Ground truth now includes the blocks that arrive during a run, and the bodies of other clients' claims.
+
+| Promise | Checked consequences |
+|---|---|
+| P6 | No `CLEAN` wallet has an event on the chain through the head that any response had shown `max_lag` before the read, at any consistency. The required, final and swept heights and the reason equal the replay. An old head gives `UNKNOWN`. Every replica gives a current `CLEAN` at the end. |
+| Series and keepers | A claim has its series' filter, bond and window, and overlaps no other. `ListSeries` equals the replay. Designated keepers omit nothing. The checker races them with empty claims, which are often false, and P1 to P5 apply to those. |
+| Certificates | Its own EIP-712 digests and OpenZeppelin tree; canonical signatures of a majority; successions from genesis. The statement has the requested policy and the returned verdicts, and agrees with the chain. An altered or under-signed book is not merged. |
+| Monitoring | Three subscribers resume every 7 s, two of them on other replicas after 1 or 2 s. After each current message, every wallet has its latest proven event, and no `CLEAN` breaks P6. No change repeats. Reasons equal the replay, for a sample of wallets. |
+| Others | `GetHistory` equals the chain at exactly the final heights. `Multiplex` and compressed members, from the checker's own encoder and from the source, fall under the earlier rules. |
+
+The feed shows no watermarks, so the swept height is bounded by the readings of `GetRegistry` around a verdict's commit index.
+
+Each rule fails on a tampered history in the unit tests. Three bugs were also planted in the product, and run for 24 s with both
+keepers paused for 18 s:
+
+| Planted bug | Violations |
+|---|---|
+| A head counts for twice `max_lag` | 1,673 required heights, 75 certificates, 79 streamed verdicts, 2 of `CLEAN` against the chain |
+| The stream ignores changes of one wallet in eight | 103 of 299 messages |
+| `MergeBooks` ignores invalid signatures | 51 forgeries accepted |
+
+Three first drafts guessed at undocumented behavior, and were corrected before any run on separate machines. With threshold 0, the 3 s
+count from the start of the window, which can be 600 ms after the seal. A `HISTORY_UNCLAIMED` verdict also lists the gaps of its tail.
+An old head gives `HEAD_TOO_OLD` only once a claim reaches it, and otherwise a reason about unclaimed heights.
+
+The CI test failed once in six runs because of its own defect: a keeper's claim ended its wait for load, so it killed the leader before
+the checker's probes had started. It now waits for a claim of the load.
