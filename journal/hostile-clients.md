@@ -16,7 +16,7 @@ clients TLS, and a script restarted the watchers. There, and in `hostile-all-res
 | `hostile-all` | Separate | 99.7% | 1.13 | 1,130 CLEAN, 987 `TAIL_UNSWEPT`, 311 unanswered |
 | `late-evidence` | Separate | 100% | 0.48 | 264,000 self-refuted claims; all CLEAN |
 | `refutation-bursts` | One | 99.5% | 0.58 | p99 211 ms for winners, and 299 ms for losers, against a target of 250 |
-| `overload` | One | 99.3% | 2.30 | 16,883 claims/s; the slow refutations are not diagnosed |
+| `overload` | One | 99.3% | 2.30 | 16,883 claims/s; see [below](#slow-refutations-under-overload) |
 | `hostile-clients` | Separate | 100% | 0.11 | With a sweep threshold of 2 |
 | `filters-small` | One | 100% | 0.72 | Heap of 300 watchers 2.1 GiB |
 | | Separate | 99.7% | 0.38 | 1.7 GiB |
@@ -27,8 +27,43 @@ clients TLS, and a script restarted the watchers. There, and in `hostile-all-res
 In `hostile-all`, two of three designated watchers run for at most 0.5 s and are then down for up to 30 s. Without a sweep quorum, `TAIL_UNSWEPT` is the
 right verdict. That fault is unchanged. `hostile-all-restarts` kills all three about every 3 s, for under 1 s.
 
-Nearly all unanswered verdicts belong to one generator in each run. Its 70 refuters asked for more TLS handshakes than its host's share, were refused, and asked again
-until the load ended. The other hosts kept their rates. This is not fixed.
+Nearly all unanswered verdicts belong to one generator in each run. Its 70 refuters asked for more TLS handshakes than its host's share, and it stayed degraded
+until the load ended. The other hosts kept their rates.
+
+## A host that exceeded its handshake share
+
+The client's dial timeout of 3 s covered both the wait for one of 32 handshake slots and the handshake. Once that queue was 3 s long, each dial got its slot
+just before it expired. The server spent the host's share on abandoned handshakes, so the pool stopped growing and the queue never drained.
+
+`TestHostRecoversUnderLoadAfterExceedingTheHandshakeRate` needs 1,600 connections from a listener that allows 200 handshakes a second. With retries and 24 s of
+simulated load, the last call that failed or was delayed by 0.5 s started at:
+
+| Client | 8 clients | 70 clients |
+|---|---|---|
+| One timeout | The end, with dials rising from 350 to 1,500 a second | 16 s |
+| The timeout restarts with the slot. Kept. | 11 s | 16 s |
+| The same, and a dial leaves the queue when its request ends | 11 s | 16 s |
+
+The first guess was that the many refuters sustained the overload. Many small clients recover by themselves; a busy client with a long queue did not.
+The runs on separate machines were not repeated.
+
+## Slow refutations under overload
+
+In a history of `overload`, refutations took under 0.7 s until the rate reached 21,000 claims a second. Within two seconds, three watchers then won all of them,
+and the slowest took 1.5 s. In instrumented runs, a designated watcher had at most 6 queued counts and 1 queued assigned refutation, but up to 119 queued backup
+refutations, mostly at a concurrency of 1. So claims are assigned to watchers that have fallen behind, and the designated ones refute them as backups. Only the seal
+throttle bounds that queue, and it began at a lag of 1.5 s, which leaves too little of 2 s to drain it.
+
+Single runs on a shared 32-core machine. Other tests ran beside the first, which did not reach the 2.3 s of the idle machine.
+
+| `maxSweepLag` | Offered | Sealed a second | Slowest refutation, s | Also |
+|---|---|---|---|---|
+| 1.5 s | 30,000 | 13,668 | 1.50 | |
+| 1 s. Kept. | 30,000 | 15,796; 16,423 | 1.09; 1.21 | Two runs |
+| 1 s, with 128 assigned refutations at once instead of 32 | 30,000 | 16,549 | 1.25 | A wrong guess: that queue is empty |
+| 1 s | 15,000 | 14,960 | 0.53 | The lag peaked at 0.72 s, so it refused nothing |
+
+Not built: assigning claims only to watchers that keep up. A replica knows what it has sent to a subscriber, but not what the subscriber has counted.
 
 ## What was wrong
 

@@ -22,7 +22,9 @@ const (
 	recentFilterWeight = maxStreamFilterWeight / 8
 
 	// While the leading designated watcher is maxSweepLag behind, a replica admits laggingSealsPerSecond claims.
-	maxSweepLag           = 1500 * time.Millisecond
+	// The slowest refutation then takes about maxSweepLag times the ratio of the seal rate to the sweep rate. A value below
+	// watermarkTimeout would also slow seals when no watcher runs. See journal/hostile-clients.md.
+	maxSweepLag           = time.Second
 	laggingSealsPerSecond = 200
 	// Watchers whose watermarks have not advanced for watermarkTimeout have failed or stalled, and a lower seal rate would not advance them.
 	watermarkTimeout = time.Second

@@ -49,6 +49,25 @@ func TestSealRateFollowsTheLeadingWatcher(t *testing.T) {
 	}
 }
 
+func TestClaimsAreSweptWithinTwoSecondsWhenSealsOutpaceTheSweep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offeredRate, sweepRate, reportsPerSecond = 16000, 10000, 10
+		throttle, filter := newSealThrottle(), newNumberedFilter(t, 0, 1)
+		var sealTimes []time.Time
+		watermark := 0
+		for i := 1; i <= 10*offeredRate; i++ {
+			if throttle.admitSeal(filter, registry.CommitIndex(len(sealTimes)), registry.CommitIndex(watermark)) == nil {
+				sealTimes = append(sealTimes, time.Now())
+			}
+			if i%(offeredRate/reportsPerSecond) == 0 {
+				require.Less(t, time.Since(sealTimes[watermark]), 2*time.Second)
+				watermark = min(watermark+sweepRate/reportsPerSecond, len(sealTimes))
+			}
+			time.Sleep(time.Second / offeredRate)
+		}
+	})
+}
+
 func TestFloodOfLargeFiltersIsLimitedAndSparesOtherClaims(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		throttle, repeated := newSealThrottle(), newNumberedFilter(t, 0, claim.MaxTerms)
