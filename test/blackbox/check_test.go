@@ -325,6 +325,13 @@ func TestCompoundRulesDetectEachDefect(t *testing.T) {
 		{"overstated range", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.FromHeight-- })},
 		{"later timestamp", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.ThroughTimestamp++ })},
 		{"gap without terms", ruleVerdictGaps, editGaps(func(gap *bcrv1.Gap) { gap.Terms = nil })},
+		{"truncated gaps that lack a height", ruleVerdictGaps, editVerdicts(func(verdict *bcrv1.Verdict) {
+			for _, gap := range verdict.GetGaps() {
+				verdict.GapsTruncated = true
+				gap.Ranges[0].FromHeight++
+			}
+		})},
+		{"sealed claim refused", ruleValidAccepted, refuseResponses[*bcrv1.SubmitClaimResponse](bcrv1.Reason_REASON_INSUFFICIENT_FUNDS, false)},
 		{"unnamed series", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.SeriesIds = nil })},
 		{"overstated final height", ruleVerdictHeights, editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.FinalHeight++ })},
 		{"CLEAN without its tail", ruleVerdictRead, editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.RequiredHeight = *verdict.SweptHeight + 1 })},

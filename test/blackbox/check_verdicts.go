@@ -264,20 +264,40 @@ func (c *checker) checkVerdictGaps(op *operation, e evaluation, verdict *bcrv1.V
 	request, isSingle := op.Request.Message.(*bcrv1.GetVerdictRequest)
 	var expected []string
 	isEqual := slices.ContainsFunc(append(historyEnds, maxHeight), func(historyEnd uint64) bool {
-		expected = e.describeGaps(historyEnd, !isSingle || request.GetOmitFullGapTerms())
-		return slices.Equal(actual, expected)
+		spans := e.listCountedSpans(historyEnd)
+		expected = e.describeGaps(spans, !isSingle || request.GetOmitFullGapTerms())
+		return slices.Equal(actual, expected) || verdict.GetGapsTruncated() && e.isCompletedBy(spans, verdict.GetGaps())
 	})
 	c.expect(ruleVerdictGaps, op, isEqual, "got %.200q for %s, expected %.200q", actual, verdict.GetWallet(), expected)
 }
 
-// describeGaps returns the sorted gaps of e.heights. From historyEnd on, spans need not be eligible.
-func (e *evaluation) describeGaps(historyEnd uint64, omitsFullTerms bool) (described []string) {
+// listCountedSpans returns the eligible spans, and the parts of all others from historyEnd on.
+func (e *evaluation) listCountedSpans(historyEnd uint64) []span {
 	spans := slices.Clone(e.eligible)
 	for _, item := range e.spans {
 		if item.from = max(item.from, historyEnd); item.from <= item.through {
 			spans = append(spans, item)
 		}
 	}
+	return spans
+}
+
+// isCompletedBy reports whether spans would cover e.heights if gaps were claimed.
+func (e *evaluation) isCompletedBy(spans []span, gaps []*bcrv1.Gap) bool {
+	for _, gap := range gaps {
+		terms, listed := map[term]bool{}, decodeFilter(encodeFilter(gap.GetTerms()))
+		for _, required := range e.terms {
+			terms[required] = gap.GetTerms() == nil || slices.Contains(listed, required)
+		}
+		for _, heights := range convertRanges(gap.GetRanges()) {
+			spans = append(spans, span{heightRange: heights, terms: terms})
+		}
+	}
+	return len(findGaps(spans, e.heights, e.terms...)) == 0
+}
+
+// describeGaps returns the sorted gaps that spans leave in e.heights.
+func (e *evaluation) describeGaps(spans []span, omitsFullTerms bool) (described []string) {
 	termsByRanges := map[string][]term{}
 	for _, required := range e.terms {
 		if gaps := findGaps(spans, e.heights, required); len(gaps) > 0 {

@@ -129,6 +129,8 @@ func (c *checker) checkRefusal(op *operation) {
 	}
 	switch request := op.Request.Message.(type) {
 	case *bcrv1.SubmitClaimRequest:
+		c.expect(ruleValidAccepted, op, !c.claims[getWriteKey(op)].isSealedAt(max(index, c.knownIndex.getAt(op.Start))),
+			"the claim was already sealed: %s", op.Error)
 		if scope := request.GetClaim().GetScope(); scope.GetSubject() == "" && listTerms(scope.GetFilter())[0].slot != 0 {
 			expectReason(bcrv1.Reason_REASON_FAILED_PRECONDITION) // A keeper was first, or has priority.
 		} else {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -201,11 +203,24 @@ func (l *load) runScenarios(ctx context.Context, cfg config) {
 	_ = group.Wait() // Scenarios return no error.
 }
 
+// listAcknowledgedClaims also has the claims that l.sealed lacks, because only a duplicate of their request succeeded.
+func (c *cluster) listAcknowledgedClaims() []*bcrv1.Claim {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	claims := map[*bcrv1.Claim]bool{}
+	for _, op := range c.operations {
+		if request, ok := op.Request.Message.(*bcrv1.SubmitClaimRequest); ok && op.isSuccess() {
+			claims[request.GetClaim()] = true
+		}
+	}
+	return slices.Collect(maps.Keys(claims))
+}
+
 // readBackClaims waits until each acknowledged claim is settled on each replica, and reads its members and body there.
 func (l *load) readBackClaims(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(readBackConcurrency)
-	for i, claim := range l.sealed.getElements() {
+	for i, claim := range l.listAcknowledgedClaims() {
 		claimID := computeClaimID(claim)
 		for replica := range l.replicas {
 			to := endpoint{cluster: l.cluster, replica: replica, protocol: (i + replica) % len(protocolNames)}
