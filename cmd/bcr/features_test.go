@@ -127,7 +127,7 @@ func (f *featureBench) writeTransferPolicy(tokenCount int) string {
 func (f *featureBench) sealClaim(walletRank int, policyName string) (statement claim.Claim, claimID string) {
 	loaded, err := policy.Load(policyName)
 	require.NoError(f, err)
-	statement = claim.Claim{Bond: 2, WindowMs: uint64(time.Hour.Milliseconds()), Scope: claim.Scope{
+	statement = claim.Claim{Bond: 3000, WindowMs: uint64(time.Hour.Milliseconds()), Scope: claim.Scope{
 		SourceID: f.cluster.Genesis.Source.ID, ThroughHeight: f.chain.Config().BlockCount - 1, Subject: new(f.chain.Wallet(walletRank)), Filter: loaded.Filter,
 	}}
 	prepared, err := f.source.PrepareClaim(f.Context(), &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto()})
