@@ -15,7 +15,7 @@ Requests go over gRPC, and over Connect with protobuf and JSON on HTTP/1.1 and H
 
 ## Promises listed
 
-`test/blackbox/report.go` has these 48 rules, and [17 later ones](#p6-certificates-and-monitoring). A unit test makes each one fail on a tampered history.
+`test/blackbox/report.go` has these 48 rules, and [18 later ones](#p6-certificates-and-monitoring). A unit test makes each one fail on a tampered history.
 
 | Promise | Checked consequences |
 |---|---|
@@ -219,7 +219,7 @@ A model that wrote none of the product compared the changed fault and overload t
 |---|---|---|
 | The decode queue's test no longer required waiting bodies to be refused within 1 s | Looser, and it hid a regression: all 98 waited without a timeout | e13aaf4 fixed the product and restored the assertion |
 | Three tests of stored overdrafts were deleted | Storing one contradicts the design. But nothing tested a flood of them any more, nor `EXPIRED` for a transfer on a replica. | Added `TestFloodOfOverdraftsReachesNoLogAndWithholdsNoOtherAnswer` |
-| The harness allows a seal after an unstored refusal for funds (seed 81) | The old rule contradicts the API. The seal must be later, and still needs an attempt that was not refused. | The advice for that error was to sign a new request, which could pay twice; reported |
+| The harness allows a seal after an unstored refusal for funds (seed 81) | The old rule contradicts the API. The seal must be later, and still needs an attempt that was not refused. | The advice for that error was to sign a new request, which could pay twice; corrected |
 | The harness accepts `HISTORY_UNCLAIMED` under a replica's clock | A new rule; the one for past verdicts is as strict as before. It also accepts any `UNKNOWN` about the head. | `test/blackbox` requires a justification of each reason |
 | Nine tests run in `synctest`, and two on memory disks | The same assertions, but injected time hides CPU contention, and "no quorum" stopped replicas instead of killing them. All 11 old versions passed once on the new code. | Added `TestQueuedUploadIsRefusedWhenAMajorityIsKilled` |
 | Lateness tests became a worker probe's | The link from the probe to "accepting refutations" was untested | Added `TestProbeFailsWhileARefutationWouldWaitForAWorker` |
@@ -229,11 +229,13 @@ A model that wrote none of the product compared the changed fault and overload t
 | `TestEmptyDiskIsRefilledFromStreamedSnapshot` caps log retention | The same assertion. The cap only ensures that the log cannot refill the disk. | |
 | Index pages are verified after a read; a watcher's readiness needs a flowing feed | Stricter: they also catch damage after a first read, and a lost quorum | |
 | The transfer quota's test stops after 64 refusals in all; higher bonds in workloads; `WaitForSettlement` ignores later claims | The same assertions. Bonds now grow with size, and keepers never stop claiming. | |
+| Each refuter has its own client, and held requests run in a child process; `hostile-all-restarts` | The same load and assertions. The variant is added beside `hostile-all`, whose watchers stay down too long for any `CLEAN`. | The [failure of `refutation-bursts`](hostile-clients.md) on a saturated 8-core machine is explained, but not fixed |
+| The browser tests were rewritten | Both fault tests keep their fault and assertions | |
 | `test/blackbox` ran without keepers or a tail, and accepted v0.2.0's burn | Looser | Undone |
 
 ## P6, certificates and monitoring
 
-The same model wrote 17 rules from the docs and the protobuf comments, before it read the code of verdicts, series or certificates.
+The same model wrote 18 rules from the docs and the protobuf comments, before it read the code of verdicts, series or certificates.
 Ground truth now includes the blocks that arrive during a run, and the bodies of other clients' claims.
 
 | Promise | Checked consequences |
@@ -261,3 +263,49 @@ An old head gives `HEAD_TOO_OLD` only once a claim reaches it, and otherwise a r
 
 The CI test failed once in six runs because of its own defect: a keeper's claim ended its wait for load, so it killed the leader before
 the checker's probes had started. It now waits for a claim of the load.
+
+### Upgraded from v0.2.0, on separate machines
+
+Each run used 13 machines with TLS: five replicas, three designated watchers and two keepers with their own indexes, the source, and
+one checker for each of two registries, of sweep thresholds 2 and 0. The chain had 3,000 wallets and four blocks a second.
+
+v0.2.0 first served its own checker for 20 s. It was then upgraded by the changelog's steps, except the one for Prometheus, with three
+claims open and one replica at a lower applied index. The first draft of those steps left the chain id out of the operator's copies of
+genesis, so `bcr rotate signers` erased it. It also omitted the index servers and signing keys, and needed the relay's key before creating it.
+17d01d9 fixed them.
+
+The load, of 330 s, was `-blocks 100000 -wallets 4000`, under one fixed schedule of 42 faults:
+
+| Process | Faults |
+|---|---|
+| Replicas | SIGKILL, SIGTERM and a 12 s pause of the leader; an empty disk, an old disk and a disk of v0.2.0; two additions and two removals, with a SIGKILL during the first; power loss of one and twice of all; a pause of all; two-way, three-way and one-way partitions; a slow disk; delay with packet loss |
+| Watchers | Pauses of up to 14 s, SIGKILL and power loss of all; an empty and an old disk; a partition from the source |
+| Keepers | SIGKILL, a pause and power loss of both; an empty index; a partition from the source |
+| Source | SIGKILL for 12 s, a pause, power loss, an old disk, a partition from the replicas |
+
+Each registry sealed about 15,000 claims of the load. The seeds were 202 and 200 in the first row, and then 212 and 210.
+
+| Product | Violations at threshold 2 | At threshold 0 |
+|---|---|---|
+| 32314fd | 32 verdicts on an old head | 93 such verdicts |
+| fcd4120 | 22 such verdicts | Unknown: the next run was started too early, and erased the report |
+| adb06ab | One claim not read back | 736 verdicts with merged gaps |
+| 69b7a7f, the final code | 0 | One claim not read back; 38 verdicts with merged gaps |
+| 69b7a7f, with the checker of 1e04d15 | 0 in 6,761,662 checks | 0 in 7,007,829 checks |
+
+**An old head gave `PENDING` instead of `UNKNOWN`**, if the required head was claimed but unswept and the latest one unclaimed. ff83a28 fixed that.
+
+**The other two were defects of the checker**, as the fourth row's history showed; the third row's was already erased.
+
+- The claim was acknowledged only to a duplicate, after the main attempt's unstored refusal, so the checker had never requested it.
+  All five replicas served it when asked. The checker now reads back every acknowledged claim, and forbids a refusal after the seal.
+- That batch had 38 verdicts with the documented `gaps_truncated`. Such gaps must now contain the exact ones.
+
+No second model has reviewed these two corrections.
+
+In the last row, the two registries together had 15,090 certificates, 1,346 streamed liquidations and 78 false series claims, and each had
+36 s of outage. Afterwards `bcr audit` found no violation, a new certificate verified offline from genesis, and the feed still began with
+the decisions that v0.2.0 had served.
+
+Not checked: freezes, restores, skipped blocks, retired series, an EVM source, separate attestors, seven replicas, histories of several pages,
+the stream's 1 s latency, and overload. In the first run, a keeper that lost a race reported itself not ready 5 to 9 times, briefly.
