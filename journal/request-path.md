@@ -56,7 +56,16 @@ has a quarter of the standard share of claims over 100 members. Each row covers 
 | 3 | 0.2, 0.2 | 1,999 | 34, 130, 476 | 105 |
 | 15 | 1.3, 1.5 | 1,999 | 34, 176, 1,366 | 156 |
 | 27 | 2.3, 2.7 | 1,999 | 73, 476, 1,604 | 470 |
-| 30 | | 2,001 | 72, 507, 3,125 | 595 |
+| 30 | 2.6, 3.0 | 2,001 | 72, 507, 3,125 | 595 |
+| 39 | 3.4, 3.9 | 1,999 | 87, 936, 3,496 | 1,678 |
+| 42 | 3.6, 4.2 | 2,000 | 118, 938, 3,228 | 1,578 |
+| 45 | 3.9, 4.5 | 2,000 | 115, 930, 3,180 | 2,004 |
+| 51 | 4.4, 5.1 | 1,998 | 76, 548, 1,343 | 583 |
+| 60 | 5.2, 6.1 | 1,996 | 103, 677, 2,545 | 1,028 |
+
+The rate held for the hour, or 7.2 million claims, and the state alone grew to 1.9 times the memory. Latency did not hold: seal p99 rose
+fivefold and verdict p99 tenfold. 22,858 attempts failed, none in the first 12 minutes. One replica's CPU rose from 0.9 to 1.15 cores, its disk
+reads from 2 to 9 MB/s, and its resident memory from 0.6 to 1.6 GiB, which was still growing at the end.
 
 ## What is left
 
