@@ -1,7 +1,8 @@
 # Raising capacity toward 15,000 claims a second
 
 The targets are 15,000 claims a second through a leader kill, and 800 µs of CPU over five replicas. Neither is met. Five replicas
-on separate machines sealed 15,000 a second in one of three runs, four seal 10,000 to 13,500, and a claim costs 1,040 to 1,900 µs. [capacity.md](capacity.md)
+on separate machines sealed 15,000 a second in one of three runs up to 86de71b, and four seal 10,000 to 13,500. Through a leader kill,
+69b7a7f sealed 12,840 a second. A claim costs 1,040 to 1,900 µs. [capacity.md](capacity.md)
 has the earlier work, and [multiplexing.md](multiplexing.md) the largest change.
 
 "Separate machines" are five replicas of 8 virtual cores with TLS, three hosts of 100 watchers, and four generators of `standard.json`.
@@ -45,6 +46,15 @@ Compactions also start to double at about that time, and a rejoin still takes 15
 
 The last run was saturated before the kill, and why is not known: its watchers had just started, and two hosts soon afterwards lost 8 to 10%
 to steal. On its 900,000 claims, five replicas then sealed 11,500 a second at 1,880 µs, with verdicts at 15% and compactions at 11%.
+
+These runs of 69b7a7f followed each other on one cluster. Every offered claim was sealed, and the rate includes the time to drain the backlog.
+
+| Offered | Claims in the state before | Sealed a second | Seal p50, p99, maximum | Slowest refutation | Replica CPU for a claim | History |
+|---|---|---|---|---|---|---|
+| 12,000 | 0 | 11,966 | 226 ms, 3.6 s, 4.2 s | 700 ms | 1,632 µs | no violation |
+| 15,000 | 720,000 | 12,842 | 3.7 s, 12.9 s, 14.7 s | 586 ms | 1,607 µs | no violation |
+
+In both runs the replicas' hosts spent about 30% of their time in the kernel, stayed at least 15% idle, and lost up to 7% to steal.
 
 ## A state larger than memory
 
