@@ -2,7 +2,7 @@
 
 The targets are 15,000 claims a second through a leader kill, and 800 µs of CPU over five replicas. Neither is met. Five replicas
 on separate machines sealed 15,000 a second in one of three runs up to 86de71b, and four seal 10,000 to 13,500. Through a leader kill,
-69b7a7f sealed 12,840 a second. A claim costs 1,040 to 1,900 µs. [capacity.md](capacity.md)
+69b7a7f sealed 12,840 a second. A claim costs 1,040 to about 2,000 µs. [capacity.md](capacity.md)
 has the earlier work, and [multiplexing.md](multiplexing.md) the largest change.
 
 "Separate machines" are five replicas of 8 virtual cores with TLS, three hosts of 100 watchers, and four generators of `standard.json`.
@@ -53,8 +53,11 @@ These runs of 69b7a7f followed each other on one cluster. Every offered claim wa
 |---|---|---|---|---|---|---|
 | 12,000 | 0 | 11,966 | 226 ms, 3.6 s, 4.2 s | 700 ms | 1,632 µs | no violation |
 | 15,000 | 720,000 | 12,842 | 3.7 s, 12.9 s, 14.7 s | 586 ms | 1,607 µs | no violation |
+| 10,000 | 1,620,000 | 9,990 | 47 ms, 481 ms, 1.8 s | 465 ms | about 2,000 µs | no violation |
 
-In both runs the replicas' hosts spent about 30% of their time in the kernel, stayed at least 15% idle, and lost up to 7% to steal.
+In the first two runs the replicas' hosts spent about 30% of their time in the kernel, stayed at least 15% idle, and lost up to 7% to steal.
+In the third, two generators started 13 and 16 s late, so the full rate lasted 44 s, which included the kill and the restart. Its rate is the
+sum of the generators' rates, and its CPU is an estimate corrected for that offset.
 
 ## A state larger than memory
 
