@@ -100,3 +100,45 @@ The profile of five replicas at 15,000 a second, 1,275 µs a claim, is flat:
 On one machine, 300 watchers and the generator fill their 12 cores first: a check costs about 2 µs, or 9 cores at 15,000 a second. In
 `overload.json` the generator then sends only about 17,000 of its 30,000 claims a second, and the slowest refutation takes 1.5 to 2.3 s.
 Assignment on all five replicas did not shorten it: 1.5 s against 1.6 s, on a busy machine.
+
+## Capacity, open-loop (adb06ab; quiet 32-core AMD EPYC, family 25; one run each; leader killed)
+`scripts/build-harness; bin/bcr-harness run workloads/NAME.json --rate R --source-dir bin/chain` (aged: add `--aged-dir bin/aged`).
+Both 12,000 runs had `--profile-dir`. A rate holds if seal and verdict p99 and the slowest refutation are under 2 s.
+Every offered claim was sealed; no violation and no false final claim in any run.
+
+| Workload | Offered | Sealed/s | Seal p50, p99, max ms | Verdict p99 ms | Slowest refutation ms | Replica µs a claim | Watcher, generator cores | Clock | Holds |
+|---|---|---|---|---|---|---|---|---|---|
+| capacity | 12,000 | 11,834 | 50, 1,345, 3,550 | 253 | 398 | 1,166 | 8.55, 2.18 | 99.0% | yes |
+| capacity | 13,500 | 13,252 | 91, 2,355, 3,312 | 654 | 1,223 | 1,125 | 8.90, 2.22 | 99.1% | no |
+| capacity | 15,000 | 11,237 | 4,968, 19,890, 21,790 | 2,707 | 1,181 | 1,347 | 8.25, 2.31 | 98.2% | no |
+| capacity-aged | 10,000 | 9,982 | 57, 299, 985 | 2,648 | 507 | 1,499 | 7.37, 2.05 | 99.2% | no (verdict p99) |
+| capacity-aged | 12,000 | 10,628 | 711, 7,342, 9,019 | 18,879 | 513 | 1,585 | 8.92, 2.06 | 98.3% | no |
+
+The 15,000 run, which also built the chain, waited 109 CPU-seconds for the host (the others 3 to 14).
+Checkpoint to EVENTS_FOUND in the aged runs: p50 359, max 2,155 ms over 41 at 10,000; p50 1,193, max 3,038 ms over 40 at 12,000. CLEAN 100% in both.
+
+etcd on the same machine (`cd bench/etcd; go run .`, one run): submissions 4,158/s (12,000 is 2.9 times that); compressed bodies 20,088/s;
+bulk submissions 42/s (small put p99 1,330 ms); bulk bodies 576/s (172 ms); linearizable gets 130,569/s.
+
+CPU profiles at 12,000 (first 20 s, flat %):
+- capacity, replica (2.8 cores): Syscall6 14.1, cgocall 6.1, memmove 5.3, gohashtree 5.0, Skiplist.findSpliceForLevel 3.9, memclr 2.0, cmpbody 1.8, sha256 1.7, treehash.Batch.Add 1.5, memeqbody 1.2, gcmAesEnc 1.0, nextFreeFast 1.0
+- aged, replica (3.3 cores): Syscall6 10.5, cgocall 7.8, memmove 4.6, gohashtree 4.4, findSpliceForLevel 2.7, cmpbody 2.1, sha256 1.9, tryDeferToSpanScan 1.5, sizeclass 1.3, memclr 1.1, Int32.Add 1.0, findObject 1.0
+- capacity, one of 3 watcher processes (2.9 cores): crc32 5.6, PrefetchVerification 5.3, prefetchBits 4.5, probeFilter 4.2, TrackBits 2.9, Syscall6 2.2, readUnsigned 2.2, findGroups 2.2, selectPostings 2.1 (45 cumulative), LoadBits 2.1, addRange 2.1, prefetchRanks 1.8
+- aged, watcher process (2.9 cores): crc32 13.3, probeFilter 6.3, PrefetchVerification 5.2, prefetchBits 4.9, TrackBits 2.5, getRecordOffset 2.2, Uint32 2.0, findGroups 2.0, LoadBits 1.9, selectPostings 1.9 (44 cumulative), readUnsigned 1.7, Syscall6 1.6
+
+## End to end (3c712b5, which is v0.2.0 with this generator, against 69b7a7f; quiet 32-core AMD EPYC, family 25; alternating, three runs each, in run order)
+`scripts/build-harness; bin/bcr-harness run workloads/end-to-end.json --source-dir bin/chain`. Every offered claim was sealed; no violation.
+
+| Figure | v0.2.0 | 69b7a7f |
+|---|---|---|
+| Claims/s | 1,257; 1,281; 1,411 | 6,150; 6,374; 6,560 (ratio of medians 4.98) |
+| Seal p99, ms | 3,590; 3,581; 3,239 | 259; 231; 228 |
+| Seal max, ms | 12,097; 9,548; 10,136 | 974; 969; 1,092 |
+| Slowest refutation, ms | 221; 229; 91 | 276; 280; 224 |
+| Refutation p99, ms | 70; 46; 38 | 147; 144; 126 |
+| Verdict p99, ms | 30; 24; 25 | 86; 85; 79 |
+| Replica CPU for a claim, µs | 4,111; 3,897; 3,552 | 1,683; 1,579; 1,537 |
+| Source CPU for a claim, µs | 14,628; 14,315; 13,430 | 1,445; 1,406; 1,406 |
+| Upload for a member, bytes | 350 | 207 |
+| Checkpoint to EVENTS_FOUND, p50 / max ms (about 40 samples) | | 95 / 251; 92 / 157; 76 / 161 |
+| CLEAN on never-liquidated wallets | | 100% |
