@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync"
 
 	"github.com/wuyan-lending/bcr/genesis"
 )
@@ -94,15 +95,27 @@ func (b *portBlock) describeReplica(id uint64) (genesis.Replica, error) {
 	}, nil
 }
 
-// FindFreeAddresses returns count distinct loopback addresses on which nothing listens.
+// sparePorts holds the blocks of FindFreeAddresses, which stay reserved until the process ends.
+var sparePorts struct {
+	sync.Mutex
+	blocks    []*portBlock
+	usedCount int
+}
+
+// FindFreeAddresses returns count loopback addresses that no other call, cluster or outgoing connection gets.
 func FindFreeAddresses(count int) (addresses []string, err error) {
-	for range count {
-		reservation, err := net.Listen("tcp", formatAddress(0))
-		if err != nil {
-			return nil, err
+	sparePorts.Lock()
+	defer sparePorts.Unlock()
+	for ; len(addresses) < count; sparePorts.usedCount++ {
+		blockIndex, offset := sparePorts.usedCount/portsPerBlock, sparePorts.usedCount%portsPerBlock
+		if blockIndex == len(sparePorts.blocks) {
+			block, err := reserveFreePorts(0)
+			if err != nil {
+				return nil, err
+			}
+			sparePorts.blocks = append(sparePorts.blocks, block)
 		}
-		defer reservation.Close() // Only after the loop, so that the ports are distinct.
-		addresses = append(addresses, reservation.Addr().String())
+		addresses = append(addresses, formatAddress(sparePorts.blocks[blockIndex].basePort+offset))
 	}
 	return addresses, nil
 }
