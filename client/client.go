@@ -102,6 +102,14 @@ func GetAttemptURL(ctx context.Context) string {
 	return ctx.Value(attemptURLKey{}).(*url.URL).String()
 }
 
+type firstReplicaKey struct{}
+
+// WithFirstReplica returns a context whose calls send their first attempt to Config.ReplicaURLs[index], even if that
+// replica has just failed. An index that is out of range has no effect.
+func WithFirstReplica(ctx context.Context, index int) context.Context {
+	return context.WithValue(ctx, firstReplicaKey{}, index)
+}
+
 func (c *Client) newRetrier(attemptTimeout time.Duration) retrier {
 	return retrier{replicas: c.replicas, attemptTimeout: attemptTimeout, retryTimeout: c.config.RetryTimeout}
 }

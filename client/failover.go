@@ -69,7 +69,10 @@ type rotation struct {
 	retryDeadline time.Time
 }
 
-func (s *replicaSet) startRotation() rotation {
+func (s *replicaSet) startRotation(ctx context.Context) rotation {
+	if index, ok := ctx.Value(firstReplicaKey{}).(int); ok && index >= 0 && index < len(s.urls) {
+		return rotation{replicas: s, index: int64(index)}
+	}
 	return rotation{replicas: s, index: s.currentIndex.Load()}
 }
 
@@ -125,7 +128,7 @@ type attemptFunc func(target *rotation, timeout time.Duration) (mayBeApplied boo
 
 func (r retrier) retryCall(ctx context.Context, attempt attemptFunc) error {
 	attemptTimeout := r.attemptTimeout
-	rotation := r.replicas.startRotation()
+	rotation := r.replicas.startRotation(ctx)
 	rotation.retryDeadline = time.Now().Add(r.retryTimeout)
 	anyMayBeApplied := false
 	isEveryReplicaMisconfigured := true

@@ -54,7 +54,7 @@ type openStreamFunc[Request, Response any] func(context.Context, *Request) (*con
 
 // followStream reopens a stream on the next replica after each failure. handle must advance request.
 func followStream[Request, Response any](ctx context.Context, client *Client, open openStreamFunc[Request, Response], request *Request, idleTimeout time.Duration, handle func(*Response) error) error {
-	rotation := client.replicas.startRotation()
+	rotation := client.replicas.startRotation(ctx)
 	lastResponseTime := time.Now()
 	for {
 		var handleErr error

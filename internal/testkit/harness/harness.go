@@ -145,7 +145,10 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 	h.waitForStartTime(ctx)
 	report.StartTime = time.Now()
 	h.options.Logger.Info("sending the load", "claim_count", len(planned.Claims), "duration", config.Duration)
-	driver := load.Start(ctx, target.Cluster, planned, config, h.options.Logger)
+	driver, err := load.Start(ctx, target.Cluster, planned, config, h.options.Logger)
+	if err != nil {
+		return nil, errors.Join(err, restoreAffinity())
+	}
 	outages := h.sendLoad(ctx, target, driver, config, report)
 	h.options.Logger.Info("waiting for the claims to settle")
 	if target.lacksSweepQuorum {

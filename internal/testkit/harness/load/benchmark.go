@@ -43,7 +43,8 @@ func (d *Driver) measureSingleReads(ctx context.Context) (readsPerSecond float64
 		var reads []history.VerdictRead
 		for now := start; now < start+d.workload.VerdictBenchmark.Duration && ctx.Err() == nil; now = d.getElapsed() {
 			question := d.plan.BuildWalletRead(rand.IntN(d.workload.WalletCount))
-			reads = append(reads, d.readVerdict(ctx, d.chooseReplica(readerIndex), now, question))
+			answer, attempt := sendOnce(ctx, d.chooseReplica(readerIndex), now, d.client.GetVerdict, d.buildVerdictRequest(&question))
+			reads = append(reads, completeVerdictRead(question, attempt, answer.GetVerdict()))
 		}
 		readsByReader[readerIndex] = reads
 	})
@@ -77,12 +78,7 @@ func (d *Driver) readVerdictBatch(ctx context.Context, replicaIndex, firstRank i
 		request.Wallets = append(request.Wallets, ledger.FormatAddress(reads[i].Policy.Subject))
 	}
 	request.Policy = d.plan.BuildPolicy(&reads[0])
-	var answer *bcrv1.BatchGetVerdictsResponse
-	scheduled := d.getElapsed()
-	result := d.sendWithRetries(ctx, replicaIndex, scheduled, func(target *replica) (attempt history.Call) {
-		answer, attempt = call[bcrv1.BatchGetVerdictsResponse](ctx, d, target, scheduled, request)
-		return attempt
-	})
+	answer, result := sendWithRetries(ctx, d, replicaIndex, d.getElapsed(), d.client.BatchGetVerdicts, request, func(*bcrv1.BatchGetVerdictsResponse, history.Call) {})
 	if len(answer.GetVerdicts()) != len(reads) {
 		d.RecordFailure("read a batch of verdicts", fmt.Errorf("%+v returned %d of %d verdicts", result, len(answer.GetVerdicts()), len(reads)))
 		return

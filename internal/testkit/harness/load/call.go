@@ -5,35 +5,32 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
-	"strings"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
+	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
-	"github.com/wuyan-lending/bcr/internal/base/upload"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
-	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
-	attemptTimeout = 3 * time.Second
 	// recoveryTimeout is how long the harness retries a request whose answer it needs: a write with an unknown
 	// outcome, or a read after the last fault.
 	recoveryTimeout        = 2 * time.Minute
 	minBackoff, maxBackoff = 5 * time.Millisecond, 320 * time.Millisecond
-	// avoidanceTime is how long new requests avoid a replica that was unavailable. It is short, so that a
+	// avoidanceTime is how long first attempts avoid a replica that was unavailable. It is short, so that a
 	// partitioned replica keeps getting requests that it could answer wrongly.
 	avoidanceTime = 100 * time.Millisecond
 )
 
-// replica sends each request once, to one replica.
+// replica is one replica of the cluster.
 type replica struct {
-	calls   *unary.Client
+	// streams never fails over.
 	streams bcrv1connect.RegistryServiceClient
 	index   int
 	url     string
@@ -41,43 +38,36 @@ type replica struct {
 	avoidedUntil atomic.Int64
 }
 
-// sendRequest calls the method that request is named after.
-func (r *replica) sendRequest(ctx context.Context, request, answer proto.Message) error {
-	method := strings.TrimSuffix(string(request.ProtoReflect().Descriptor().Name()), "Request")
-	return r.calls.Call(ctx, "/"+bcrv1connect.RegistryServiceName+"/"+method, attemptTimeout, request, answer)
-}
-
 // response is a pointer to any response of the registry.
-type response[Message any] interface {
-	*Message
-	proto.Message
-	GetCommitIndex() uint64
-}
+type response interface{ GetCommitIndex() uint64 }
 
-// attemptFunc makes and records one attempt.
-type attemptFunc func(*replica) history.Call
+// method is a unary method of Driver.client.
+type method[Request any, Response response] func(context.Context, Request) (Response, error)
 
-// call sends request to target, and describes the attempt. The response is nil after an error.
-func call[Message any, Response response[Message]](
-	ctx context.Context, driver *Driver, target *replica, scheduled time.Duration, request proto.Message,
-) (Response, history.Call) {
-	answer := Response(new(Message))
-	attempt := history.Call{Scheduled: scheduled, ReplicaIndex: uint8(target.index)}
-	attempt.Start = driver.getElapsed()
-	err := target.sendRequest(upload.WithRetryTime(ctx, scheduled+driver.workload.RetryTimeout.Duration-attempt.Start), request, answer)
-	attempt.End = driver.getElapsed()
-	if err == nil {
-		attempt.CommitIndex = answer.GetCommitIndex()
-		return answer, attempt
+// attemptObserver is the context value that receives each attempt of a call. answer is nil after an error.
+type attemptObserver func(answer response, attempt history.Call)
+
+type attemptObserverKey struct{}
+
+// interceptAttempts is the interceptor of Driver.client. It describes each attempt to the call's attemptObserver.
+func (d *Driver) interceptAttempts(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		target := d.replicasByURL[client.GetAttemptURL(ctx)]
+		attempt := history.Call{ReplicaIndex: uint8(target.index)}
+		attempt.Start = d.getElapsed()
+		result, err := next(ctx, request)
+		attempt.End = d.getElapsed()
+		var answer response
+		if err == nil {
+			answer = result.Any().(response)
+			attempt.CommitIndex = answer.GetCommitIndex()
+		} else {
+			attempt.Reason, attempt.CommitIndex = classifyError(err)
+			d.handleFailure(target, attempt, err)
+		}
+		ctx.Value(attemptObserverKey{}).(attemptObserver)(answer, attempt)
+		return result, err
 	}
-	attempt.Reason, attempt.CommitIndex = classifyError(err)
-	if attempt.IsRetryable() && attempt.Reason != apierror.Overloaded {
-		target.avoidedUntil.Store(int64(attempt.End + avoidanceTime))
-	}
-	if _, isLogged := driver.loggedReasons.LoadOrStore(attempt.Reason, true); !isLogged && !errors.Is(err, context.Canceled) {
-		driver.logger.Info("first error with this reason", "reason", attempt.Reason, "elapsed", attempt.End, "replica", target.url, "error", err)
-	}
-	return nil, attempt
 }
 
 func classifyError(err error) (reason apierror.Reason, commitIndex uint64) {
@@ -88,6 +78,15 @@ func classifyError(err error) (reason apierror.Reason, commitIndex uint64) {
 		return apierror.Unavailable, 0
 	}
 	return apierror.OutcomeUnknown, 0
+}
+
+func (d *Driver) handleFailure(target *replica, attempt history.Call, err error) {
+	if attempt.IsRetryable() && attempt.Reason != apierror.Overloaded {
+		target.avoidedUntil.Store(int64(attempt.End + avoidanceTime))
+	}
+	if _, isLogged := d.loggedReasons.LoadOrStore(attempt.Reason, true); !isLogged && !errors.Is(err, context.Canceled) {
+		d.logger.Info("first error with this reason", "reason", attempt.Reason, "elapsed", attempt.End, "replica", target.url, "error", err)
+	}
 }
 
 // chooseReplica returns the replica at preferredIndex, modulo their count, or a random one if that one is avoided.
@@ -102,18 +101,54 @@ func (d *Driver) chooseReplica(preferredIndex int) *replica {
 	return target
 }
 
-// sendWithRetries repeats attempt on successive replicas until the request is evaluated. It stops at the workload's
-// retry timeout, or later if an attempt left the outcome unknown.
-func (d *Driver) sendWithRetries(ctx context.Context, replicaIndex int, scheduled time.Duration, attempt attemptFunc) history.Call {
-	deadline := scheduled + d.workload.RetryTimeout.Duration
-	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		result := attempt(d.chooseReplica(replicaIndex))
-		if result.IsUnknown() {
-			deadline = max(deadline, scheduled+recoveryTimeout)
+// callMethod makes one call of the public client, which starts at target. The client fails over and retries only while
+// allowsRetry, which sees every attempt, returns true. The results are those of the last attempt.
+func callMethod[Request any, Response response](
+	ctx context.Context, target *replica, scheduled time.Duration, send method[Request, Response], request Request,
+	allowsRetry func(Response, history.Call) bool,
+) (lastAnswer Response, lastAttempt history.Call) {
+	ctx, cancel := context.WithCancel(client.WithFirstReplica(ctx, target.index))
+	defer cancel()
+	// This result stands if ctx ends before the first attempt.
+	lastAttempt = history.Call{Interval: history.Interval{Start: scheduled, End: scheduled}, Scheduled: scheduled, Reason: apierror.Unavailable}
+	observeAttempt := attemptObserver(func(answer response, attempt history.Call) {
+		lastAnswer, _ = answer.(Response)
+		lastAttempt, lastAttempt.Scheduled = attempt, scheduled
+		if !allowsRetry(lastAnswer, lastAttempt) {
+			cancel()
 		}
-		if !result.IsRetryable() || result.End >= deadline || wait.SleepWithJitter(ctx, backoff) != nil {
-			return result
+	})
+	_, _ = send(context.WithValue(ctx, attemptObserverKey{}, observeAttempt), request) // observeAttempt has seen both results.
+	return lastAnswer, lastAttempt
+}
+
+// sendOnce makes one attempt on target. The response is nil after an error.
+func sendOnce[Request any, Response response](
+	ctx context.Context, target *replica, scheduled time.Duration, send method[Request, Response], request Request,
+) (Response, history.Call) {
+	return callMethod(ctx, target, scheduled, send, request, func(Response, history.Call) bool { return false })
+}
+
+// sendWithRetries resends request until it is evaluated, and passes each attempt to recordAttempt. It stops at the
+// workload's retry timeout, or later if an attempt left the outcome unknown.
+func sendWithRetries[Request any, Response response](
+	ctx context.Context, driver *Driver, replicaIndex int, scheduled time.Duration, send method[Request, Response], request Request,
+	recordAttempt func(Response, history.Call),
+) (Response, history.Call) {
+	deadline := scheduled + driver.workload.RetryTimeout.Duration
+	needsRetry := true
+	for backoff := (wait.Backoff{Min: minBackoff, Max: maxBackoff}); ; {
+		answer, result := callMethod(ctx, driver.chooseReplica(replicaIndex), scheduled, send, request, func(answer Response, attempt history.Call) bool {
+			recordAttempt(answer, attempt)
+			if attempt.IsUnknown() {
+				deadline = max(deadline, scheduled+recoveryTimeout)
+			}
+			needsRetry = attempt.IsRetryable() && attempt.End < deadline
+			return needsRetry
+		})
+		if !needsRetry || backoff.Sleep(ctx) != nil {
+			return answer, result
 		}
-		replicaIndex++
+		replicaIndex = int(result.ReplicaIndex) + 1
 	}
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/plan"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
-	"github.com/wuyan-lending/bcr/internal/unary"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -27,13 +26,17 @@ type Cluster struct {
 	Registry *client.Client
 	// HTTPClient trusts the cluster's certificate authority.
 	HTTPClient *http.Client
+	config     client.Config
 	replicas   []*replica
-	source     bcrv1connect.SourceServiceClient
+	// replicasByURL has the keys that client.GetAttemptURL returns.
+	replicasByURL map[string]*replica
+	source        bcrv1connect.SourceServiceClient
 }
 
 // Connect returns the connections to the replicas at replicaURLs. Only a workload with refuters needs sourceURL.
 func Connect(replicaURLs []string, sourceURL, caCertificate string) (*Cluster, error) {
-	registry, err := client.New(client.Config{ReplicaURLs: replicaURLs, CACertificate: caCertificate, RetryTimeout: recoveryTimeout})
+	config := client.Config{ReplicaURLs: replicaURLs, CACertificate: caCertificate, RetryTimeout: recoveryTimeout}
+	registry, err := client.New(config)
 	if err != nil {
 		return nil, err
 	}
@@ -42,9 +45,11 @@ func Connect(replicaURLs []string, sourceURL, caCertificate string) (*Cluster, e
 		return nil, err
 	}
 	cluster := &Cluster{
-		Registry:   registry,
-		HTTPClient: httpClient,
-		source:     bcrv1connect.NewSourceServiceClient(httpClient, sourceURL, client.WithDefaults()),
+		Registry:      registry,
+		HTTPClient:    httpClient,
+		config:        config,
+		replicasByURL: map[string]*replica{},
+		source:        bcrv1connect.NewSourceServiceClient(httpClient, sourceURL, client.WithDefaults()),
 	}
 	for index, url := range replicaURLs {
 		parsed, err := genesis.ParseURL(url)
@@ -52,11 +57,11 @@ func Connect(replicaURLs []string, sourceURL, caCertificate string) (*Cluster, e
 			return nil, err
 		}
 		cluster.replicas = append(cluster.replicas, &replica{
-			calls:   unary.NewClient(parsed, httpClient.Transport.(*http.Transport)),
 			streams: bcrv1connect.NewRegistryServiceClient(httpClient, url, connect.WithAcceptCompression("gzip", nil, nil)),
 			index:   index,
 			url:     url,
 		})
+		cluster.replicasByURL[parsed.String()] = cluster.replicas[index]
 	}
 	return cluster, nil
 }
@@ -65,14 +70,13 @@ func Connect(replicaURLs []string, sourceURL, caCertificate string) (*Cluster, e
 func (c *Cluster) Close() {
 	c.Registry.Close()
 	c.HTTPClient.CloseIdleConnections()
-	for _, target := range c.replicas {
-		target.calls.CloseIdle()
-	}
 }
 
 // Driver performs one run. Call SendLoad, then WaitForSettlement once the faults have ended, then Finish.
 type Driver struct {
 	*Cluster
+	// client sends the recorded calls, through sendOnce and sendWithRetries only.
+	client   *client.Client
 	plan     *plan.Plan
 	workload *workload.Workload
 	logger   *slog.Logger
@@ -90,7 +94,7 @@ type Driver struct {
 }
 
 // Start starts the run's clock and its clock reads. The caller must call Finish.
-func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *workload.Workload, logger *slog.Logger) *Driver {
+func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *workload.Workload, logger *slog.Logger) (*Driver, error) {
 	const spareCapacityPercent = 110 // Growing these lists during the run would stall every sender.
 	driver := &Driver{Cluster: cluster, plan: planned, workload: config, logger: logger, history: &history.History{
 		Claims:       planned.Claims,
@@ -99,8 +103,19 @@ func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *wo
 		VerdictReads: make([]history.VerdictRead, 0, config.CountRequests(config.Rate*config.VerdictsPerClaim)*spareCapacityPercent/100),
 		Setup:        history.Setup{StartTime: time.Now(), WindowMs: uint64(config.Window.Milliseconds())},
 	}}
+	if err := driver.createClient(); err != nil {
+		return nil, err
+	}
 	driver.stopClockReads = StartTask(ctx, driver.readClocks)
-	return driver
+	return driver, nil
+}
+
+func (d *Driver) createClient() (err error) {
+	config := d.config
+	config.RetryTimeout = max(d.workload.RetryTimeout.Duration, time.Nanosecond) // 0 would select the client's default.
+	config.Interceptors = []connect.Interceptor{connect.UnaryInterceptorFunc(d.interceptAttempts)}
+	d.client, err = client.New(config)
+	return err
 }
 
 // StartTask runs task in a goroutine. The returned function cancels the task's context and waits for it.

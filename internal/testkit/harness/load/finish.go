@@ -39,6 +39,7 @@ func (d *Driver) WaitForSettlement(ctx context.Context) {
 
 // Finish reads the claims, balances and decision feed back from every replica, and returns the complete history.
 func (d *Driver) Finish(ctx context.Context) *history.History {
+	defer d.client.Close()
 	RunConcurrently(len(d.replicas), func(index int) {
 		d.RecordFailure("audit "+d.replicas[index].url, d.auditReplica(ctx, d.replicas[index]))
 	})

@@ -32,7 +32,7 @@ func (d *Driver) readClocks(ctx context.Context) {
 }
 
 func (d *Driver) readClock(ctx context.Context, target *replica, scheduled time.Duration) history.Call {
-	answer, attempt := call[bcrv1.GetRegistryResponse](ctx, d, target, scheduled, &bcrv1.GetRegistryRequest{})
+	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetRegistry, &bcrv1.GetRegistryRequest{})
 	record(d, &d.history.ClockReads, history.ClockRead{Call: attempt, ClockMs: answer.GetClockMs()})
 	return attempt
 }
@@ -46,20 +46,14 @@ func (d *Driver) findRecentClaims(scheduled time.Duration) (lastIndex, count int
 func (d *Driver) readRecentVerdict(ctx context.Context, sequenceNumber int, scheduled time.Duration) {
 	lastIndex, count := d.findRecentClaims(scheduled)
 	question := d.plan.DrawVerdictRead(sequenceNumber, lastIndex, count)
-	d.sendWithRetries(ctx, sequenceNumber, scheduled, func(target *replica) history.Call {
-		read := d.readVerdict(ctx, target, scheduled, question)
-		record(d, &d.history.VerdictReads, read)
-		return read.Call
+	request := d.buildVerdictRequest(&question)
+	sendWithRetries(ctx, d, sequenceNumber, scheduled, d.client.GetVerdict, request, func(answer *bcrv1.GetVerdictResponse, attempt history.Call) {
+		record(d, &d.history.VerdictReads, completeVerdictRead(question, attempt, answer.GetVerdict()))
 	})
 }
 
-// readVerdict returns question with its answer, which the caller must record.
-func (d *Driver) readVerdict(ctx context.Context, target *replica, scheduled time.Duration, question history.VerdictRead) history.VerdictRead {
-	request := &bcrv1.GetVerdictRequest{
-		Wallet: ledger.FormatAddress(question.Policy.Subject), Policy: d.plan.BuildPolicy(&question), OmitFullGapTerms: true,
-	}
-	answer, attempt := call[bcrv1.GetVerdictResponse](ctx, d, target, scheduled, request)
-	return completeVerdictRead(question, attempt, answer.GetVerdict())
+func (d *Driver) buildVerdictRequest(question *history.VerdictRead) *bcrv1.GetVerdictRequest {
+	return &bcrv1.GetVerdictRequest{Wallet: ledger.FormatAddress(question.Policy.Subject), Policy: d.plan.BuildPolicy(question), OmitFullGapTerms: true}
 }
 
 func completeVerdictRead(read history.VerdictRead, attempt history.Call, verdict *bcrv1.Verdict) history.VerdictRead {
@@ -92,7 +86,7 @@ func (d *Driver) readRecentState(ctx context.Context, sequenceNumber int, schedu
 }
 
 func (d *Driver) readClaim(ctx context.Context, target *replica, scheduled time.Duration, index int) history.Call {
-	answer, attempt := call[bcrv1.GetClaimResponse](ctx, d, target, scheduled, &bcrv1.GetClaimRequest{ClaimId: d.plan.Claims[index].ID.Hex()})
+	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetClaim, &bcrv1.GetClaimRequest{ClaimId: d.plan.Claims[index].ID.Hex()})
 	record(d, &d.history.ClaimReads, history.ClaimRead{
 		Call:            attempt,
 		ClaimIndex:      index,
@@ -114,7 +108,7 @@ func computeStatementID(sealed *bcrv1.SealedClaim) common.Hash {
 }
 
 func (d *Driver) readMembers(ctx context.Context, target *replica, scheduled time.Duration, index int) history.Call {
-	answer, attempt := call[bcrv1.ListMembersResponse](ctx, d, target, scheduled, &bcrv1.ListMembersRequest{ClaimId: d.plan.Claims[index].ID.Hex()})
+	answer, attempt := sendOnce(ctx, target, scheduled, d.client.ListMembers, &bcrv1.ListMembersRequest{ClaimId: d.plan.Claims[index].ID.Hex()})
 	read := history.MemberRead{Call: attempt, ClaimIndex: index, MemberCount: uint32(len(answer.GetMembers()))}
 	for memberIndex, encoded := range answer.GetMembers() {
 		member, _ := ledger.EventFromProto(encoded) // A malformed member changes the digest.
@@ -125,14 +119,14 @@ func (d *Driver) readMembers(ctx context.Context, target *replica, scheduled tim
 }
 
 func (d *Driver) readBalance(ctx context.Context, target *replica, scheduled time.Duration, account common.Address) history.Call {
-	answer, attempt := call[bcrv1.GetBalanceResponse](ctx, d, target, scheduled, &bcrv1.GetBalanceRequest{Account: ledger.FormatAddress(account)})
+	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetBalance, &bcrv1.GetBalanceRequest{Account: ledger.FormatAddress(account)})
 	funds := history.Funds{Available: answer.GetAvailable(), Escrowed: answer.GetEscrowed()}
 	record(d, &d.history.BalanceReads, history.BalanceRead{Call: attempt, Account: account, Funds: funds})
 	return attempt
 }
 
 func (d *Driver) readSupply(ctx context.Context, target *replica, scheduled time.Duration) history.Call {
-	answer, attempt := call[bcrv1.GetSupplyResponse](ctx, d, target, scheduled, &bcrv1.GetSupplyRequest{})
+	answer, attempt := sendOnce(ctx, target, scheduled, d.client.GetSupply, &bcrv1.GetSupplyRequest{})
 	funds := history.Funds{Available: answer.GetAvailable(), Escrowed: answer.GetEscrowed(), Burned: answer.GetBurned()}
 	record(d, &d.history.SupplyReads, history.SupplyRead{Call: attempt, Total: answer.GetTotal(), Funds: funds})
 	return attempt

@@ -43,10 +43,8 @@ func (d *Driver) submitClaim(ctx context.Context, index int, scheduled time.Dura
 		copyCount = 2
 	}
 	RunConcurrently(copyCount, func(copyIndex int) {
-		result := d.sendWithRetries(ctx, index+copyIndex, scheduled, func(target *replica) history.Call {
-			_, attempt := call[bcrv1.SubmitClaimResponse](ctx, d, target, scheduled, request)
+		_, result := sendWithRetries(ctx, d, index+copyIndex, scheduled, d.client.SubmitClaim, request, func(_ *bcrv1.SubmitClaimResponse, attempt history.Call) {
 			record(d, &d.history.SealWrites, history.Write{Call: attempt, Target: index})
-			return attempt
 		})
 		if !result.IsSuccess() || copyIndex > 0 {
 			return
@@ -60,10 +58,8 @@ func (d *Driver) submitClaim(ctx context.Context, index int, scheduled time.Dura
 
 func (d *Driver) submitTransfer(ctx context.Context, index int, scheduled time.Duration) {
 	request := d.plan.BuildTransferRequest(index)
-	d.sendWithRetries(ctx, index, scheduled, func(target *replica) history.Call {
-		_, attempt := call[bcrv1.SubmitTransferResponse](ctx, d, target, scheduled, request)
+	sendWithRetries(ctx, d, index, scheduled, d.client.SubmitTransfer, request, func(_ *bcrv1.SubmitTransferResponse, attempt history.Call) {
 		record(d, &d.history.TransferWrites, history.Write{Call: attempt, Target: index})
-		return attempt
 	})
 }
 
@@ -84,10 +80,8 @@ func (d *Driver) refuteClaim(ctx context.Context, index int) {
 	RunConcurrently(d.workload.RefuterCount, func(refuterNumber int) {
 		payee := DerivePayee("refuter", refuterNumber)
 		request := &bcrv1.RefuteRequest{ClaimId: d.plan.Claims[index].ID.Hex(), Payee: ledger.FormatAddress(payee), Proof: proof}
-		result := d.sendWithRetries(ctx, index+refuterNumber, scheduled, func(target *replica) history.Call {
-			_, attempt := call[bcrv1.RefuteResponse](ctx, d, target, scheduled, request)
+		_, result := sendWithRetries(ctx, d, index+refuterNumber, scheduled, d.client.Refute, request, func(_ *bcrv1.RefuteResponse, attempt history.Call) {
 			record(d, &d.history.RefutationWrites, history.Write{Call: attempt, Target: index, Payee: payee})
-			return attempt
 		})
 		if result.IsSuccess() {
 			d.deadlineOffset.Add(2 * int64(deadlineOffsetStep))
@@ -121,6 +115,6 @@ func (d *Driver) submitInvalidRefutation(ctx context.Context, sequenceNumber int
 	index := int(d.lastSealedIndex.Load())
 	planned := &d.plan.Claims[index]
 	request := &bcrv1.RefuteRequest{ClaimId: planned.ID.Hex(), Payee: ledger.FormatAddress(planned.Account), Proof: d.plan.BuildInvalidProof(index)}
-	_, attempt := call[bcrv1.RefuteResponse](ctx, d, d.chooseReplica(sequenceNumber), scheduled, request)
+	_, attempt := sendOnce(ctx, d.chooseReplica(sequenceNumber), scheduled, d.client.Refute, request)
 	record(d, &d.history.InvalidRefutationWrites, history.Write{Call: attempt, Target: index})
 }
