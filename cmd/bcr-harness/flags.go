@@ -23,6 +23,7 @@ func (f *runFlags) bind(command *cobra.Command) {
 	flags.Uint64Var(&f.seed, "seed", 1, "seed of the claims and the faults")
 	flags.DurationVar(&f.overrides.Duration.Duration, "duration", 0, "duration of the load (default: the workload's)")
 	flags.Float64Var(&f.overrides.Rate, "rate", 0, "claims offered each second (default: the workload's)")
+	flags.IntVar(&f.overrides.BorrowerCount, "borrowers", 0, "closed-loop senders, for which --rate is an upper bound; 0 is open-loop (default: the workload's)")
 	flags.IntVar(&f.overrides.ReplicaCount, "replicas", 0, "number of replicas (default: the workload's)")
 	flags.IntVar(&f.overrides.WatcherCount, "watchers", 0, "number of watchers (default: the workload's)")
 	flags.IntVar(&f.overrides.SweepThreshold, "sweep-threshold", 0, "designated watchers that must pass a claim (default: the workload's)")
@@ -49,6 +50,7 @@ func (f *runFlags) loadWorkload(command *cobra.Command, path string) (*workload.
 	for name, override := range map[string]func(){
 		"duration":          func() { config.Duration = f.overrides.Duration },
 		"rate":              func() { config.Rate = f.overrides.Rate },
+		"borrowers":         func() { config.BorrowerCount = f.overrides.BorrowerCount },
 		"replicas":          func() { config.ReplicaCount = f.overrides.ReplicaCount },
 		"watchers":          func() { config.WatcherCount = f.overrides.WatcherCount },
 		"sweep-threshold":   func() { config.SweepThreshold = f.overrides.SweepThreshold },

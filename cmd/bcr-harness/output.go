@@ -36,7 +36,6 @@ func printReport(output io.Writer, report *harness.Report) {
 	fmt.Fprintf(output, "claims\t%d offered, %d sealed, %d refuted, %d final, %d false and final\n",
 		report.OfferedCount, report.SealedCount, report.RefutedCount, report.FinalCount, report.FalseFinalCount)
 	fmt.Fprintf(output, "distinct\t%d scopes, %d member sets\n", report.DistinctScopeCount, report.DistinctMemberSetCount)
-	fmt.Fprintf(output, "throughput\t%.0f claims/s of %.0f sent, %.0f members/s\n", report.ClaimsPerSecond, report.SentClaimsPerSecond, report.MembersPerSecond)
 	fmt.Fprintf(output, "availability\t%d faults, %d term changes, longest write gap %.0f ms, clock at %.1f%% of available time\n",
 		report.FaultCount, report.TermChangeCount, report.MaxWriteGapMs, 100*report.ClockRate)
 	printLatency(output, "seal", report.SealLatency)
@@ -57,6 +56,9 @@ func printReport(output io.Writer, report *harness.Report) {
 	if report.HistoryPath != "" {
 		fmt.Fprintf(output, "history\t%s\n", report.HistoryPath)
 	}
+	fmt.Fprintf(output, "cost\t%.0f µs of replica CPU and %.0f µs of source CPU for a claim, %.0f upload bytes for a member\n",
+		report.ReplicaMicrosecondsPerClaim, report.SourceMicrosecondsPerClaim, report.UploadBytesPerMember)
+	fmt.Fprintf(output, "throughput\t%.0f members/s, %.0f sent/s, %.0f claims/s\n", report.MembersPerSecond, report.SentClaimsPerSecond, report.ClaimsPerSecond)
 }
 
 func printLatency(output io.Writer, name string, latency harness.Latency) {
@@ -84,4 +86,5 @@ func printCapacity(output io.Writer, result capacityResult) {
 				trial.OfferedClaimsPerSecond, trial.SealLatency.P99, trial.DetectionLatency.Max, cmp.Or(trial.Failure, "passed"))
 		}
 	}
+	fmt.Fprintf(output, "capacity %.0f claims/s\n", result.ClaimsPerSecond)
 }

@@ -140,7 +140,7 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 	if err != nil {
 		return nil, err
 	}
-	report.ReplicaCount, report.DistinctMemberSetCount = len(target.replicaURLs), planned.MemberSetCount
+	report.ReplicaCount = len(target.replicaURLs)
 
 	h.waitForStartTime(ctx)
 	report.StartTime = time.Now()
@@ -166,6 +166,7 @@ func (h *Harness) recordHistory(ctx context.Context, config *workload.Workload, 
 
 	h.options.Logger.Info("reading the state back from every replica")
 	recorded := driver.Finish(ctx)
+	report.DistinctMemberSetCount = planned.CountMemberSets(len(recorded.Claims))
 	recorded.Setup.Seed, recorded.Setup.AllowsOpenClaims = report.Seed, target.lacksSweepQuorum
 	recorded.Setup.AllowsFalseFinals = config.RefuteAtDeadline && config.WatcherCount == 0 && config.SweepThreshold == 0
 	report.Faults = outages.addTo(recorded, config.SweepThreshold)

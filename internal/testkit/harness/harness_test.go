@@ -59,6 +59,16 @@ func TestSmokeWorkloadSettlesEveryClaimCorrectly(t *testing.T) {
 	require.Equal(t, report.SealedCount, report.FinalCount+report.RefutedCount)
 }
 
+func TestClosedLoopBorrowersProveDistinctMemberSetsAtTheSource(t *testing.T) {
+	config := loadShortWorkload(t, "smoke.json", 2*time.Second)
+	config.ProveAtSource, config.BorrowerCount, config.FalseShare = true, 64, 0.2
+	report := runWorkload(t, config, Options{})
+	requireNoViolation(t, report.Checks)
+	require.Equal(t, report.OfferedCount, report.SealedCount)
+	require.Greater(t, report.DistinctMemberSetCount, report.OfferedCount/6)
+	require.Positive(t, report.UploadBytesPerMember)
+}
+
 func TestFaultWorkloadKeepsEveryPromise(t *testing.T) {
 	options := Options{HarnessBinary: devnettest.BuildHarnessBinary(t), HistoryPath: filepath.Join(t.TempDir(), "history.jsonl")}
 	report := runWorkload(t, loadShortWorkload(t, "faults.json", 6*time.Second), options)

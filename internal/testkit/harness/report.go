@@ -42,6 +42,10 @@ type Report struct {
 	ClockRate              float64 `json:"clock_rate"`
 	TermChangeCount        uint64  `json:"term_change_count"`
 
+	ReplicaMicrosecondsPerClaim float64 `json:"replica_cpu_us_per_claim"`
+	SourceMicrosecondsPerClaim  float64 `json:"source_cpu_us_per_claim"`
+	UploadBytesPerMember        float64 `json:"upload_bytes_per_member"`
+
 	SendDelay                Latency `json:"send_delay_ms"`
 	SealLatency              Latency `json:"seal_latency_ms"`
 	DetectionLatency         Latency `json:"detection_latency_ms"`
@@ -102,6 +106,7 @@ func (r *Report) addAnalysis(analysis *checker.Analysis, loadDuration time.Durat
 	r.addOutcomes(analysis)
 	r.addSends(analysis, loadDuration)
 	r.addSeals(analysis, loadDuration)
+	r.addCosts(analysis)
 	r.addWrites(analysis)
 	r.addReads(analysis, loadDuration)
 }
@@ -168,6 +173,25 @@ func (r *Report) addSeals(analysis *checker.Analysis, loadDuration time.Duration
 	for i, fault := range r.Faults {
 		r.Faults[i].MaxWriteGapMs = findMaxGap(acknowledgementsMs, fault.StartMs, fault.EndMs)
 	}
+}
+
+// addCosts needs SealedCount. The upload is the size of the acknowledged requests that have members.
+func (r *Report) addCosts(analysis *checker.Analysis) {
+	for _, process := range r.Processes {
+		microsecondsPerClaim := process.CPUSeconds * 1e6 / float64(max(r.SealedCount, 1))
+		if strings.HasPrefix(process.Name, replicaNamePrefix) {
+			r.ReplicaMicrosecondsPerClaim += microsecondsPerClaim
+		} else if process.Name == sourceName {
+			r.SourceMicrosecondsPerClaim = microsecondsPerClaim
+		}
+	}
+	var byteCount, memberCount float64
+	for _, write := range analysis.SealWrites {
+		if count := analysis.Claims[write.Target].MemberCount; write.IsSuccess() && count > 0 {
+			byteCount, memberCount = byteCount+float64(write.RequestBytes), memberCount+float64(count)
+		}
+	}
+	r.UploadBytesPerMember = byteCount / max(memberCount, 1)
 }
 
 // findMaxGap returns the longest gap between consecutive sorted times that overlaps the range from start to end.

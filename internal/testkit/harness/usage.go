@@ -22,9 +22,11 @@ import (
 )
 
 const (
-	harnessName    = "harness"
-	scrapeInterval = 2 * time.Second
-	bytesPerMiB    = 1 << 20
+	harnessName       = "harness"
+	sourceName        = "source"
+	replicaNamePrefix = "replica-"
+	scrapeInterval    = 2 * time.Second
+	bytesPerMiB       = 1 << 20
 )
 
 // endpoint is a process with the listener that serves its metrics and profiles.
@@ -35,6 +37,7 @@ type Usage struct {
 	Name string `json:"name"`
 	// CPUCores is the mean number of busy cores.
 	CPUCores       float64 `json:"cpu_cores"`
+	CPUSeconds     float64 `json:"cpu_seconds"`
 	MaxHeapMiB     float64 `json:"max_heap_mib"`
 	MaxResidentMiB float64 `json:"max_resident_mib"`
 }
@@ -49,10 +52,10 @@ type WatcherChecks struct {
 func (c *cluster) listServers() []endpoint {
 	var servers []endpoint
 	for index, url := range c.replicaURLs {
-		servers = append(servers, endpoint{fmt.Sprintf("replica-%d", index+1), url})
+		servers = append(servers, endpoint{replicaNamePrefix + strconv.Itoa(index+1), url})
 	}
 	if c.sourceURL != "" {
-		servers = append(servers, endpoint{"source", c.sourceURL})
+		servers = append(servers, endpoint{sourceName, c.sourceURL})
 	}
 	return servers
 }
@@ -71,6 +74,7 @@ func (c *cluster) measureUsage(ctx context.Context) []Usage {
 	watchers := Usage{Name: "watchers"}
 	for _, usage := range usages[firstWatcherIndex:] {
 		watchers.CPUCores += usage.CPUCores
+		watchers.CPUSeconds += usage.CPUSeconds
 		watchers.MaxHeapMiB += usage.MaxHeapMiB
 		watchers.MaxResidentMiB += usage.MaxResidentMiB
 	}
@@ -93,6 +97,9 @@ func (c *cluster) measureProcess(ctx context.Context, process endpoint) Usage {
 			cpuSeconds += counter - previousCounter
 			measuredSeconds += time.Since(previousTime).Seconds()
 			usage.CPUCores = cpuSeconds / measuredSeconds
+			usage.CPUSeconds += counter - previousCounter
+		} else if !previousTime.IsZero() {
+			usage.CPUSeconds += counter
 		}
 		previousCounter, previousTime = counter, time.Now()
 		usage.MaxHeapMiB = max(usage.MaxHeapMiB, metrics.getFirst("go_memstats_heap_inuse_bytes")/bytesPerMiB)

@@ -165,6 +165,8 @@ type Write struct {
 	Target int `json:"target"`
 	// Payee is set for a refutation.
 	Payee common.Address `json:"payee,omitzero"`
+	// RequestBytes is set for a seal.
+	RequestBytes uint32 `json:"request_bytes,omitzero"`
 }
 
 // ClaimRead is a linearizable GetClaim.

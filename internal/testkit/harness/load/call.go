@@ -45,7 +45,7 @@ type response interface{ GetCommitIndex() uint64 }
 type method[Request any, Response response] func(context.Context, Request) (Response, error)
 
 // attemptObserver is the context value that receives each attempt of a call. answer is nil after an error.
-type attemptObserver func(answer response, attempt history.Call)
+type attemptObserver func(request any, answer response, attempt history.Call)
 
 type attemptObserverKey struct{}
 
@@ -65,7 +65,7 @@ func (d *Driver) interceptAttempts(next connect.UnaryFunc) connect.UnaryFunc {
 			attempt.Reason, attempt.CommitIndex = classifyError(err)
 			d.handleFailure(target, attempt, err)
 		}
-		ctx.Value(attemptObserverKey{}).(attemptObserver)(answer, attempt)
+		ctx.Value(attemptObserverKey{}).(attemptObserver)(request.Any(), answer, attempt)
 		return result, err
 	}
 }
@@ -111,7 +111,7 @@ func callMethod[Request any, Response response](
 	defer cancel()
 	// This result stands if ctx ends before the first attempt.
 	lastAttempt = history.Call{Interval: history.Interval{Start: scheduled, End: scheduled}, Scheduled: scheduled, Reason: apierror.Unavailable}
-	observeAttempt := attemptObserver(func(answer response, attempt history.Call) {
+	observeAttempt := attemptObserver(func(_ any, answer response, attempt history.Call) {
 		lastAnswer, _ = answer.(Response)
 		lastAttempt, lastAttempt.Scheduled = attempt, scheduled
 		if !allowsRetry(lastAnswer, lastAttempt) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
@@ -75,12 +76,16 @@ func (c *Cluster) Close() {
 // Driver performs one run. Call SendLoad, then WaitForSettlement once the faults have ended, then Finish.
 type Driver struct {
 	*Cluster
-	// client sends the recorded calls, through sendOnce and sendWithRetries only.
+	// client sends the recorded calls, whose contexts must have an attemptObserver.
 	client   *client.Client
 	plan     *plan.Plan
 	workload *workload.Workload
 	logger   *slog.Logger
 
+	accounts map[common.Address]*client.Account
+
+	// startedClaimCount counts the claims that closed-loop borrowers have taken.
+	startedClaimCount atomic.Int64
 	// lastSealedIndex is the index of the claim that was acknowledged last.
 	lastSealedIndex atomic.Int64
 	// deadlineOffset is the time.Duration by which a refutation at the deadline follows the end of the window.
@@ -106,6 +111,10 @@ func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *wo
 	if err := driver.createClient(); err != nil {
 		return nil, err
 	}
+	driver.accounts = make(map[common.Address]*client.Account, len(planned.Accounts))
+	for _, account := range planned.Accounts {
+		driver.accounts[account.Address] = client.NewAccount(driver.client, account.Key)
+	}
 	driver.stopClockReads = StartTask(ctx, driver.readClocks)
 	return driver, nil
 }
@@ -129,18 +138,30 @@ func StartTask(ctx context.Context, task func(context.Context)) (stop func()) {
 	}
 }
 
-// SendLoad sends every open-loop stream of the workload, and returns when each request has its outcome.
+// requestStream is one kind of request, with the number that are offered each second.
+type requestStream struct {
+	rate float64
+	send func(ctx context.Context, index int, scheduled time.Duration)
+}
+
+// SendLoad sends every stream of the workload, and returns when each request has its outcome.
 func (d *Driver) SendLoad(ctx context.Context) {
 	defer StartTask(ctx, d.stallConnections)()
-	streams := []struct {
-		rate float64
-		send func(ctx context.Context, index int, scheduled time.Duration)
-	}{
+	claimStreams := []requestStream{
 		{d.workload.Rate, d.submitClaims},
 		{d.workload.Rate * d.workload.VerdictsPerClaim, d.readRecentVerdict},
+	}
+	streams := []requestStream{
 		{d.workload.ReadRate, d.readRecentState},
 		{d.workload.TransferRate, d.submitTransfer},
 		{d.workload.InvalidRefutationRate, d.submitInvalidRefutation},
+	}
+	var borrowers sync.WaitGroup
+	defer borrowers.Wait()
+	if d.workload.BorrowerCount > 0 {
+		borrowers.Go(func() { d.runBorrowers(ctx, claimStreams) })
+	} else {
+		streams = append(streams, claimStreams...)
 	}
 	RunConcurrently(len(streams), func(i int) {
 		schedule := Schedule{

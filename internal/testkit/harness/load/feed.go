@@ -90,7 +90,7 @@ func convertDecision(message *bcrv1.Decision) history.Decision {
 			Account:      common.HexToAddress(kind.Seal.GetClaim().GetAuthorization().GetAccount()),
 			Counterparty: common.HexToAddress(kind.Seal.GetClaim().GetScope().GetSubject()),
 			Amount:       kind.Seal.GetClaim().GetBond(),
-			StatementID:  computeStatementID(kind.Seal),
+			StatementID:  computeStatementID(kind.Seal.GetClaim()),
 		}
 	case *bcrv1.Decision_Settlement:
 		decision = history.Decision{

@@ -74,9 +74,10 @@ func (d *Driver) auditReplica(ctx context.Context, target *replica) error {
 	for number := range d.workload.RefuterCount {
 		startRead(func() history.Call { return d.readBalance(ctx, target, scheduled, DerivePayee("refuter", number)) })
 	}
-	sampleCount := min(len(d.plan.Claims), d.workload.AuditClaimCount)
-	for i := range sampleCount {
-		index := i * len(d.plan.Claims) / sampleCount
+	for _, index := range d.plan.ListAuditedClaims() {
+		if index >= len(d.history.Claims) {
+			break
+		}
 		startRead(func() history.Call { return d.readClaim(ctx, target, scheduled, index) })
 		if d.plan.Claims[index].MemberCount > 0 {
 			startRead(func() history.Call { return d.readMembers(ctx, target, scheduled, index) })

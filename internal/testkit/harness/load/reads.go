@@ -39,8 +39,12 @@ func (d *Driver) readClock(ctx context.Context, target *replica, scheduled time.
 
 // findRecentClaims returns the last claim that is due at scheduled, and the number of recent claims.
 func (d *Driver) findRecentClaims(scheduled time.Duration) (lastIndex, count int) {
-	lastIndex = min(int(scheduled.Seconds()*d.workload.Rate), len(d.plan.Claims)-1)
-	return lastIndex, 1 + min(lastIndex, int(recentWindowCount*d.workload.Window.Seconds()*d.workload.Rate))
+	rate := d.workload.Rate
+	if d.workload.BorrowerCount > 0 {
+		rate = float64(d.startedClaimCount.Load()) / max(scheduled, time.Millisecond).Seconds()
+	}
+	lastIndex = min(int(scheduled.Seconds()*rate), len(d.plan.Claims)-1)
+	return lastIndex, 1 + min(lastIndex, int(recentWindowCount*d.workload.Window.Seconds()*rate))
 }
 
 func (d *Driver) readRecentVerdict(ctx context.Context, sequenceNumber int, scheduled time.Duration) {
@@ -90,7 +94,7 @@ func (d *Driver) readClaim(ctx context.Context, target *replica, scheduled time.
 	record(d, &d.history.ClaimReads, history.ClaimRead{
 		Call:            attempt,
 		ClaimIndex:      index,
-		StatementID:     computeStatementID(answer.GetClaim()),
+		StatementID:     computeStatementID(answer.GetClaim().GetClaim()),
 		DeadlineClockMs: answer.GetClaim().GetDeadlineClockMs(),
 		Status:          answer.GetClaim().GetStatus(),
 		Payee:           common.HexToAddress(answer.GetClaim().GetSettlement().GetPayee()),
@@ -99,8 +103,8 @@ func (d *Driver) readClaim(ctx context.Context, target *replica, scheduled time.
 }
 
 // computeStatementID returns the zero hash, which is no claim's id, for a missing or malformed statement.
-func computeStatementID(sealed *bcrv1.SealedClaim) common.Hash {
-	statement, err := claim.FromProto(sealed.GetClaim())
+func computeStatementID(message *bcrv1.Claim) common.Hash {
+	statement, err := claim.FromProto(message)
 	if err != nil {
 		return common.Hash{}
 	}

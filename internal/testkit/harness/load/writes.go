@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
@@ -37,14 +38,21 @@ func (d *Driver) submitClaims(ctx context.Context, index int, scheduled time.Dur
 }
 
 func (d *Driver) submitClaim(ctx context.Context, index int, scheduled time.Duration) {
+	if d.plan.IsLeftToSource(index) {
+		d.claimThroughSource(ctx, index, scheduled)
+		return
+	}
 	request := d.plan.BuildClaimRequest(index)
+	if d.workload.ProveAtSource {
+		d.prepareAtSource(ctx, index, scheduled, request.GetClaim())
+	}
 	copyCount := 1
 	if d.plan.IsDuplicated(index) {
 		copyCount = 2
 	}
 	RunConcurrently(copyCount, func(copyIndex int) {
 		_, result := sendWithRetries(ctx, d, index+copyIndex, scheduled, d.client.SubmitClaim, request, func(_ *bcrv1.SubmitClaimResponse, attempt history.Call) {
-			record(d, &d.history.SealWrites, history.Write{Call: attempt, Target: index})
+			d.recordSeal(index, request, attempt)
 		})
 		if !result.IsSuccess() || copyIndex > 0 {
 			return
@@ -54,6 +62,10 @@ func (d *Driver) submitClaim(ctx context.Context, index int, scheduled time.Dura
 			d.refuteClaim(ctx, index)
 		}
 	})
+}
+
+func (d *Driver) recordSeal(index int, request *bcrv1.SubmitClaimRequest, attempt history.Call) {
+	record(d, &d.history.SealWrites, history.Write{Call: attempt, Target: index, RequestBytes: uint32(proto.Size(request))})
 }
 
 func (d *Driver) submitTransfer(ctx context.Context, index int, scheduled time.Duration) {

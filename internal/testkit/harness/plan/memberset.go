@@ -48,16 +48,44 @@ func (c *Corpus) takeMemberSet(random *rand.Rand, class workload.SizeClass, trut
 	poolIndex := useCounts[key] % poolSize
 	useCounts[key]++
 	if poolIndex == len(c.pools[key]) {
-		// A low-discrepancy sequence keeps the mean size of even a small pool near that of the distribution.
-		_, quantile := math.Modf(0.5 + float64(poolIndex)*math.Phi)
-		memberCount := int(float64(class.MinMembers) * math.Pow(float64(class.MaxMembers+1)/float64(class.MinMembers), quantile))
-		set, err := drawMemberSet(random, c.postings, memberCount, truth)
+		set, err := drawMemberSet(random, c.postings, chooseMemberCount(class, poolIndex), truth)
 		if err != nil {
 			return nil, err
 		}
 		c.pools[key] = append(c.pools[key], set)
 	}
 	return c.pools[key][poolIndex], nil
+}
+
+// chooseMemberCount returns the size of the member set of class with setIndex. A low-discrepancy sequence keeps the mean
+// size of even a few sets near that of the distribution.
+func chooseMemberCount(class workload.SizeClass, setIndex int) int {
+	_, quantile := math.Modf(0.5 + float64(setIndex)*math.Phi)
+	return int(float64(class.MinMembers) * math.Pow(float64(class.MaxMembers+1)/float64(class.MinMembers), quantile))
+}
+
+// memberSetKey is equal for sets that are cut from the same events.
+type memberSetKey struct {
+	list                    *postingList
+	firstHeight, lastHeight uint64
+}
+
+// drawUnusedMemberSet returns a member set that no other claim of the plan has.
+func (d *claimDrawer) drawUnusedMemberSet(class workload.SizeClass, truth history.Truth) (*memberSet, error) {
+	pool := poolKey{class.MinMembers, class.MaxMembers, truth}
+	memberCount := chooseMemberCount(class, d.useCounts[pool])
+	d.useCounts[pool]++
+	for range maxDrawAttempts {
+		set, err := drawMemberSet(d.random, d.corpus.postings, memberCount, truth)
+		if err != nil {
+			return nil, err
+		}
+		if key := (memberSetKey{set.list, set.fromHeights.Through, set.throughHeights.From}); !d.usedMemberSets[key] {
+			d.usedMemberSets[key] = true
+			return set, nil
+		}
+	}
+	return nil, fmt.Errorf("the chain has no unused scope with %d members", memberCount)
 }
 
 // drawMemberSet cuts a set with memberCount members out of one of postings, which are sorted by descending length.

@@ -1,5 +1,5 @@
-// Package plan turns a workload into the requests of one run. All proving and signing happens here, before the
-// timed part, and the oracle labels each claim as complete, false or forged.
+// Package plan turns a workload into the requests of one run. The oracle labels each claim as complete, false or
+// forged. Proving and signing happen here, before the timed part, except for the claims that are left to the source.
 package plan
 
 import (
@@ -10,7 +10,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -49,16 +48,15 @@ type Registry struct {
 type Account struct {
 	Address common.Address
 	Funding uint64
-	key     *ecdsa.PrivateKey
+	Key     *ecdsa.PrivateKey
 }
 
-// Plan is the signed requests of one run. It is immutable, and so safe for concurrent use.
+// Plan is the signed requests of one run. It is immutable, except that the sender of a claim that is left to the
+// source sets its ID.
 type Plan struct {
 	Accounts  []Account
 	Claims    []history.Claim
 	Transfers []history.Transfer
-	// MemberSetCount is the number of distinct non-empty member sets among Claims.
-	MemberSetCount int
 
 	workload *workload.Workload
 	corpus   *Corpus
@@ -91,8 +89,7 @@ func New(ctx context.Context, corpus *Corpus, config *workload.Workload, registr
 	if err := plan.drawClaims(random); err != nil {
 		return nil, err
 	}
-	unproven := slices.DeleteFunc(slices.Clone(plan.memberSets), func(set *memberSet) bool { return len(set.positions) == 0 })
-	if err := proveMemberSets(ctx, corpus.chain, unproven); err != nil {
+	if err := proveMemberSets(ctx, corpus.chain, plan.listSetsToProve()); err != nil {
 		return nil, err
 	}
 	if err := plan.drawTransfers(random); err != nil {
@@ -101,13 +98,47 @@ func New(ctx context.Context, corpus *Corpus, config *workload.Workload, registr
 	return plan, parallel.ForEach(ctx, len(plan.Claims), plan.signClaim)
 }
 
+// listSetsToProve returns the unproven member sets that the plan sends, or whose digest the audit needs.
+func (p *Plan) listSetsToProve() (sets []*memberSet) {
+	isNeeded := make([]bool, len(p.memberSets))
+	for index, planned := range p.submissions {
+		isNeeded[planned.memberSetIndex] = !p.IsLeftToSource(index)
+	}
+	for _, index := range p.ListAuditedClaims() {
+		isNeeded[p.submissions[index].memberSetIndex] = true
+	}
+	for index, set := range p.memberSets {
+		if isNeeded[index] && len(set.positions) > 0 {
+			sets = append(sets, set)
+		}
+	}
+	return sets
+}
+
+// ListAuditedClaims returns the evenly spaced indexes of the claims that are read back from every replica.
+func (p *Plan) ListAuditedClaims() []int {
+	indexes := make([]int, min(len(p.Claims), p.workload.AuditClaimCount))
+	for i := range indexes {
+		indexes[i] = i * len(p.Claims) / len(indexes)
+	}
+	return indexes
+}
+
+// CountMemberSets returns the number of distinct non-empty member sets among the first claimCount claims.
+func (p *Plan) CountMemberSets(claimCount int) (setCount int) {
+	for _, planned := range p.submissions[:claimCount] {
+		setCount = max(setCount, int(planned.memberSetIndex))
+	}
+	return setCount
+}
+
 func (p *Plan) createAccounts() error {
 	for range fundedAccountCount + overdraftAccountCount {
 		key, err := crypto.GenerateKey()
 		if err != nil {
 			return err
 		}
-		p.Accounts = append(p.Accounts, Account{Address: crypto.PubkeyToAddress(key.PublicKey), key: key})
+		p.Accounts = append(p.Accounts, Account{Address: crypto.PubkeyToAddress(key.PublicKey), Key: key})
 	}
 	return nil
 }
@@ -116,7 +147,10 @@ func (p *Plan) drawClaims(random *rand.Rand) error {
 	claimCount := p.workload.CountRequests(p.workload.Rate)
 	p.Claims, p.submissions = make([]history.Claim, claimCount), make([]submission, claimCount)
 	p.memberSets = []*memberSet{{root: claim.EmptyMembersRoot}}
-	drawer := claimDrawer{Plan: p, random: random, useCounts: map[poolKey]int{}, memberSetIndexes: map[*memberSet]uint32{}}
+	drawer := claimDrawer{
+		Plan: p, random: random,
+		useCounts: map[poolKey]int{}, memberSetIndexes: map[*memberSet]uint32{}, usedMemberSets: map[memberSetKey]bool{},
+	}
 	for index := range claimCount {
 		if err := drawer.drawContent(index); err != nil {
 			return err
@@ -124,7 +158,6 @@ func (p *Plan) drawClaims(random *rand.Rand) error {
 		drawer.drawBond(index)
 		p.submissions[index].isDuplicated = random.Float64() < p.workload.DuplicateShare
 	}
-	p.MemberSetCount = len(p.memberSets) - 1
 	return nil
 }
 
@@ -134,6 +167,7 @@ type claimDrawer struct {
 	random           *rand.Rand
 	useCounts        map[poolKey]int
 	memberSetIndexes map[*memberSet]uint32
+	usedMemberSets   map[memberSetKey]bool
 	omissionCount    int
 	nextWalletRank   int
 }
@@ -143,6 +177,8 @@ func (d *claimDrawer) drawContent(index int) (err error) {
 	class := d.drawClass()
 	var set *memberSet
 	switch truth := d.drawTruth(class); {
+	case class.MaxMembers > 0 && d.workload.ProveAtSource:
+		set, err = d.drawUnusedMemberSet(class, truth)
 	case class.MaxMembers > 0:
 		set, err = d.corpus.takeMemberSet(d.random, class, truth, d.useCounts)
 	case truth == history.OmitsOnlyEvent:
@@ -235,9 +271,13 @@ func drawAmount(random *rand.Rand) uint64 { return minBond + random.Uint64N(maxB
 
 // signClaim completes the claim at index, whose member set must be proven.
 func (p *Plan) signClaim(index int) (err error) {
+	p.Claims[index].MembersDigest = p.memberSets[p.submissions[index].memberSetIndex].MembersDigest
+	if p.IsLeftToSource(index) {
+		return nil
+	}
 	statement := p.buildStatement(index)
-	p.Claims[index].ID, p.Claims[index].MembersDigest = statement.ID(), p.memberSets[p.submissions[index].memberSetIndex].MembersDigest
-	p.submissions[index].signature, err = statement.Sign(p.Accounts[p.submissions[index].accountIndex].key)
+	p.Claims[index].ID = statement.ID()
+	p.submissions[index].signature, err = statement.Sign(p.Accounts[p.submissions[index].accountIndex].Key)
 	return err
 }
 
@@ -246,7 +286,7 @@ func (p *Plan) drawTransfers(random *rand.Rand) error {
 		sender, recipient := &p.Accounts[random.IntN(fundedAccountCount)], &p.Accounts[random.IntN(fundedAccountCount)]
 		p.Transfers = append(p.Transfers, history.Transfer{Sender: sender.Address, Recipient: recipient.Address, Amount: drawAmount(random)})
 		transfer := p.buildTransfer(index)
-		signature, err := transfer.Sign(sender.key)
+		signature, err := transfer.Sign(sender.Key)
 		if err != nil {
 			return err
 		}

@@ -82,7 +82,7 @@ func TestSeedDeterminesScopesButNotIDs(t *testing.T) {
 func TestInvalidProofFailsOnlyInVerification(t *testing.T) {
 	plan := buildPlan(t, 1999, useSmallClaims)
 	for index := range plan.Claims {
-		scope := plan.buildScope(index)
+		scope := plan.BuildScope(index)
 		proof, err := ledger.EventProofFromProto(plan.BuildInvalidProof(index))
 		require.NoError(t, err)
 		require.NoError(t, scope.CheckOmission(nil, &proof.Event))

@@ -17,13 +17,18 @@ import (
 // IsDuplicated reports whether the claim at index goes to two replicas at once.
 func (p *Plan) IsDuplicated(index int) bool { return p.submissions[index].isDuplicated }
 
+// IsLeftToSource reports whether the claim at index is neither proven nor signed. A source builds only complete claims.
+func (p *Plan) IsLeftToSource(index int) bool {
+	return p.workload.ProveAtSource && p.Claims[index].Truth == history.Complete
+}
+
 // IsSentWithPrevious reports whether the claim at index is the second of a pair that competes for one bond.
 func (p *Plan) IsSentWithPrevious(index int) bool {
 	return index%2 == 1 && index < len(p.submissions) && p.submissions[index-1].accountIndex >= fundedAccountCount
 }
 
-// buildScope returns the scope of the claim at index.
-func (p *Plan) buildScope(index int) claim.Scope {
+// BuildScope returns the scope of the claim at index.
+func (p *Plan) BuildScope(index int) claim.Scope {
 	planned := &p.Claims[index]
 	return claim.Scope{
 		SourceID:      p.registry.SourceID,
@@ -38,7 +43,7 @@ func (p *Plan) buildStatement(index int) claim.Claim {
 	planned := &p.Claims[index]
 	return claim.Claim{
 		Authorization: p.authorize(planned.Account, index),
-		Scope:         p.buildScope(index),
+		Scope:         p.BuildScope(index),
 		Bond:          planned.Bond,
 		WindowMs:      uint64(p.workload.Window.Milliseconds()),
 		MemberCount:   planned.MemberCount,
@@ -71,7 +76,7 @@ func (p *Plan) BuildTransferRequest(index int) *bcrv1.SubmitTransferRequest {
 // every cheap check, so the registry has to hash it.
 func (p *Plan) BuildInvalidProof(index int) *bcrv1.EventProof {
 	const inventedTxIndex = 1 << 19
-	scope := p.buildScope(index)
+	scope := p.BuildScope(index)
 	term := scope.Filter.Terms()[0]
 	subjectWord := common.BytesToHash(scope.Subject[:])
 	event := ledger.Event{

@@ -37,6 +37,11 @@ type Workload struct {
 	RetryTimeout Duration `json:"retry_timeout"`
 	// MaxInFlight, unless it is 0, bounds the concurrent requests of each kind.
 	MaxInFlight int `json:"max_in_flight"`
+	// BorrowerCount, unless it is 0, makes the claims and their verdict reads closed-loop: each borrower starts a claim
+	// when its previous one has an outcome. Rate times Duration is then only the most claims that can be sent.
+	BorrowerCount int `json:"borrowers"`
+	// ProveAtSource has the running source find and prove each claim in the timed part. No member set repeats.
+	ProveAtSource bool `json:"prove_at_source"`
 
 	WalletCount int `json:"wallets"`
 	// WalletSkew is the Zipf exponent of the subjects of empty claims, below 1; 0 takes the wallets in turn.
@@ -123,6 +128,7 @@ func (w *Workload) Validate() error {
 		checkRange("window", w.Window.Duration, time.Second, time.Hour),
 		checkRange("retry_timeout", w.RetryTimeout.Duration, 0, time.Hour),
 		checkRange("max_in_flight", w.MaxInFlight, 0, maxCount),
+		checkRange("borrowers", w.BorrowerCount, 0, maxCount),
 		checkRange("wallets", w.WalletCount, 100, 100_000_000),
 		checkRange("wallet_skew", w.WalletSkew, 0, 0.999),
 		checkRange("false_share", w.FalseShare, 0, 1),
@@ -141,7 +147,16 @@ func (w *Workload) Validate() error {
 		checkRange("the smallest of watcher_faults",
 			min(w.WatcherFaults.Slow, w.WatcherFaults.Crashing, w.WatcherFaults.Stalled, w.WatcherFaults.LossyIndex), 0, maxCount),
 		validateMix(w.Mix),
+		w.validateProving(),
 	)
+}
+
+// validateProving refuses the requests that need a claim's id before the claim is signed.
+func (w *Workload) validateProving() error {
+	if w.ProveAtSource && w.ReadRate+w.InvalidRefutationRate+w.DuplicateShare > 0 {
+		return errors.New("with prove_at_source, read_rate, invalid_refutation_rate and duplicate_share must be 0")
+	}
+	return nil
 }
 
 func validateMix(mix []SizeClass) error {
