@@ -16,6 +16,7 @@ import (
 )
 
 // The scripts share one cluster, each with its own wallets. It has no watchers, so only a script refutes.
+// It has no keepers either, so a script that expects CLEAN must ask for a verdict without a tail.
 func TestClientCommands(t *testing.T) {
 	t.Parallel()
 	extraEventsPath, err := filepath.Abs("testdata/client/extra-events.jsonl")

@@ -303,5 +303,5 @@ func (c *Cluster) Close() error {
 	if c.ports == nil {
 		return nil
 	}
-	return c.ports.reservation.Close()
+	return c.ports.releasePorts()
 }

@@ -5,7 +5,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/wuyan-lending/bcr/genesis"
 )
@@ -27,7 +30,7 @@ type portBlock struct {
 	reservation net.PacketConn
 }
 
-// reserveFreePorts tries the block at preferredBasePort, unless that is 0, and then the others in random order.
+// reserveFreePorts tries the block at preferredBasePort, unless that is 0, and then the others.
 func reserveFreePorts(preferredBasePort int) (block *portBlock, err error) {
 	if preferredBasePort != 0 {
 		if block, err = reservePorts(preferredBasePort); err == nil {
@@ -43,7 +46,8 @@ func reserveFreePorts(preferredBasePort int) (block *portBlock, err error) {
 	return nil, fmt.Errorf("no block of %d loopback ports is free: %w", portsPerBlock, err)
 }
 
-// listBasePorts returns the blocks in random order, except that those that overlap ephemeralRange come last.
+// listBasePorts returns the blocks least recently released first, so that a cluster that restarts finds its own free.
+// Those that overlap ephemeralRange come last.
 func listBasePorts(ephemeralRange string) []int {
 	var firstEphemeral, lastEphemeral int
 	_, _ = fmt.Sscan(ephemeralRange, &firstEphemeral, &lastEphemeral) // An empty range overlaps nothing.
@@ -55,7 +59,25 @@ func listBasePorts(ephemeralRange string) []int {
 			outside = append(outside, basePort)
 		}
 	}
+	releaseTimes := map[int]time.Time{}
+	for _, basePort := range outside {
+		if marker, err := os.Lstat(getReleaseMarkerPath(basePort)); err == nil {
+			releaseTimes[basePort] = marker.ModTime()
+		}
+	}
+	slices.SortStableFunc(outside, func(left, right int) int { return releaseTimes[left].Compare(releaseTimes[right]) })
 	return append(outside, overlapping...)
+}
+
+// getReleaseMarkerPath returns an empty directory whose modification time is the block's last release.
+func getReleaseMarkerPath(basePort int) string {
+	return filepath.Join(os.TempDir(), fmt.Sprint("bcr-ports-", os.Getuid()), fmt.Sprint(basePort))
+}
+
+func (b *portBlock) releasePorts() error {
+	path := getReleaseMarkerPath(b.basePort)
+	_, _ = os.MkdirAll(path, 0o700), os.Chtimes(path, time.Time{}, time.Now()) // The marker only orders later reservations.
+	return b.reservation.Close()
 }
 
 func reservePorts(basePort int) (*portBlock, error) {
