@@ -303,5 +303,5 @@ func (c *Cluster) Close() error {
 	if c.ports == nil {
 		return nil
 	}
-	return c.ports.releasePorts()
+	return c.ports.reservation.Close()
 }

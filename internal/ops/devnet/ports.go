@@ -5,10 +5,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
-	"time"
 
 	"github.com/wuyan-lending/bcr/genesis"
 )
@@ -59,25 +58,24 @@ func listBasePorts(ephemeralRange string) []int {
 			outside = append(outside, basePort)
 		}
 	}
-	releaseTimes := map[int]time.Time{}
-	for _, basePort := range outside {
-		if marker, err := os.Lstat(getReleaseMarkerPath(basePort)); err == nil {
-			releaseTimes[basePort] = marker.ModTime()
-		}
-	}
-	slices.SortStableFunc(outside, func(left, right int) int { return releaseTimes[left].Compare(releaseTimes[right]) })
+	timers := readTimeWaitTimers()
+	slices.SortStableFunc(outside, func(left, right int) int { return timers[left] - timers[right] })
 	return append(outside, overlapping...)
 }
 
-// getReleaseMarkerPath returns an empty directory whose modification time is the block's last release.
-func getReleaseMarkerPath(basePort int) string {
-	return filepath.Join(os.TempDir(), fmt.Sprint("bcr-ports-", os.Getuid()), fmt.Sprint(basePort))
-}
-
-func (b *portBlock) releasePorts() error {
-	path := getReleaseMarkerPath(b.basePort)
-	_, _ = os.MkdirAll(path, 0o700), os.Chtimes(path, time.Time{}, time.Now()) // The marker only orders later reservations.
-	return b.reservation.Close()
+// readTimeWaitTimers maps a base port to the longest remaining TIME_WAIT in its block, which is the larger the more
+// recently the block was used. It is empty on systems other than Linux.
+func readTimeWaitTimers() map[int]int {
+	timers := map[int]int{}
+	sockets, _ := os.ReadFile("/proc/net/tcp")
+	for line := range strings.Lines(string(sockets)) {
+		var ignored, localPort, remotePort, timer int
+		if _, err := fmt.Sscanf(line, " %d: 0100007F:%x 0100007F:%x 06 %x:%x 03:%x", &ignored, &localPort, &remotePort, &ignored, &ignored, &timer); err == nil {
+			basePort := min(localPort, remotePort) / portsPerBlock * portsPerBlock
+			timers[basePort] = max(timers[basePort], timer)
+		}
+	}
+	return timers
 }
 
 func reservePorts(basePort int) (*portBlock, error) {
