@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"slices"
-	"strings"
 	"sync"
 
 	"github.com/wuyan-lending/bcr/genesis"
@@ -29,7 +27,7 @@ type portBlock struct {
 	reservation net.PacketConn
 }
 
-// reserveFreePorts tries the block at preferredBasePort, unless that is 0, and then the others.
+// reserveFreePorts tries the block at preferredBasePort, unless that is 0, and then the others in random order.
 func reserveFreePorts(preferredBasePort int) (block *portBlock, err error) {
 	if preferredBasePort != 0 {
 		if block, err = reservePorts(preferredBasePort); err == nil {
@@ -45,8 +43,7 @@ func reserveFreePorts(preferredBasePort int) (block *portBlock, err error) {
 	return nil, fmt.Errorf("no block of %d loopback ports is free: %w", portsPerBlock, err)
 }
 
-// listBasePorts returns the blocks least recently released first, so that a cluster that restarts finds its own free.
-// Those that overlap ephemeralRange come last.
+// listBasePorts returns the blocks in random order, except that those that overlap ephemeralRange come last.
 func listBasePorts(ephemeralRange string) []int {
 	var firstEphemeral, lastEphemeral int
 	_, _ = fmt.Sscan(ephemeralRange, &firstEphemeral, &lastEphemeral) // An empty range overlaps nothing.
@@ -58,24 +55,7 @@ func listBasePorts(ephemeralRange string) []int {
 			outside = append(outside, basePort)
 		}
 	}
-	timers := readTimeWaitTimers()
-	slices.SortStableFunc(outside, func(left, right int) int { return timers[left] - timers[right] })
 	return append(outside, overlapping...)
-}
-
-// readTimeWaitTimers maps a base port to the longest remaining TIME_WAIT in its block, which is the larger the more
-// recently the block was used. It is empty on systems other than Linux.
-func readTimeWaitTimers() map[int]int {
-	timers := map[int]int{}
-	sockets, _ := os.ReadFile("/proc/net/tcp")
-	for line := range strings.Lines(string(sockets)) {
-		var ignored, localPort, remotePort, timer int
-		if _, err := fmt.Sscanf(line, " %d: 0100007F:%x 0100007F:%x 06 %x:%x 03:%x", &ignored, &localPort, &remotePort, &ignored, &ignored, &timer); err == nil {
-			basePort := min(localPort, remotePort) / portsPerBlock * portsPerBlock
-			timers[basePort] = max(timers[basePort], timer)
-		}
-	}
-	return timers
 }
 
 func reservePorts(basePort int) (*portBlock, error) {
