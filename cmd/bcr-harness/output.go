@@ -39,6 +39,7 @@ func printReport(output io.Writer, report *harness.Report) {
 	fmt.Fprintf(output, "availability\t%d faults, %d term changes, longest write gap %.0f ms, clock at %.1f%% of available time\n",
 		report.FaultCount, report.TermChangeCount, report.MaxWriteGapMs, 100*report.ClockRate)
 	printLatency(output, "seal", report.SealLatency)
+	printLatency(output, "finalization", report.FinalizationDelay)
 	printLatency(output, "detection", report.DetectionLatency)
 	if report.OverallDetectionLatency != report.DetectionLatency {
 		printLatency(output, "overall detection", report.OverallDetectionLatency)
@@ -65,7 +66,8 @@ func printReport(output io.Writer, report *harness.Report) {
 	}
 	fmt.Fprintf(output, "cost\t%.0f µs of replica CPU and %.0f µs of source CPU for a claim, %.0f upload bytes for a member\n",
 		report.ReplicaMicrosecondsPerClaim, report.SourceMicrosecondsPerClaim, report.UploadBytesPerMember)
-	fmt.Fprintf(output, "throughput\t%.0f members/s, %.0f sent/s, %.0f claims/s\n", report.MembersPerSecond, report.SentClaimsPerSecond, report.ClaimsPerSecond)
+	fmt.Fprintf(output, "throughput\t%.0f members/s, %.0f sent/s, %.0f sealed/s, %.0f settled/s, %.0f claims/s\n",
+		report.MembersPerSecond, report.SentClaimsPerSecond, report.SealedPerSecond, report.SettledPerSecond, report.ClaimsPerSecond)
 }
 
 func printLatency(output io.Writer, name string, latency harness.Latency) {

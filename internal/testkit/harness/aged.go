@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
@@ -56,11 +56,45 @@ func (h *Harness) buildTemplate(ctx context.Context, template string, config *wo
 		return nil, err
 	}
 	clusterConfig.Directory, clusterConfig.WatcherCount = filepath.Join(template, templateCluster), 0
-	aged := aging.Config{Directory: filepath.Join(template, templateState), ClaimCount: config.RetainedClaimCount}
-	err := provisionTemplate(ctx, clusterConfig, &aged)
-	if err == nil {
-		err = h.scanChain(ctx, clusterConfig.SourceDirectory, config, aged.Checkpoint.Height, seed)
+	var aged aging.Config
+	if err := provisionTemplate(ctx, clusterConfig, &aged); err != nil {
+		return nil, err
 	}
+	return h.buildAgedState(ctx, template, clusterConfig.SourceDirectory, config, aged, seed)
+}
+
+// AgeRegistry writes the workload's retained claims to AgedDirectory, for the registry of Options.Running, of which only the
+// source must run. Each replica then starts from a copy of that state.
+func (h *Harness) AgeRegistry(ctx context.Context, config *workload.Workload, seed uint64) (err error) {
+	var aged aging.Config
+	if aged.Genesis, err = genesis.Load(h.options.Running.GenesisPath); err == nil {
+		err = describeRegistry(ctx, h.options.Running.SourceURL, h.options.Running.KeyPath, &aged)
+	}
+	if err == nil {
+		_, err = h.buildAgedState(ctx, h.options.AgedDirectory, h.options.SourceDirectory, config, aged, seed)
+	}
+	return err
+}
+
+// describeRegistry sets the checkpoint and the funded account in aged.
+func describeRegistry(ctx context.Context, sourceURL, fundedKeyPath string, aged *aging.Config) error {
+	httpClient, err := client.NewHTTPClient(aged.Genesis.CACertificate)
+	if err != nil {
+		return err
+	}
+	source, err := bcrv1connect.NewSourceServiceClient(httpClient, sourceURL, client.WithDefaults()).GetSource(ctx, &bcrv1.GetSourceRequest{})
+	if err == nil {
+		aged.Checkpoint, err = ledger.SignedCheckpointFromProto(source.GetCheckpoint())
+	}
+	if err == nil {
+		aged.Account, err = provision.EnsureAccountKey(fundedKeyPath)
+	}
+	return err
+}
+
+func (h *Harness) buildAgedState(ctx context.Context, template, sourceDirectory string, config *workload.Workload, aged aging.Config, seed uint64) (*bcrv1.Cursor, error) {
+	aged.Directory, aged.ClaimCount = filepath.Join(template, templateState), config.RetainedClaimCount
+	err := h.scanChain(ctx, sourceDirectory, config, aged.Checkpoint.Height, seed)
 	if err == nil {
 		aged.DrawClaim, err = h.corpus.NewRetainedClaimDrawer(config)
 	}
@@ -82,16 +116,10 @@ func provisionTemplate(ctx context.Context, clusterConfig devnet.Config, aged *a
 	if err != nil {
 		return err
 	}
-	source, err := bcrv1connect.NewSourceServiceClient(http.DefaultClient, started.SourceURL, client.WithDefaults()).GetSource(ctx, &bcrv1.GetSourceRequest{})
-	err = errors.Join(err, started.Close())
+	aged.Genesis = started.Genesis
+	err = errors.Join(describeRegistry(ctx, started.SourceURL, started.Layout.FundedKeyPath(), aged), started.Close())
 	for _, replica := range started.ListReplicas() {
 		err = errors.Join(err, os.RemoveAll(provision.GetDataDirectory(replica.Directory)))
-	}
-	if aged.Genesis = started.Genesis; err == nil {
-		aged.Checkpoint, err = ledger.SignedCheckpointFromProto(source.GetCheckpoint())
-	}
-	if err == nil {
-		aged.Account, err = provision.EnsureAccountKey(started.Layout.FundedKeyPath())
 	}
 	return err
 }

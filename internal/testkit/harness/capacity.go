@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// latencyLimitMs bounds the slowest refutation, and the 99th percentile of seals and of verdicts. The second
-	// bound keeps a trial from passing on a growing backlog.
+	// latencyLimitMs bounds the slowest refutation, and the 99th percentile of seals, verdicts and the finalization
+	// delay. The second bound keeps a trial from passing on a growing backlog.
 	latencyLimitMs = 2000
 	// minSealedShare is the least sealed rate of a passing trial, relative to the offered rate.
 	minSealedShare = 0.98
@@ -49,7 +49,7 @@ func (h *Harness) FindCapacity(ctx context.Context, config workload.Workload, se
 		report, err := h.Run(ctx, &config, seed)
 		if err == nil {
 			h.options.Logger.Info("finished a trial", "rate", rate, "sweep_threshold", config.SweepThreshold,
-				"result", cmp.Or(findTrialFailure(report), "passed"), "sealed_per_second", math.Round(report.ClaimsPerSecond),
+				"result", cmp.Or(findTrialFailure(report), "passed"), "claims_per_second", math.Round(report.ClaimsPerSecond),
 				"seal_ms", report.SealLatency, "verdict_ms", report.VerdictLatency, "detection_ms", report.DetectionLatency,
 				"clock_rate", report.ClockRate, "write_errors", report.WriteErrors, "cpu_cores", formatCores(report.Processes))
 		}
@@ -103,8 +103,10 @@ func findTrialFailure(report *Report) string {
 		return fmt.Sprintf("the slowest refutation took %.0f ms", report.DetectionLatency.Max)
 	case report.SealedCount < report.OfferedCount:
 		return fmt.Sprintf("%d claims were refused", report.OfferedCount-report.SealedCount)
-	case report.ClaimsPerSecond < minSealedShare*report.OfferedClaimsPerSecond:
-		return fmt.Sprintf("%.0f claims a second were sealed", report.ClaimsPerSecond)
+	case report.SealedPerSecond < minSealedShare*report.OfferedClaimsPerSecond:
+		return fmt.Sprintf("%.0f claims a second were sealed", report.SealedPerSecond)
+	case report.FinalizationDelay.P99 > latencyLimitMs:
+		return fmt.Sprintf("the p99 of the finalization delay is %.0f ms", report.FinalizationDelay.P99)
 	case max(report.SealLatency.P99, report.VerdictLatency.P99) > latencyLimitMs:
 		return fmt.Sprintf("the p99 latency is %.0f ms for seals and %.0f ms for verdicts", report.SealLatency.P99, report.VerdictLatency.P99)
 	default:

@@ -9,7 +9,7 @@ import (
 // searchSimulatedCluster searches from 10,000 claims a second.
 func searchSimulatedCluster(t *testing.T, trueCapacity float64) Capacity {
 	capacity, err := searchCapacity(10_000, func(rate float64) (*Report, error) {
-		report := &Report{OfferedClaimsPerSecond: rate, ClaimsPerSecond: rate}
+		report := &Report{OfferedClaimsPerSecond: rate, SealedPerSecond: rate}
 		if rate > trueCapacity {
 			report.DetectionLatency.Max = latencyLimitMs + 1
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/statefile"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/affinity"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults"
@@ -43,7 +44,10 @@ func (h *Harness) openCluster(ctx context.Context, config *workload.Workload, ru
 	target := &cluster{sourceDirectory: h.options.SourceDirectory}
 	var err error
 	if h.options.Running.GenesisPath != "" {
-		err = target.attachRunningCluster(h.options.Running, config)
+		if err = target.attachRunningCluster(h.options.Running, config); err == nil && h.options.AgedDirectory != "" {
+			target.agedCursor = new(bcrv1.Cursor)
+			err = statefile.Load(filepath.Join(h.options.AgedDirectory, templateCursor), target.agedCursor)
+		}
 	} else {
 		h.options.Logger.Info("starting the cluster", "replicas", config.ReplicaCount, "watchers", config.WatcherCount, "chain", config.Chain)
 		err = h.startCluster(ctx, target, config, runDirectory, seed)

@@ -41,9 +41,14 @@ type Report struct {
 	OfferedClaimsPerSecond float64 `json:"offered_claims_per_second"`
 	// SentClaimsPerSecond is the rate at which first attempts started, and SendDelay their lateness.
 	SentClaimsPerSecond float64 `json:"sent_claims_per_second"`
-	// ClaimsPerSecond and MembersPerSecond count acknowledged seals, over the duration or until the last acknowledgement
+	// ClaimsPerSecond is the lower of SealedPerSecond and SettledPerSecond.
+	ClaimsPerSecond float64 `json:"claims_per_second"`
+	// SettledPerSecond counts settlements from the first finalization to the end of the load, so a backlog that drains afterwards
+	// does not count. If that is less than half of the load, it counts them until the last one.
+	SettledPerSecond float64 `json:"settled_per_second"`
+	// SealedPerSecond and MembersPerSecond count acknowledged seals, over the duration or until the last acknowledgement
 	// if that is later.
-	ClaimsPerSecond  float64 `json:"claims_per_second"`
+	SealedPerSecond  float64 `json:"sealed_per_second"`
 	MembersPerSecond float64 `json:"members_per_second"`
 	// MaxWriteGapMs is the longest time without an acknowledged seal.
 	MaxWriteGapMs float64 `json:"max_write_gap_ms"`
@@ -60,6 +65,8 @@ type Report struct {
 
 	SendDelay   Latency `json:"send_delay_ms"`
 	SealLatency Latency `json:"seal_latency_ms"`
+	// FinalizationDelay is the real time from a seal to its finalization, less the window.
+	FinalizationDelay Latency `json:"finalization_delay_ms"`
 	// DetectionLatency is the time from the first response that reflects a seal to the first that reflects its refutation,
 	// to within 20 ms.
 	DetectionLatency Latency `json:"detection_latency_ms"`
@@ -127,6 +134,7 @@ func (r *Report) addAnalysis(analysis *checker.Analysis, loadDuration time.Durat
 	r.addOutcomes(analysis)
 	r.addSends(analysis, loadDuration)
 	r.addSeals(analysis, loadDuration)
+	r.addSettlements(analysis, loadDuration)
 	r.addCosts(analysis)
 	r.addWrites(analysis)
 	r.addReads(analysis, loadDuration)
@@ -149,7 +157,7 @@ func (r *Report) addOutcomes(analysis *checker.Analysis) {
 		scopes[planned.Scope] = struct{}{}
 		if outcome.IsRefuted() {
 			r.RefutedCount++
-			detectionLatencies = append(detectionLatencies, measureDetection(analysis, outcome.Seal, outcome.Settlement))
+			detectionLatencies = append(detectionLatencies, measureSettlement(analysis, outcome.Seal, outcome.Settlement))
 		}
 		if outcome.IsFinal() {
 			r.FinalCount++
@@ -162,9 +170,9 @@ func (r *Report) addOutcomes(analysis *checker.Analysis) {
 	r.OverallDetectionLatency = summarizeAllDetections(analysis)
 }
 
-// measureDetection counts from the first response that shows the seal, which is no later than its acknowledgement.
-func measureDetection(analysis *checker.Analysis, seal, refutation *history.Decision) time.Duration {
-	return analysis.FindCommitInterval(refutation.CommitIndex).End - analysis.FindCommitInterval(seal.CommitIndex).End
+// measureSettlement counts from the first response that shows the seal, which is no later than its acknowledgement.
+func measureSettlement(analysis *checker.Analysis, seal, settlement *history.Decision) time.Duration {
+	return analysis.FindCommitInterval(settlement.CommitIndex).End - analysis.FindCommitInterval(seal.CommitIndex).End
 }
 
 // summarizeAllDetections includes the false claims of hostile clients and keepers.
@@ -175,7 +183,7 @@ func summarizeAllDetections(analysis *checker.Analysis) Latency {
 		if decision := &analysis.Decisions[i]; decision.Kind == history.Seal {
 			seals[decision.ID] = decision
 		} else if seal := seals[decision.ID]; seal != nil && decision.Status == bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED {
-			latencies = append(latencies, measureDetection(analysis, seal, decision))
+			latencies = append(latencies, measureSettlement(analysis, seal, decision))
 		}
 	}
 	return SummarizeLatency(latencies)
@@ -208,7 +216,7 @@ func (r *Report) addSeals(analysis *checker.Analysis, loadDuration time.Duration
 		}
 	}
 	r.SealLatency = SummarizeLatency(latencies)
-	r.ClaimsPerSecond, r.MembersPerSecond = float64(len(latencies))/elapsed.Seconds(), float64(memberCount)/elapsed.Seconds()
+	r.SealedPerSecond, r.MembersPerSecond = float64(len(latencies))/elapsed.Seconds(), float64(memberCount)/elapsed.Seconds()
 	acknowledgementsMs = append(acknowledgementsMs, toMilliseconds(elapsed))
 	slices.Sort(acknowledgementsMs)
 	r.MaxWriteGapMs = findMaxGap(acknowledgementsMs, 0, math.Inf(1))

@@ -36,3 +36,15 @@ func TestSentRateCountsFirstAttemptsUntilTheLastOne(t *testing.T) {
 	require.Equal(t, 0.5, report.SentClaimsPerSecond)
 	require.Equal(t, 4000.0, report.SendDelay.Max)
 }
+
+func TestSettledRateIgnoresABacklogThatDrainsAfterTheLoad(t *testing.T) {
+	var settlementTimes []time.Duration
+	for second := 10; second < 60; second++ {
+		settlementTimes = append(settlementTimes, time.Duration(second)*time.Second, 61*time.Second)
+	}
+	require.Equal(t, 1.0, measureSettledRate(settlementTimes, 10*time.Second, time.Minute))
+}
+
+func TestSettledRateOfALoadShorterThanItsWindowCountsEverySettlement(t *testing.T) {
+	require.Equal(t, 0.5, measureSettledRate([]time.Duration{10 * time.Second, 14 * time.Second}, 10*time.Second, time.Second))
+}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -55,7 +54,7 @@ func (d *Driver) claimThroughSource(ctx context.Context, index int, scheduled ti
 		d.recordSeal(index, submission, attempt)
 	}))
 	d.retrySourceCall(ctx, index, scheduled, func() error {
-		ctx := client.WithFirstReplica(ctx, d.chooseReplica(index).index)
+		ctx := startAtReplica(ctx, d.chooseReplica(d.routeRequest(index)))
 		_, err := d.accounts[planned.Account].ClaimScope(ctx, d.source, d.plan.BuildScope(index), planned.Bond, d.history.Setup.WindowMs)
 		return err
 	})

@@ -53,7 +53,7 @@ func (d *Driver) readRecentVerdict(ctx context.Context, sequenceNumber int, sche
 	lastIndex, count := d.findRecentClaims(scheduled)
 	question := d.plan.DrawVerdictRead(sequenceNumber, lastIndex, count)
 	request := d.buildVerdictRequest(&question)
-	sendWithRetries(ctx, d, sequenceNumber, scheduled, d.client.GetVerdict, request, func(answer *bcrv1.GetVerdictResponse, attempt history.Call) {
+	sendWithRetries(ctx, d, d.routeRequest(sequenceNumber), scheduled, d.client.GetVerdict, request, func(answer *bcrv1.GetVerdictResponse, attempt history.Call) {
 		appendRecords(d, &d.history.VerdictReads, completeVerdictRead(question, attempt, answer.GetVerdict()))
 	})
 }

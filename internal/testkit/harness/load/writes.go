@@ -55,7 +55,7 @@ func (d *Driver) submitClaim(ctx context.Context, index int, scheduled time.Dura
 		copyCount = 2
 	}
 	RunConcurrently(copyCount, func(copyIndex int) {
-		_, result := sendWithRetries(ctx, d, index+copyIndex, scheduled, d.client.SubmitClaim, request, func(_ *bcrv1.SubmitClaimResponse, attempt history.Call) {
+		_, result := sendWithRetries(ctx, d, d.routeRequest(index+copyIndex), scheduled, d.client.SubmitClaim, request, func(_ *bcrv1.SubmitClaimResponse, attempt history.Call) {
 			d.recordSeal(index, request, attempt)
 		})
 		if !result.IsSuccess() || copyIndex > 0 {
@@ -74,7 +74,7 @@ func (d *Driver) recordSeal(index int, request *bcrv1.SubmitClaimRequest, attemp
 
 func (d *Driver) submitTransfer(ctx context.Context, index int, scheduled time.Duration) {
 	request := d.plan.BuildTransferRequest(index)
-	sendWithRetries(ctx, d, index, scheduled, d.client.SubmitTransfer, request, func(_ *bcrv1.SubmitTransferResponse, attempt history.Call) {
+	sendWithRetries(ctx, d, d.routeRequest(index), scheduled, d.client.SubmitTransfer, request, func(_ *bcrv1.SubmitTransferResponse, attempt history.Call) {
 		appendRecords(d, &d.history.TransferWrites, history.Write{Call: attempt, Target: index})
 	})
 }

@@ -43,6 +43,9 @@ type Workload struct {
 	RetryTimeout Duration `json:"retry_timeout"`
 	// MaxInFlight, unless it is 0, bounds the concurrent requests of each kind.
 	MaxInFlight int `json:"max_in_flight"`
+	// ClientRouting lets the public client choose the replica of each claim, transfer and verdict read. Otherwise they take the
+	// replicas round-robin, so that a faulty one keeps getting requests.
+	ClientRouting bool `json:"client_routing"`
 	// BorrowerCount, unless it is 0, makes the claims and their verdict reads closed-loop: each borrower starts a claim
 	// when its previous one has an outcome. Rate times Duration is then only the most claims that can be sent.
 	BorrowerCount int `json:"borrowers"`
