@@ -22,6 +22,8 @@ type Seal struct {
 	Checkpoint ledger.Checkpoint
 	// ThroughTimestamp is the timestamp of the block at Claim.ThroughHeight.
 	ThroughTimestamp uint64
+	// Gateway is set by the replica that received the seal from a gateway.
+	Gateway Gateway
 	// FilterKnown is the result of View.HasFilter.
 	FilterKnown bool
 	// AbsentAtIndex is the commit index of a view in which ID has no stored result. A recent one saves every
@@ -88,6 +90,7 @@ func EncodeSeal(seal *Seal) []byte {
 		Term:               seal.Term,
 		ConfigurationIndex: uint64(seal.ConfigurationIndex),
 	}
+	message.GatewayVerification = buildVerification(seal)
 	if !seal.FilterKnown {
 		message.Filter = statement.Filter.Encode()
 	}

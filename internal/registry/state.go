@@ -65,6 +65,8 @@ type settings struct {
 	revocations []*registrypb.Revocation
 	limits      claim.Limits
 	sweep       claim.SweepQuorum
+	// revokedGateways is in ascending order.
+	revokedGateways []uint64
 	// watermarks[i] belongs to sweep.Watchers[i].
 	watermarks []uint64
 	// seriesWatermarks is empty until a watcher sends one, and then parallel to watermarks.
@@ -103,6 +105,7 @@ func (s *settings) toProto() *registrypb.Settings {
 		RegistryEpoch:    s.epoch,
 		Source:           s.source.ToProto(s.attestors),
 		Frozen:           s.frozen,
+		RevokedGateways:  s.revokedGateways,
 		Revocations:      s.revocations,
 		Limits:           s.limits.ToProto(),
 		Sweep:            s.sweep.ToProto(),
@@ -127,6 +130,7 @@ func settingsFromProto(message *registrypb.Settings) (*settings, error) {
 		registryID:       common.BytesToHash(message.GetRegistryId()),
 		epoch:            message.GetRegistryEpoch(),
 		frozen:           message.GetFrozen(),
+		revokedGateways:  message.GetRevokedGateways(),
 		revocations:      message.GetRevocations(),
 		watermarks:       message.GetWatermarks(),
 		seriesWatermarks: message.GetSeriesWatermarks(),

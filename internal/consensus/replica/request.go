@@ -31,10 +31,17 @@ type readBatch struct {
 // once, also across leader changes. Every error is an *apierror.Error, and a definite refusal unless its reason is
 // OutcomeUnknown.
 func (r *Replica) Propose(ctx context.Context, priority Priority, command []byte) (any, error) {
-	if len(command) == 0 || len(command) > MaxCommandBytes {
-		return nil, apierror.New(apierror.LimitExceeded, "the command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes)
+	if err := checkCommandSize(command); err != nil {
+		return nil, err
 	}
 	return r.callCore(ctx, func(done func(any, error)) { r.core.ProposeCommand(priority, command, done) })
+}
+
+func checkCommandSize(command []byte) error {
+	if len(command) == 0 || len(command) > MaxCommandBytes {
+		return apierror.New(apierror.LimitExceeded, "the command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes)
+	}
+	return nil
 }
 
 // WaitLinearizable returns once the state reflects every write that completed on any replica before the call.

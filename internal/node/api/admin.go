@@ -47,6 +47,12 @@ func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplica
 	return &bcrv1.RemoveReplicaResponse{CommitIndex: uint64(commitIndex)}, err
 }
 
+// RevokeGateway implements AdminService.
+func (s *Server) RevokeGateway(ctx context.Context, request *bcrv1.RevokeGatewayRequest) (*bcrv1.RevokeGatewayResponse, error) {
+	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeGatewayRevocation(request.GetGatewayId()))
+	return &bcrv1.RevokeGatewayResponse{CommitIndex: uint64(result.CommitIndex)}, err
+}
+
 // TransferLeader implements AdminService.
 func (s *Server) TransferLeader(ctx context.Context, request *bcrv1.TransferLeaderRequest) (*bcrv1.TransferLeaderResponse, error) {
 	err := s.config.Replica.HandOverLeadership(ctx, request.GetReplicaId())

@@ -39,6 +39,7 @@ type Command struct {
 	//	*Command_Limits
 	//	*Command_Unfreeze
 	//	*Command_PinState
+	//	*Command_RevokeGateway
 	//	*Command_AddSeries
 	//	*Command_RetireSeries
 	//	*Command_DesignatedAccounts
@@ -194,6 +195,15 @@ func (x *Command) GetPinState() *PinState {
 	return nil
 }
 
+func (x *Command) GetRevokeGateway() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RevokeGateway); ok {
+			return x.RevokeGateway
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetAddSeries() *v1.SeriesDefinition {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AddSeries); ok {
@@ -291,6 +301,11 @@ type Command_PinState struct {
 	PinState *PinState `protobuf:"bytes,12,opt,name=pin_state,json=pinState,proto3,oneof"`
 }
 
+type Command_RevokeGateway struct {
+	// The id of the gateway.
+	RevokeGateway uint64 `protobuf:"varint,30,opt,name=revoke_gateway,json=revokeGateway,proto3,oneof"`
+}
+
 type Command_AddSeries struct {
 	AddSeries *v1.SeriesDefinition `protobuf:"bytes,13,opt,name=add_series,json=addSeries,proto3,oneof"`
 }
@@ -336,6 +351,8 @@ func (*Command_Unfreeze) isCommand_Kind() {}
 
 func (*Command_PinState) isCommand_Kind() {}
 
+func (*Command_RevokeGateway) isCommand_Kind() {}
+
 func (*Command_AddSeries) isCommand_Kind() {}
 
 func (*Command_RetireSeries) isCommand_Kind() {}
@@ -359,6 +376,8 @@ type Seal struct {
 	// Packed events: the last matches of a claim with a subject, or every member of an all-wallet claim.
 	Events     [][]byte `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	InlineBody []byte   `protobuf:"bytes,8,opt,name=inline_body,json=inlineBody,proto3" json:"inline_body,omitempty"`
+	// Absent if the proposer verified the claim itself.
+	GatewayVerification *GatewayVerification `protobuf:"bytes,30,opt,name=gateway_verification,json=gatewayVerification,proto3" json:"gateway_verification,omitempty"`
 	// The conditions under which an external body was made durable.
 	KeepUntilIndex     uint64 `protobuf:"varint,9,opt,name=keep_until_index,json=keepUntilIndex,proto3" json:"keep_until_index,omitempty"`
 	Term               uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
@@ -452,6 +471,13 @@ func (x *Seal) GetEvents() [][]byte {
 func (x *Seal) GetInlineBody() []byte {
 	if x != nil {
 		return x.InlineBody
+	}
+	return nil
+}
+
+func (x *Seal) GetGatewayVerification() *GatewayVerification {
+	if x != nil {
+		return x.GatewayVerification
 	}
 	return nil
 }
@@ -553,6 +579,76 @@ func (x *OversizedBlock) GetAttestorEpoch() uint64 {
 	return 0
 }
 
+// GatewayVerification names the gateway that verified a seal, and the headers that it used.
+type GatewayVerification struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GatewayId     uint64                 `protobuf:"varint,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	RegistryEpoch uint64                 `protobuf:"varint,2,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
+	// The fields of the checkpoint that the rest of the seal lacks.
+	HeaderHash    []byte `protobuf:"bytes,3,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	HeadersRoot   []byte `protobuf:"bytes,4,opt,name=headers_root,json=headersRoot,proto3" json:"headers_root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayVerification) Reset() {
+	*x = GatewayVerification{}
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayVerification) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayVerification) ProtoMessage() {}
+
+func (x *GatewayVerification) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayVerification.ProtoReflect.Descriptor instead.
+func (*GatewayVerification) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GatewayVerification) GetGatewayId() uint64 {
+	if x != nil {
+		return x.GatewayId
+	}
+	return 0
+}
+
+func (x *GatewayVerification) GetRegistryEpoch() uint64 {
+	if x != nil {
+		return x.RegistryEpoch
+	}
+	return 0
+}
+
+func (x *GatewayVerification) GetHeaderHash() []byte {
+	if x != nil {
+		return x.HeaderHash
+	}
+	return nil
+}
+
+func (x *GatewayVerification) GetHeadersRoot() []byte {
+	if x != nil {
+		return x.HeadersRoot
+	}
+	return nil
+}
+
 // Omission proves an in-scope event that is not a member of a claim.
 type Omission struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -566,7 +662,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +674,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +687,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{3}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Omission) GetClaimId() []byte {
@@ -626,7 +722,7 @@ type CheckpointExtension struct {
 
 func (x *CheckpointExtension) Reset() {
 	*x = CheckpointExtension{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +734,7 @@ func (x *CheckpointExtension) String() string {
 func (*CheckpointExtension) ProtoMessage() {}
 
 func (x *CheckpointExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +747,7 @@ func (x *CheckpointExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointExtension.ProtoReflect.Descriptor instead.
 func (*CheckpointExtension) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{4}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckpointExtension) GetCheckpoint() *v1.SignedCheckpoint {
@@ -679,7 +775,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +787,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +800,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{5}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Conflict) GetFirst() *v1.SignedCheckpoint {
@@ -732,7 +828,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +840,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +853,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{6}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Unfreeze) GetAttestors() *v1.AttestorSet {
@@ -783,7 +879,7 @@ type PinState struct {
 
 func (x *PinState) Reset() {
 	*x = PinState{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +891,7 @@ func (x *PinState) String() string {
 func (*PinState) ProtoMessage() {}
 
 func (x *PinState) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,14 +904,14 @@ func (x *PinState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinState.ProtoReflect.Descriptor instead.
 func (*PinState) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{7}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{8}
 }
 
 var File_bcr_internal_registry_v1_commands_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\n" +
-	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xb3\b\n" +
+	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xdc\b\n" +
 	"\aCommand\x124\n" +
 	"\x04seal\x18\x01 \x01(\v2\x1e.bcr.internal.registry.v1.SealH\x00R\x04seal\x12D\n" +
 	"\n" +
@@ -833,14 +929,15 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x06limits\x18\n" +
 	" \x01(\v2\x0e.bcr.v1.LimitsH\x00R\x06limits\x12@\n" +
 	"\bunfreeze\x18\v \x01(\v2\".bcr.internal.registry.v1.UnfreezeH\x00R\bunfreeze\x12A\n" +
-	"\tpin_state\x18\f \x01(\v2\".bcr.internal.registry.v1.PinStateH\x00R\bpinState\x129\n" +
+	"\tpin_state\x18\f \x01(\v2\".bcr.internal.registry.v1.PinStateH\x00R\bpinState\x12'\n" +
+	"\x0erevoke_gateway\x18\x1e \x01(\x04H\x00R\rrevokeGateway\x129\n" +
 	"\n" +
 	"add_series\x18\r \x01(\v2\x18.bcr.v1.SeriesDefinitionH\x00R\taddSeries\x12%\n" +
 	"\rretire_series\x18\x0e \x01(\tH\x00R\fretireSeries\x12M\n" +
 	"\x13designated_accounts\x18\x0f \x01(\v2\x1a.bcr.v1.DesignatedAccountsH\x00R\x12designatedAccounts\x12S\n" +
 	"\x0foversized_block\x18\x10 \x01(\v2(.bcr.internal.registry.v1.OversizedBlockH\x00R\x0eoversizedBlock\x12M\n" +
 	"\rsigner_change\x18\x14 \x01(\v2&.bcr.internal.registry.v1.SignerChangeH\x00R\fsignerChangeB\x06\n" +
-	"\x04kind\"\xc6\x03\n" +
+	"\x04kind\"\xa8\x04\n" +
 	"\x04Seal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\fR\n" +
@@ -852,7 +949,8 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\tpositions\x18\x06 \x01(\fR\tpositions\x12\x16\n" +
 	"\x06events\x18\a \x03(\fR\x06events\x12\x1f\n" +
 	"\vinline_body\x18\b \x01(\fR\n" +
-	"inlineBody\x12(\n" +
+	"inlineBody\x12`\n" +
+	"\x14gateway_verification\x18\x1e \x01(\v2-.bcr.internal.registry.v1.GatewayVerificationR\x13gatewayVerification\x12(\n" +
 	"\x10keep_until_index\x18\t \x01(\x04R\x0ekeepUntilIndex\x12\x12\n" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12/\n" +
@@ -862,7 +960,14 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x0eOversizedBlock\x12\x1b\n" +
 	"\tseries_id\x18\x01 \x01(\x04R\bseriesId\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12%\n" +
-	"\x0eattestor_epoch\x18\x03 \x01(\x04R\rattestorEpoch\"e\n" +
+	"\x0eattestor_epoch\x18\x03 \x01(\x04R\rattestorEpoch\"\x9f\x01\n" +
+	"\x13GatewayVerification\x12\x1d\n" +
+	"\n" +
+	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12%\n" +
+	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12\x1f\n" +
+	"\vheader_hash\x18\x03 \x01(\fR\n" +
+	"headerHash\x12!\n" +
+	"\fheaders_root\x18\x04 \x01(\fR\vheadersRoot\"e\n" +
 	"\bOmission\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12(\n" +
 	"\x05proof\x18\x02 \x01(\v2\x12.bcr.v1.EventProofR\x05proof\x12\x14\n" +
@@ -893,57 +998,59 @@ func file_bcr_internal_registry_v1_commands_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_registry_v1_commands_proto_rawDescData
 }
 
-var file_bcr_internal_registry_v1_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_bcr_internal_registry_v1_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_bcr_internal_registry_v1_commands_proto_goTypes = []any{
 	(*Command)(nil),               // 0: bcr.internal.registry.v1.Command
 	(*Seal)(nil),                  // 1: bcr.internal.registry.v1.Seal
 	(*OversizedBlock)(nil),        // 2: bcr.internal.registry.v1.OversizedBlock
-	(*Omission)(nil),              // 3: bcr.internal.registry.v1.Omission
-	(*CheckpointExtension)(nil),   // 4: bcr.internal.registry.v1.CheckpointExtension
-	(*Conflict)(nil),              // 5: bcr.internal.registry.v1.Conflict
-	(*Unfreeze)(nil),              // 6: bcr.internal.registry.v1.Unfreeze
-	(*PinState)(nil),              // 7: bcr.internal.registry.v1.PinState
-	(*v1.Transfer)(nil),           // 8: bcr.v1.Transfer
-	(*v1.Watermark)(nil),          // 9: bcr.v1.Watermark
-	(*v1.Rotation)(nil),           // 10: bcr.v1.Rotation
-	(*v1.SweepQuorum)(nil),        // 11: bcr.v1.SweepQuorum
-	(*v1.Limits)(nil),             // 12: bcr.v1.Limits
-	(*v1.SeriesDefinition)(nil),   // 13: bcr.v1.SeriesDefinition
-	(*v1.DesignatedAccounts)(nil), // 14: bcr.v1.DesignatedAccounts
-	(*SignerChange)(nil),          // 15: bcr.internal.registry.v1.SignerChange
-	(*Claim)(nil),                 // 16: bcr.internal.registry.v1.Claim
-	(*v1.EventProof)(nil),         // 17: bcr.v1.EventProof
-	(*v1.SignedCheckpoint)(nil),   // 18: bcr.v1.SignedCheckpoint
-	(*v1.AttestorSet)(nil),        // 19: bcr.v1.AttestorSet
+	(*GatewayVerification)(nil),   // 3: bcr.internal.registry.v1.GatewayVerification
+	(*Omission)(nil),              // 4: bcr.internal.registry.v1.Omission
+	(*CheckpointExtension)(nil),   // 5: bcr.internal.registry.v1.CheckpointExtension
+	(*Conflict)(nil),              // 6: bcr.internal.registry.v1.Conflict
+	(*Unfreeze)(nil),              // 7: bcr.internal.registry.v1.Unfreeze
+	(*PinState)(nil),              // 8: bcr.internal.registry.v1.PinState
+	(*v1.Transfer)(nil),           // 9: bcr.v1.Transfer
+	(*v1.Watermark)(nil),          // 10: bcr.v1.Watermark
+	(*v1.Rotation)(nil),           // 11: bcr.v1.Rotation
+	(*v1.SweepQuorum)(nil),        // 12: bcr.v1.SweepQuorum
+	(*v1.Limits)(nil),             // 13: bcr.v1.Limits
+	(*v1.SeriesDefinition)(nil),   // 14: bcr.v1.SeriesDefinition
+	(*v1.DesignatedAccounts)(nil), // 15: bcr.v1.DesignatedAccounts
+	(*SignerChange)(nil),          // 16: bcr.internal.registry.v1.SignerChange
+	(*Claim)(nil),                 // 17: bcr.internal.registry.v1.Claim
+	(*v1.EventProof)(nil),         // 18: bcr.v1.EventProof
+	(*v1.SignedCheckpoint)(nil),   // 19: bcr.v1.SignedCheckpoint
+	(*v1.AttestorSet)(nil),        // 20: bcr.v1.AttestorSet
 }
 var file_bcr_internal_registry_v1_commands_proto_depIdxs = []int32{
 	1,  // 0: bcr.internal.registry.v1.Command.seal:type_name -> bcr.internal.registry.v1.Seal
-	3,  // 1: bcr.internal.registry.v1.Command.refutation:type_name -> bcr.internal.registry.v1.Omission
-	3,  // 2: bcr.internal.registry.v1.Command.evidence:type_name -> bcr.internal.registry.v1.Omission
-	8,  // 3: bcr.internal.registry.v1.Command.transfer:type_name -> bcr.v1.Transfer
-	9,  // 4: bcr.internal.registry.v1.Command.watermark:type_name -> bcr.v1.Watermark
-	4,  // 5: bcr.internal.registry.v1.Command.checkpoint:type_name -> bcr.internal.registry.v1.CheckpointExtension
-	5,  // 6: bcr.internal.registry.v1.Command.conflict:type_name -> bcr.internal.registry.v1.Conflict
-	10, // 7: bcr.internal.registry.v1.Command.rotation:type_name -> bcr.v1.Rotation
-	11, // 8: bcr.internal.registry.v1.Command.sweep_quorum:type_name -> bcr.v1.SweepQuorum
-	12, // 9: bcr.internal.registry.v1.Command.limits:type_name -> bcr.v1.Limits
-	6,  // 10: bcr.internal.registry.v1.Command.unfreeze:type_name -> bcr.internal.registry.v1.Unfreeze
-	7,  // 11: bcr.internal.registry.v1.Command.pin_state:type_name -> bcr.internal.registry.v1.PinState
-	13, // 12: bcr.internal.registry.v1.Command.add_series:type_name -> bcr.v1.SeriesDefinition
-	14, // 13: bcr.internal.registry.v1.Command.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	4,  // 1: bcr.internal.registry.v1.Command.refutation:type_name -> bcr.internal.registry.v1.Omission
+	4,  // 2: bcr.internal.registry.v1.Command.evidence:type_name -> bcr.internal.registry.v1.Omission
+	9,  // 3: bcr.internal.registry.v1.Command.transfer:type_name -> bcr.v1.Transfer
+	10, // 4: bcr.internal.registry.v1.Command.watermark:type_name -> bcr.v1.Watermark
+	5,  // 5: bcr.internal.registry.v1.Command.checkpoint:type_name -> bcr.internal.registry.v1.CheckpointExtension
+	6,  // 6: bcr.internal.registry.v1.Command.conflict:type_name -> bcr.internal.registry.v1.Conflict
+	11, // 7: bcr.internal.registry.v1.Command.rotation:type_name -> bcr.v1.Rotation
+	12, // 8: bcr.internal.registry.v1.Command.sweep_quorum:type_name -> bcr.v1.SweepQuorum
+	13, // 9: bcr.internal.registry.v1.Command.limits:type_name -> bcr.v1.Limits
+	7,  // 10: bcr.internal.registry.v1.Command.unfreeze:type_name -> bcr.internal.registry.v1.Unfreeze
+	8,  // 11: bcr.internal.registry.v1.Command.pin_state:type_name -> bcr.internal.registry.v1.PinState
+	14, // 12: bcr.internal.registry.v1.Command.add_series:type_name -> bcr.v1.SeriesDefinition
+	15, // 13: bcr.internal.registry.v1.Command.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	2,  // 14: bcr.internal.registry.v1.Command.oversized_block:type_name -> bcr.internal.registry.v1.OversizedBlock
-	15, // 15: bcr.internal.registry.v1.Command.signer_change:type_name -> bcr.internal.registry.v1.SignerChange
-	16, // 16: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
-	17, // 17: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
-	18, // 18: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	18, // 19: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
-	18, // 20: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
-	19, // 21: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 15: bcr.internal.registry.v1.Command.signer_change:type_name -> bcr.internal.registry.v1.SignerChange
+	17, // 16: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
+	3,  // 17: bcr.internal.registry.v1.Seal.gateway_verification:type_name -> bcr.internal.registry.v1.GatewayVerification
+	18, // 18: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
+	19, // 19: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	19, // 20: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
+	19, // 21: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
+	20, // 22: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_commands_proto_init() }
@@ -965,6 +1072,7 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 		(*Command_Limits)(nil),
 		(*Command_Unfreeze)(nil),
 		(*Command_PinState)(nil),
+		(*Command_RevokeGateway)(nil),
 		(*Command_AddSeries)(nil),
 		(*Command_RetireSeries)(nil),
 		(*Command_DesignatedAccounts)(nil),
@@ -977,7 +1085,7 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_registry_v1_commands_proto_rawDesc), len(file_bcr_internal_registry_v1_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

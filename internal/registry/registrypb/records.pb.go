@@ -30,11 +30,13 @@ type Settings struct {
 	// With the current attestor set.
 	Source *v1.SourceDescriptor `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	// The latest checkpoint that is not revoked.
-	Checkpoint  *v1.Checkpoint  `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Frozen      bool            `protobuf:"varint,5,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	Revocations []*Revocation   `protobuf:"bytes,6,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	Limits      *v1.Limits      `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
-	Sweep       *v1.SweepQuorum `protobuf:"bytes,8,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	Checkpoint  *v1.Checkpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Frozen      bool           `protobuf:"varint,5,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Revocations []*Revocation  `protobuf:"bytes,6,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Gateway ids in ascending order.
+	RevokedGateways []uint64        `protobuf:"varint,30,rep,packed,name=revoked_gateways,json=revokedGateways,proto3" json:"revoked_gateways,omitempty"`
+	Limits          *v1.Limits      `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
+	Sweep           *v1.SweepQuorum `protobuf:"bytes,8,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	// One per designated watcher.
 	Watermarks []uint64 `protobuf:"varint,9,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// Empty, or one per designated watcher.
@@ -115,6 +117,13 @@ func (x *Settings) GetFrozen() bool {
 func (x *Settings) GetRevocations() []*Revocation {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *Settings) GetRevokedGateways() []uint64 {
+	if x != nil {
+		return x.RevokedGateways
 	}
 	return nil
 }
@@ -1068,7 +1077,7 @@ var File_bcr_internal_registry_v1_records_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xb2\x04\n" +
+	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xdd\x04\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\fR\n" +
 	"registryId\x12%\n" +
@@ -1078,7 +1087,8 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"checkpoint\x18\x04 \x01(\v2\x12.bcr.v1.CheckpointR\n" +
 	"checkpoint\x12\x16\n" +
 	"\x06frozen\x18\x05 \x01(\bR\x06frozen\x12F\n" +
-	"\vrevocations\x18\x06 \x03(\v2$.bcr.internal.registry.v1.RevocationR\vrevocations\x12&\n" +
+	"\vrevocations\x18\x06 \x03(\v2$.bcr.internal.registry.v1.RevocationR\vrevocations\x12)\n" +
+	"\x10revoked_gateways\x18\x1e \x03(\x04R\x0frevokedGateways\x12&\n" +
 	"\x06limits\x18\a \x01(\v2\x0e.bcr.v1.LimitsR\x06limits\x12)\n" +
 	"\x05sweep\x18\b \x01(\v2\x13.bcr.v1.SweepQuorumR\x05sweep\x12\x1e\n" +
 	"\n" +

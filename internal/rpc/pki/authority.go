@@ -1,7 +1,8 @@
 // Package pki issues a cluster's certificates and builds the TLS configurations of its peer connections.
 //
-// A peer certificate carries the DNS name replica-ID.peer.bcr.invalid. The authority puts names of that
-// domain in no other certificate, so an API server certificate can never act as a peer.
+// A peer certificate carries the DNS name replica-ID.peer.bcr.invalid, and a gateway certificate carries
+// gateway-ID.peer.bcr.invalid. The authority puts names of that domain in no other certificate, so an API server
+// certificate can act as neither.
 package pki
 
 import (
@@ -89,7 +90,7 @@ func (a *Authority) ReissueKeyPair(previous *x509.Certificate) (KeyPair, error) 
 func (a *Authority) IssuePeer(replicaID uint64) (KeyPair, error) {
 	return issueCertificate(&a.issuer, &x509.Certificate{
 		Subject:     pkix.Name{CommonName: fmt.Sprintf("bcr peer %d", replicaID)},
-		DNSNames:    []string{formatPeerName(replicaID)},
+		DNSNames:    []string{formatName(peerNamePrefix, replicaID)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	})

@@ -14,15 +14,27 @@ const (
 	peerNameSuffix = ".peer.bcr.invalid"
 )
 
-// PeerIdentity holds a replica's peer certificate and the authorities that it trusts.
+// PeerIdentity holds the certificate of a replica or a gateway, and the authorities that it trusts.
 type PeerIdentity struct {
-	ReplicaID   uint64
-	certificate tls.Certificate
-	roots       *x509.CertPool
+	// The id of the other role is 0.
+	ReplicaID, GatewayID uint64
+	certificate          tls.Certificate
+	roots                *x509.CertPool
 }
 
 // NewPeerIdentity checks that pair is a peer certificate issued by an authority in caPEM.
 func NewPeerIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
+	identity, err := loadIdentity(caPEM, pair)
+	if err != nil {
+		return nil, err
+	}
+	if identity.ReplicaID, err = ParseReplicaID(identity.GetCertificate()); err != nil {
+		return nil, err
+	}
+	return identity, nil
+}
+
+func loadIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(caPEM) {
 		return nil, errors.New("the CA certificate is not valid PEM")
@@ -31,14 +43,10 @@ func NewPeerIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the peer key pair: %w", err)
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err != nil {
 		return nil, fmt.Errorf("verify the peer certificate: %w", err)
 	}
-	replicaID, err := ParseReplicaID(certificate.Leaf)
-	if err != nil {
-		return nil, err
-	}
-	return &PeerIdentity{ReplicaID: replicaID, certificate: certificate, roots: roots}, nil
+	return &PeerIdentity{certificate: certificate, roots: roots}, nil
 }
 
 // GetCertificate returns the replica's peer certificate.
@@ -48,16 +56,19 @@ func (p *PeerIdentity) GetCertificate() *x509.Certificate { return p.certificate
 func (p *PeerIdentity) NewClientConfig(peerID uint64) *tls.Config {
 	config := p.newConfig()
 	config.RootCAs = p.roots
-	config.ServerName = formatPeerName(peerID)
+	config.ServerName = formatName(peerNamePrefix, peerID)
 	return config
 }
 
-// NewServerConfig returns a TLS configuration that accepts only the cluster's peer certificates.
+// NewServerConfig returns a TLS configuration that accepts only the cluster's peer and gateway certificates.
 func (p *PeerIdentity) NewServerConfig() *tls.Config {
 	config := p.newConfig()
 	config.ClientCAs = p.roots
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if ParseGatewayID(state.PeerCertificates[0]) != 0 {
+			return nil
+		}
 		_, err := ParseReplicaID(state.PeerCertificates[0])
 		return err
 	}
@@ -75,15 +86,22 @@ func (p *PeerIdentity) newConfig() *tls.Config {
 
 // ParseReplicaID returns the replica id in a peer certificate, and an error for any other certificate.
 func ParseReplicaID(certificate *x509.Certificate) (uint64, error) {
-	for _, name := range certificate.DNSNames {
-		digits := strings.TrimSuffix(strings.TrimPrefix(name, peerNamePrefix), peerNameSuffix)
-		if replicaID, err := strconv.ParseUint(digits, 10, 64); err == nil && name == formatPeerName(replicaID) {
-			return replicaID, nil
-		}
+	if replicaID, ok := parseID(certificate, peerNamePrefix); ok {
+		return replicaID, nil
 	}
 	return 0, fmt.Errorf("certificate %q is not a peer certificate", certificate.Subject.CommonName)
 }
 
-func formatPeerName(replicaID uint64) string {
-	return peerNamePrefix + strconv.FormatUint(replicaID, 10) + peerNameSuffix
+func parseID(certificate *x509.Certificate, rolePrefix string) (id uint64, ok bool) {
+	for _, name := range certificate.DNSNames {
+		digits := strings.TrimSuffix(strings.TrimPrefix(name, rolePrefix), peerNameSuffix)
+		if id, err := strconv.ParseUint(digits, 10, 64); err == nil && name == formatName(rolePrefix, id) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+func formatName(rolePrefix string, id uint64) string {
+	return rolePrefix + strconv.FormatUint(id, 10) + peerNameSuffix
 }

@@ -46,14 +46,28 @@ func (h *handlerTable[Handler]) findHandler(method string) (Handler, error) {
 	return handler, nil
 }
 
+// laneHandlers are the handlers that one role of certificate reaches.
+type laneHandlers struct {
+	messages handlerTable[MessageHandler]
+	calls    handlerTable[CallHandler]
+}
+
 // HandleMessage sets the handler of a method's messages. Until then they are dropped.
 func (t *Transport) HandleMessage(method string, handler MessageHandler) {
-	t.messageHandlers.handlers.Store(method, handler)
+	t.peerHandlers.messages.handlers.Store(method, handler)
 }
 
 // HandleCall sets the handler of a method's calls. Until then they fail with apierror.Recovering.
 func (t *Transport) HandleCall(method string, handler CallHandler) {
-	t.callHandlers.handlers.Store(method, handler)
+	t.peerHandlers.calls.handlers.Store(method, handler)
+}
+
+// HandleGatewayCall sets the handler of a method that gateways may call. Its second argument is the gateway's id.
+//
+// A gateway has a Transport with a gateway identity and no Listener. It is not a peer of the replicas that it dials: it
+// can open no stream, its messages are dropped, and it reaches no handler of HandleCall.
+func (t *Transport) HandleGatewayCall(method string, handler CallHandler) {
+	t.gatewayHandlers.calls.handlers.Store(method, handler)
 }
 
 // HandleStream sets the handler of a method's streams. Until then they fail with apierror.Recovering.
@@ -101,17 +115,21 @@ func (t *Transport) serveConnection(plain net.Conn) error {
 		t.metrics.failedHandshakes.Inc()
 		return err
 	}
-	from, err := pki.ParseReplicaID(socket.secure.ConnectionState().PeerCertificates[0])
+	opening, err := t.readOpening(socket)
 	if err != nil {
 		return err
 	}
-	opening, err := t.readOpening(socket)
+	certificate := socket.secure.ConnectionState().PeerCertificates[0]
+	if gatewayID := pki.ParseGatewayID(certificate); gatewayID != 0 && opening.kind == frameOpenLane {
+		return t.serveLane(&t.gatewayHandlers, gatewayID, false, socket)
+	}
+	from, err := pki.ParseReplicaID(certificate)
 	switch {
 	case err != nil:
 		return err
 	case opening.kind == frameOpenLane && from != t.ID():
 		defer t.retainPeer(from, string(opening.payload))()
-		return t.serveLane(from, opening.method, socket)
+		return t.serveLane(&t.peerHandlers, from, opening.method == laneNames[lanes.Raft], socket)
 	case opening.kind == frameOpenStream:
 		return t.serveStream(from, opening.method, socket)
 	default:
@@ -147,14 +165,14 @@ func (t *Transport) serveStream(from uint64, method string, socket *secureSocket
 	return nil
 }
 
-func (t *Transport) serveLane(from uint64, laneName string, socket *secureSocket) error {
+func (t *Transport) serveLane(handlers *laneHandlers, from uint64, reportsDisconnect bool, socket *secureSocket) error {
 	if err := writeFrame(socket, frame{kind: frameResponse}); err != nil {
 		return err
 	}
-	lane := &inboundLane{transport: t, from: from, connection: newConnection(socket)}
+	lane := &inboundLane{handlers: handlers, from: from, connection: newConnection(socket)}
 	lane.calls.SetLimit(maxCallsPerConnection)
 	err := lane.connection.exchangeFrames(t.ctx, lane.dispatchFrame)
-	if laneName == laneNames[lanes.Raft] && t.ctx.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+	if reportsDisconnect && t.ctx.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.reportDisconnect(from)
 	}
 	if callErr := lane.calls.Wait(); callErr != nil {
@@ -165,7 +183,7 @@ func (t *Transport) serveLane(from uint64, laneName string, socket *secureSocket
 
 // inboundLane is the accepting end of a lane.
 type inboundLane struct {
-	transport  *Transport
+	handlers   *laneHandlers
 	from       uint64
 	connection *connection
 	calls      errgroup.Group
@@ -174,7 +192,7 @@ type inboundLane struct {
 func (l *inboundLane) dispatchFrame(ctx context.Context, incoming frame) error {
 	switch incoming.kind {
 	case frameMessage:
-		if handler, err := l.transport.messageHandlers.findHandler(incoming.method); err == nil {
+		if handler, err := l.handlers.messages.findHandler(incoming.method); err == nil {
 			handler(l.from, incoming.payload)
 		}
 		return nil
@@ -192,7 +210,7 @@ func (l *inboundLane) dispatchFrame(ctx context.Context, incoming frame) error {
 // answerCall closes the connection if it cannot queue the result, so that the caller never waits for it.
 func (l *inboundLane) answerCall(ctx context.Context, request frame) error {
 	var response []byte
-	handler, err := l.transport.callHandlers.findHandler(request.method)
+	handler, err := l.handlers.calls.findHandler(request.method)
 	if err == nil {
 		response, err = handler(ctx, l.from, request.payload)
 	}

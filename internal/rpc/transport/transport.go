@@ -45,7 +45,7 @@ func DialTCP(ctx context.Context, _ uint64, address string) (net.Conn, error) {
 // Config configures a Transport.
 type Config struct {
 	Identity *pki.PeerIdentity
-	// Listener accepts plain connections. The Transport closes it.
+	// Listener accepts plain connections. The Transport closes it. A gateway has none, and does not call Start.
 	Listener net.Listener
 	// Address is where peers that have not configured this replica can reach Listener.
 	Address string
@@ -75,9 +75,8 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	messageHandlers handlerTable[MessageHandler]
-	callHandlers    handlerTable[CallHandler]
-	streamHandlers  handlerTable[StreamHandler]
+	peerHandlers, gatewayHandlers laneHandlers
+	streamHandlers                handlerTable[StreamHandler]
 
 	mutex             sync.RWMutex
 	peers             map[uint64]*peer
@@ -108,11 +107,13 @@ func New(config Config) *Transport {
 func (t *Transport) Start() { t.goroutines.Go(t.acceptConnections) }
 
 // Close ends all connections and waits for the running handlers.
-func (t *Transport) Close() error {
+func (t *Transport) Close() (err error) {
 	t.mutex.Lock() // Excludes startPeer, which adds goroutines.
 	t.cancel()
 	t.mutex.Unlock()
-	err := t.config.Listener.Close()
+	if t.config.Listener != nil {
+		err = t.config.Listener.Close()
+	}
 	t.goroutines.Wait()
 	return err
 }

@@ -197,6 +197,94 @@ func (x *RemoveReplicaResponse) GetCommitIndex() uint64 {
 	return 0
 }
 
+type RevokeGatewayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GatewayId     uint64                 `protobuf:"varint,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeGatewayRequest) Reset() {
+	*x = RevokeGatewayRequest{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeGatewayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeGatewayRequest) ProtoMessage() {}
+
+func (x *RevokeGatewayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeGatewayRequest.ProtoReflect.Descriptor instead.
+func (*RevokeGatewayRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RevokeGatewayRequest) GetGatewayId() uint64 {
+	if x != nil {
+		return x.GatewayId
+	}
+	return 0
+}
+
+type RevokeGatewayResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeGatewayResponse) Reset() {
+	*x = RevokeGatewayResponse{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeGatewayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeGatewayResponse) ProtoMessage() {}
+
+func (x *RevokeGatewayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeGatewayResponse.ProtoReflect.Descriptor instead.
+func (*RevokeGatewayResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RevokeGatewayResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 type TransferLeaderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -206,7 +294,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[4]
+	mi := &file_bcr_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +306,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[4]
+	mi := &file_bcr_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +319,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransferLeaderRequest) GetReplicaId() uint64 {
@@ -250,7 +338,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[5]
+	mi := &file_bcr_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +350,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[5]
+	mi := &file_bcr_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +363,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransferLeaderResponse) GetCommitIndex() uint64 {
@@ -294,7 +382,7 @@ type SetSweepQuorumRequest struct {
 
 func (x *SetSweepQuorumRequest) Reset() {
 	*x = SetSweepQuorumRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[6]
+	mi := &file_bcr_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +394,7 @@ func (x *SetSweepQuorumRequest) String() string {
 func (*SetSweepQuorumRequest) ProtoMessage() {}
 
 func (x *SetSweepQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[6]
+	mi := &file_bcr_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +407,7 @@ func (x *SetSweepQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSweepQuorumRequest.ProtoReflect.Descriptor instead.
 func (*SetSweepQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetSweepQuorumRequest) GetQuorum() *SweepQuorum {
@@ -338,7 +426,7 @@ type SetSweepQuorumResponse struct {
 
 func (x *SetSweepQuorumResponse) Reset() {
 	*x = SetSweepQuorumResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[7]
+	mi := &file_bcr_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +438,7 @@ func (x *SetSweepQuorumResponse) String() string {
 func (*SetSweepQuorumResponse) ProtoMessage() {}
 
 func (x *SetSweepQuorumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[7]
+	mi := &file_bcr_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +451,7 @@ func (x *SetSweepQuorumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSweepQuorumResponse.ProtoReflect.Descriptor instead.
 func (*SetSweepQuorumResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetSweepQuorumResponse) GetCommitIndex() uint64 {
@@ -382,7 +470,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[8]
+	mi := &file_bcr_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +482,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[8]
+	mi := &file_bcr_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +495,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetLimitsRequest) GetLimits() *Limits {
@@ -426,7 +514,7 @@ type SetLimitsResponse struct {
 
 func (x *SetLimitsResponse) Reset() {
 	*x = SetLimitsResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[9]
+	mi := &file_bcr_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +526,7 @@ func (x *SetLimitsResponse) String() string {
 func (*SetLimitsResponse) ProtoMessage() {}
 
 func (x *SetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[9]
+	mi := &file_bcr_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +539,7 @@ func (x *SetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*SetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetLimitsResponse) GetCommitIndex() uint64 {
@@ -470,7 +558,7 @@ type AddSeriesRequest struct {
 
 func (x *AddSeriesRequest) Reset() {
 	*x = AddSeriesRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[10]
+	mi := &file_bcr_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +570,7 @@ func (x *AddSeriesRequest) String() string {
 func (*AddSeriesRequest) ProtoMessage() {}
 
 func (x *AddSeriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[10]
+	mi := &file_bcr_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +583,7 @@ func (x *AddSeriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSeriesRequest.ProtoReflect.Descriptor instead.
 func (*AddSeriesRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddSeriesRequest) GetDefinition() *SeriesDefinition {
@@ -514,7 +602,7 @@ type AddSeriesResponse struct {
 
 func (x *AddSeriesResponse) Reset() {
 	*x = AddSeriesResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[11]
+	mi := &file_bcr_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +614,7 @@ func (x *AddSeriesResponse) String() string {
 func (*AddSeriesResponse) ProtoMessage() {}
 
 func (x *AddSeriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[11]
+	mi := &file_bcr_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +627,7 @@ func (x *AddSeriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSeriesResponse.ProtoReflect.Descriptor instead.
 func (*AddSeriesResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddSeriesResponse) GetCommitIndex() uint64 {
@@ -558,7 +646,7 @@ type RetireSeriesRequest struct {
 
 func (x *RetireSeriesRequest) Reset() {
 	*x = RetireSeriesRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[12]
+	mi := &file_bcr_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +658,7 @@ func (x *RetireSeriesRequest) String() string {
 func (*RetireSeriesRequest) ProtoMessage() {}
 
 func (x *RetireSeriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[12]
+	mi := &file_bcr_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +671,7 @@ func (x *RetireSeriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSeriesRequest.ProtoReflect.Descriptor instead.
 func (*RetireSeriesRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetireSeriesRequest) GetName() string {
@@ -602,7 +690,7 @@ type RetireSeriesResponse struct {
 
 func (x *RetireSeriesResponse) Reset() {
 	*x = RetireSeriesResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[13]
+	mi := &file_bcr_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +702,7 @@ func (x *RetireSeriesResponse) String() string {
 func (*RetireSeriesResponse) ProtoMessage() {}
 
 func (x *RetireSeriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[13]
+	mi := &file_bcr_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +715,7 @@ func (x *RetireSeriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSeriesResponse.ProtoReflect.Descriptor instead.
 func (*RetireSeriesResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetireSeriesResponse) GetCommitIndex() uint64 {
@@ -646,7 +734,7 @@ type SetDesignatedAccountsRequest struct {
 
 func (x *SetDesignatedAccountsRequest) Reset() {
 	*x = SetDesignatedAccountsRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	mi := &file_bcr_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +746,7 @@ func (x *SetDesignatedAccountsRequest) String() string {
 func (*SetDesignatedAccountsRequest) ProtoMessage() {}
 
 func (x *SetDesignatedAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	mi := &file_bcr_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +759,7 @@ func (x *SetDesignatedAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDesignatedAccountsRequest.ProtoReflect.Descriptor instead.
 func (*SetDesignatedAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetDesignatedAccountsRequest) GetAccounts() *DesignatedAccounts {
@@ -690,7 +778,7 @@ type SetDesignatedAccountsResponse struct {
 
 func (x *SetDesignatedAccountsResponse) Reset() {
 	*x = SetDesignatedAccountsResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	mi := &file_bcr_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +790,7 @@ func (x *SetDesignatedAccountsResponse) String() string {
 func (*SetDesignatedAccountsResponse) ProtoMessage() {}
 
 func (x *SetDesignatedAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	mi := &file_bcr_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +803,7 @@ func (x *SetDesignatedAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDesignatedAccountsResponse.ProtoReflect.Descriptor instead.
 func (*SetDesignatedAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetDesignatedAccountsResponse) GetCommitIndex() uint64 {
@@ -735,7 +823,7 @@ type UnfreezeRequest struct {
 
 func (x *UnfreezeRequest) Reset() {
 	*x = UnfreezeRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[16]
+	mi := &file_bcr_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +835,7 @@ func (x *UnfreezeRequest) String() string {
 func (*UnfreezeRequest) ProtoMessage() {}
 
 func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[16]
+	mi := &file_bcr_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +848,7 @@ func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfreezeRequest.ProtoReflect.Descriptor instead.
 func (*UnfreezeRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnfreezeRequest) GetAttestors() *AttestorSet {
@@ -786,7 +874,7 @@ type UnfreezeResponse struct {
 
 func (x *UnfreezeResponse) Reset() {
 	*x = UnfreezeResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[17]
+	mi := &file_bcr_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +886,7 @@ func (x *UnfreezeResponse) String() string {
 func (*UnfreezeResponse) ProtoMessage() {}
 
 func (x *UnfreezeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[17]
+	mi := &file_bcr_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +899,7 @@ func (x *UnfreezeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfreezeResponse.ProtoReflect.Descriptor instead.
 func (*UnfreezeResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UnfreezeResponse) GetCommitIndex() uint64 {
@@ -831,7 +919,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[18]
+	mi := &file_bcr_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +931,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[18]
+	mi := &file_bcr_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +944,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VouchRequest) GetReplicaId() uint64 {
@@ -875,7 +963,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[19]
+	mi := &file_bcr_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +975,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[19]
+	mi := &file_bcr_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +988,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VouchResponse) GetCommitIndex() uint64 {
@@ -918,7 +1006,7 @@ type PinStateRequest struct {
 
 func (x *PinStateRequest) Reset() {
 	*x = PinStateRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[20]
+	mi := &file_bcr_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1018,7 @@ func (x *PinStateRequest) String() string {
 func (*PinStateRequest) ProtoMessage() {}
 
 func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[20]
+	mi := &file_bcr_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1031,7 @@ func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateRequest.ProtoReflect.Descriptor instead.
 func (*PinStateRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type PinStateResponse struct {
@@ -955,7 +1043,7 @@ type PinStateResponse struct {
 
 func (x *PinStateResponse) Reset() {
 	*x = PinStateResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[21]
+	mi := &file_bcr_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1055,7 @@ func (x *PinStateResponse) String() string {
 func (*PinStateResponse) ProtoMessage() {}
 
 func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[21]
+	mi := &file_bcr_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1068,7 @@ func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateResponse.ProtoReflect.Descriptor instead.
 func (*PinStateResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PinStateResponse) GetCommitIndex() uint64 {
@@ -1000,7 +1088,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[22]
+	mi := &file_bcr_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1100,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[22]
+	mi := &file_bcr_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1113,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStateHashRequest) GetCommitIndex() uint64 {
@@ -1045,7 +1133,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[23]
+	mi := &file_bcr_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1145,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[23]
+	mi := &file_bcr_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1158,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetStateHashResponse) GetCommitIndex() uint64 {
@@ -1095,7 +1183,7 @@ type StreamBackupRequest struct {
 
 func (x *StreamBackupRequest) Reset() {
 	*x = StreamBackupRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[24]
+	mi := &file_bcr_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1195,7 @@ func (x *StreamBackupRequest) String() string {
 func (*StreamBackupRequest) ProtoMessage() {}
 
 func (x *StreamBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[24]
+	mi := &file_bcr_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1208,7 @@ func (x *StreamBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBackupRequest.ProtoReflect.Descriptor instead.
 func (*StreamBackupRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type StreamBackupResponse struct {
@@ -1137,7 +1225,7 @@ type StreamBackupResponse struct {
 
 func (x *StreamBackupResponse) Reset() {
 	*x = StreamBackupResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[25]
+	mi := &file_bcr_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1237,7 @@ func (x *StreamBackupResponse) String() string {
 func (*StreamBackupResponse) ProtoMessage() {}
 
 func (x *StreamBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[25]
+	mi := &file_bcr_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1250,7 @@ func (x *StreamBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBackupResponse.ProtoReflect.Descriptor instead.
 func (*StreamBackupResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamBackupResponse) GetChunk() []byte {
@@ -1207,7 +1295,7 @@ type BackupReport struct {
 
 func (x *BackupReport) Reset() {
 	*x = BackupReport{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[26]
+	mi := &file_bcr_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1307,7 @@ func (x *BackupReport) String() string {
 func (*BackupReport) ProtoMessage() {}
 
 func (x *BackupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[26]
+	mi := &file_bcr_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1320,7 @@ func (x *BackupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
 func (*BackupReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackupReport) GetRegistryId() string {
@@ -1283,6 +1371,11 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\":\n" +
 	"\x15RemoveReplicaResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"5\n" +
+	"\x14RevokeGatewayRequest\x12\x1d\n" +
+	"\n" +
+	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\":\n" +
+	"\x15RevokeGatewayResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"6\n" +
 	"\x15TransferLeaderRequest\x12\x1d\n" +
 	"\n" +
@@ -1343,11 +1436,12 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vclaim_count\x18\x04 \x01(\x04R\n" +
 	"claimCount\x12(\n" +
-	"\x10open_claim_count\x18\x05 \x01(\x04R\x0eopenClaimCount2\xc4\a\n" +
+	"\x10open_claim_count\x18\x05 \x01(\x04R\x0eopenClaimCount2\x92\b\n" +
 	"\fAdminService\x12C\n" +
 	"\n" +
 	"AddReplica\x12\x19.bcr.v1.AddReplicaRequest\x1a\x1a.bcr.v1.AddReplicaResponse\x12L\n" +
-	"\rRemoveReplica\x12\x1c.bcr.v1.RemoveReplicaRequest\x1a\x1d.bcr.v1.RemoveReplicaResponse\x12O\n" +
+	"\rRemoveReplica\x12\x1c.bcr.v1.RemoveReplicaRequest\x1a\x1d.bcr.v1.RemoveReplicaResponse\x12L\n" +
+	"\rRevokeGateway\x12\x1c.bcr.v1.RevokeGatewayRequest\x1a\x1d.bcr.v1.RevokeGatewayResponse\x12O\n" +
 	"\x0eTransferLeader\x12\x1d.bcr.v1.TransferLeaderRequest\x1a\x1e.bcr.v1.TransferLeaderResponse\x12O\n" +
 	"\x0eSetSweepQuorum\x12\x1d.bcr.v1.SetSweepQuorumRequest\x1a\x1e.bcr.v1.SetSweepQuorumResponse\x12@\n" +
 	"\tSetLimits\x12\x18.bcr.v1.SetLimitsRequest\x1a\x19.bcr.v1.SetLimitsResponse\x12@\n" +
@@ -1372,78 +1466,82 @@ func file_bcr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_admin_proto_rawDescData
 }
 
-var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_bcr_v1_admin_proto_goTypes = []any{
 	(*AddReplicaRequest)(nil),             // 0: bcr.v1.AddReplicaRequest
 	(*AddReplicaResponse)(nil),            // 1: bcr.v1.AddReplicaResponse
 	(*RemoveReplicaRequest)(nil),          // 2: bcr.v1.RemoveReplicaRequest
 	(*RemoveReplicaResponse)(nil),         // 3: bcr.v1.RemoveReplicaResponse
-	(*TransferLeaderRequest)(nil),         // 4: bcr.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),        // 5: bcr.v1.TransferLeaderResponse
-	(*SetSweepQuorumRequest)(nil),         // 6: bcr.v1.SetSweepQuorumRequest
-	(*SetSweepQuorumResponse)(nil),        // 7: bcr.v1.SetSweepQuorumResponse
-	(*SetLimitsRequest)(nil),              // 8: bcr.v1.SetLimitsRequest
-	(*SetLimitsResponse)(nil),             // 9: bcr.v1.SetLimitsResponse
-	(*AddSeriesRequest)(nil),              // 10: bcr.v1.AddSeriesRequest
-	(*AddSeriesResponse)(nil),             // 11: bcr.v1.AddSeriesResponse
-	(*RetireSeriesRequest)(nil),           // 12: bcr.v1.RetireSeriesRequest
-	(*RetireSeriesResponse)(nil),          // 13: bcr.v1.RetireSeriesResponse
-	(*SetDesignatedAccountsRequest)(nil),  // 14: bcr.v1.SetDesignatedAccountsRequest
-	(*SetDesignatedAccountsResponse)(nil), // 15: bcr.v1.SetDesignatedAccountsResponse
-	(*UnfreezeRequest)(nil),               // 16: bcr.v1.UnfreezeRequest
-	(*UnfreezeResponse)(nil),              // 17: bcr.v1.UnfreezeResponse
-	(*VouchRequest)(nil),                  // 18: bcr.v1.VouchRequest
-	(*VouchResponse)(nil),                 // 19: bcr.v1.VouchResponse
-	(*PinStateRequest)(nil),               // 20: bcr.v1.PinStateRequest
-	(*PinStateResponse)(nil),              // 21: bcr.v1.PinStateResponse
-	(*GetStateHashRequest)(nil),           // 22: bcr.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),          // 23: bcr.v1.GetStateHashResponse
-	(*StreamBackupRequest)(nil),           // 24: bcr.v1.StreamBackupRequest
-	(*StreamBackupResponse)(nil),          // 25: bcr.v1.StreamBackupResponse
-	(*BackupReport)(nil),                  // 26: bcr.v1.BackupReport
-	(*Replica)(nil),                       // 27: bcr.v1.Replica
-	(*SweepQuorum)(nil),                   // 28: bcr.v1.SweepQuorum
-	(*Limits)(nil),                        // 29: bcr.v1.Limits
-	(*SeriesDefinition)(nil),              // 30: bcr.v1.SeriesDefinition
-	(*DesignatedAccounts)(nil),            // 31: bcr.v1.DesignatedAccounts
-	(*AttestorSet)(nil),                   // 32: bcr.v1.AttestorSet
+	(*RevokeGatewayRequest)(nil),          // 4: bcr.v1.RevokeGatewayRequest
+	(*RevokeGatewayResponse)(nil),         // 5: bcr.v1.RevokeGatewayResponse
+	(*TransferLeaderRequest)(nil),         // 6: bcr.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),        // 7: bcr.v1.TransferLeaderResponse
+	(*SetSweepQuorumRequest)(nil),         // 8: bcr.v1.SetSweepQuorumRequest
+	(*SetSweepQuorumResponse)(nil),        // 9: bcr.v1.SetSweepQuorumResponse
+	(*SetLimitsRequest)(nil),              // 10: bcr.v1.SetLimitsRequest
+	(*SetLimitsResponse)(nil),             // 11: bcr.v1.SetLimitsResponse
+	(*AddSeriesRequest)(nil),              // 12: bcr.v1.AddSeriesRequest
+	(*AddSeriesResponse)(nil),             // 13: bcr.v1.AddSeriesResponse
+	(*RetireSeriesRequest)(nil),           // 14: bcr.v1.RetireSeriesRequest
+	(*RetireSeriesResponse)(nil),          // 15: bcr.v1.RetireSeriesResponse
+	(*SetDesignatedAccountsRequest)(nil),  // 16: bcr.v1.SetDesignatedAccountsRequest
+	(*SetDesignatedAccountsResponse)(nil), // 17: bcr.v1.SetDesignatedAccountsResponse
+	(*UnfreezeRequest)(nil),               // 18: bcr.v1.UnfreezeRequest
+	(*UnfreezeResponse)(nil),              // 19: bcr.v1.UnfreezeResponse
+	(*VouchRequest)(nil),                  // 20: bcr.v1.VouchRequest
+	(*VouchResponse)(nil),                 // 21: bcr.v1.VouchResponse
+	(*PinStateRequest)(nil),               // 22: bcr.v1.PinStateRequest
+	(*PinStateResponse)(nil),              // 23: bcr.v1.PinStateResponse
+	(*GetStateHashRequest)(nil),           // 24: bcr.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),          // 25: bcr.v1.GetStateHashResponse
+	(*StreamBackupRequest)(nil),           // 26: bcr.v1.StreamBackupRequest
+	(*StreamBackupResponse)(nil),          // 27: bcr.v1.StreamBackupResponse
+	(*BackupReport)(nil),                  // 28: bcr.v1.BackupReport
+	(*Replica)(nil),                       // 29: bcr.v1.Replica
+	(*SweepQuorum)(nil),                   // 30: bcr.v1.SweepQuorum
+	(*Limits)(nil),                        // 31: bcr.v1.Limits
+	(*SeriesDefinition)(nil),              // 32: bcr.v1.SeriesDefinition
+	(*DesignatedAccounts)(nil),            // 33: bcr.v1.DesignatedAccounts
+	(*AttestorSet)(nil),                   // 34: bcr.v1.AttestorSet
 }
 var file_bcr_v1_admin_proto_depIdxs = []int32{
-	27, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
-	28, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
-	29, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
-	30, // 3: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
-	31, // 4: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
-	32, // 5: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
-	26, // 6: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
+	29, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
+	30, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
+	31, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
+	32, // 3: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
+	33, // 4: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
+	34, // 5: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
+	28, // 6: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
 	0,  // 7: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
 	2,  // 8: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
-	4,  // 9: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
-	6,  // 10: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
-	8,  // 11: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
-	10, // 12: bcr.v1.AdminService.AddSeries:input_type -> bcr.v1.AddSeriesRequest
-	12, // 13: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
-	14, // 14: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
-	16, // 15: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
-	18, // 16: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
-	20, // 17: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
-	22, // 18: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
-	24, // 19: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
-	1,  // 20: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
-	3,  // 21: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
-	5,  // 22: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
-	7,  // 23: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
-	9,  // 24: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
-	11, // 25: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
-	13, // 26: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
-	15, // 27: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
-	17, // 28: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
-	19, // 29: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
-	21, // 30: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
-	23, // 31: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
-	25, // 32: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
-	20, // [20:33] is the sub-list for method output_type
-	7,  // [7:20] is the sub-list for method input_type
+	4,  // 9: bcr.v1.AdminService.RevokeGateway:input_type -> bcr.v1.RevokeGatewayRequest
+	6,  // 10: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
+	8,  // 11: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
+	10, // 12: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
+	12, // 13: bcr.v1.AdminService.AddSeries:input_type -> bcr.v1.AddSeriesRequest
+	14, // 14: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
+	16, // 15: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
+	18, // 16: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
+	20, // 17: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
+	22, // 18: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
+	24, // 19: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
+	26, // 20: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
+	1,  // 21: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
+	3,  // 22: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
+	5,  // 23: bcr.v1.AdminService.RevokeGateway:output_type -> bcr.v1.RevokeGatewayResponse
+	7,  // 24: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
+	9,  // 25: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
+	11, // 26: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
+	13, // 27: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
+	15, // 28: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
+	17, // 29: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
+	19, // 30: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
+	21, // 31: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
+	23, // 32: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
+	25, // 33: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
+	27, // 34: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
+	21, // [21:35] is the sub-list for method output_type
+	7,  // [7:21] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1462,7 +1560,7 @@ func file_bcr_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_admin_proto_rawDesc), len(file_bcr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

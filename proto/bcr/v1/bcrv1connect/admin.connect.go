@@ -38,6 +38,9 @@ const (
 	// AdminServiceRemoveReplicaProcedure is the fully-qualified name of the AdminService's
 	// RemoveReplica RPC.
 	AdminServiceRemoveReplicaProcedure = "/bcr.v1.AdminService/RemoveReplica"
+	// AdminServiceRevokeGatewayProcedure is the fully-qualified name of the AdminService's
+	// RevokeGateway RPC.
+	AdminServiceRevokeGatewayProcedure = "/bcr.v1.AdminService/RevokeGateway"
 	// AdminServiceTransferLeaderProcedure is the fully-qualified name of the AdminService's
 	// TransferLeader RPC.
 	AdminServiceTransferLeaderProcedure = "/bcr.v1.AdminService/TransferLeader"
@@ -74,6 +77,8 @@ type AdminServiceClient interface {
 	AddReplica(context.Context, *v1.AddReplicaRequest) (*v1.AddReplicaResponse, error)
 	// Removes a replica once the remaining voters have every body.
 	RemoveReplica(context.Context, *v1.RemoveReplicaRequest) (*v1.RemoveReplicaResponse, error)
+	// Refuses every later seal from a gateway, for good.
+	RevokeGateway(context.Context, *v1.RevokeGatewayRequest) (*v1.RevokeGatewayResponse, error)
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	SetSweepQuorum(context.Context, *v1.SetSweepQuorumRequest) (*v1.SetSweepQuorumResponse, error)
 	SetLimits(context.Context, *v1.SetLimitsRequest) (*v1.SetLimitsResponse, error)
@@ -114,6 +119,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceRemoveReplicaProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("RemoveReplica")),
+			connect.WithClientOptions(opts...),
+		),
+		revokeGateway: connect.NewClient[v1.RevokeGatewayRequest, v1.RevokeGatewayResponse](
+			httpClient,
+			baseURL+AdminServiceRevokeGatewayProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RevokeGateway")),
 			connect.WithClientOptions(opts...),
 		),
 		transferLeader: connect.NewClient[v1.TransferLeaderRequest, v1.TransferLeaderResponse](
@@ -189,6 +200,7 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 type adminServiceClient struct {
 	addReplica            *connect.Client[v1.AddReplicaRequest, v1.AddReplicaResponse]
 	removeReplica         *connect.Client[v1.RemoveReplicaRequest, v1.RemoveReplicaResponse]
+	revokeGateway         *connect.Client[v1.RevokeGatewayRequest, v1.RevokeGatewayResponse]
 	transferLeader        *connect.Client[v1.TransferLeaderRequest, v1.TransferLeaderResponse]
 	setSweepQuorum        *connect.Client[v1.SetSweepQuorumRequest, v1.SetSweepQuorumResponse]
 	setLimits             *connect.Client[v1.SetLimitsRequest, v1.SetLimitsResponse]
@@ -214,6 +226,15 @@ func (c *adminServiceClient) AddReplica(ctx context.Context, req *v1.AddReplicaR
 // RemoveReplica calls bcr.v1.AdminService.RemoveReplica.
 func (c *adminServiceClient) RemoveReplica(ctx context.Context, req *v1.RemoveReplicaRequest) (*v1.RemoveReplicaResponse, error) {
 	response, err := c.removeReplica.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RevokeGateway calls bcr.v1.AdminService.RevokeGateway.
+func (c *adminServiceClient) RevokeGateway(ctx context.Context, req *v1.RevokeGatewayRequest) (*v1.RevokeGatewayResponse, error) {
+	response, err := c.revokeGateway.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -321,6 +342,8 @@ type AdminServiceHandler interface {
 	AddReplica(context.Context, *v1.AddReplicaRequest) (*v1.AddReplicaResponse, error)
 	// Removes a replica once the remaining voters have every body.
 	RemoveReplica(context.Context, *v1.RemoveReplicaRequest) (*v1.RemoveReplicaResponse, error)
+	// Refuses every later seal from a gateway, for good.
+	RevokeGateway(context.Context, *v1.RevokeGatewayRequest) (*v1.RevokeGatewayResponse, error)
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	SetSweepQuorum(context.Context, *v1.SetSweepQuorumRequest) (*v1.SetSweepQuorumResponse, error)
 	SetLimits(context.Context, *v1.SetLimitsRequest) (*v1.SetLimitsResponse, error)
@@ -357,6 +380,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceRemoveReplicaProcedure,
 		svc.RemoveReplica,
 		connect.WithSchema(adminServiceMethods.ByName("RemoveReplica")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRevokeGatewayHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceRevokeGatewayProcedure,
+		svc.RevokeGateway,
+		connect.WithSchema(adminServiceMethods.ByName("RevokeGateway")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceTransferLeaderHandler := connect.NewUnaryHandlerSimple(
@@ -431,6 +460,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceAddReplicaHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveReplicaProcedure:
 			adminServiceRemoveReplicaHandler.ServeHTTP(w, r)
+		case AdminServiceRevokeGatewayProcedure:
+			adminServiceRevokeGatewayHandler.ServeHTTP(w, r)
 		case AdminServiceTransferLeaderProcedure:
 			adminServiceTransferLeaderHandler.ServeHTTP(w, r)
 		case AdminServiceSetSweepQuorumProcedure:
@@ -468,6 +499,10 @@ func (UnimplementedAdminServiceHandler) AddReplica(context.Context, *v1.AddRepli
 
 func (UnimplementedAdminServiceHandler) RemoveReplica(context.Context, *v1.RemoveReplicaRequest) (*v1.RemoveReplicaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.RemoveReplica is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RevokeGateway(context.Context, *v1.RevokeGatewayRequest) (*v1.RevokeGatewayResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.RevokeGateway is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error) {
