@@ -13,9 +13,15 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-var claimType = eip712.NewType("Claim", authorizationFields+
-	",bytes32 sourceId,uint64 fromHeight,uint64 throughHeight,bool hasSubject,address subject,bytes32 filterHash"+
-	",uint64 bond,uint64 windowMs,uint32 memberCount,bytes32 membersRoot")
+const claimFields = authorizationFields +
+	",bytes32 sourceId,uint64 fromHeight,uint64 throughHeight,bool hasSubject,address subject,bytes32 filterHash" +
+	",uint64 bond,uint64 windowMs,uint32 memberCount,bytes32 membersRoot"
+
+var (
+	claimType = eip712.NewType("Claim", claimFields)
+	// A program that ignores the log indexes computes another digest for a split claim, and so rejects its signature.
+	splitClaimType = eip712.NewType("SplitClaim", claimFields+",uint32 fromLogIndex,uint32 endLogIndex")
+)
 
 // Claim is the statement that the members under MembersRoot are all the events of a scope.
 type Claim struct {
@@ -31,22 +37,33 @@ type Claim struct {
 // SplitBond returns the parts of a refuted claim's bond that go to the refuter and to the burn account.
 func SplitBond(bond uint64) (paid, burned uint64) { return bond / 2, bond - bond/2 }
 
+func (c *Claim) getType() *eip712.Type {
+	if c.IsSplit() {
+		return splitClaimType
+	}
+	return claimType
+}
+
 func (c *Claim) encodeWords() []common.Hash {
 	var hasSubject, subject common.Hash
 	if c.Subject != nil {
 		hasSubject, subject = eip712.EncodeUint(1), eip712.EncodeAddress(*c.Subject)
 	}
-	return c.Authorization.encodeWords(
+	words := c.Authorization.encodeWords(
 		c.SourceID, eip712.EncodeUint(c.FromHeight), eip712.EncodeUint(c.ThroughHeight), hasSubject, subject, c.Filter.Hash(),
 		eip712.EncodeUint(c.Bond), eip712.EncodeUint(c.WindowMs), eip712.EncodeUint(uint64(c.MemberCount)), c.MembersRoot,
 	)
+	if c.IsSplit() {
+		words = append(words, eip712.EncodeUint(uint64(c.FromLogIndex)), eip712.EncodeUint(uint64(c.EndLogIndex)))
+	}
+	return words
 }
 
 // ID returns the claim's EIP-712 digest.
-func (c *Claim) ID() common.Hash { return claimType.ComputeDigest(c.encodeWords()) }
+func (c *Claim) ID() common.Hash { return c.getType().ComputeDigest(c.encodeWords()) }
 
 // TypedDataJSON returns the claim as the argument of eth_signTypedData_v4.
-func (c *Claim) TypedDataJSON() string { return claimType.FormatJSON(c.encodeWords()) }
+func (c *Claim) TypedDataJSON() string { return c.getType().FormatJSON(c.encodeWords()) }
 
 // Sign signs the claim with the key of c.Account.
 func (c *Claim) Sign(key *ecdsa.PrivateKey) (Signature, error) { return signDigest(c.ID(), key) }

@@ -19,6 +19,9 @@ type Scope struct {
 	SourceID      common.Hash
 	FromHeight    uint64
 	ThroughHeight uint64
+	// FromLogIndex excludes the events before it in block FromHeight. EndLogIndex, unless it is 0, excludes the events from
+	// it on in block ThroughHeight. Only an all-wallet scope may set them.
+	FromLogIndex, EndLogIndex uint32
 	// Subject is nil in a scope that selects every event of the filter's contracts and signatures.
 	Subject *common.Address
 	Filter  *Filter
@@ -33,6 +36,8 @@ func (s *Scope) Validate() error {
 		return apierror.New(apierror.InvalidScope, "scope has no filter")
 	case s.Subject != nil && !s.Filter.HasSlots():
 		return apierror.New(apierror.InvalidScope, "scope has a subject, but no slots in its filter")
+	case s.IsSplit():
+		return s.validateLogIndexes()
 	case s.Subject == nil || IsIndexedInData(s.Subject):
 		return nil
 	}
@@ -42,6 +47,47 @@ func (s *Scope) Validate() error {
 		}
 	}
 	return nil
+}
+
+func (s *Scope) validateLogIndexes() error {
+	switch {
+	case !s.IsAllWallet():
+		return apierror.New(apierror.InvalidScope, "only a series claim, which has slots and no subject, may set from_log_index or end_log_index")
+	case max(s.FromLogIndex, s.EndLogIndex) > ledger.MaxBlockEvents:
+		return apierror.New(apierror.InvalidScope, "from_log_index is %d and end_log_index is %d; the limit is %d", s.FromLogIndex, s.EndLogIndex, ledger.MaxBlockEvents)
+	case s.GetRange().IsEmpty():
+		return apierror.New(apierror.InvalidScope, "from_log_index %d is not below end_log_index %d in block %d", s.FromLogIndex, s.EndLogIndex, s.ThroughHeight)
+	}
+	return nil
+}
+
+// IsSplit reports whether the scope begins or ends inside a block.
+func (s *Scope) IsSplit() bool { return s.FromLogIndex != 0 || s.EndLogIndex != 0 }
+
+// NeedsPrecedingTimestamp reports whether the last block that the scope completes is the one before ThroughHeight.
+func (s *Scope) NeedsPrecedingTimestamp() bool { return s.EndLogIndex != 0 && s.FromHeight < s.ThroughHeight }
+
+// GetRange returns the positions of the scope. ThroughHeight must be below math.MaxUint64, as an attested height is.
+func (s *Scope) GetRange() Range {
+	return Range{Bound{s.FromHeight, s.FromLogIndex}, newEndBound(s.ThroughHeight, s.EndLogIndex)}
+}
+
+// SetRange replaces the positions of the scope with a non-empty range.
+func (s *Scope) SetRange(positions Range) {
+	s.FromHeight, s.FromLogIndex = positions.From.Height, positions.From.LogIndex
+	s.ThroughHeight, s.EndLogIndex = positions.GetThroughHeight(), positions.End.LogIndex
+}
+
+// SelectHeights returns the part of the scope in the blocks fromHeight through throughHeight, which must be among its own.
+func (s *Scope) SelectHeights(fromHeight, throughHeight uint64) Scope {
+	part := *s
+	if fromHeight != s.FromHeight {
+		part.FromHeight, part.FromLogIndex = fromHeight, 0
+	}
+	if throughHeight != s.ThroughHeight {
+		part.ThroughHeight, part.EndLogIndex = throughHeight, 0
+	}
+	return part
 }
 
 // IsAllWallet reports whether the scope has slots and no subject. It selects every event of the filter's contracts and
@@ -76,16 +122,18 @@ func (s *Scope) CheckSealable(source ledger.Source, checkpointHeight uint64) err
 
 // Contains reports whether event is in the scope.
 func (s *Scope) Contains(event *ledger.Event) bool {
-	return s.containsHeight(event.Height) && s.Filter.Matches(event, s.Subject)
+	return s.ContainsPosition(event.Height, event.LogIndex) && s.Filter.Matches(event, s.Subject)
 }
 
-func (s *Scope) containsHeight(height uint64) bool {
-	return s.FromHeight <= height && height <= s.ThroughHeight
+// ContainsPosition reports whether the event with logIndex in the block at height is in the scope's range.
+func (s *Scope) ContainsPosition(height uint64, logIndex uint32) bool {
+	return (height > s.FromHeight || height == s.FromHeight && logIndex >= s.FromLogIndex) &&
+		(height < s.ThroughHeight || height == s.ThroughHeight && (s.EndLogIndex == 0 || logIndex < s.EndLogIndex))
 }
 
 func (s *Scope) newOutOfScopeError(position ledger.Position) *apierror.Error {
-	if !s.containsHeight(position.Height) {
-		return apierror.New(apierror.OutOfScope, "the event at %s is out of scope: the range is %d through %d", position, s.FromHeight, s.ThroughHeight)
+	if !s.ContainsPosition(position.Height, position.LogIndex) {
+		return apierror.New(apierror.OutOfScope, "the event at %s is out of scope: the range is %s", position, s.GetRange())
 	}
 	return apierror.New(apierror.OutOfScope, "the event at %s is out of scope: it matches no term of the filter", position)
 }
@@ -121,7 +169,10 @@ func (s *Scope) ToProto() *bcrv1.Scope { return s.buildProto(s.Filter.ToProto())
 func (s *Scope) ToEncodedProto() *bcrv1.Scope { return s.buildProto(s.Filter.ToEncodedProto()) }
 
 func (s *Scope) buildProto(filter *bcrv1.Filter) *bcrv1.Scope {
-	message := &bcrv1.Scope{SourceId: s.SourceID.Hex(), FromHeight: s.FromHeight, ThroughHeight: s.ThroughHeight, Filter: filter}
+	message := &bcrv1.Scope{
+		SourceId: s.SourceID.Hex(), FromHeight: s.FromHeight, ThroughHeight: s.ThroughHeight, Filter: filter,
+		FromLogIndex: s.FromLogIndex, EndLogIndex: s.EndLogIndex,
+	}
 	if s.Subject != nil {
 		message.Subject = hexfield.FormatAddress(*s.Subject)
 	}
@@ -135,6 +186,8 @@ func ScopeFromProto(message *bcrv1.Scope) (Scope, error) {
 		SourceID:      parser.ParseHash("scope.source_id", message.GetSourceId()),
 		FromHeight:    message.GetFromHeight(),
 		ThroughHeight: message.GetThroughHeight(),
+		FromLogIndex:  message.GetFromLogIndex(),
+		EndLogIndex:   message.GetEndLogIndex(),
 	}
 	if message.GetSubject() != "" {
 		scope.Subject = new(parser.ParseAddress("scope.subject", message.GetSubject()))

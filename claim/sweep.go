@@ -18,8 +18,10 @@ type SweepRecord struct {
 	ThroughHeight   uint64
 	DeadlineClockMs uint64
 	MemberCount     uint32
-	HasSubject      bool
-	Subject         common.Address
+	// FromLogIndex and EndLogIndex are those of Scope.
+	FromLogIndex, EndLogIndex uint32
+	HasSubject                bool
+	Subject                   common.Address
 }
 
 // A record's first varint is the member count, followed by these flags in the low bits.
@@ -29,6 +31,10 @@ const (
 	sweepStartsBatch
 	sweepFlagCount = iota
 )
+
+// sweepIsSplit, in the first varint, marks a record with log indexes. It lies above the member count, so a decoder that
+// does not know it reads more than MaxMembers and rejects the record.
+const sweepIsSplit = 1 << 20
 
 // AppendSweepRecords appends records as one delta-coded batch. Concatenated batches decode as one.
 func AppendSweepRecords(dst []byte, records []SweepRecord) []byte {
@@ -42,6 +48,9 @@ func AppendSweepRecords(dst []byte, records []SweepRecord) []byte {
 		if i == 0 {
 			prefix |= sweepStartsBatch
 		}
+		if record.FromLogIndex != 0 || record.EndLogIndex != 0 {
+			prefix |= sweepIsSplit
+		}
 		dst = binary.AppendUvarint(dst, prefix)
 		dst = appendDelta(dst, previous.Sequence, record.Sequence)
 		dst = appendDelta(dst, previous.CommitIndex, record.CommitIndex)
@@ -49,6 +58,9 @@ func AppendSweepRecords(dst []byte, records []SweepRecord) []byte {
 		dst = binary.AppendUvarint(dst, record.FromHeight)
 		dst = appendDelta(dst, previous.ThroughHeight, record.ThroughHeight)
 		dst = appendDelta(dst, previous.DeadlineClockMs, record.DeadlineClockMs)
+		if prefix&sweepIsSplit != 0 {
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(record.FromLogIndex)), uint64(record.EndLogIndex))
+		}
 		if record.HasSubject {
 			dst = append(dst, record.Subject[:]...)
 		}
@@ -63,7 +75,8 @@ func DecodeSweepRecords(dst []SweepRecord, packed []byte) ([]SweepRecord, error)
 	var record SweepRecord
 	for index := 0; len(reader.rest) > 0; index++ {
 		prefix := reader.readUnsigned()
-		if prefix&sweepStartsBatch != 0 {
+		isSplit := prefix&sweepIsSplit != 0
+		if prefix &^= sweepIsSplit; prefix&sweepStartsBatch != 0 {
 			record = SweepRecord{}
 		}
 		record.MemberCount, record.HasSubject = uint32(prefix>>sweepFlagCount), prefix&sweepHasSubject != 0
@@ -73,7 +86,10 @@ func DecodeSweepRecords(dst []SweepRecord, packed []byte) ([]SweepRecord, error)
 		record.FromHeight = reader.readUnsigned()
 		record.ThroughHeight = reader.readDelta(record.ThroughHeight)
 		record.DeadlineClockMs = reader.readDelta(record.DeadlineClockMs)
-		record.Subject = common.Address{}
+		record.Subject, record.FromLogIndex, record.EndLogIndex = common.Address{}, 0, 0
+		if isSplit {
+			record.FromLogIndex, record.EndLogIndex = uint32(reader.readUnsigned()), uint32(reader.readUnsigned())
+		}
 		truncated := reader.failed || record.HasSubject && len(reader.rest) < common.AddressLength
 		if truncated || prefix>>sweepFlagCount > MaxMembers || index == 0 && prefix&sweepStartsBatch == 0 {
 			return nil, apierror.New(apierror.InvalidArgument, "sweep record %d is malformed", index)

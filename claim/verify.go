@@ -151,7 +151,7 @@ func (v *memberVerifier) readMembers(scope *Scope, memberCount int, packed []byt
 			return nil, newOrderError(v.positions[index-1], event.Position).AtMember(index)
 		}
 		groupIndex, slots, matches := scope.Filter.matchEvent(&event, scope.Subject)
-		if !matches || !scope.containsHeight(event.Height) {
+		if !matches || !scope.ContainsPosition(event.Height, event.LogIndex) {
 			return nil, scope.newOutOfScopeError(event.Position).AtMember(index)
 		}
 		for slot := range slots.All() {

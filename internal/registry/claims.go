@@ -75,6 +75,8 @@ func getScope(record *registrypb.Claim, sourceID common.Hash, filter *claim.Filt
 		SourceID:      sourceID,
 		FromHeight:    record.GetFromHeight(),
 		ThroughHeight: record.GetThroughHeight(),
+		FromLogIndex:  record.GetFromLogIndex(),
+		EndLogIndex:   record.GetEndLogIndex(),
 		Subject:       getSubject(record),
 		Filter:        filter,
 	}

@@ -22,6 +22,8 @@ type Seal struct {
 	Checkpoint ledger.Checkpoint
 	// ThroughTimestamp is the timestamp of the block at Claim.ThroughHeight.
 	ThroughTimestamp uint64
+	// PrecedingTimestamp is that of the block before it, and is needed only if Claim.NeedsPrecedingTimestamp.
+	PrecedingTimestamp uint64
 	// Gateway is set by the replica that received the seal from a gateway.
 	Gateway Gateway
 	// FilterKnown is the result of View.HasFilter.
@@ -64,6 +66,7 @@ func buildRecord(seal *Seal) *registrypb.Claim {
 		ThroughTimestamp: seal.ThroughTimestamp,
 		MemberCount:      statement.MemberCount,
 	}
+	record.FromLogIndex, record.EndLogIndex, record.PrecedingTimestamp = statement.FromLogIndex, statement.EndLogIndex, seal.PrecedingTimestamp
 	if statement.MemberCount > 0 {
 		record.MembersRoot = statement.MembersRoot[:]
 		record.HasExternalBody = len(seal.InlineBody) == 0

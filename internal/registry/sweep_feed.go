@@ -17,6 +17,8 @@ func buildSweepRecord(sequence Sequence, record *registrypb.Claim) claim.SweepRe
 		FilterID:        record.GetFilterId(),
 		FromHeight:      record.GetFromHeight(),
 		ThroughHeight:   record.GetThroughHeight(),
+		FromLogIndex:    record.GetFromLogIndex(),
+		EndLogIndex:     record.GetEndLogIndex(),
 		DeadlineClockMs: addSaturating(record.GetSealClockMs(), record.GetWindowMs()),
 		MemberCount:     record.GetMemberCount(),
 	}

@@ -38,6 +38,7 @@ func (c *sealedClaim) isSettled() bool { return c.status != statusOpen && c.stat
 // getScope returns a scope that points into c.
 func (c *sealedClaim) getScope(sourceID common.Hash) claim.Scope {
 	scope := claim.Scope{SourceID: sourceID, FromHeight: c.FromHeight, ThroughHeight: c.ThroughHeight, Filter: c.filter}
+	scope.FromLogIndex, scope.EndLogIndex = c.FromLogIndex, c.EndLogIndex
 	if c.HasSubject {
 		scope.Subject = &c.Subject
 	}

@@ -261,9 +261,14 @@ type Claim struct {
 	// Apply sets it for an all-wallet claim.
 	SeriesId uint64 `protobuf:"varint,20,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
 	// Apply sets it from rules version 2 on. See internal/registry/spans.go.
-	HasFixedSpan  bool `protobuf:"varint,21,opt,name=has_fixed_span,json=hasFixedSpan,proto3" json:"has_fixed_span,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasFixedSpan bool `protobuf:"varint,21,opt,name=has_fixed_span,json=hasFixedSpan,proto3" json:"has_fixed_span,omitempty"`
+	// As in bcr.v1.Scope.
+	FromLogIndex uint32 `protobuf:"varint,22,opt,name=from_log_index,json=fromLogIndex,proto3" json:"from_log_index,omitempty"`
+	EndLogIndex  uint32 `protobuf:"varint,23,opt,name=end_log_index,json=endLogIndex,proto3" json:"end_log_index,omitempty"`
+	// The timestamp of block through_height - 1. It is set only if end_log_index is, and from_height is below through_height.
+	PrecedingTimestamp uint64 `protobuf:"varint,24,opt,name=preceding_timestamp,json=precedingTimestamp,proto3" json:"preceding_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -443,6 +448,27 @@ func (x *Claim) GetHasFixedSpan() bool {
 	return false
 }
 
+func (x *Claim) GetFromLogIndex() uint32 {
+	if x != nil {
+		return x.FromLogIndex
+	}
+	return 0
+}
+
+func (x *Claim) GetEndLogIndex() uint32 {
+	if x != nil {
+		return x.EndLogIndex
+	}
+	return 0
+}
+
+func (x *Claim) GetPrecedingTimestamp() uint64 {
+	if x != nil {
+		return x.PrecedingTimestamp
+	}
+	return 0
+}
+
 // Series is the definition and the coverage of a series. Its size does not depend on its claim count.
 type Series struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -564,17 +590,20 @@ func (x *Series) GetReservedUntilMs() uint64 {
 	return 0
 }
 
-// Run is a non-empty range of heights, from from_height to before end_height, that adjacent claims of a series cover.
-// Those below final_end_height are final. The others are open, and their order by height is their seal order.
+// Run is a non-empty range that adjacent claims of a series cover. Each of its three bounds is a height and a log index,
+// as in claim.Bound. The claims before the final end are final. The others are open, and lie in their seal order.
 type Run struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	FromHeight     uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	FinalEndHeight uint64                 `protobuf:"varint,2,opt,name=final_end_height,json=finalEndHeight,proto3" json:"final_end_height,omitempty"`
 	EndHeight      uint64                 `protobuf:"varint,3,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
-	// The run is one oversized block, and has no claim. final_end_height equals end_height.
-	Skipped       bool `protobuf:"varint,4,opt,name=skipped,proto3" json:"skipped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only under rules versions 0 to 2: the run is one oversized block, and has no claim. Its final end is its end.
+	Skipped          bool   `protobuf:"varint,4,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	FromLogIndex     uint32 `protobuf:"varint,5,opt,name=from_log_index,json=fromLogIndex,proto3" json:"from_log_index,omitempty"`
+	FinalEndLogIndex uint32 `protobuf:"varint,6,opt,name=final_end_log_index,json=finalEndLogIndex,proto3" json:"final_end_log_index,omitempty"`
+	EndLogIndex      uint32 `protobuf:"varint,7,opt,name=end_log_index,json=endLogIndex,proto3" json:"end_log_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -633,6 +662,27 @@ func (x *Run) GetSkipped() bool {
 		return x.Skipped
 	}
 	return false
+}
+
+func (x *Run) GetFromLogIndex() uint32 {
+	if x != nil {
+		return x.FromLogIndex
+	}
+	return 0
+}
+
+func (x *Run) GetFinalEndLogIndex() uint32 {
+	if x != nil {
+		return x.FinalEndLogIndex
+	}
+	return 0
+}
+
+func (x *Run) GetEndLogIndex() uint32 {
+	if x != nil {
+		return x.EndLogIndex
+	}
+	return 0
 }
 
 // Settlement records how a claim left the open status. The amounts follow from the status and the bond.
@@ -1101,7 +1151,7 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"Revocation\x12%\n" +
 	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12(\n" +
 	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\x12)\n" +
-	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\"\xbd\x05\n" +
+	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\"\xb8\x06\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\fR\aaccount\x12%\n" +
@@ -1126,7 +1176,10 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\fmembers_root\x18\x12 \x01(\fR\vmembersRoot\x12*\n" +
 	"\x11has_external_body\x18\x13 \x01(\bR\x0fhasExternalBody\x12\x1b\n" +
 	"\tseries_id\x18\x14 \x01(\x04R\bseriesId\x12$\n" +
-	"\x0ehas_fixed_span\x18\x15 \x01(\bR\fhasFixedSpan\"\xd7\x02\n" +
+	"\x0ehas_fixed_span\x18\x15 \x01(\bR\fhasFixedSpan\x12$\n" +
+	"\x0efrom_log_index\x18\x16 \x01(\rR\ffromLogIndex\x12\"\n" +
+	"\rend_log_index\x18\x17 \x01(\rR\vendLogIndex\x12/\n" +
+	"\x13preceding_timestamp\x18\x18 \x01(\x04R\x12precedingTimestamp\"\xd7\x02\n" +
 	"\x06Series\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1139,14 +1192,17 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x10retraction_count\x18\t \x01(\x04R\x0fretractionCount\x12*\n" +
 	"\x11reserved_until_ms\x18\n" +
 	" \x01(\x04R\x0freservedUntilMsB\x0f\n" +
-	"\r_first_height\"\x89\x01\n" +
+	"\r_first_height\"\x82\x02\n" +
 	"\x03Run\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12(\n" +
 	"\x10final_end_height\x18\x02 \x01(\x04R\x0efinalEndHeight\x12\x1d\n" +
 	"\n" +
 	"end_height\x18\x03 \x01(\x04R\tendHeight\x12\x18\n" +
-	"\askipped\x18\x04 \x01(\bR\askipped\"\x95\x02\n" +
+	"\askipped\x18\x04 \x01(\bR\askipped\x12$\n" +
+	"\x0efrom_log_index\x18\x05 \x01(\rR\ffromLogIndex\x12-\n" +
+	"\x13final_end_log_index\x18\x06 \x01(\rR\x10finalEndLogIndex\x12\"\n" +
+	"\rend_log_index\x18\a \x01(\rR\vendLogIndex\"\x95\x02\n" +
 	"\n" +
 	"Settlement\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.bcr.v1.ClaimStatusR\x06status\x12!\n" +

@@ -833,8 +833,13 @@ type Scope struct {
 	FromHeight    uint64                 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	ThroughHeight uint64                 `protobuf:"varint,3,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"`
 	// Empty for a scope without a subject.
-	Subject       string  `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
-	Filter        *Filter `protobuf:"bytes,5,opt,name=filter,proto3" json:"filter,omitempty"`
+	Subject string  `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
+	Filter  *Filter `protobuf:"bytes,5,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Only a series claim may set these two. The scope excludes the events of block from_height whose log index is below
+	// from_log_index.
+	FromLogIndex uint32 `protobuf:"varint,6,opt,name=from_log_index,json=fromLogIndex,proto3" json:"from_log_index,omitempty"`
+	// Unless it is 0, the scope excludes the events of block through_height whose log index is at least end_log_index.
+	EndLogIndex   uint32 `protobuf:"varint,7,opt,name=end_log_index,json=endLogIndex,proto3" json:"end_log_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +909,89 @@ func (x *Scope) GetFilter() *Filter {
 	return nil
 }
 
+func (x *Scope) GetFromLogIndex() uint32 {
+	if x != nil {
+		return x.FromLogIndex
+	}
+	return 0
+}
+
+func (x *Scope) GetEndLogIndex() uint32 {
+	if x != nil {
+		return x.EndLogIndex
+	}
+	return 0
+}
+
+// EventRange is an inclusive range of heights that may begin and end inside a block. Its fields are those of Scope.
+type EventRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromHeight    uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	ThroughHeight uint64                 `protobuf:"varint,2,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"`
+	FromLogIndex  uint32                 `protobuf:"varint,3,opt,name=from_log_index,json=fromLogIndex,proto3" json:"from_log_index,omitempty"`
+	EndLogIndex   uint32                 `protobuf:"varint,4,opt,name=end_log_index,json=endLogIndex,proto3" json:"end_log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventRange) Reset() {
+	*x = EventRange{}
+	mi := &file_bcr_v1_types_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventRange) ProtoMessage() {}
+
+func (x *EventRange) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_types_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventRange.ProtoReflect.Descriptor instead.
+func (*EventRange) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_types_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *EventRange) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+func (x *EventRange) GetThroughHeight() uint64 {
+	if x != nil {
+		return x.ThroughHeight
+	}
+	return 0
+}
+
+func (x *EventRange) GetFromLogIndex() uint32 {
+	if x != nil {
+		return x.FromLogIndex
+	}
+	return 0
+}
+
+func (x *EventRange) GetEndLogIndex() uint32 {
+	if x != nil {
+		return x.EndLogIndex
+	}
+	return 0
+}
+
 // HeightRange is an inclusive range of heights.
 type HeightRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -915,7 +1003,7 @@ type HeightRange struct {
 
 func (x *HeightRange) Reset() {
 	*x = HeightRange{}
-	mi := &file_bcr_v1_types_proto_msgTypes[13]
+	mi := &file_bcr_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1015,7 @@ func (x *HeightRange) String() string {
 func (*HeightRange) ProtoMessage() {}
 
 func (x *HeightRange) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_types_proto_msgTypes[13]
+	mi := &file_bcr_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1028,7 @@ func (x *HeightRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRange.ProtoReflect.Descriptor instead.
 func (*HeightRange) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_bcr_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeightRange) GetFromHeight() uint64 {
@@ -971,7 +1059,7 @@ type Authorization struct {
 
 func (x *Authorization) Reset() {
 	*x = Authorization{}
-	mi := &file_bcr_v1_types_proto_msgTypes[14]
+	mi := &file_bcr_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1071,7 @@ func (x *Authorization) String() string {
 func (*Authorization) ProtoMessage() {}
 
 func (x *Authorization) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_types_proto_msgTypes[14]
+	mi := &file_bcr_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1084,7 @@ func (x *Authorization) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authorization.ProtoReflect.Descriptor instead.
 func (*Authorization) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_bcr_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Authorization) GetAccount() string {
@@ -1049,7 +1137,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_bcr_v1_types_proto_msgTypes[15]
+	mi := &file_bcr_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1149,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_types_proto_msgTypes[15]
+	mi := &file_bcr_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1162,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_bcr_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Claim) GetAuthorization() *Authorization {
@@ -1131,7 +1219,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_bcr_v1_types_proto_msgTypes[16]
+	mi := &file_bcr_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1231,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_types_proto_msgTypes[16]
+	mi := &file_bcr_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1244,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_bcr_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Transfer) GetAuthorization() *Authorization {
@@ -1195,7 +1283,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_bcr_v1_types_proto_msgTypes[17]
+	mi := &file_bcr_v1_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1295,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_types_proto_msgTypes[17]
+	mi := &file_bcr_v1_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1308,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_types_proto_rawDescGZIP(), []int{17}
+	return file_bcr_v1_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Watermark) GetWatcher() string {
@@ -1270,7 +1358,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_bcr_v1_types_proto_msgTypes[18]
+	mi := &file_bcr_v1_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1370,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_types_proto_msgTypes[18]
+	mi := &file_bcr_v1_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1383,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_types_proto_rawDescGZIP(), []int{18}
+	return file_bcr_v1_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Limits) GetMinBond() uint64 {
@@ -1330,7 +1418,7 @@ type SweepQuorum struct {
 
 func (x *SweepQuorum) Reset() {
 	*x = SweepQuorum{}
-	mi := &file_bcr_v1_types_proto_msgTypes[19]
+	mi := &file_bcr_v1_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1430,7 @@ func (x *SweepQuorum) String() string {
 func (*SweepQuorum) ProtoMessage() {}
 
 func (x *SweepQuorum) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_types_proto_msgTypes[19]
+	mi := &file_bcr_v1_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1443,7 @@ func (x *SweepQuorum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepQuorum.ProtoReflect.Descriptor instead.
 func (*SweepQuorum) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_types_proto_rawDescGZIP(), []int{19}
+	return file_bcr_v1_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SweepQuorum) GetWatchers() []string {
@@ -1385,7 +1473,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_bcr_v1_types_proto_msgTypes[20]
+	mi := &file_bcr_v1_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1485,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_types_proto_msgTypes[20]
+	mi := &file_bcr_v1_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1498,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_types_proto_rawDescGZIP(), []int{20}
+	return file_bcr_v1_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -1509,14 +1597,23 @@ const file_bcr_v1_types_proto_rawDesc = "" +
 	"\x05slots\x18\x03 \x03(\tR\x05slots\"L\n" +
 	"\x06Filter\x12(\n" +
 	"\aclauses\x18\x01 \x03(\v2\x0e.bcr.v1.ClauseR\aclauses\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xae\x01\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xf8\x01\n" +
 	"\x05Scope\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12\x1f\n" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +
 	"fromHeight\x12%\n" +
 	"\x0ethrough_height\x18\x03 \x01(\x04R\rthroughHeight\x12\x18\n" +
 	"\asubject\x18\x04 \x01(\tR\asubject\x12&\n" +
-	"\x06filter\x18\x05 \x01(\v2\x0e.bcr.v1.FilterR\x06filter\"U\n" +
+	"\x06filter\x18\x05 \x01(\v2\x0e.bcr.v1.FilterR\x06filter\x12$\n" +
+	"\x0efrom_log_index\x18\x06 \x01(\rR\ffromLogIndex\x12\"\n" +
+	"\rend_log_index\x18\a \x01(\rR\vendLogIndex\"\x9e\x01\n" +
+	"\n" +
+	"EventRange\x12\x1f\n" +
+	"\vfrom_height\x18\x01 \x01(\x04R\n" +
+	"fromHeight\x12%\n" +
+	"\x0ethrough_height\x18\x02 \x01(\x04R\rthroughHeight\x12$\n" +
+	"\x0efrom_log_index\x18\x03 \x01(\rR\ffromLogIndex\x12\"\n" +
+	"\rend_log_index\x18\x04 \x01(\rR\vendLogIndex\"U\n" +
 	"\vHeightRange\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12%\n" +
@@ -1572,7 +1669,7 @@ func file_bcr_v1_types_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_types_proto_rawDescData
 }
 
-var file_bcr_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_bcr_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_bcr_v1_types_proto_goTypes = []any{
 	(*Position)(nil),         // 0: bcr.v1.Position
 	(*Event)(nil),            // 1: bcr.v1.Event
@@ -1587,14 +1684,15 @@ var file_bcr_v1_types_proto_goTypes = []any{
 	(*Clause)(nil),           // 10: bcr.v1.Clause
 	(*Filter)(nil),           // 11: bcr.v1.Filter
 	(*Scope)(nil),            // 12: bcr.v1.Scope
-	(*HeightRange)(nil),      // 13: bcr.v1.HeightRange
-	(*Authorization)(nil),    // 14: bcr.v1.Authorization
-	(*Claim)(nil),            // 15: bcr.v1.Claim
-	(*Transfer)(nil),         // 16: bcr.v1.Transfer
-	(*Watermark)(nil),        // 17: bcr.v1.Watermark
-	(*Limits)(nil),           // 18: bcr.v1.Limits
-	(*SweepQuorum)(nil),      // 19: bcr.v1.SweepQuorum
-	(*Replica)(nil),          // 20: bcr.v1.Replica
+	(*EventRange)(nil),       // 13: bcr.v1.EventRange
+	(*HeightRange)(nil),      // 14: bcr.v1.HeightRange
+	(*Authorization)(nil),    // 15: bcr.v1.Authorization
+	(*Claim)(nil),            // 16: bcr.v1.Claim
+	(*Transfer)(nil),         // 17: bcr.v1.Transfer
+	(*Watermark)(nil),        // 18: bcr.v1.Watermark
+	(*Limits)(nil),           // 19: bcr.v1.Limits
+	(*SweepQuorum)(nil),      // 20: bcr.v1.SweepQuorum
+	(*Replica)(nil),          // 21: bcr.v1.Replica
 }
 var file_bcr_v1_types_proto_depIdxs = []int32{
 	0,  // 0: bcr.v1.Event.position:type_name -> bcr.v1.Position
@@ -1607,9 +1705,9 @@ var file_bcr_v1_types_proto_depIdxs = []int32{
 	2,  // 7: bcr.v1.EventProof.header:type_name -> bcr.v1.Header
 	10, // 8: bcr.v1.Filter.clauses:type_name -> bcr.v1.Clause
 	11, // 9: bcr.v1.Scope.filter:type_name -> bcr.v1.Filter
-	14, // 10: bcr.v1.Claim.authorization:type_name -> bcr.v1.Authorization
+	15, // 10: bcr.v1.Claim.authorization:type_name -> bcr.v1.Authorization
 	12, // 11: bcr.v1.Claim.scope:type_name -> bcr.v1.Scope
-	14, // 12: bcr.v1.Transfer.authorization:type_name -> bcr.v1.Authorization
+	15, // 12: bcr.v1.Transfer.authorization:type_name -> bcr.v1.Authorization
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -1628,7 +1726,7 @@ func file_bcr_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_types_proto_rawDesc), len(file_bcr_v1_types_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
