@@ -46,8 +46,8 @@ func applyReferenceLog(state *registrytest.Registry) {
 }
 
 func TestEachRulesVersionReproducesTheStateOfItsRelease(t *testing.T) {
-	// v0.1.0 and v0.2.0 computed the first two hashes. A hash never changes after its release.
-	expectedHashes := [statemachine.RulesVersion + 1]string{
+	// v0.1.0, v0.2.0 and v0.3.0 computed these hashes. A hash never changes after its release.
+	expectedHashes := []string{
 		"0x2ed8e34bebf4d7ebf92d0606fb65ae03f7c992621dce79a481f774db1868ed65",
 		"0x2da69ca8e24070700504f59cfcefa34e3a298a21acce590487662a62218ef9d9",
 		"0xa0174b94b603d6c5c21c4b16e54081cea071abc554f95563e23a33830d235042",
@@ -57,6 +57,26 @@ func TestEachRulesVersionReproducesTheStateOfItsRelease(t *testing.T) {
 		applyReferenceLog(state)
 		require.Equal(t, expected, hashState(t, state).Hex(), "rules version %d", version)
 	}
+}
+
+func TestRulesVersion2ReproducesTheSeriesAndBurstsOfItsRelease(t *testing.T) {
+	state := newRegistryWithRules(t, 2)
+	applyBursts(state, rand.New(rand.NewPCG(3, 4)))
+	state.AddSeries(0)
+	head := state.Chain.Head()
+	require.Nil(t, state.Refute(state.Seal(state.NewSeriesClaim(0, head), firstEvent), firstEvent).Err)
+	state.AdvanceClock(1 << 20)
+	falseSeal := state.Seal(state.NewSeriesClaim(0, head), secondEvent)
+	state.AdvanceClock(windowMs)
+	require.Nil(t, state.SubmitEvidence(falseSeal, secondEvent).Err)
+	state.AdvanceClock(1 << 20)
+	state.Seal(state.NewSeriesClaim(0, head))
+	applyRefusedRequests(state)
+	sealEmptyClaims(state, 3000)
+	state.Tick(0)
+	state.Tick(windowMs)
+	// v0.3.0 computed this hash.
+	require.Equal(t, "0x48c63515f8b10ee091bc39e773a0df0dd6c82952b5a03a440b38da6297069753", hashState(t, state).Hex())
 }
 
 // applyRefusedRequests applies one request for each reason that can be stored, and returns the results.
