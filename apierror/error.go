@@ -19,6 +19,8 @@ type Error struct {
 	CommitIndex uint64
 	// Stored reports that the registry stored the refusal under the request's id, so no attempt succeeds.
 	Stored bool
+	// isDeclaredConclusive is set if the server declared a refusal conclusive that this release would not.
+	isDeclaredConclusive bool
 }
 
 // New returns an Error with a formatted message.
@@ -37,6 +39,7 @@ func (e *Error) ToProto() *bcrv1.ErrorDetail {
 		MemberIndex: e.MemberIndex,
 		CommitIndex: e.CommitIndex,
 		Stored:      e.Stored,
+		Conclusive:  e.IsConclusive(),
 	}
 }
 
@@ -84,7 +87,7 @@ func (e *Error) IsConclusive() bool {
 	case WrongEpoch: // The earlier attempt may have been applied in its own epoch.
 		return false
 	default:
-		return e.Stored || (e.Reason >= InvalidArgument && e.Reason < Expired)
+		return e.Stored || e.isDeclaredConclusive || (e.Reason >= InvalidArgument && e.Reason < Expired)
 	}
 }
 
@@ -93,7 +96,9 @@ func FromProto(message string, detail *bcrv1.ErrorDetail) *Error {
 	if detail == nil {
 		return New(Internal, "%s", message)
 	}
-	return &Error{
+	decoded := &Error{
 		Reason: detail.GetReason(), Message: message, MemberIndex: detail.MemberIndex, CommitIndex: detail.GetCommitIndex(), Stored: detail.GetStored(),
 	}
+	decoded.isDeclaredConclusive = detail.GetConclusive() && !decoded.IsConclusive()
+	return decoded
 }

@@ -923,6 +923,8 @@ type ProbeReply struct {
 	Leader    bool        `protobuf:"varint,8,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The prober fenced recently, and must not depose the leader again yet.
 	FenceDeferred bool `protobuf:"varint,9,opt,name=fence_deferred,json=fenceDeferred,proto3" json:"fence_deferred,omitempty"`
+	// The epoch of the sender's state. Logs of different epochs are unrelated, although their entry ids overlap.
+	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1020,13 @@ func (x *ProbeReply) GetFenceDeferred() bool {
 		return x.FenceDeferred
 	}
 	return false
+}
+
+func (x *ProbeReply) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type VoterSet struct {
@@ -1691,7 +1700,7 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\x97\x03\n" +
+	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xad\x03\n" +
 	"\n" +
 	"ProbeReply\x128\n" +
 	"\x05probe\x18\x01 \x01(\v2\".bcr.internal.replication.v1.ProbeR\x05probe\x12\x1a\n" +
@@ -1703,7 +1712,9 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"voter_sets\x18\x06 \x03(\v2%.bcr.internal.replication.v1.VoterSetR\tvoterSets\x12=\n" +
 	"\amembers\x18\a \x03(\v2#.bcr.internal.replication.v1.MemberR\amembers\x12\x16\n" +
 	"\x06leader\x18\b \x01(\bR\x06leader\x12%\n" +
-	"\x0efence_deferred\x18\t \x01(\bR\rfenceDeferred\"\x1c\n" +
+	"\x0efence_deferred\x18\t \x01(\bR\rfenceDeferred\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\"\x1c\n" +
 	"\bVoterSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xab\x01\n" +
 	"\x05Fetch\x12\x14\n" +

@@ -189,7 +189,9 @@ type ErrorDetail struct {
 	// The commit index at which the request was evaluated, or 0.
 	CommitIndex uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The refusal is stored under the request's id, so every attempt gets it.
-	Stored        bool `protobuf:"varint,5,opt,name=stored,proto3" json:"stored,omitempty"`
+	Stored bool `protobuf:"varint,5,opt,name=stored,proto3" json:"stored,omitempty"`
+	// No attempt of the same request was or will be applied, including an earlier one with an unknown outcome.
+	Conclusive    bool `protobuf:"varint,6,opt,name=conclusive,proto3" json:"conclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *ErrorDetail) GetStored() bool {
 	return false
 }
 
+func (x *ErrorDetail) GetConclusive() bool {
+	if x != nil {
+		return x.Conclusive
+	}
+	return false
+}
+
 // ErrorReport is what a failed command prints under --json.
 type ErrorReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -316,13 +325,16 @@ var File_bcr_v1_errors_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_errors_proto_rawDesc = "" +
 	"\n" +
-	"\x13bcr/v1/errors.proto\x12\x06bcr.v1\"\xc7\x01\n" +
+	"\x13bcr/v1/errors.proto\x12\x06bcr.v1\"\xe7\x01\n" +
 	"\vErrorDetail\x12&\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x0e.bcr.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12&\n" +
 	"\fmember_index\x18\x03 \x01(\rH\x00R\vmemberIndex\x88\x01\x01\x12!\n" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12\x16\n" +
-	"\x06stored\x18\x05 \x01(\bR\x06storedB\x0f\n" +
+	"\x06stored\x18\x05 \x01(\bR\x06stored\x12\x1e\n" +
+	"\n" +
+	"conclusive\x18\x06 \x01(\bR\n" +
+	"conclusiveB\x0f\n" +
 	"\r_member_index\"P\n" +
 	"\vErrorReport\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
