@@ -9,7 +9,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 )
 
@@ -20,118 +19,121 @@ const (
 	Repayments      = "repayments"
 )
 
-// listDate is the day on which the contracts of every chain were last compared with the protocols' own lists.
-const listDate = "2027-01-08"
-
-var commonExclusions = []string{
-	"Other chains and protocols, and markets added after " + listDate,
-	"Positions that a wallet holds through a proxy contract or a sub-account",
-}
-
 // unlistedProtocols is what a fixed list of contracts and wallet slots cannot cover.
 var unlistedProtocols = []string{
 	"Protocols whose markets come from factories, such as Euler v2 and LlamaLend",
 	"Protocols whose events name no wallet, such as Maker, Fluid and Liquity v2",
 }
 
-// catalog is the listed protocols of one chain, and the built-in policies that follow from them.
-type catalog struct {
+// chainListing is the listed protocols of one chain, and the built-in policies that follow from them.
+type chainListing struct {
 	chain      Chain
+	title      string
 	protocols  []Protocol
 	byContract map[common.Address]*Protocol
-	builtins   []Policy
+	names      []string
+	// versions holds the versions of each of names, oldest first.
+	versions map[string][]Policy
 }
 
-var listCatalogs = sync.OnceValue(func() []catalog {
-	return []catalog{
-		newCatalog(Mainnet, "Ethereum mainnet", mainnetProtocols),
-		newCatalog(OPMainnet, "OP Mainnet", opMainnetProtocols),
-		newCatalog(Base, "Base", baseProtocols),
-		newCatalog(Arbitrum, "Arbitrum One", arbitrumProtocols),
+var listChains = sync.OnceValue(func() []*chainListing {
+	return []*chainListing{
+		newChainListing(Mainnet, "Ethereum mainnet", mainnetProtocols),
+		newChainListing(OPMainnet, "OP Mainnet", opMainnetProtocols),
+		newChainListing(Base, "Base", baseProtocols),
+		newChainListing(Arbitrum, "Arbitrum One", arbitrumProtocols),
 	}
 })
 
-func newCatalog(chain Chain, chainTitle string, protocols []Protocol) catalog {
-	result := catalog{chain: chain, protocols: protocols, byContract: make(map[common.Address]*Protocol)}
-	addBuiltin := func(name, subject string, kind EventKind, covered []Protocol, exclusions ...string) {
+func newChainListing(chain Chain, title string, protocols []Protocol) *chainListing {
+	result := &chainListing{
+		chain: chain, title: title, protocols: protocols, byContract: make(map[common.Address]*Protocol), versions: make(map[string][]Policy),
+	}
+	for i, protocol := range protocols {
+		for _, contract := range protocol.Contracts {
+			result.byContract[contract] = &protocols[i]
+		}
+		result.addVersions(protocol.Name, "No liquidation", Liquidation, protocols[i:i+1], nil)
+	}
+	result.addVersions(NeverLiquidated, "No liquidation", Liquidation, protocols, unlistedProtocols)
+	result.addVersions(Borrows, "Borrows", Borrow, protocols, unlistedProtocols)
+	result.addVersions(Repayments, "Repayments", Repay, protocols, unlistedProtocols)
+	return result
+}
+
+// addVersions defines a version of name for each release that gave it more terms.
+func (l *chainListing) addVersions(name, subject string, kind EventKind, protocols []Protocol, otherExclusions []string) {
+	l.names = append(l.names, name)
+	releases := ListReleases()
+	if kind != Liquidation {
+		releases = releases[1:] // The first release had only policies for liquidations.
+	}
+	for _, release := range releases {
 		var clauses []claim.Clause
 		var titles []string
-		exclusions = slices.Concat(commonExclusions, exclusions)
-		for _, protocol := range covered {
+		exclusions := append([]string{
+			"Other chains and protocols, and markets that were not listed on " + release.Date,
+			"Positions that a wallet holds through a proxy contract or a sub-account",
+		}, otherExclusions...)
+		for _, protocol := range selectAtDate(protocols, release.Date) {
 			added := protocol.buildClauses(kind)
 			if len(added) == 0 {
 				exclusions = append(exclusions, protocol.Title)
 				continue
 			}
 			clauses, titles = append(clauses, added...), append(titles, protocol.Title)
+			if len(protocols) == 1 {
+				titles[0] += ": " + protocol.Markets
+			}
 			if kind == Liquidation {
 				exclusions = append(exclusions, protocol.Exclusions...)
 			}
 		}
-		if len(covered) == 1 {
-			titles[0] += ": " + covered[0].Markets
+		if len(clauses) == 0 {
+			continue
 		}
-		result.builtins = append(result.builtins, Policy{
+		filter := mustDefine(claim.NewFilterFromClauses(clauses))
+		if earlier := l.versions[name]; len(earlier) > 0 && earlier[len(earlier)-1].Filter.Hash() == filter.Hash() {
+			continue
+		}
+		l.versions[name] = append(l.versions[name], Policy{
 			Name:        name,
-			Description: fmt.Sprintf("%s on %s in %s.", subject, chainTitle, strings.Join(titles, ", ")),
-			ChainID:     uint64(chain),
-			Date:        listDate,
+			Version:     name + "@" + release.Date,
+			Description: fmt.Sprintf("%s on %s in %s.", subject, l.title, strings.Join(titles, ", ")),
+			ChainID:     uint64(l.chain),
+			Date:        release.Date,
 			Exclusions:  slices.Clip(exclusions),
-			Filter:      mustDefine(claim.NewFilterFromClauses(clauses)),
+			Filter:      filter,
 			MaxAge:      DefaultMaxAge,
 		})
 	}
-	for i, protocol := range protocols {
-		for _, contract := range protocol.Contracts {
-			result.byContract[contract] = &protocols[i]
-		}
-		addBuiltin(protocol.Name, "No liquidation", Liquidation, protocols[i:i+1])
-	}
-	addBuiltin(NeverLiquidated, "No liquidation", Liquidation, protocols, unlistedProtocols...)
-	addBuiltin(Borrows, "Borrows", Borrow, protocols, unlistedProtocols...)
-	addBuiltin(Repayments, "Repayments", Repay, protocols, unlistedProtocols...)
-	return result
 }
 
-// getCatalog returns an empty catalog for a chain without listed protocols.
-func (c Chain) getCatalog() catalog {
-	for _, candidate := range listCatalogs() {
+var emptyListing chainListing
+
+// getListing returns an empty listing for a chain without listed protocols.
+func (c Chain) getListing() *chainListing {
+	for _, candidate := range listChains() {
 		if candidate.chain == cmp.Or(c, Mainnet) {
 			return candidate
 		}
 	}
-	return catalog{}
+	return &emptyListing
 }
 
-// ListProtocols returns the protocols behind the built-in policies of c. The caller must not modify them.
-func (c Chain) ListProtocols() []Protocol { return c.getCatalog().protocols }
+// ListProtocols returns the protocols behind the newest built-in policies of c. The caller must not modify them.
+func (c Chain) ListProtocols() []Protocol { return c.getListing().protocols }
 
 // FindProtocol returns the listed protocol that has contract on c, or nil. The caller must not modify it.
 func (c Chain) FindProtocol(contract common.Address) *Protocol {
-	return c.getCatalog().byContract[contract]
+	return c.getListing().byContract[contract]
 }
 
-// ListBuiltins returns one policy for each protocol of c, and then NeverLiquidated, Borrows and Repayments.
-func (c Chain) ListBuiltins() []Policy { return slices.Clone(c.getCatalog().builtins) }
+// ListBuiltins is Catalog.ListBuiltins with the newest versions.
+func (c Chain) ListBuiltins() []Policy { return Catalog{Chain: c}.ListBuiltins() }
 
-// GetBuiltin returns the named built-in policy of c. The error is FailedPrecondition if c has none, and otherwise
-// InvalidArgument with a list of the names.
-func (c Chain) GetBuiltin(name string) (Policy, error) {
-	builtins := c.getCatalog().builtins
-	if index := slices.IndexFunc(builtins, func(builtin Policy) bool { return builtin.Name == name }); index >= 0 {
-		return builtins[index], nil
-	}
-	if len(builtins) == 0 {
-		return Policy{}, apierror.New(apierror.FailedPrecondition,
-			"%.200q is not a built-in policy of chain %d (only chains %d, %d, %d and %d have any)", name, c, Mainnet, OPMainnet, Base, Arbitrum)
-	}
-	var names []string
-	for _, builtin := range builtins {
-		names = append(names, builtin.Name)
-	}
-	return Policy{}, apierror.New(apierror.InvalidArgument,
-		"%.200q is not a built-in policy of chain %d (%s)", name, builtins[0].ChainID, strings.Join(names, ", "))
-}
+// GetBuiltin is Catalog.GetBuiltin, with a bare name for the newest version.
+func (c Chain) GetBuiltin(name string) (Policy, error) { return Catalog{Chain: c}.GetBuiltin(name) }
 
 // GetBuiltin returns the named built-in policy of Mainnet.
 func GetBuiltin(name string) (Policy, error) { return Mainnet.GetBuiltin(name) }

@@ -38,9 +38,9 @@ func CheckChain(sourceChainID, policyChainID uint64, filter *claim.Filter) error
 // findOtherChain returns a chain that lists a contract of filter that sourceChain does not list, or 0. Protocols reuse their
 // rollup addresses on other chains, so only Mainnet counts if sourceChain is 0 or has no listed protocols.
 func findOtherChain(sourceChain Chain, filter *claim.Filter) Chain {
-	sourceContracts, candidates := sourceChain.getCatalog().byContract, listCatalogs()
+	sourceContracts, candidates := sourceChain.getListing().byContract, listChains()
 	if sourceChain == 0 || sourceContracts == nil {
-		sourceContracts, candidates = nil, []catalog{Mainnet.getCatalog()}
+		sourceContracts, candidates = nil, []*chainListing{Mainnet.getListing()}
 	}
 	for _, group := range filter.Groups() {
 		if sourceContracts[group.Contract] != nil {

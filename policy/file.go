@@ -31,8 +31,14 @@ func Load(nameOrPath string) (Policy, error) { return Chain(0).Load(nameOrPath) 
 // Parse is Chain.Parse for a source of any chain, with the built-in policies of Mainnet.
 func Parse(content []byte) (Policy, error) { return Chain(0).Parse(content) }
 
-// Load returns the built-in policy of c with the given name, or else the policy in the file at that path.
-func (c Chain) Load(nameOrPath string) (Policy, error) {
+// Load is Catalog.Load, with a bare name for the newest version.
+func (c Chain) Load(nameOrPath string) (Policy, error) { return Catalog{Chain: c}.Load(nameOrPath) }
+
+// Parse is Catalog.Parse, with a bare name for the newest version.
+func (c Chain) Parse(content []byte) (Policy, error) { return Catalog{Chain: c}.Parse(content) }
+
+// Load returns the built-in policy of c with the given NAME or NAME@DATE, or else the policy in the file at that path.
+func (c Catalog) Load(nameOrPath string) (Policy, error) {
 	policy, builtinErr := c.GetBuiltin(nameOrPath)
 	if builtinErr == nil {
 		return policy, nil
@@ -58,7 +64,7 @@ func (c Chain) Load(nameOrPath string) (Policy, error) {
 
 // Parse reads a policy in YAML or JSON. It is strict, because a filter that matches nothing would make every
 // wallet CLEAN. A file without chain_id includes the built-in policies of c.
-func (c Chain) Parse(content []byte) (Policy, error) {
+func (c Catalog) Parse(content []byte) (Policy, error) {
 	root, err := parseDocument(content)
 	if err != nil {
 		return Policy{}, err
@@ -122,10 +128,12 @@ func convertJSONString(quoted []byte) []byte {
 }
 
 // buildFilter sets p.Filter. p takes the chain and the exclusions of the included policies, and their date if it is earlier.
-func (p *Policy) buildFilter(sourceChain Chain, included []string, clauseNodes []yaml.Node) (err error) {
+func (p *Policy) buildFilter(catalog Catalog, included []string, clauseNodes []yaml.Node) (err error) {
+	sourceChain := catalog.Chain
+	catalog.Chain = cmp.Or(Chain(p.ChainID), sourceChain)
 	var clauses []claim.Clause
 	for i := range clauseNodes {
-		parsed, allowNonstandard, err := parseClause(&clauseNodes[i], cmp.Or(Chain(p.ChainID), sourceChain))
+		parsed, allowNonstandard, err := parseClause(&clauseNodes[i], catalog.Chain)
 		if err != nil {
 			return err
 		}
@@ -138,7 +146,7 @@ func (p *Policy) buildFilter(sourceChain Chain, included []string, clauseNodes [
 		}
 	}
 	for _, name := range included {
-		builtin, err := cmp.Or(Chain(p.ChainID), sourceChain).GetBuiltin(name)
+		builtin, err := catalog.GetBuiltin(name)
 		if err != nil {
 			return fmt.Errorf("include: %w", err)
 		}
@@ -157,7 +165,7 @@ func (p *Policy) buildFilter(sourceChain Chain, included []string, clauseNodes [
 		return err
 	}
 	// A declaration can give an unlisted contract's event another layout, which the filter does not show.
-	p.AllowNonstandard = p.AllowNonstandard || cmp.Or(Chain(p.ChainID), sourceChain).CheckStandard(p.Filter) != nil
+	p.AllowNonstandard = p.AllowNonstandard || catalog.Chain.CheckStandard(p.Filter) != nil
 	return nil
 }
 

@@ -9,17 +9,19 @@ var (
 	aaveV3Repay = defineEvent(Repay, "user", "Repay(address indexed reserve, address indexed user, address indexed repayer, uint256, bool)")
 )
 
-// mainnetProtocols lists the deployments on Ethereum mainnet. A change to its contracts or liquidation events
-// changes the built-in filters, and existing claims do not cover the added terms.
+// mainnetProtocols lists the deployments on Ethereum mainnet. A published version never changes: to add a contract,
+// move the protocol's Date, Markets and contract count to earlierListings, append the contract, and set a new Date.
 //
-// A MinDeploymentHeight that is a whole number of millions is an indexer's start block, rounded down. The others
-// come from the protocol's own deployment files.
+// A MinDeploymentHeight that is a whole number of millions is a lower bound: an indexer's start block or start date,
+// rounded down. The others come from the protocol's own deployment files.
 var mainnetProtocols = []Protocol{
 	{
-		Name:      "aave-v1",
-		Title:     "Aave v1",
-		Markets:   "the main pool",
-		Contracts: defineContracts("0x398eC7346DcD622eDc5ae82352F02bE94C62d119"),
+		Name:                "aave-v1",
+		Title:               "Aave v1",
+		Markets:             "the main pool",
+		Date:                "2027-01-08",
+		MinDeploymentHeight: 7_000_000,
+		Contracts:           defineContracts("0x398eC7346DcD622eDc5ae82352F02bE94C62d119"),
 		Events: []EventLayout{
 			defineEvent(Liquidation, "user", "LiquidationCall(address indexed collateral, address indexed reserve, address indexed user,"+
 				" uint256, uint256, uint256, address liquidator, bool, uint256)"),
@@ -29,6 +31,8 @@ var mainnetProtocols = []Protocol{
 		Name:                "aave-v2",
 		Title:               "Aave v2",
 		Markets:             "the main, AMM, Arc and RWA pools",
+		Date:                "2027-01-08",
+		earlierListings:     []listing{{"2027-01-07", "the main, AMM and Arc pools", 3}},
 		MinDeploymentHeight: 11_000_000,
 		Contracts: defineContracts(
 			"0x7d2768dE32b0b80b7a3454c06BdAc94A69DDc7A9", // main
@@ -46,6 +50,7 @@ var mainnetProtocols = []Protocol{
 		Name:                "aave-v3",
 		Title:               "Aave v3",
 		Markets:             "the main, Lido, EtherFi and Horizon pools",
+		Date:                "2027-01-07",
 		MinDeploymentHeight: 16_000_000,
 		Contracts: defineContracts(
 			"0x87870Bca3F3fD6335C3F4ce8392D69350B4fA4E2", // main
@@ -61,9 +66,12 @@ var mainnetProtocols = []Protocol{
 		},
 	},
 	{
-		Name:    "aave-v4",
-		Title:   "Aave v4",
-		Markets: "17 spokes",
+		Name:                "aave-v4",
+		Title:               "Aave v4",
+		Markets:             "17 spokes",
+		Date:                "2027-01-08",
+		earlierListings:     []listing{{"2027-01-07", "12 spokes", 12}},
+		MinDeploymentHeight: 22_000_000,
 		Contracts: defineContracts(
 			"0x973a023A77420ba610f06b3858aD991Df6d85A08", // BLUECHIP_SPOKE
 			"0x58131E79531caB1d52301228d1f7b842F26B9649", // ETHENA_CORRELATED_SPOKE
@@ -95,6 +103,7 @@ var mainnetProtocols = []Protocol{
 		Name:                "spark",
 		Title:               "Spark",
 		Markets:             "the SparkLend pool",
+		Date:                "2027-01-07",
 		MinDeploymentHeight: 16_000_000,
 		Contracts: defineContracts(
 			"0xC13e21B648A5Ee794902342038FF3aDAB66BE987", // pool
@@ -109,6 +118,7 @@ var mainnetProtocols = []Protocol{
 		Name:                "compound-v2",
 		Title:               "Compound v2",
 		Markets:             "20 cToken markets",
+		Date:                "2027-01-07",
 		MinDeploymentHeight: 7_710_671,
 		Contracts: defineContracts(
 			"0xe65cdb6479bac1e22340e4e755fae7e509ecd06c", // cAAVE
@@ -142,6 +152,8 @@ var mainnetProtocols = []Protocol{
 		Name:                "compound-v3",
 		Title:               "Compound v3",
 		Markets:             "the USDC, WETH, USDT, wstETH, USDS, WBTC and two institutional markets",
+		Date:                "2027-01-08",
+		earlierListings:     []listing{{"2027-01-07", "the USDC, WETH, USDT, wstETH, USDS and WBTC markets", 6}},
 		MinDeploymentHeight: 15_000_000,
 		Contracts: defineContracts(
 			"0xc3d688B66703497DAA19211EEdff47f25384cdc3", // USDC
@@ -164,6 +176,7 @@ var mainnetProtocols = []Protocol{
 		Name:                "morpho-blue",
 		Title:               "Morpho Blue",
 		Markets:             "all markets",
+		Date:                "2027-01-07",
 		MinDeploymentHeight: 18_883_124,
 		Exclusions:          []string{"Morpho pre-liquidations, which contracts of a factory emit"},
 		Contracts: defineContracts(
@@ -179,6 +192,7 @@ var mainnetProtocols = []Protocol{
 		Name:                "morpho-midnight",
 		Title:               "Morpho Midnight",
 		Markets:             "all markets",
+		Date:                "2027-01-08",
 		MinDeploymentHeight: 25_798_183,
 		Contracts:           defineContracts("0x471686c42792F93528B000beF54bC10E3aa2045f"),
 		Events: []EventLayout{
@@ -190,6 +204,7 @@ var mainnetProtocols = []Protocol{
 		Name:                "morpho-optimizers-v2",
 		Title:               "Morpho v2 optimizers",
 		Markets:             "the Compound and Aave v2 optimizers",
+		Date:                "2027-01-08",
 		MinDeploymentHeight: 14_000_000,
 		Contracts:           defineContracts("0x8888882f8f843896699869179fb6e4f7e3b58888", "0x777777c9898d384f785ee44acfe945efdff5f3e0"),
 		Events: []EventLayout{
@@ -201,6 +216,7 @@ var mainnetProtocols = []Protocol{
 		Name:                "morpho-optimizer-v3",
 		Title:               "Morpho v3 optimizer",
 		Markets:             "the Aave v3 optimizer",
+		Date:                "2027-01-08",
 		MinDeploymentHeight: 17_000_000,
 		Contracts:           defineContracts("0x33333aea097c193e66081e930c33020272b33333"),
 		Events: []EventLayout{
@@ -212,15 +228,19 @@ var mainnetProtocols = []Protocol{
 		Name:                "liquity-v1",
 		Title:               "Liquity v1",
 		Markets:             "all troves",
+		Date:                "2027-01-08",
 		MinDeploymentHeight: 12_178_551,
 		Contracts:           defineContracts("0xA39739EF8b0231DbFA0DcdA07d7e29faAbCf4bb2"),
 		Events:              []EventLayout{defineEvent(Liquidation, "borrower", "TroveLiquidated(address indexed borrower, uint256, uint256, uint8)")},
 	},
 	{
-		Name:       "crvusd",
-		Title:      "crvUSD",
-		Markets:    "the first six controllers",
-		Exclusions: []string{"Soft liquidations of crvUSD, and the later controllers of its factory"},
+		Name:                "crvusd",
+		Title:               "crvUSD",
+		Markets:             "the first nine controllers",
+		Date:                "2027-01-09",
+		earlierListings:     []listing{{"2027-01-08", "the first six controllers", 6}},
+		MinDeploymentHeight: 17_000_000,
+		Exclusions:          []string{"Soft liquidations of crvUSD, and the later controllers of its factory"},
 		Contracts: defineContracts(
 			"0x8472A9A7632b173c8Cf3a86D3afec50c35548e76", // sfrxETH
 			"0x100daa78fc509db39ef7d04de0c1abd299f4c6ce", // wstETH
@@ -228,6 +248,9 @@ var mainnetProtocols = []Protocol{
 			"0xa920de414ea4ab66b97da1bfe9e6eca7d4219635", // WETH
 			"0xec0820efafc41d8943ee8de495fc9ba8495b15cf", // sfrxETH v2
 			"0x1c91da0223c763d2e0173243eadaa0a2ea47e704", // tBTC
+			"0x652aEa6B22310C89DCc506710CaD24d2Dba56B11", // weETH
+			"0xf8C786b1064889fFd3c8A08B48D5e0c159F4cBe3", // cbBTC
+			"0x8aca5A776a878Ea1F8967e70a23b8563008f58Ef", // LBTC
 		),
 		Events: []EventLayout{defineEvent(Liquidation, "user", "Liquidate(address indexed liquidator, address indexed user, uint256, uint256, uint256)")},
 	},

@@ -25,7 +25,9 @@ const (
 
 // Policy is the events that a wallet must not have, and the claims that a lender accepts as evidence of that.
 type Policy struct {
-	Name        string
+	Name string
+	// Version is NAME@DATE for a built-in policy, and identifies its Filter on its chain for ever. It is empty for a file.
+	Version     string
 	Description string
 	// ChainID is the chain of the contracts in Filter. A registry of another chain refuses the policy. See CheckChain for 0.
 	ChainID uint64

@@ -47,7 +47,7 @@ func TestBuiltinsSelectTheBorrowerOfEachLiquidation(t *testing.T) {
 		"morpho-optimizers-v2": {2, "0xc2c75a73164c2efcbb9f74bfa511cd0866489d90687831a7217b3dbeeb697088", claim.Topic1},
 		"morpho-optimizer-v3":  {1, "0xc2c75a73164c2efcbb9f74bfa511cd0866489d90687831a7217b3dbeeb697088", claim.Topic2},
 		"liquity-v1":           {1, "0xea67486ed7ebe3eea8ab3390efd4a3c8aae48be5bea27df104a8af786c408434", claim.Topic1},
-		"crvusd":               {6, "0x642dd4d37ddd32036b9797cec464c0045dd2118c549066ae6b0f88e32240c2d0", claim.Topic2},
+		"crvusd":               {9, "0x642dd4d37ddd32036b9797cec464c0045dd2118c549066ae6b0f88e32240c2d0", claim.Topic2},
 	} {
 		filter := getBuiltin(t, name).Filter
 		require.Len(t, filter.Terms(), expected.termCount, name)
@@ -94,6 +94,11 @@ func TestProtocolsMatchTheReferenceTable(t *testing.T) {
 				require.Contains(t, policy.Mainnet.FindProtocol(contract).Title, regexp.MustCompile(row[1]+`( v\d| Blue)?`).FindString(row[0]))
 			}
 		}
+	}
+	facts, err := os.ReadFile("../../shared/testdata/chain-facts.md")
+	require.NoError(t, err)
+	for _, row := range regexp.MustCompile("(?m)^\\| \\w+ \\| `(0x\\w{40})` \\|$").FindAllStringSubmatch(string(facts), -1) {
+		expected = append(expected, common.HexToAddress(row[1]))
 	}
 	for _, protocol := range policy.Mainnet.ListProtocols() {
 		listed = append(listed, protocol.Contracts...)

@@ -46,13 +46,39 @@ type Protocol struct {
 	Name  string
 	Title string
 	// Markets describes Contracts.
-	Markets   string
+	Markets string
+	// Date is the day, as YYYY-MM-DD, on which Contracts last grew.
+	Date      string
 	Contracts []common.Address
 	Events    []EventLayout
-	// MinDeploymentHeight is a height below which none of Contracts existed, or 0 if none is known.
+	// MinDeploymentHeight is a height below which none of Contracts existed.
 	MinDeploymentHeight uint64
 	// Exclusions describes the liquidations that Events do not report.
 	Exclusions []string
+
+	// earlierListings is in order of date.
+	earlierListings []listing
+}
+
+// listing is an earlier state of a Protocol, which had the first contractCount of its Contracts.
+type listing struct {
+	date, markets string
+	contractCount int
+}
+
+// selectAtDate returns protocols as they were listed on date.
+func selectAtDate(protocols []Protocol, date string) (selected []Protocol) {
+	for _, protocol := range protocols {
+		for _, earlier := range slices.Backward(protocol.earlierListings) {
+			if protocol.Date > date {
+				protocol.Date, protocol.Markets, protocol.Contracts = earlier.date, earlier.markets, protocol.Contracts[:earlier.contractCount]
+			}
+		}
+		if protocol.Date <= date {
+			selected = append(selected, protocol)
+		}
+	}
+	return selected
 }
 
 // buildClauses returns the clauses that select the borrower of each event of a kind.
@@ -67,10 +93,10 @@ func (p *Protocol) buildClauses(kind EventKind) (clauses []claim.Clause) {
 
 // listEvents yields each event of each listed protocol on any chain, beginning with Mainnet.
 func listEvents(yield func(*Protocol, EventLayout) bool) {
-	for _, catalog := range listCatalogs() {
-		for i := range catalog.protocols {
-			for _, event := range catalog.protocols[i].Events {
-				if !yield(&catalog.protocols[i], event) {
+	for _, chain := range listChains() {
+		for i := range chain.protocols {
+			for _, event := range chain.protocols[i].Events {
+				if !yield(&chain.protocols[i], event) {
 					return
 				}
 			}

@@ -13,7 +13,7 @@ import (
 // CheckStandard returns an InvalidArgument error if filter has an unknown event of a contract that is listed for c, or omits
 // the borrower's slot of an event of such a contract or of a listed liquidation. A liquidated wallet would be CLEAN under it.
 func (c Chain) CheckStandard(filter *claim.Filter) error {
-	protocolsByContract := c.getCatalog().byContract
+	protocolsByContract := c.getListing().byContract
 	for _, group := range filter.Groups() {
 		var err error
 		if protocol := protocolsByContract[group.Contract]; protocol != nil {

@@ -5,34 +5,28 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// formatFilter returns the name of the built-in policy with these canonical clauses, or else their term count.
+// formatFilter returns the name of the built-in policy that has this filter in any version, or else its term count.
 // It returns "" for an absent filter.
 func formatFilter(message *bcrv1.Filter) string {
 	if message == nil {
 		return ""
 	}
-	if filter, err := claim.DecodeFilter(message.GetEncoded()); err == nil {
-		message = filter.ToProto()
+	filter, err := claim.FilterFromProto(message)
+	if err != nil {
+		return "an invalid filter"
 	}
 	for _, chain := range []policy.Chain{policy.Mainnet, policy.OPMainnet, policy.Base, policy.Arbitrum} {
-		for _, builtin := range chain.ListBuiltins() {
-			if proto.Equal(builtin.Filter.ToProto(), message) {
-				return builtin.Name
-			}
+		if builtin, found := chain.FindVersion(filter.Hash()); found {
+			return builtin.Name
 		}
 	}
-	termCount := 0
-	for _, clause := range message.GetClauses() {
-		termCount += len(clause.GetContracts()) * max(len(clause.GetSlots()), 1)
-	}
-	return formatCount(termCount, "term")
+	return formatCount(len(filter.Terms()), "term")
 }
 
 // FormatPolicyList describes each policy in one row.
