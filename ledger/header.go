@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -12,6 +13,14 @@ import (
 
 // recordPrefix starts the preimage of an RFC 6962 leaf.
 const recordPrefix = 0x00
+
+// MaxClockSkewSeconds is how far a block's timestamp may be ahead of a clock before the block counts as dated in the future.
+const MaxClockSkewSeconds = 60
+
+// GetMaxTimestamp returns the latest block timestamp that is not in the future at nowTimestamp. Both are Unix seconds.
+func GetMaxTimestamp(nowTimestamp uint64) uint64 {
+	return min(nowTimestamp, math.MaxUint64-MaxClockSkewSeconds) + MaxClockSkewSeconds
+}
 
 // Header commits to one block. ParentHash and BlockHash are the source chain's hashes.
 type Header struct {

@@ -27,6 +27,19 @@ type headTracker struct {
 	unfreezeEpoch uint64
 	// observations ascends in each field.
 	observations []headObservation
+	// confirmations is nil unless RequireConfirmations was called.
+	confirmations Confirmations
+}
+
+// Confirmations holds the finalized heads that attestors have recently confirmed to this replica.
+type Confirmations interface {
+	// FindConfirmedHeight returns the lowest height through which a tail in view is confirmed at now.
+	FindConfirmedHeight(view *registry.View, now time.Time) (height uint64, isConfirmed bool)
+}
+
+// RequireConfirmations makes every tail reach a head in confirmations. Call it before the first evaluation.
+func (e *Evaluator) RequireConfirmations(confirmations Confirmations) {
+	e.heads.confirmations = confirmations
 }
 
 // requiredHead is the height that the tail of a verdict must reach, or the reason why no verdict can be clean.
@@ -34,10 +47,21 @@ type headTracker struct {
 type requiredHead struct {
 	height  *uint64
 	refusal bcrv1.VerdictReason
+	// confirmedHeight is the lowest end of a tail that the attestors have confirmed. It is valid if height is set.
+	confirmedHeight uint64
 }
 
 func (h requiredHead) isReachedBy(end frontier) bool {
 	return h.height == nil || end.nextHeight > *h.height
+}
+
+func (h requiredHead) isConfirmed(swept frontier) bool {
+	return h.height == nil || swept.nextHeight > h.confirmedHeight
+}
+
+// isInFuture reports whether the block at end is dated too far after the lender's clock to count as recent.
+func (p *Policy) isInFuture(end frontier) bool {
+	return p.maxHeadTimestamp != 0 && end.last != nil && end.last.ThroughTimestamp > p.maxHeadTimestamp
 }
 
 // RecordHead records the head of view, which reflects a linearizable read that began at beganAt.
@@ -88,7 +112,14 @@ func (t *headTracker) findRequiredHead(view *registry.View, required *Policy, no
 	if view.UnfreezeEpoch() != t.unfreezeEpoch || len(recent) == 0 || recent[0].height > checkpoint.Height {
 		return requiredHead{refusal: bcrv1.VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED}
 	}
-	return requiredHead{height: new(recent[0].height)}
+	head, isConfirmed := requiredHead{height: new(recent[0].height)}, true
+	if t.confirmations != nil {
+		head.confirmedHeight, isConfirmed = t.confirmations.FindConfirmedHeight(view, now)
+	}
+	if !isConfirmed {
+		return requiredHead{refusal: bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED}
+	}
+	return head
 }
 
 // applyHeadAge returns the required head for a wallet whose swept coverage ends at swept. If that block is older than the

@@ -146,7 +146,7 @@ func TestMonitorReportsExactlyTheChangesOfFullVerdicts(t *testing.T) {
 		t.Repeat(actions)
 	})
 	t.Log("verdicts checked:", reasonCounts)
-	require.Len(t, reasonCounts, len(bcrv1.VerdictReason_name)-1, "a stream always confirms its head")
+	require.Len(t, reasonCounts, len(bcrv1.VerdictReason_name)-3, "a stream always confirms its head, and this one needs no attestors and has no block in the future")
 }
 
 // TestMonitorEvaluatesNoUnchangedWallet relies on the limit of an update: more evaluations would leave wallets pending.

@@ -26,6 +26,8 @@ type Policy struct {
 	// most MaxLag ago, and whose timestamp is at least MinHeadTimestamp.
 	MaxLag           time.Duration
 	MinHeadTimestamp uint64
+	// maxHeadTimestamp, unless 0, is the latest timestamp that the last swept block may have.
+	maxHeadTimestamp uint64
 	// OmitFullGapTerms leaves out the terms of a gap if they are all the terms of Filter.
 	OmitFullGapTerms bool
 
@@ -96,6 +98,7 @@ func (p *Policy) AdvanceClock(now time.Time) {
 	}
 	if p.maxHeadAge != 0 {
 		p.MinHeadTimestamp = subtractAge(p.maxHeadAge)
+		p.maxHeadTimestamp = ledger.GetMaxTimestamp(nowTimestamp)
 	}
 }
 

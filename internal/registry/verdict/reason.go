@@ -18,6 +18,13 @@ var explanations = [...]struct {
 	bcrv1.VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED: {
 		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "no quorum confirmed this replica's head within max_lag: repeat the read as a linearizable one",
 	},
+	bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED: {
+		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN,
+		"too few attestors confirmed the head to this replica in the last 30 s: ask another replica, or have the operator check the sources, attestors and endpoints",
+	},
+	bcrv1.VerdictReason_VERDICT_REASON_HEAD_IN_FUTURE: {
+		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "the latest block is dated in the future: check your clock, or have the operator check the attestors' endpoints",
+	},
 	bcrv1.VerdictReason_VERDICT_REASON_HEAD_TOO_OLD: {
 		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "the attested head is older than max_head_age: the source, attestors and relay must commit a newer checkpoint",
 	},

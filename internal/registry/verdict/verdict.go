@@ -214,6 +214,8 @@ func (e *evaluation) assessCoverage(covered *coverage) (a assessment, err error)
 	switch a.head = e.applyHeadAge(covered, a.swept); {
 	case a.head.refusal != bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED:
 		a.reason = a.head.refusal
+	case e.policy.isInFuture(a.swept):
+		a.reason = bcrv1.VerdictReason_VERDICT_REASON_HEAD_IN_FUTURE
 	case !e.policy.isReachedBy(a.history.frontier):
 		a.reason = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED
 	case !a.head.isReachedBy(a.swept) && !a.head.isReachedBy(covered.extendChain(chain{frontier: a.swept}, tailLayer, unsweptRank).frontier):
@@ -222,6 +224,8 @@ func (e *evaluation) assessCoverage(covered *coverage) (a assessment, err error)
 		a.reason = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_OPEN
 	case !a.head.isReachedBy(a.swept):
 		a.reason = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNSWEPT
+	case !a.head.isConfirmed(a.swept):
+		a.reason = bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED
 	}
 	return a, nil
 }

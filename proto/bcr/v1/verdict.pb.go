@@ -93,6 +93,12 @@ const (
 	VerdictReason_VERDICT_REASON_AWAITING_CHECKPOINT VerdictReason = 3
 	// Unknown: the replica completed no linearizable read that began within max_lag_ms.
 	VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED VerdictReason = 4
+	// Unknown: within the last 30 s, fewer than the threshold of attestors confirmed to this replica a finalized head that
+	// the swept claims reach. Another replica may have the confirmations. While the replica has any confirmed head, this
+	// reason comes last.
+	VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED VerdictReason = 10
+	// Unknown: the last swept block is dated over 60 s after the lender's clock, so its age is not known.
+	VerdictReason_VERDICT_REASON_HEAD_IN_FUTURE VerdictReason = 11
 	// Unknown: claims reach the head, but it is older than max_head_age_ms.
 	VerdictReason_VERDICT_REASON_HEAD_TOO_OLD VerdictReason = 5
 	// Unknown: no claim that meets the policy covers the gaps, which precede the target.
@@ -108,16 +114,18 @@ const (
 // Enum value maps for VerdictReason.
 var (
 	VerdictReason_name = map[int32]string{
-		0: "VERDICT_REASON_UNSPECIFIED",
-		1: "VERDICT_REASON_EVENT_PROVEN",
-		2: "VERDICT_REASON_FROZEN",
-		3: "VERDICT_REASON_AWAITING_CHECKPOINT",
-		4: "VERDICT_REASON_HEAD_UNCONFIRMED",
-		5: "VERDICT_REASON_HEAD_TOO_OLD",
-		6: "VERDICT_REASON_HISTORY_UNCLAIMED",
-		7: "VERDICT_REASON_TAIL_UNCLAIMED",
-		8: "VERDICT_REASON_HISTORY_OPEN",
-		9: "VERDICT_REASON_TAIL_UNSWEPT",
+		0:  "VERDICT_REASON_UNSPECIFIED",
+		1:  "VERDICT_REASON_EVENT_PROVEN",
+		2:  "VERDICT_REASON_FROZEN",
+		3:  "VERDICT_REASON_AWAITING_CHECKPOINT",
+		4:  "VERDICT_REASON_HEAD_UNCONFIRMED",
+		10: "VERDICT_REASON_SOURCE_UNCONFIRMED",
+		11: "VERDICT_REASON_HEAD_IN_FUTURE",
+		5:  "VERDICT_REASON_HEAD_TOO_OLD",
+		6:  "VERDICT_REASON_HISTORY_UNCLAIMED",
+		7:  "VERDICT_REASON_TAIL_UNCLAIMED",
+		8:  "VERDICT_REASON_HISTORY_OPEN",
+		9:  "VERDICT_REASON_TAIL_UNSWEPT",
 	}
 	VerdictReason_value = map[string]int32{
 		"VERDICT_REASON_UNSPECIFIED":         0,
@@ -125,6 +133,8 @@ var (
 		"VERDICT_REASON_FROZEN":              2,
 		"VERDICT_REASON_AWAITING_CHECKPOINT": 3,
 		"VERDICT_REASON_HEAD_UNCONFIRMED":    4,
+		"VERDICT_REASON_SOURCE_UNCONFIRMED":  10,
+		"VERDICT_REASON_HEAD_IN_FUTURE":      11,
 		"VERDICT_REASON_HEAD_TOO_OLD":        5,
 		"VERDICT_REASON_HISTORY_UNCLAIMED":   6,
 		"VERDICT_REASON_TAIL_UNCLAIMED":      7,
@@ -819,13 +829,16 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x12VERDICT_KIND_CLEAN\x10\x01\x12\x1d\n" +
 	"\x19VERDICT_KIND_EVENTS_FOUND\x10\x02\x12\x18\n" +
 	"\x14VERDICT_KIND_PENDING\x10\x03\x12\x18\n" +
-	"\x14VERDICT_KIND_UNKNOWN\x10\x04*\xe4\x02\n" +
+	"\x14VERDICT_KIND_UNKNOWN\x10\x04*\xae\x03\n" +
 	"\rVerdictReason\x12\x1e\n" +
 	"\x1aVERDICT_REASON_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bVERDICT_REASON_EVENT_PROVEN\x10\x01\x12\x19\n" +
 	"\x15VERDICT_REASON_FROZEN\x10\x02\x12&\n" +
 	"\"VERDICT_REASON_AWAITING_CHECKPOINT\x10\x03\x12#\n" +
-	"\x1fVERDICT_REASON_HEAD_UNCONFIRMED\x10\x04\x12\x1f\n" +
+	"\x1fVERDICT_REASON_HEAD_UNCONFIRMED\x10\x04\x12%\n" +
+	"!VERDICT_REASON_SOURCE_UNCONFIRMED\x10\n" +
+	"\x12!\n" +
+	"\x1dVERDICT_REASON_HEAD_IN_FUTURE\x10\v\x12\x1f\n" +
 	"\x1bVERDICT_REASON_HEAD_TOO_OLD\x10\x05\x12$\n" +
 	" VERDICT_REASON_HISTORY_UNCLAIMED\x10\x06\x12!\n" +
 	"\x1dVERDICT_REASON_TAIL_UNCLAIMED\x10\a\x12\x1f\n" +

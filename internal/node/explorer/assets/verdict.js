@@ -20,6 +20,11 @@ const explanations = {
   FROZEN: ["The registry received conflicting blocks, so no claim counts.", `${operatorStep} to replace the attestors.`],
   AWAITING_CHECKPOINT: ["The registry is waiting for a new block from its source.", `${operatorStep} to check the source.`],
   HEAD_UNCONFIRMED: ["This replica cannot confirm that it has the latest block.", "Wait, or use another replica."],
+  SOURCE_UNCONFIRMED: [
+    "The attestors have not confirmed the latest block to this replica in the last 30 seconds.",
+    "Wait, or use another replica.",
+  ],
+  HEAD_IN_FUTURE: ["The registry's latest block is dated in the future, by this device's clock.", "Check the clock."],
   HEAD_TOO_OLD: [
     "The registry's latest block is over an hour old, by this device's clock.",
     `${operatorStep} to check the source.`,
