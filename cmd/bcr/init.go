@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,6 +21,7 @@ func init() { registerCommand(newInitCommand) }
 
 type initFlags struct {
 	config                        provision.Config
+	chain                         hostChainFlags
 	descriptorPath                string
 	hosts                         []string
 	replicaCount                  int
@@ -39,45 +39,64 @@ func newInitCommand() *cobra.Command {
 	var options initFlags
 	command := &cobra.Command{
 		Use:   "init",
-		Short: "Write a new registry's genesis, keys, certificates and replica directories",
-		Example: `  bcr init --dir cluster --source source/source.json
-  bcr init --dir cluster --source source.json --hosts bcr1,bcr2,bcr3,bcr4,bcr5`,
+		Short: "Write a new registry's genesis, keys and certificates, and each host's files",
+		Long: `Write a new registry's genesis, keys and certificates, and each host's files.
+
+With --simulated or --rpc-urls-file, every host runs every role, each threshold is a majority, and DIRECTORY/hosts/NAME gets
+that host's systemd units, configuration and keys. With --source, you run that source yourself, and get only the replica directories.`,
+		Example: `  bcr init --dir cluster --hosts bcr1,bcr2,bcr3,bcr4,bcr5 --rpc-urls-file endpoints.txt --chain-id 1
+  bcr init --dir cluster --hosts bcr1,bcr2,bcr3,bcr4,bcr5 --simulated
+  bcr init --dir cluster --source source/source.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config, err := options.buildConfig()
+			if err := checkHosts(options.hosts); err != nil {
+				return fmt.Errorf("--hosts: %w", err)
+			}
+			if options.descriptorPath == "" {
+				return options.initializeHosts(command, layout)
+			}
+			descriptor, err := source.LoadDescriptor(options.descriptorPath)
 			if err != nil {
-				return err
+				return fmt.Errorf("--source must name the source.json that bcr source init wrote: %w", err)
 			}
-			config.Series = options.listSeries(command, config)
-			if config.Designated, err = provision.EnsureDesignatedKeys(layout, options.keeperCount); err != nil {
-				return err
-			}
-			document, err := provision.InitializeCluster(layout, config)
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(command.OutOrStdout(), "registry id:    %s\ngenesis:        %s\noperator token: %s\nfunded key:     %s\n",
-				document.RegistryID, layout.GenesisPath(), layout.OperatorTokenPath(), layout.FundedKeyPath())
-			printInitialSeries(command, document.Series)
-			for i, keeper := range config.Designated.Keepers {
-				fmt.Fprintf(command.OutOrStdout(), "keeper %d:       %s (%s)\n", i+1, layout.KeeperKeyPath(i+1), keeper)
-			}
-			for _, replica := range document.Replicas {
-				printReplicaDirectory(command, layout, replica)
-			}
-			return nil
+			return options.initializeCluster(command, layout, descriptor)
 		},
 	}
 	command.PersistentFlags().StringVar((*string)(&layout), "dir", "", "cluster `directory` (required)")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	options.bindFlags(command)
-	command.AddCommand(newInitReplicaCommand(&layout), newInitCertificateCommand(&layout))
+	command.AddCommand(newInitHostsCommand(&layout), newInitReplicaCommand(&layout), newInitCertificateCommand(&layout))
 	return command
+}
+
+func (f *initFlags) initializeCluster(command *cobra.Command, layout provision.Layout, descriptor source.Descriptor) error {
+	config, err := f.buildConfig(descriptor)
+	if err != nil {
+		return err
+	}
+	config.Series = f.listSeries(command, config)
+	if config.Designated, err = provision.EnsureDesignatedKeys(layout, f.keeperCount); err != nil {
+		return err
+	}
+	document, err := provision.InitializeCluster(layout, config)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "registry id:    %s\ngenesis:        %s\noperator token: %s\nfunded key:     %s\n",
+		document.RegistryID, layout.GenesisPath(), layout.OperatorTokenPath(), layout.FundedKeyPath())
+	printInitialSeries(command, document.Series)
+	for i, keeper := range config.Designated.Keepers {
+		fmt.Fprintf(command.OutOrStdout(), "keeper %d:       %s (%s)\n", i+1, layout.KeeperKeyPath(i+1), keeper)
+	}
+	for _, replica := range document.Replicas {
+		printReplicaDirectory(command, layout, replica)
+	}
+	return nil
 }
 
 func (f *initFlags) bindFlags(command *cobra.Command) {
 	flags, limits := command.Flags(), claim.DefaultLimits()
-	flags.StringVar(&f.descriptorPath, "source", "", "the source's source.json `file` (required)")
+	flags.StringVar(&f.descriptorPath, "source", "", "the source.json `file` of a source that you run yourself")
 	flags.IntVar(&f.replicaCount, "replicas", provision.DefaultReplicaCount, "number of replicas on loopback, with consecutive ports")
 	flags.StringSliceVar(&f.hosts, "hosts", nil, "DNS `names` or IP addresses, one for each replica")
 	flags.Uint16Var(&f.clientPort, "client-port", 7401, "`port` of the API")
@@ -89,28 +108,21 @@ func (f *initFlags) bindFlags(command *cobra.Command) {
 	flags.DurationVar(&f.maxWindow, "max-window", time.Duration(limits.MaxWindowMs)*time.Millisecond, "longest challenge window")
 	flags.IntVar(&f.config.WatcherCount, "watchers", provision.DefaultWatcherCount, "number of designated watchers whose keys are generated")
 	flags.StringSliceVar(&f.watcherAddresses, "watcher-address", nil, "`addresses` of designated watchers that have their own keys")
-	flags.IntVar(&f.config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final")
+	flags.IntVar(&f.config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final; a majority where every host runs every role")
 	flags.IntVar(&f.keeperCount, "keepers", provision.DefaultKeeperCount, "number of designated keepers whose keys are generated")
 	flags.Uint64Var(&f.config.KeeperBalance, "keeper-balance", 0, "`amount` for each keeper (default: a million bonds of the series)")
 	flags.Uint64Var(&f.seriesBond, "series-bond", provision.DefaultSeriesBond, "bond `amount` of each claim of the never-liquidated series")
 	flags.DurationVar(&f.seriesWindow, "series-window", 0, "challenge window of each claim of the series (default: --min-window)")
 	flags.Uint64Var(&f.seriesFirstHeight, "series-first-height", 0, "`height` at which the series starts (default: the first checkpoint's)")
-	requireFlags(command, "source")
+	f.chain.bindFlags(command)
 	command.MarkFlagsMutuallyExclusive("replicas", "hosts")
 	command.MarkFlagsMutuallyExclusive("watchers", "watcher-address")
 }
 
-func (f *initFlags) buildConfig() (provision.Config, error) {
-	config := f.config
-	descriptor, err := source.LoadDescriptor(f.descriptorPath)
-	if err != nil {
-		return config, fmt.Errorf("--source must name the source.json that bcr source init wrote: %w", err)
-	}
+func (f *initFlags) buildConfig(descriptor source.Descriptor) (config provision.Config, err error) {
+	config = f.config
 	if f.minWindow <= 0 || f.maxWindow <= 0 {
 		return config, fmt.Errorf("--min-window %s and --max-window %s must be positive", f.minWindow, f.maxWindow)
-	}
-	if err := checkHosts(f.hosts); err != nil {
-		return config, fmt.Errorf("--hosts: %w", err)
 	}
 	config.Source, config.Attestors, config.Replicas = descriptor.Source, descriptor.Attestors, f.listReplicas()
 	config.Limits.MinWindowMs, config.Limits.MaxWindowMs = uint64(f.minWindow.Milliseconds()), uint64(f.maxWindow.Milliseconds())
@@ -146,8 +158,8 @@ func printInitialSeries(command *cobra.Command, series []claim.SeriesDefinition)
 
 func checkHosts(hosts []string) error {
 	for _, host := range hosts {
-		if host == "" || (strings.ContainsAny(host, ":/,; ") && net.ParseIP(host) == nil) {
-			return fmt.Errorf("%q must be one DNS name or IP address, without a port", host)
+		if err := provision.CheckHostName(host); err != nil {
+			return err
 		}
 	}
 	return nil

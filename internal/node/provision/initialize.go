@@ -57,10 +57,7 @@ type Config struct {
 func InitializeCluster(layout Layout, config Config) (*genesis.Genesis, error) {
 	// A source of another chain refuses to relay its checkpoints to this registry.
 	config.Source.ChainID = cmp.Or(config.Source.ChainID, ledger.MainnetChainID)
-	if _, err := os.Stat(layout.GenesisPath()); err == nil {
-		return nil, fmt.Errorf("%s already holds a registry: %w", layout, fs.ErrExist)
-	}
-	if err := os.MkdirAll(string(layout), directoryMode); err != nil {
+	if err := layout.createDirectory(); err != nil {
 		return nil, err
 	}
 	authority, err := pki.NewAuthority()
@@ -101,6 +98,14 @@ func InitializeCluster(layout Layout, config Config) (*genesis.Genesis, error) {
 	}
 	document.Signers, _, err = publishSigners(layout, replicaIDs)
 	return document, err
+}
+
+// createDirectory fails if l holds a registry.
+func (l Layout) createDirectory() error {
+	if isPresent(l.GenesisPath()) {
+		return fmt.Errorf("%s already holds a registry: %w", l, fs.ErrExist)
+	}
+	return os.MkdirAll(string(l), directoryMode)
 }
 
 func addAccounts(layout Layout, config Config, document *genesis.Genesis) error {

@@ -23,10 +23,17 @@ const (
 	certificateExtension = ".crt"
 	keyExtension         = ".key"
 
-	directoryMode   = 0o700
-	publicFileMode  = 0o644
-	privateFileMode = 0o600
+	directoryMode       = 0o700
+	systemDirectoryMode = 0o755
+	publicFileMode      = 0o644
+	privateFileMode     = 0o600
 )
+
+// replicaFileNames are the files that AddReplica writes.
+var replicaFileNames = []string{
+	genesisFile, replicaFile, signerKeyFile,
+	peerName + certificateExtension, peerName + keyExtension, apiName + certificateExtension, apiName + keyExtension,
+}
 
 // The subdirectories of a replica's data directory.
 const (

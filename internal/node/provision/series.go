@@ -57,13 +57,17 @@ func (c Config) getKeeperBalance() (uint64, error) {
 	return balance, nil
 }
 
-// EnsureDesignatedKeys returns the accounts of the relay's key and of keeperCount keeper keys in layout. It generates
-// the keys that do not exist.
+// EnsureDesignatedKeys returns the accounts of keeperCount keeper keys in layout, and of the relay key of each host or
+// of the only source. It generates the keys that do not exist.
 func EnsureDesignatedKeys(layout Layout, keeperCount int) (accounts claim.DesignatedAccounts, err error) {
 	if err := os.MkdirAll(string(layout), directoryMode); err != nil {
 		return accounts, err
 	}
 	if accounts.Keepers, err = ensureNumberedKeys(layout.KeeperKeyPath, keeperCount); err != nil {
+		return accounts, err
+	}
+	if hostCount := layout.CountHosts(); hostCount > 0 {
+		accounts.Relays, err = ensureNumberedKeys(func(id int) string { return layout.GetHostPaths(id).RelayKey }, hostCount)
 		return accounts, err
 	}
 	relay, err := EnsureAccountKey(layout.RelayKeyPath())

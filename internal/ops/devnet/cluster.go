@@ -1,4 +1,4 @@
-// Package devnet runs a source, replicas, watchers and keepers as separate processes on loopback.
+// Package devnet runs the daemons of a cluster as separate processes on loopback.
 package devnet
 
 import (
@@ -35,6 +35,9 @@ type Config struct {
 
 	// ReplicaCount defaults to 5, or to that of an existing cluster.
 	ReplicaCount int
+	// HasHosts gives each initial replica a Host. Otherwise one source holds every attestor key, and watchers and keepers
+	// read its index. An existing cluster keeps its shape.
+	HasHosts bool
 	// DesignatedCount is how many watcher keys, from the first, are designated, whether or not they run.
 	DesignatedCount int
 	SweepThreshold  int
@@ -55,7 +58,7 @@ type Config struct {
 	KeeperCount int
 	// Preset names the simulated chain of a new source directory.
 	Preset string
-	// SourceDirectory defaults to a subdirectory of Directory. Consecutive clusters may share one.
+	// SourceDirectory defaults to a subdirectory of Directory. Consecutive clusters without hosts may share one.
 	SourceDirectory string
 	// SourceURL, if set, names the running source of SourceDirectory, and no source is started. The caller
 	// must relay its checkpoints.
@@ -69,17 +72,23 @@ type Config struct {
 
 // Cluster is a running cluster. Its methods are safe for concurrent use.
 type Cluster struct {
-	Layout    provision.Layout
-	Genesis   *genesis.Genesis
-	SourceURL string
-	// Source is nil if Config.SourceURL was set.
-	Source   *Process
+	Layout  provision.Layout
+	Genesis *genesis.Genesis
+	// SourceURL is the first of SourceURLs.
+	SourceURL  string
+	SourceURLs []string
+	// Source is the first source. It is nil if Config.SourceURL was set.
+	Source *Process
+	// Hosts is empty for a cluster with a single source.
+	Hosts    []*Host
 	Watchers []*Process
 	Keepers  []*Process
 
 	config     Config
 	ports      *portBlock
 	httpClient *http.Client
+	// chainServers are the sources, attestors and index servers.
+	chainServers []*Process
 
 	mutex         sync.Mutex
 	replicas      []*Replica
@@ -97,7 +106,10 @@ type Replica struct {
 
 // Start starts a cluster and waits until it is ready. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
-	config.SourceDirectory = cmp.Or(config.SourceDirectory, filepath.Join(config.Directory, "source"))
+	if config.HasHosts && config.SourceDirectory+config.SourceURL != "" {
+		return nil, errors.New("a cluster with hosts creates its own sources, so SourceDirectory and SourceURL must be empty")
+	}
+	config.SourceDirectory = cmp.Or(config.SourceDirectory, provision.Layout(config.Directory).SourceDirectory())
 	cluster := &Cluster{Layout: provision.Layout(config.Directory), config: config}
 	if err := cluster.startProcesses(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
@@ -123,13 +135,13 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	if c.httpClient, err = client.NewHTTPClient(c.Genesis.CACertificate); err != nil {
 		return err
 	}
-	c.SourceURL = cmp.Or(c.config.SourceURL, "http://"+formatAddress(c.ports.basePort))
+	c.describeHosts()
 	for _, member := range c.Genesis.Replicas {
 		if _, err := c.startReplica(member); err != nil {
 			return err
 		}
 	}
-	if err := c.startSource(); err != nil {
+	if err := c.startSources(ctx); err != nil {
 		return err
 	}
 	if err := c.WaitUntilReady(ctx); err != nil {
@@ -145,10 +157,6 @@ func (c *Cluster) createGenesis() (err error) {
 	if c.ports, err = reserveFreePorts(c.config.PreferredBasePort); err != nil {
 		return err
 	}
-	descriptor, err := c.describeSource()
-	if err != nil {
-		return err
-	}
 	var members []genesis.Replica
 	for i := range cmp.Or(c.config.ReplicaCount, provision.DefaultReplicaCount) {
 		member, err := c.ports.describeReplica(uint64(i + 1))
@@ -156,6 +164,10 @@ func (c *Cluster) createGenesis() (err error) {
 			return err
 		}
 		members = append(members, member)
+	}
+	descriptor, err := c.describeSource(len(members))
+	if err != nil {
+		return err
 	}
 	defaultLimits := claim.DefaultLimits()
 	defaultLimits.MinWindowMs = defaultMinWindowMs
@@ -186,7 +198,7 @@ func (c *Cluster) createGenesis() (err error) {
 // startReplica requires c.mutex once Start has returned.
 func (c *Cluster) startReplica(member genesis.Replica) (*Replica, error) {
 	directory := c.Layout.ReplicaDirectory(member.ID)
-	args := append([]string{"node", "--data-dir", directory, "--source", c.SourceURL}, c.config.NodeArgs...)
+	args := append(c.configureHost(int(member.ID)).ListArguments(provision.Node), c.config.NodeArgs...)
 	replica := &Replica{
 		Replica:   member,
 		Process:   c.newProcess(filepath.Base(directory), args),
@@ -203,11 +215,7 @@ func (c *Cluster) startWatchers() error {
 		if _, err := provision.EnsureAccountKey(keyPath); err != nil {
 			return err
 		}
-		watcher := c.newProcess(name, append([]string{
-			"watcher", "--genesis", c.Layout.GenesisPath(), "--source", c.SourceURL,
-			"--key", keyPath, "--data-dir", filepath.Join(c.config.Directory, name),
-			"--index", filepath.Join(c.config.SourceDirectory, "index"),
-		}, c.config.WatcherArgs...))
+		watcher := c.newProcess(name, append(c.configureHost(number).ListArguments(provision.Watcher), c.config.WatcherArgs...))
 		c.Watchers = append(c.Watchers, watcher)
 		if err := watcher.Start(); err != nil {
 			return err
@@ -232,6 +240,11 @@ func (c *Cluster) newProcess(name string, args []string) *Process {
 
 // LogDirectory returns the directory that holds one log file for each process.
 func (c *Cluster) LogDirectory() string { return filepath.Join(c.config.Directory, "logs") }
+
+// ListDaemons returns every process except the replicas, running or not.
+func (c *Cluster) ListDaemons() []*Process {
+	return slices.Concat(c.chainServers, c.Watchers, c.Keepers)
+}
 
 // ListReplicas returns the replicas, running or not, in the order of their first start.
 func (c *Cluster) ListReplicas() []*Replica {
@@ -286,11 +299,8 @@ func (c *Cluster) RemoveReplica(id uint64) {
 // Close stops every process and releases the ports. It deletes no files.
 func (c *Cluster) Close() error {
 	var stopped sync.WaitGroup
-	for _, process := range slices.Concat(c.Watchers, c.Keepers) {
+	for _, process := range c.ListDaemons() {
 		stopped.Go(process.Stop)
-	}
-	if c.Source != nil {
-		stopped.Go(c.Source.Stop)
 	}
 	stopped.Wait()
 	if c.httpClient != nil {

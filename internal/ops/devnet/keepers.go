@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path/filepath"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -24,10 +23,7 @@ func (c *Cluster) startKeepers(ctx context.Context) error {
 		}
 	}
 	for number := 1; number <= c.config.KeeperCount; number++ {
-		keeper := c.newProcess(fmt.Sprintf("keeper-%d", number), append([]string{
-			"keeper", "--genesis", c.Layout.GenesisPath(), "--source", c.SourceURL,
-			"--key", c.Layout.KeeperKeyPath(number), "--index", filepath.Join(c.config.SourceDirectory, "index"),
-		}, c.config.KeeperArgs...))
+		keeper := c.newProcess(fmt.Sprintf("keeper-%d", number), append(c.configureHost(number).ListArguments(provision.Keeper), c.config.KeeperArgs...))
 		c.Keepers = append(c.Keepers, keeper)
 		if err := keeper.Start(); err != nil {
 			return err

@@ -16,10 +16,14 @@ const (
 	portBlockCount = 110
 	portsPerBlock  = 200
 	peerPortOffset = portsPerBlock / 2
-	maxReplicaID   = peerPortOffset - 1
+	maxReplicaID   = 59
+	// A host's daemon has the port at its offset plus the host's id.
+	sourcePortOffset   = 60
+	attestorPortOffset = 80
+	indexPortOffset    = 160
 )
 
-// portBlock is a cluster's range of loopback TCP ports: the source's, then the replicas' client ports, and in
+// portBlock is a cluster's range of loopback TCP ports: the first source's, then the replicas' client ports, and in
 // the second half their peer ports. A UDP socket on the first port reserves the block among all processes of
 // the host, and the kernel releases it however its owner ends.
 type portBlock struct {

@@ -18,19 +18,28 @@ const (
 )
 
 // WaitUntilReady waits until every replica answers linearizable reads, has a committed checkpoint, and holds
-// the headers up to it. It fails at once if a replica or the source is not running.
+// the headers up to it. It fails at once if CheckServersRunning does.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	source := bcrv1connect.NewSourceServiceClient(c.httpClient, c.SourceURL, client.WithDefaults())
-	err := pollUntilSuccess(ctx, c.CheckServersRunning, func(ctx context.Context) error {
-		_, err := source.GetSource(ctx, &bcrv1.GetSourceRequest{})
+	if err := c.waitForSources(ctx, c.SourceURLs...); err != nil {
 		return err
-	})
-	if err != nil {
-		return fmt.Errorf("wait for the source: %w", err)
 	}
 	for _, replica := range c.ListReplicas() {
 		if err := c.waitForReplica(ctx, replica); err != nil {
 			return fmt.Errorf("wait for %s: %w", replica.Name, err)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) waitForSources(ctx context.Context, urls ...string) error {
+	for _, url := range urls {
+		source := bcrv1connect.NewSourceServiceClient(c.httpClient, url, client.WithDefaults())
+		err := pollUntilSuccess(ctx, c.CheckServersRunning, func(ctx context.Context) error {
+			_, err := source.GetSource(ctx, &bcrv1.GetSourceRequest{})
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("wait for the source at %s: %w", url, err)
 		}
 	}
 	return nil
@@ -62,17 +71,19 @@ func (c *Cluster) waitForReplica(ctx context.Context, replica *Replica) error {
 	})
 }
 
-// CheckServersRunning returns an error with the end of its log if a replica or the source is not running.
+// CheckServersRunning returns an error with the end of its log if a replica, source, attestor or index server is not running.
 func (c *Cluster) CheckServersRunning() error {
 	for _, replica := range c.ListReplicas() {
 		if err := replica.CheckRunning(); err != nil {
 			return err
 		}
 	}
-	if c.Source == nil {
-		return nil
+	for _, server := range c.chainServers {
+		if err := server.CheckRunning(); err != nil {
+			return err
+		}
 	}
-	return c.Source.CheckRunning()
+	return nil
 }
 
 // FindLeader waits until a replica reports that it is the leader and has a quorum.

@@ -3,9 +3,13 @@ package devnet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
@@ -15,9 +19,11 @@ import (
 )
 
 // describeSource returns the descriptor of the source, which it creates if need be.
-func (c *Cluster) describeSource() (source.Descriptor, error) {
+func (c *Cluster) describeSource(replicaCount int) (source.Descriptor, error) {
 	descriptor, err := source.LoadDescriptor(filepath.Join(c.config.SourceDirectory, source.DescriptorFile))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && c.config.HasHosts {
+		return provision.InitializeHostSource(c.Layout, replicaCount, source.InitOptions{})
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return source.Init(c.config.SourceDirectory, source.InitOptions{})
 	}
 	return descriptor, err
@@ -38,28 +44,82 @@ func waitForSourceCheckpoint(ctx context.Context, url string, checkPrecondition 
 	return checkpoint, err
 }
 
-func (c *Cluster) newSourceProcess(registryArgs ...string) *Process {
-	args := []string{"source", "serve", "--data-dir", c.config.SourceDirectory, "--listen", formatAddress(c.ports.basePort)}
-	if c.config.Preset != "" {
-		args = append(args, "--preset", c.config.Preset)
-	}
-	return c.newProcess("source", slices.Concat(args, registryArgs, c.config.SourceArgs))
-}
-
-func (c *Cluster) startSource() error {
+// startSources starts the first source, which creates the chain from Config.SourceArgs, and then the hosts' other
+// sources, attestors and index servers.
+func (c *Cluster) startSources(ctx context.Context) (err error) {
 	if c.config.SourceURL != "" {
 		return nil
 	}
-	if _, err := provision.EnsureAccountKey(c.Layout.RelayKeyPath()); err != nil {
+	if len(c.Hosts) == 0 {
+		c.Source, err = c.startSource("source", 1)
 		return err
 	}
-	c.Source = c.newSourceProcess("--genesis", c.Layout.GenesisPath(), "--relay-key", c.Layout.RelayKeyPath())
-	return c.Source.Start()
+	for _, host := range c.Hosts {
+		if host.ID > 1 {
+			err = provision.CopySourceDefinition(c.config.SourceDirectory, host.SourceDirectory)
+		}
+		if err == nil {
+			host.Source, err = c.startSource(fmt.Sprint("source-", host.ID), host.ID)
+		}
+		if err == nil && host.ID == 1 {
+			c.Source, err = host.Source, c.waitForSources(ctx, c.SourceURL)
+		}
+		if err == nil {
+			host.Attestor, err = c.startHostServer(host, provision.Attestor, host.AttestorURL)
+		}
+		if err == nil {
+			host.Index, err = c.startHostServer(host, provision.Index, host.IndexURL)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// AddEvents restarts the source of a simulated chain with events in its next block, and returns that block's height.
+func (c *Cluster) startSource(name string, number int) (*Process, error) {
+	host := c.configureHost(number)
+	if _, err := provision.EnsureAccountKey(host.RelayKey); err != nil {
+		return nil, err
+	}
+	args := host.ListArguments(provision.Source)
+	if c.config.Preset != "" {
+		args = append(args, "--preset", c.config.Preset)
+	}
+	return c.startChainServer(name, slices.Concat(args, formatListenArgs(host.SourceURLs[0]), c.config.SourceArgs))
+}
+
+func (c *Cluster) startHostServer(host *Host, role provision.Role, url string) (*Process, error) {
+	// A watcher or keeper can open the index before the index server has created it.
+	if err := os.MkdirAll(host.IndexDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	return c.startChainServer(fmt.Sprintf("%s-%d", role, host.ID), append(c.configureHost(host.ID).ListArguments(role), formatListenArgs(url)...))
+}
+
+func (c *Cluster) startChainServer(name string, args []string) (*Process, error) {
+	process := c.newProcess(name, args)
+	c.chainServers = append(c.chainServers, process)
+	return process, process.Start()
+}
+
+func formatListenArgs(url string) []string {
+	return []string{"--listen", strings.TrimPrefix(url, "http://")}
+}
+
+// AddEvents restarts the running sources and attestors of a simulated chain with events in its next block, and returns
+// that block's height.
 func (c *Cluster) AddEvents(ctx context.Context, events ...simulated.ExtraEvent) (height uint64, err error) {
-	c.Source.Stop()
+	readers := []*Process{c.Source}
+	for _, host := range c.Hosts {
+		readers = append(readers, host.Source, host.Attestor)
+	}
+	readers = slices.DeleteFunc(slices.Compact(readers), func(process *Process) bool { return !process.IsRunning() })
+	var stopped sync.WaitGroup
+	for _, process := range readers {
+		stopped.Go(process.Stop)
+	}
+	stopped.Wait()
 	chain, err := simulated.Load(c.config.SourceDirectory)
 	if err != nil {
 		return 0, err
@@ -71,5 +131,8 @@ func (c *Cluster) AddEvents(ctx context.Context, events ...simulated.ExtraEvent)
 		events[i].Height = height
 	}
 	_, err = simulated.Open(c.config.SourceDirectory, chain.Config(), events, height)
-	return height, errors.Join(err, c.Source.Start())
+	for _, host := range c.Hosts {
+		err = errors.Join(err, provision.CopySourceDefinition(c.config.SourceDirectory, host.SourceDirectory))
+	}
+	return height, errors.Join(err, applyToEach(readers, (*Process).Start))
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
 )
 
-const definitionFile = "simulated.json"
+// DefinitionFile is the entry of a source data directory that defines its chain. Sources with the same file have the same chain.
+const DefinitionFile = "simulated.json"
 
 // definition is the stored form of a chain.
 type definition struct {
@@ -21,7 +22,7 @@ type definition struct {
 // Load returns the chain of a source data directory. If there is none, the error wraps fs.ErrNotExist.
 func Load(dataDirectory string) (*Chain, error) {
 	var stored definition
-	if err := statefile.Load(filepath.Join(dataDirectory, definitionFile), &stored); err != nil {
+	if err := statefile.Load(filepath.Join(dataDirectory, DefinitionFile), &stored); err != nil {
 		return nil, err
 	}
 	return New(stored.Config, stored.ExtraEvents)
@@ -33,7 +34,7 @@ func Load(dataDirectory string) (*Chain, error) {
 // A directory without a chain gets that of config, whose last initial block has the current time. Otherwise
 // config must equal the stored one. config.GenesisTimeMs is ignored.
 func Open(dataDirectory string, config Config, extraEvents []ExtraEvent, attestedCount uint64) (*Chain, error) {
-	path := filepath.Join(dataDirectory, definitionFile)
+	path := filepath.Join(dataDirectory, DefinitionFile)
 	var stored definition
 	err := statefile.Load(path, &stored)
 	isNew := errors.Is(err, fs.ErrNotExist) && attestedCount == 0

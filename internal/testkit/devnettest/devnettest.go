@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -76,7 +75,7 @@ func Start(t testing.TB, config devnet.Config) *devnet.Cluster {
 
 // ListClientVariables returns the environment variables that `bcr dev` prints for cluster.
 func ListClientVariables(cluster *devnet.Cluster) []string {
-	return []string{"BCR_GENESIS=" + cluster.Layout.GenesisPath(), "BCR_SOURCE=" + cluster.SourceURL, "BCR_KEY=" + cluster.Layout.FundedKeyPath()}
+	return []string{"BCR_GENESIS=" + cluster.Layout.GenesisPath(), "BCR_SOURCE=" + strings.Join(cluster.SourceURLs, ","), "BCR_KEY=" + cluster.Layout.FundedKeyPath()}
 }
 
 // NewClient returns a client of cluster that is closed when the test ends.
@@ -105,14 +104,12 @@ func FindFreeAddress(t testing.TB) string {
 }
 
 func logOutput(t testing.TB, cluster *devnet.Cluster) {
-	processes := append(slices.Concat(cluster.Watchers, cluster.Keepers), cluster.Source)
+	processes := cluster.ListDaemons()
 	for _, replica := range cluster.ListReplicas() {
 		processes = append(processes, replica.Process)
 	}
 	for _, process := range processes {
-		if process != nil {
-			t.Logf("output of %s:\n%s", process.Name, process.ReadLogTail())
-		}
+		t.Logf("output of %s:\n%s", process.Name, process.ReadLogTail())
 	}
 }
 

@@ -1,0 +1,14 @@
+# Written by bcr init. Keep ca.crt and the release's deploy/alerts.yml beside this file.
+global: {scrape_interval: 10s, scrape_timeout: 5s, evaluation_interval: 5s}
+rule_files: [alerts.yml]
+scrape_configs:
+{{- range $role, $targets := .}}
+  - job_name: bcr-{{$role}}
+    scheme: https
+    tls_config: {ca_file: ca.crt}
+    static_configs:
+      - targets:
+{{- range $targets}}
+          - "{{.}}"
+{{- end}}
+{{- end}}
