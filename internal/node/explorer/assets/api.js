@@ -1,7 +1,4 @@
-/**
- * A message of proto/bcr/v1 as JSON. A 64-bit integer is a string. Only a message or an optional field can be absent.
- * @typedef {Record<string, any>} Message
- */
+/** @import { MethodName, RequestOf, ResponseOf } from "../messages.js" */
 
 const requestTimeoutMs = 5000;
 const permanentErrorCodes = ["invalid_argument", "failed_precondition", "not_found"];
@@ -11,9 +8,10 @@ export class UnavailableError extends Error {}
 
 /**
  * Calls a method of the RegistryService. If the replica refuses, the cause of the error is the Connect code.
- * @param {string} method
- * @param {Message} request
- * @returns {Promise<Message>}
+ * @template {MethodName} Name
+ * @param {Name} method
+ * @param {RequestOf<Name>} request
+ * @returns {Promise<ResponseOf<Name>>}
  */
 export async function callRegistry(method, request, replicaUrl = ".", timeoutMs = requestTimeoutMs) {
   const response = await fetch(`${replicaUrl}/bcr.v1.RegistryService/${method}`, {
@@ -29,27 +27,21 @@ export async function callRegistry(method, request, replicaUrl = ".", timeoutMs 
 }
 
 /**
- * Returns the entries of a repeated field.
- * @param {Message[] | undefined} field
- */
-export function listEntries(field) {
-  return field ?? [];
-}
-
-/**
  * Returns the timestamps of heights, and the first height at or after searchTimestamp. A replica that lacks a header gives
  * neither, and the page does without them.
  * @param {(string | undefined)[]} optionalHeights
  * @param {number} [searchTimestamp]
- * @returns {Promise<{ timestamps: Map<string, string | undefined>, foundHeight?: string }>}
+ * @returns {Promise<{ timestamps: Map<string | undefined, string | undefined>, foundHeight?: string }>}
  */
 export async function fetchBlockTimes(optionalHeights, searchTimestamp) {
   const heights = optionalHeights.filter((height) => height !== undefined);
   if (heights.length === 0) return { timestamps: new Map() };
-  const response = await callRegistry("GetBlockTimes", { heights, searchTimestamp }).catch((error) => {
-    if (!error.cause) throw error;
-    return undefined;
-  });
+  const response = await callRegistry("GetBlockTimes", { heights, searchTimestamp: searchTimestamp?.toString() }).catch(
+    (error) => {
+      if (!error.cause) throw error;
+      return undefined;
+    },
+  );
   const timestamps = new Map(heights.map((height, index) => [height, response?.timestamps[index]]));
   return { timestamps, foundHeight: response?.foundHeight };
 }

@@ -1,9 +1,6 @@
-/** @import { Message } from "./api.js" */
+/** @import { ChainEvent, Filter } from "../messages.js" */
 
-/**
- * @typedef {{ clauses: { contracts: string[], topic0s: string[], slots: string[] }[] }} Filter
- * @typedef {{ name: string, description: string, date: string, exclusions: string[], filter: Filter }} Policy
- */
+/** @typedef {{ name: string, description: string, date: string, exclusions: string[], filter: Filter }} Policy */
 
 /** @type {{ policies: Policy[], eventNames: Record<string, string> }} */
 const catalog = await (await fetch(new URL("catalog.json", import.meta.url))).json();
@@ -20,7 +17,7 @@ export function listTerms({ clauses }) {
   );
 }
 
-/** @param {Filter} filter @param {Message} event */
+/** @param {Filter} filter @param {ChainEvent} event */
 export function hasEventType(filter, { contract, topics }) {
   return filter.clauses.some(({ contracts, topic0s }) => contracts.includes(contract) && topic0s.includes(topics[0]));
 }
@@ -35,7 +32,7 @@ export function nameFilter(filter) {
   );
 }
 
-/** @param {Message} event */
+/** @param {ChainEvent} event */
 export function nameEvent(event) {
   const topic0 = event.topics?.[0];
   return catalog.eventNames[`${event.contract} ${topic0}`] ?? `${topic0?.slice(0, 10)}…`;

@@ -1,6 +1,5 @@
-/** @import { Message } from "./api.js" */
+/** @import { HeightRange, SealedClaim, Series, Verdict } from "../messages.js" */
 /** @import { Evaluation, Use } from "./coverage.js" */
-import { listEntries } from "./api.js";
 import { assessClaim, assessRange } from "./coverage.js";
 import { createElement, formatHeights, formatInteger } from "./elements.js";
 import { listSeriesGaps } from "./series.js";
@@ -26,7 +25,7 @@ const legend = {
  * Draws the verdict's coverage, the series and the claims over axis, with the heights that coverage must reach.
  * @param {Range} axis
  * @param {Evaluation} evaluation
- * @param {{ claims: Message[], allSeries: Message[], targetHeight?: number }} content
+ * @param {{ claims: SealedClaim[], allSeries: Series[], targetHeight?: number }} content
  */
 export function createCoverageChart(axis, evaluation, { claims, allSeries, targetHeight }) {
   const { verdict } = evaluation;
@@ -91,7 +90,7 @@ function splitBar(bar, { fromHeight, isPartial }) {
   ];
 }
 
-/** @param {number} firstHeight @param {Message} heights */
+/** @param {number} firstHeight @param {Record<"finalHeight" | "sweptHeight" | "tipHeight", string | number | undefined>} heights */
 function listStageBars(firstHeight, { finalHeight = firstHeight - 1, sweptHeight = finalHeight, tipHeight }) {
   return [
     buildBar("FINAL", firstHeight, finalHeight),
@@ -100,27 +99,27 @@ function listStageBars(firstHeight, { finalHeight = firstHeight - 1, sweptHeight
   ];
 }
 
-/** @param {Message} range */
+/** @param {HeightRange | Range} range */
 function buildGapBar({ fromHeight, throughHeight }) {
   return buildBar("GAP", fromHeight, throughHeight);
 }
 
-/** @param {Message} verdict @param {Range} axis */
+/** @param {Verdict} verdict @param {Range} axis */
 function listVerdictBars(verdict, axis) {
   if (verdict.event) return [buildBar("EVENT", verdict.event.position.height, verdict.event.position.height)];
   if (verdict.frozen) return [buildGapBar(axis)];
   return [
     ...listStageBars(axis.fromHeight, { ...verdict, tipHeight: verdict.requiredHeight }),
-    ...listEntries(verdict.gaps).flatMap(({ ranges }) => ranges.map(buildGapBar)),
+    ...verdict.gaps.flatMap(({ ranges }) => ranges.map(buildGapBar)),
   ];
 }
 
-/** @param {Message} series @param {Evaluation} evaluation @returns {[string, Bar[]]} */
+/** @param {Series} series @param {Evaluation} evaluation @returns {[string, Bar[]]} */
 function buildSeriesRow(series, evaluation) {
-  const { definition, tipHeight } = series;
+  const { definition, tipHeight = "0" } = series;
   const use = assessRange({ ...definition, throughHeight: tipHeight }, evaluation);
   const bars = listStageBars(Number(definition.firstHeight), series).flatMap((bar) => splitBar(bar, use));
-  const blocks = formatHeights({ fromHeight: definition.firstHeight, throughHeight: tipHeight });
+  const blocks = formatHeights({ fromHeight: definition.firstHeight ?? 0, throughHeight: tipHeight });
   return [
     `Series ${definition.name}, blocks ${blocks}. Counts? ${use.text}`,
     [...bars, ...listSeriesGaps(series).map(buildGapBar)],

@@ -1,5 +1,5 @@
-/** @import { Message } from "./api.js" */
-import { callRegistry, fetchBlockTimes, listEntries } from "./api.js";
+/** @import { RequestOf, SealedClaim } from "../messages.js" */
+import { callRegistry, fetchBlockTimes } from "./api.js";
 import { nameFilter } from "./catalog.js";
 import { createSubjectLink, describeBond, getClaimState } from "./claim.js";
 import {
@@ -18,7 +18,7 @@ import { buildRoute, getPagingParameter, getRoute } from "./route.js";
 
 const pageSize = 10;
 
-/** The conditions of ListClaims for each choice of the status filter. */
+/** The conditions of ListClaims for each choice of the status filter. @type {Record<string, RequestOf<"ListClaims">>} */
 export const statusConditions = {
   All: {},
   Open: { status: "CLAIM_STATUS_OPEN" },
@@ -30,15 +30,15 @@ export const statusConditions = {
 
 /**
  * Lists the claims that meet conditions and the route's status filter, newest first.
- * @param {Message} conditions
- * @param {(sealed: Message) => string} [describeUse] Says whether a claim counts. It replaces the column of wallets.
+ * @param {RequestOf<"ListClaims">} conditions
+ * @param {(sealed: SealedClaim) => string} [describeUse] Says whether a claim counts. It replaces the column of wallets.
  */
 export async function renderClaimList(conditions, describeUse) {
   const choices = Object.entries(statusConditions);
   const [selectedName, statusCondition] = choices.find(([name]) => name === getRoute().parameters.get("status")) ?? choices[0];
   const fromSequence = getPagingParameter("from");
   const page = await callRegistry("ListClaims", { ...conditions, ...statusCondition, newestFirst: true, fromSequence, pageSize });
-  const claims = listEntries(page.claims);
+  const claims = page.claims;
   const { timestamps } = await fetchBlockTimes(claims.map(({ checkpoint }) => checkpoint.height));
   const rows = claims.map((sealed) => [
     createLink(`/claim/${sealed.sequence}`, `Claim ${sealed.sequence}`),
@@ -57,7 +57,7 @@ export async function renderClaimList(conditions, describeUse) {
       name,
     ),
   );
-  const hasOlderPage = page.nextSequence > 0;
+  const hasOlderPage = page.nextSequence !== "0";
   return createSection(
     "Claims",
     createElement("nav", { "aria-label": "Status filter" }, ...filterLinks),

@@ -1,5 +1,5 @@
-/** @import { Message } from "./api.js" */
-import { callRegistry, fetchBlockTimes, isUint64, listEntries } from "./api.js";
+/** @import { ChainEvent, SealedClaim } from "../messages.js" */
+import { callRegistry, fetchBlockTimes, isUint64 } from "./api.js";
 import { nameEvent, nameFilter } from "./catalog.js";
 import {
   createBadge,
@@ -29,17 +29,17 @@ const explanations = {
   VOID: "The operator revoked the blocks behind this claim. Its bond was returned, and it does not count.",
 };
 
-/** Returns the claim's status without its prefix, or DISPROVED. @param {Message} sealed @returns {string} */
+/** Returns the claim's status without its prefix, or DISPROVED. @param {SealedClaim} sealed @returns {string} */
 export function getClaimState({ status, hasLateEvidence }) {
   return hasLateEvidence && status !== "CLAIM_STATUS_REFUTED" ? "DISPROVED" : status.replace("CLAIM_STATUS_", "");
 }
 
-/** @param {Message} sealed @returns {Message | undefined} */
+/** @param {SealedClaim} sealed */
 export function getOmittedEvent({ settlement, lateEvidence }) {
-  return (settlement?.omission ?? lateEvidence)?.event;
+  return /** @type {ChainEvent | undefined} */ ((settlement?.omission ?? lateEvidence)?.event);
 }
 
-/** @param {Message} sealed */
+/** @param {SealedClaim} sealed */
 export function describeBond({ claim, settlement }) {
   if (!settlement) return `${formatInteger(claim.bond)} at stake`;
   return `${formatInteger(claim.bond)} ${settlement.omission ? "lost" : "returned"}`;
@@ -80,17 +80,17 @@ export async function renderClaim(key) {
     createElement("h1", {}, `Claim ${sealed.sequence} `, createBadge(state)),
     createElement("p", {}, explanations[state]),
     ...(omittedEvent ? [createSection("Omitted event", createEventFields(omittedEvent))] : []),
-    sealed.settlement ? renderSettlement(sealed) : renderWindow(sealed),
+    sealed.settlement ? renderSettlement(sealed.settlement) : renderWindow(sealed),
     createSection("Statement", statement),
     members,
   ];
 }
 
-/** @param {Message} sealed */
+/** @param {SealedClaim} sealed */
 function renderWindow(sealed) {
-  const elapsedMs = sealed.claim.windowMs - (sealed.remainingWindowMs ?? 0);
+  const elapsedMs = Number(sealed.claim.windowMs) - Number(sealed.remainingWindowMs);
   const text = sealed.awaitingSweep
-    ? `The window has elapsed. The claim waits for these watchers to check it: ${listEntries(sealed.laggingWatchers).join(", ")}.`
+    ? `The window has elapsed. The claim waits for these watchers to check it: ${sealed.laggingWatchers.join(", ")}.`
     : `${formatDuration(sealed.remainingWindowMs)} left on the challenge clock, which runs only while a quorum accepts refutations.`;
   return createSection(
     "Challenge window",
@@ -99,8 +99,8 @@ function renderWindow(sealed) {
   );
 }
 
-/** @param {Message} sealed */
-function renderSettlement({ settlement }) {
+/** @param {NonNullable<SealedClaim["settlement"]>} settlement */
+function renderSettlement(settlement) {
   const amounts = settlement.omission
     ? {
         Refuter: createCode(settlement.payee),
@@ -117,10 +117,10 @@ function renderSettlement({ settlement }) {
   );
 }
 
-/** @param {Message} sealed @param {number} offset */
+/** @param {SealedClaim} sealed @param {number} offset */
 async function renderMembers(sealed, offset) {
   const page = await callRegistry("ListMembers", { claimId: sealed.claimId, offset, limit: memberPageSize });
-  const rows = listEntries(page.members).map((member, index) => {
+  const rows = page.members.map((member, index) => {
     const { height, txIndex, logIndex } = member.position;
     return [
       `${offset + index + 1}. ${nameEvent(member)}`,
@@ -139,7 +139,7 @@ async function renderMembers(sealed, offset) {
   );
 }
 
-/** @param {Message} event */
+/** @param {ChainEvent} event */
 function createEventFields(event) {
   const { height, txIndex, logIndex } = event.position;
   return createFields({
@@ -151,9 +151,9 @@ function createEventFields(event) {
   });
 }
 
-/** @param {Message} sealed @param {string} [label] The default is the abbreviated wallet. */
+/** @param {SealedClaim} sealed @param {string} [label] The default is the abbreviated wallet. */
 export function createSubjectLink({ claim, seriesId }, label) {
   const { subject } = claim.scope;
   if (subject) return createLink(`/wallet/${subject}`, createCode(label ?? `${subject.slice(0, 8)}…${subject.slice(-6)}`));
-  return seriesId > 0 ? createLink(`/series/${seriesId}`, `all (series ${seriesId})`) : "none";
+  return seriesId !== "0" ? createLink(`/series/${seriesId}`, `all (series ${seriesId})`) : "none";
 }

@@ -1,12 +1,12 @@
 // Explains which claims and series count for a verdict. The registry alone decides the verdict.
-/** @import { Message } from "./api.js" */
+/** @import { Filter, SealedClaim, Verdict } from "../messages.js" */
 /** @import { Requirements } from "./requirements.js" */
 import { listTerms } from "./catalog.js";
 import { getClaimState } from "./claim.js";
 import { formatInteger } from "./elements.js";
 
 /**
- * @typedef {{ verdict: Message, requirements: Requirements, unfreezeEpoch: number }} Evaluation
+ * @typedef {{ verdict: Verdict, requirements: Requirements, unfreezeEpoch: number }} Evaluation
  * @typedef {{ fromHeight: number, text: string, isPartial?: boolean }} Use Heights below fromHeight do not count.
  */
 
@@ -15,19 +15,23 @@ function createExclusion(reason) {
   return { fromHeight: Infinity, text: `No: ${reason}` };
 }
 
-/** @param {Message} sealed @param {Evaluation} evaluation @returns {Use} */
+/** @param {SealedClaim} sealed @param {Evaluation} evaluation @returns {Use} */
 export function assessClaim(sealed, evaluation) {
   const state = getClaimState(sealed);
   if (state !== "OPEN" && state !== "FINAL") return createExclusion(state.toLowerCase());
   const use = assessRange({ ...sealed.claim, ...sealed.claim.scope }, evaluation);
   if (use.fromHeight === Infinity) return use;
-  if (sealed.checkpoint.attestorEpoch < evaluation.unfreezeEpoch) {
+  if (Number(sealed.checkpoint.attestorEpoch) < evaluation.unfreezeEpoch) {
     return { ...use, isPartial: true, text: `${use.text}, unless the operator revoked its blocks` };
   }
   return state === "OPEN" ? { ...use, text: `${use.text}, but not final yet` } : use;
 }
 
-/** @param {Message} range A claim's or a series'. @param {Evaluation} evaluation @returns {Use} */
+/**
+ * @param {{ filter: Filter, bond: string, windowMs: string, throughHeight?: string }} range A claim's or a series'.
+ * @param {Evaluation} evaluation
+ * @returns {Use}
+ */
 export function assessRange({ filter, bond, windowMs, throughHeight }, { verdict, requirements }) {
   if (verdict.frozen) return createExclusion("the registry is frozen");
   const claimedTerms = new Set(listTerms(filter));
@@ -38,11 +42,11 @@ export function assessRange({ filter, bond, windowMs, throughHeight }, { verdict
   const isPartial = sharedCount < requiredTerms.length;
   const text = isPartial ? `For ${sharedCount} of ${requiredTerms.length} event types` : "Yes";
   const hasLowBond = BigInt(bond) < BigInt(requirements.minBond);
-  if (!hasLowBond && windowMs >= requirements.minWindowMs) return { fromHeight: 0, text, isPartial };
+  if (!hasLowBond && Number(windowMs) >= requirements.minWindowMs) return { fromHeight: 0, text, isPartial };
   // The minimum bond and window do not apply to the tail.
   const shortfall = `${hasLowBond ? "bond" : "window"} below your minimum`;
   const hasTailGap = verdict.reason === "VERDICT_REASON_TAIL_UNCLAIMED";
   const historyEnd = Number(verdict.coverage?.throughHeight ?? (hasTailGap ? verdict.finalHeight : undefined) ?? Infinity);
-  if (throughHeight <= historyEnd) return createExclusion(shortfall);
+  if (Number(throughHeight) <= historyEnd) return createExclusion(shortfall);
   return { fromHeight: historyEnd + 1, text: `${text}, only after block ${formatInteger(historyEnd)} (${shortfall})`, isPartial };
 }

@@ -1,12 +1,12 @@
 // Infers the state of the source, keepers and watchers from their progress, since they send the registry no heartbeat.
-/** @import { Message } from "./api.js" */
-import { callRegistry, fetchBlockTimes, listEntries } from "./api.js";
+/** @import { ResponseOf, SealedClaim, Series } from "../messages.js" */
+import { callRegistry, fetchBlockTimes } from "./api.js";
 import { createBadge, createElement, formatDuration, formatHeights, formatInteger } from "./elements.js";
 
 /**
  * Only recent progress gives OK. IDLE and UNCONFIRMED mean that there is no evidence either way.
  * @typedef {{ name: string, state: "OK" | "IDLE" | "UNCONFIRMED" | "BEHIND" | "STALLED" | "FROZEN", detail: string }} Check
- * @typedef {{ series: Message, claims: Message[], isAdvancing: boolean, isStalled: boolean }} SeriesProgress
+ * @typedef {{ series: Series, claims: SealedClaim[], isAdvancing: boolean, isStalled: boolean }} SeriesProgress
  */
 
 /** The default max_lag and max_head_age of a policy. */
@@ -21,11 +21,12 @@ export async function fetchHealth() {
     callRegistry("ListClaims", { status: "CLAIM_STATUS_OPEN", pageSize: 1 }),
     callRegistry("ListClaims", { newestFirst: true, pageSize: 1 }),
   ]);
-  const activeSeries = listEntries(seriesList.series).filter(({ retired }) => !retired);
+  const activeSeries = seriesList.series.filter(({ retired }) => !retired);
   const pages = await Promise.all(
     activeSeries.map(({ seriesId }) => callRegistry("ListClaims", { seriesId, newestFirst: true, pageSize: sampledClaimCount })),
   );
-  const { clockMs, checkpoint } = seriesList;
+  const { checkpoint } = seriesList;
+  const clockMs = Number(seriesList.clockMs);
   const heights = [checkpoint?.height, ...activeSeries.map(({ tipHeight }) => tipHeight)];
   const [registry, { timestamps }] = await Promise.all([callRegistry("GetRegistry", {}), fetchBlockTimes(heights)]);
   const progress = activeSeries.map((series, index) =>
@@ -39,7 +40,7 @@ export async function fetchHealth() {
   ];
   const hasRecentClaim =
     progress.some(({ isAdvancing }) => isAdvancing) || sampledClaims.some((sealed) => !dueClaims.includes(sealed));
-  const watchers = listEntries(registry.designatedWatchers).map((watcher) => checkWatcher(watcher, dueClaims, hasRecentClaim));
+  const watchers = registry.designatedWatchers.map((watcher) => checkWatcher(watcher, dueClaims, hasRecentClaim));
   const checks = [
     checkSource(seriesList, timestamps.get(checkpoint?.height), progress),
     ...checkKeepers(progress, checkpoint?.height),
@@ -48,23 +49,28 @@ export async function fetchHealth() {
   return { registry, seriesList, watchers, checks };
 }
 
-/** Returns the time since the seal, on the challenge clock. @param {Message} sealed @param {number} clockMs */
+/** Returns the time since the seal, on the challenge clock. @param {SealedClaim} sealed @param {number} clockMs */
 function getClaimAgeMs({ deadlineClockMs, claim, settlement }, clockMs) {
-  return clockMs - (deadlineClockMs > 0 ? deadlineClockMs - claim.windowMs : (settlement?.clockMs ?? clockMs));
+  return (
+    clockMs -
+    (deadlineClockMs !== "0" ? Number(deadlineClockMs) - Number(claim.windowMs) : Number(settlement?.clockMs ?? clockMs))
+  );
 }
 
 /**
  * Checkpoints are a second apart on one chain and minutes on another, so the timeout follows their median interval. If other
  * claims crowd those of the series out of the sample, the series may be neither advancing nor stalled.
- * @param {Message} series
- * @param {Message[]} claims The latest claims of series, newest first.
+ * @param {Series} series
+ * @param {SealedClaim[]} claims The latest claims of series, newest first.
  * @param {number} clockMs
  * @param {string | undefined} tipTimestamp
  * @returns {SeriesProgress}
  */
 function assessProgress(series, claims, clockMs, tipTimestamp) {
   const headClaims = claims.filter(({ claim, checkpoint }) => claim.scope.throughHeight === checkpoint.height);
-  const intervals = headClaims.slice(1).map((sealed, index) => headClaims[index].throughTimestamp - sealed.throughTimestamp);
+  const intervals = headClaims
+    .slice(1)
+    .map((sealed, index) => Number(headClaims[index].throughTimestamp) - Number(sealed.throughTimestamp));
   const medianSeconds = intervals.sort((left, right) => left - right)[(intervals.length - 1) >> 1] ?? 0;
   const timeoutMs = Math.max(maxLagMs, maxMissedCheckpoints * medianSeconds * 1000);
   const hasRecentTip = Date.now() - Number(tipTimestamp) * 1000 <= maxLagMs;
@@ -72,7 +78,7 @@ function assessProgress(series, claims, clockMs, tipTimestamp) {
   return { series, claims, isAdvancing, isStalled: !isAdvancing && (intervals.length > 0 || !series.tipHeight) };
 }
 
-/** @param {Message} seriesList @param {string | undefined} headTimestamp @param {SeriesProgress[]} progress @returns {Check} */
+/** @param {ResponseOf<"ListSeries">} seriesList @param {string | undefined} headTimestamp @param {SeriesProgress[]} progress @returns {Check} */
 function checkSource({ checkpoint, frozen }, headTimestamp, progress) {
   const name = "Source";
   if (frozen) return { name, state: "FROZEN", detail: "It attested conflicting blocks, so no wallet is CLEAN." };
@@ -100,7 +106,7 @@ function checkKeepers(progress, headHeight) {
     if (isAdvancing) {
       return {
         name,
-        state: Number(series.tipHeight) < claims.at(-1)?.checkpoint.height ? "BEHIND" : "OK",
+        state: Number(series.tipHeight) < Number(claims.at(-1)?.checkpoint.height) ? "BEHIND" : "OK",
         detail: tip,
       };
     }
@@ -110,10 +116,10 @@ function checkKeepers(progress, headHeight) {
   });
 }
 
-/** @param {Message} progress @param {Message[]} dueClaims @param {boolean} hasRecentClaim @returns {Check} */
+/** @param {ResponseOf<"GetRegistry">["designatedWatchers"][number]} progress @param {SealedClaim[]} dueClaims @param {boolean} hasRecentClaim @returns {Check} */
 function checkWatcher({ watcher: name, commitIndex, seriesCommitIndex }, dueClaims, hasRecentClaim) {
   const missed = dueClaims.find(
-    ({ sealIndex, seriesId }) => Number(sealIndex) > (seriesId > 0 ? seriesCommitIndex : commitIndex),
+    ({ sealIndex, seriesId }) => Number(sealIndex) > Number(seriesId !== "0" ? seriesCommitIndex : commitIndex),
   );
   if (missed) return { name, state: "BEHIND", detail: `It has not checked claim ${missed.sequence}.` };
   if (hasRecentClaim) return { name, state: "OK", detail: "No claim is overdue." };

@@ -1,11 +1,11 @@
-/** @import { Message } from "./api.js" */
+/** @import { ResponseOf } from "../messages.js" */
 import { renderClaimList } from "./claim-list.js";
 import { createElement, createFields, createNote, createSection, formatDuration, formatInteger } from "./elements.js";
 import { fetchHealth, renderCheck } from "./health.js";
 import { renderOutage, renderReplicas } from "./replicas.js";
 import { renderSeriesList } from "./series.js";
 
-/** @param {Message} status */
+/** @param {ResponseOf<"GetReplicaStatus">} status */
 export async function renderOverview(status) {
   if (!status.ready) return [renderOutage(status.detail), await renderReplicas(status)];
   const [{ registry, seriesList, watchers, checks }, claimList, replicas] = await Promise.all([
@@ -14,7 +14,7 @@ export async function renderOverview(status) {
     renderReplicas(status),
   ]);
   const figures = {
-    "Chain id": registry.source.chainId,
+    "Chain id": registry.source?.chainId,
     "All claims": formatInteger(registry.claimCount),
     "Open claims": formatInteger(registry.openClaimCount),
     "Challenge clock": formatDuration(registry.clockMs),

@@ -1,11 +1,13 @@
-/** @import { Message } from "./api.js" */
+/** @import { ResponseOf } from "../messages.js" */
 import { callRegistry } from "./api.js";
 import { createBadge, createElement, createList, createSection, createTable, formatInteger } from "./elements.js";
+
+/** @typedef {ResponseOf<"GetReplicaStatus">["voters"][number]} Member */
 
 const statusTimeoutMs = 1500;
 
 /** The latest status of the replica that serves this page. It names the other replicas during an outage. */
-let lastStatus = { replicaId: "", voters: /** @type {Message[]} */ ([]) };
+let lastStatus = { replicaId: "", voters: /** @type {Member[]} */ ([]) };
 
 export async function fetchReplicaStatus() {
   const status = await callRegistry("GetReplicaStatus", {});
@@ -29,12 +31,12 @@ export function renderOutage(detail) {
   );
 }
 
-/** @param {Message} member */
+/** @param {Member} member */
 function createReplicaLink({ id, clientUrl }) {
   return createElement("a", { href: `${clientUrl}/${location.hash}` }, `Replica ${id}: ${clientUrl}`);
 }
 
-/** @param {Message} status */
+/** @param {ResponseOf<"GetReplicaStatus">} status */
 export async function renderReplicas({ voters, learners }) {
   const rows = await Promise.all(
     [...voters, ...learners].map(async (member) => [createReplicaLink(member), ...(await describeReplica(member))]),
@@ -42,7 +44,7 @@ export async function renderReplicas({ voters, learners }) {
   return createSection("Replicas", createTable(["Replica", "Role", "State", "Commit index", "Missing bodies"], rows));
 }
 
-/** @param {Message} member */
+/** @param {Member} member */
 async function describeReplica(member) {
   try {
     const status = await callRegistry("GetReplicaStatus", {}, member.clientUrl, statusTimeoutMs);

@@ -1,16 +1,16 @@
-/** @import { Message } from "./api.js" */
-import { callRegistry, listEntries } from "./api.js";
+/** @import { Series } from "../messages.js" */
+import { callRegistry } from "./api.js";
 import { renderClaimList } from "./claim-list.js";
 import { createLink, createNote, createSection, createTable, formatDuration, formatHeights, formatInteger } from "./elements.js";
 
 /** @param {string} seriesId */
 export async function renderSeries(seriesId) {
-  const series = listEntries((await callRegistry("ListSeries", {})).series).find((entry) => entry.seriesId === seriesId);
+  const series = (await callRegistry("ListSeries", {})).series.find((entry) => entry.seriesId === seriesId);
   if (!series) throw new Error(`This registry has no series “${seriesId}”.`);
   return [renderSeriesList([series]), await renderClaimList({ seriesId })];
 }
 
-/** @param {Message[]} allSeries */
+/** @param {Series[]} allSeries */
 export function renderSeriesList(allSeries) {
   const rows = allSeries.map((series) => {
     const { name, firstHeight, bond, windowMs } = series.definition;
@@ -31,8 +31,8 @@ export function renderSeriesList(allSeries) {
   );
 }
 
-/** Returns the ranges below its tip that series does not cover, ascending. @param {Message} series */
+/** Returns the ranges below its tip that series does not cover, ascending. @param {Series} series */
 export function listSeriesGaps({ gaps, skippedHeights }) {
-  const skipped = listEntries(skippedHeights).map((height) => ({ fromHeight: height, throughHeight: height }));
-  return [...gaps, ...skipped].sort((left, right) => left.fromHeight - right.fromHeight);
+  const skipped = skippedHeights.map((height) => ({ fromHeight: height, throughHeight: height }));
+  return [...gaps, ...skipped].sort((left, right) => Number(left.fromHeight) - Number(right.fromHeight));
 }

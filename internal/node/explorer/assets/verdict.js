@@ -1,6 +1,5 @@
-/** @import { Message } from "./api.js" */
+/** @import { Verdict } from "../messages.js" */
 /** @import { Evaluation } from "./coverage.js" */
-import { listEntries } from "./api.js";
 import { nameEvent, nameFilter } from "./catalog.js";
 import {
   createBadge,
@@ -56,7 +55,7 @@ function explainVerdict({ verdict, requirements }) {
   if (verdict.kind === "VERDICT_KIND_CLEAN") {
     const end = `block ${formatInteger(verdict.sweptHeight)} (${formatTimestamp(verdict.sweptTimestamp)})`;
     return [
-      `This wallet had no ${eventName} in the policy's protocols from block ${formatInteger(verdict.coverage.fromHeight)} through ${end}.`,
+      `This wallet had no ${eventName} in the policy's protocols from block ${formatInteger(verdict.coverage?.fromHeight)} through ${end}.`,
       "Check that the applicant controls the wallet and has used it: an unused address is clean too. Keep a record with `bcr verdict --certificate`.",
     ];
   }
@@ -69,13 +68,13 @@ function explainVerdict({ verdict, requirements }) {
   return explanations[verdict.reason.replace("VERDICT_REASON_", "")];
 }
 
-/** @param {Message} gap */
+/** @param {Verdict["gaps"][number]} gap */
 function describeGap({ ranges, terms }) {
   const suffix = terms ? ` for ${terms.clauses.length > 0 ? nameFilter(terms) : "some event types"}` : "";
   return ranges.map(formatHeights).join("; ") + suffix;
 }
 
-/** @param {Message} coverage */
+/** @param {{ bondsReturned: boolean }} coverage */
 function describeBonds({ bondsReturned }) {
   return `${bondsReturned ? "Already returned" : "Locked only for the claims that are still open"}. A bond is not collateral.`;
 }
@@ -104,8 +103,7 @@ export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofL
     createFields({
       Event: event && `${nameEvent(event)} in block ${formatInteger(event.position.height)} (${formatTimestamp(eventTimestamp)})`,
       Proof: proofLink,
-      Missing:
-        gaps.length > 0 ? `${gapsTruncated ? "some of " : ""}blocks ${listEntries(gaps).map(describeGap).join("\n")}` : undefined,
+      Missing: gaps.length > 0 ? `${gapsTruncated ? "some of " : ""}blocks ${gaps.map(describeGap).join("\n")}` : undefined,
       Policy: `${policy.name} on chain ${chainId}`,
       "As of": formatTimestamp(nowTimestamp),
       Required: `${minimums}, from block ${formatInteger(firstHeight)}`,

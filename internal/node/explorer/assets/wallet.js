@@ -1,7 +1,7 @@
-/** @import { Message } from "./api.js" */
+/** @import { SealedClaim } from "../messages.js" */
 /** @import { Policy } from "./catalog.js" */
 /** @import { Evaluation } from "./coverage.js" */
-import { callRegistry, fetchBlockTimes, listEntries } from "./api.js";
+import { callRegistry, fetchBlockTimes } from "./api.js";
 import { hasEventType } from "./catalog.js";
 import { createCoverageChart } from "./chart.js";
 import { getOmittedEvent } from "./claim.js";
@@ -20,7 +20,18 @@ export async function renderWallet(wallet) {
   const { policy, ...limits } = requirements;
   const nowTimestamp = Math.floor(Date.now() / 1000);
   const [{ verdict }, { registry, seriesList, checks }] = await Promise.all([
-    callRegistry("GetVerdict", { wallet, policy: { builtin: policy.name, ...limits, nowTimestamp }, omitFullGapTerms: true }),
+    callRegistry("GetVerdict", {
+      wallet,
+      policy: {
+        builtin: policy.name,
+        minBond: limits.minBond,
+        firstHeight: limits.firstHeight,
+        minWindowMs: String(limits.minWindowMs),
+        maxAgeMs: String(limits.maxAgeMs),
+        nowTimestamp: String(nowTimestamp),
+      },
+      omitFullGapTerms: true,
+    }),
     fetchHealth(),
   ]);
   const evaluation = { verdict, requirements, unfreezeEpoch: Number(seriesList.unfreezeEpoch) };
@@ -33,9 +44,9 @@ export async function renderWallet(wallet) {
     verdict.event && fetchProofLink(evaluation),
   ]);
   // Blocks below the source's first height are required only if they are a gap.
-  const gapHeights = listEntries(verdict.gaps).flatMap(({ ranges }) => ranges[0]?.fromHeight ?? []);
-  const fromHeight = Math.min(Math.max(Number(limits.firstHeight), registry.source.firstHeight), ...gapHeights);
-  const axis = { fromHeight, throughHeight: Math.max(fromHeight, registry.checkpoint?.height ?? 0) };
+  const gapHeights = verdict.gaps.flatMap(({ ranges }) => ranges[0]?.fromHeight ?? []).map(Number);
+  const fromHeight = Math.min(Math.max(Number(limits.firstHeight), Number(registry.source?.firstHeight)), ...gapHeights);
+  const axis = { fromHeight, throughHeight: Math.max(fromHeight, Number(registry.checkpoint?.height ?? 0)) };
   const targetHeight = Number(foundHeight) > fromHeight && !verdict.event ? Number(foundHeight) : undefined;
   const warnings = checks.filter(({ state }) => !verdict.event && state !== "OK" && state !== "IDLE").map(renderCheck);
   return [
@@ -44,7 +55,9 @@ export async function renderWallet(wallet) {
       "Coverage",
       createNote("Every block needs a claim on this wallet, or a series, which claims blocks for all wallets."),
       createCoverageChart(axis, evaluation, { claims: page.claims, allSeries: seriesList.series, targetHeight }),
-      page.nextSequence > 0 ? createNote(`Only the newest ${page.claims.length} claims are drawn. The result counts all.`) : "",
+      page.nextSequence !== "0"
+        ? createNote(`Only the newest ${page.claims.length} claims are drawn. The result counts all.`)
+        : "",
     ),
     claimList,
     renderPolicy(policy),
@@ -67,10 +80,12 @@ async function fetchProofLink({ verdict, requirements }) {
     .filter((sealed) => {
       const event = getOmittedEvent(sealed);
       return (
-        event && hasEventType(requirements.policy.filter, event) && event.position.height >= Number(requirements.firstHeight)
+        event &&
+        hasEventType(requirements.policy.filter, event) &&
+        Number(event.position.height) >= Number(requirements.firstHeight)
       );
     });
-  /** @param {Message} sealed */
+  /** @param {SealedClaim} sealed */
   const createRefutationLink = ({ sequence }) => createLink(`/claim/${sequence}`, `Refutation of claim ${sequence}`);
   const exactMatch = falseClaims.find((sealed) => JSON.stringify(getOmittedEvent(sealed)) === JSON.stringify(verdict.event));
   if (exactMatch) return createRefutationLink(exactMatch);
