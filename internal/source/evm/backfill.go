@@ -2,6 +2,7 @@ package evm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,8 +14,6 @@ import (
 )
 
 const (
-	// maxBlocksPerBatch is within the batch limit of most providers, which is 10 calls.
-	maxBlocksPerBatch = 8
 	// blocksPerConcurrentRequest sizes a range, so that a slow endpoint also returns one within seconds.
 	blocksPerConcurrentRequest = 32
 
@@ -75,7 +74,7 @@ func (e *Endpoint) fetchRange(ctx context.Context, fromHeight uint64, count int)
 	group, untilFailure := errgroup.WithContext(context.WithoutCancel(ctx))
 	group.SetLimit(maxConcurrency)
 	for endIndex := 0; endIndex < count && untilFailure.Err() == nil; {
-		index, batchSize := endIndex, min(int(e.blocksPerBatch.Load()), count-endIndex)
+		index, batchSize := endIndex, e.sizer.chooseSize(count-endIndex)
 		endIndex += batchSize
 		group.Go(func() error {
 			batches[index], failures[index] = e.fetchBatch(ctx, fromHeight+uint64(index), batchSize)
@@ -89,60 +88,70 @@ func (e *Endpoint) fetchRange(ctx context.Context, fromHeight uint64, count int)
 	return slices.Concat(batches[:failedIndex+1]...), failures[failedIndex]
 }
 
-// fetchBatch fetches count blocks with two batch requests. If those fail, it fetches one block at a time, with retries,
-// which also finds the block at fault.
+// fetchBatch fetches count blocks with two batch requests. If those fail, it fetches smaller batches, and finally single
+// blocks, which finds the block at fault.
 func (e *Endpoint) fetchBatch(ctx context.Context, fromHeight uint64, count int) (blocks []ledger.Block, err error) {
-	isRaw := !e.lacksRawReceipts.Load()
-	blocks, batchErr := e.fetchWith(ctx, e.sendCalls, fromHeight, count, isRaw)
-	if batchErr == nil {
-		return blocks, nil
+	if blocks, err = e.fetchInAnyForm(ctx, fromHeight, count); err == nil {
+		e.sizer.recordSuccess(count)
 	}
-	for height := fromHeight; len(blocks) < count; height++ {
-		fetched, err := e.fetchBlock(ctx, height)
-		if err != nil {
+	if err == nil || count == 1 || ctx.Err() != nil {
+		return blocks, err
+	}
+	e.sizer.recordFailure(count)
+	for len(blocks) < count {
+		fetched, err := e.fetchBatch(ctx, fromHeight+uint64(len(blocks)), e.sizer.chooseSize(min(count/2, count-len(blocks))))
+		if blocks = append(blocks, fetched...); err != nil {
 			return blocks, err
 		}
-		blocks = append(blocks, fetched...)
-	}
-	if count > 1 && !isTransient(batchErr) && isRaw != e.lacksRawReceipts.Load() { // The endpoint refused only the batch size.
-		e.blocksPerBatch.CompareAndSwap(int64(count), int64(count/2)) // A slower, larger batch must not raise it again.
 	}
 	return blocks, nil
 }
 
-// fetchBlock returns the one block at height. It stops asking for raw receipts if only the JSON form succeeds.
-func (e *Endpoint) fetchBlock(ctx context.Context, height uint64) ([]ledger.Block, error) {
+// fetchInAnyForm fetches and verifies count headers, and then their receipts. It stops asking for raw receipts if the
+// endpoint refuses those and serves the JSON form.
+func (e *Endpoint) fetchInAnyForm(ctx context.Context, fromHeight uint64, count int) ([]ledger.Block, error) {
+	headers, err := e.fetchHeaders(ctx, fromHeight, count)
+	if err != nil {
+		return nil, err
+	}
 	if !e.lacksRawReceipts.Load() {
-		if blocks, err := e.fetchWith(ctx, e.sendWithRetries, height, 1, true); err == nil {
-			return blocks, nil
+		if blocks, err := e.fetchReceipts(ctx, headers, true); err == nil || count > 1 && errors.Is(err, errRetriesExhausted) {
+			return blocks, err
 		}
 	}
-	blocks, err := e.fetchWith(ctx, e.sendWithRetries, height, 1, false)
+	blocks, err := e.fetchReceipts(ctx, headers, false)
 	if err == nil && !e.lacksRawReceipts.Swap(true) {
 		e.logger.Info("the endpoint serves no raw receipts, so backfill is slower", "method", rawReceiptsMethod)
 	}
 	return blocks, err
 }
 
-// sendFunc is Endpoint.sendCalls or Endpoint.sendWithRetries.
-type sendFunc func(context.Context, []call) error
-
-// fetchWith fetches and verifies count headers, and then the receipts of those that have any.
-func (e *Endpoint) fetchWith(ctx context.Context, send sendFunc, fromHeight uint64, count int, isRaw bool) (_ []ledger.Block, err error) {
+func (e *Endpoint) fetchHeaders(ctx context.Context, fromHeight uint64, count int) ([]*verifiedHeader, error) {
 	headers, calls := make([]*verifiedHeader, count), make([]call, count)
 	for i := range calls {
 		calls[i] = call{Method: "eth_getBlockByNumber", Params: []any{rpc.BlockNumber(fromHeight + uint64(i)), false}, result: &headers[i]}
 	}
-	if err := send(ctx, calls); err != nil {
+	if err := e.sendWithRetries(ctx, calls); err != nil {
 		return nil, fmt.Errorf("block %d: %w", fromHeight, err)
 	}
-	encoded, decoded, calls := make([]rawReceipts, count), make([][]receipt, count), calls[:0]
 	for i, header := range headers {
 		switch height := fromHeight + uint64(i); {
 		case header == nil:
 			return nil, fmt.Errorf("block %d: %w", height, errPruned)
 		case header.height != height:
 			return nil, fmt.Errorf("block %d: the endpoint returned block %d", height, header.height)
+		}
+	}
+	return headers, nil
+}
+
+// fetchReceipts returns the verified blocks of headers. It asks only for the receipts of blocks that have any.
+func (e *Endpoint) fetchReceipts(ctx context.Context, headers []*verifiedHeader, isRaw bool) (_ []ledger.Block, err error) {
+	fromHeight, count := headers[0].height, len(headers)
+	encoded, decoded := make([]rawReceipts, count), make([][]receipt, count)
+	var calls []call
+	for i, header := range headers {
+		switch height := header.height; {
 		case header.receiptsRoot == types.EmptyReceiptsHash:
 		case isRaw:
 			calls = append(calls, call{Method: rawReceiptsMethod, Params: []any{rpc.BlockNumber(height)}, result: &encoded[i]})
@@ -150,7 +159,7 @@ func (e *Endpoint) fetchWith(ctx context.Context, send sendFunc, fromHeight uint
 			calls = append(calls, call{Method: jsonReceiptsMethod, Params: []any{rpc.BlockNumber(height)}, result: &decoded[i]})
 		}
 	}
-	if err := send(ctx, calls); err != nil {
+	if err := e.sendWithRetries(ctx, calls); err != nil {
 		return nil, fmt.Errorf("block %d: %w", fromHeight, err)
 	}
 	blocks := make([]ledger.Block, count)

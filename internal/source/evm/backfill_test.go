@@ -30,6 +30,8 @@ type provider struct {
 	latency                      time.Duration
 	lacksRawReceipts             bool
 	batchLimit, concurrencyLimit int
+	// refuseRequest may answer a request of callCount calls with a failure, and reports whether it did.
+	refuseRequest func(response http.ResponseWriter, request *http.Request, callCount int) bool
 
 	// results maps a method to its result at each height.
 	results                                       map[string][][]byte
@@ -78,6 +80,9 @@ func (p *provider) ServeHTTP(response http.ResponseWriter, request *http.Request
 	}
 	var calls []call
 	_ = json.Unmarshal(body, &calls)
+	if p.refuseRequest != nil && p.refuseRequest(response, request, len(calls)) {
+		return
+	}
 	isOverloaded := p.inFlightCount.Add(1) > int64(p.concurrencyLimit) && p.concurrencyLimit > 0
 	if !isOverloaded {
 		time.Sleep(p.latency)

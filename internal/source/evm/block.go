@@ -54,10 +54,16 @@ func (h *verifiedHeader) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
+func (h *verifiedHeader) commitsTo(receipts rawReceipts) bool {
+	return types.DeriveSha(receipts, trie.NewStackTrie(nil)) == h.receiptsRoot
+}
+
 // buildBlock verifies receipts against the header and numbers their logs.
 func (h *verifiedHeader) buildBlock(receipts rawReceipts) (block ledger.Block, err error) {
-	if types.DeriveSha(receipts, trie.NewStackTrie(nil)) != h.receiptsRoot {
-		return block, errRootMismatch
+	if !h.commitsTo(receipts) {
+		if receipts = receipts.convertToArbitrumClassic(); !h.commitsTo(receipts) {
+			return block, errRootMismatch
+		}
 	}
 	block = ledger.Block{Height: h.height, Hash: h.hash, ParentHash: h.parentHash, Timestamp: h.timestamp}
 	for txIndex, encoded := range receipts {

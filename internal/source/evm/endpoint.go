@@ -28,7 +28,8 @@ type Endpoint struct {
 
 	// The fields below adapt to what the endpoint accepts. The goroutines of one range share them.
 	limiter          *adaptiveLimiter
-	blocksPerBatch   atomic.Int64
+	sizer            *batchSizer
+	pacer            pacer
 	lacksRawReceipts atomic.Bool
 	// prefetched is the range that follows the last one returned, or nil.
 	prefetched *rangeFetch
@@ -47,9 +48,8 @@ func NewEndpoint(endpointURL string, chainID uint64, logger *slog.Logger) (*Endp
 	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = nil, maxConcurrency
 	endpoint := &Endpoint{
 		url: endpointURL, client: &http.Client{Transport: transport}, logger: logger, chainID: chainID,
-		requestTimeout: defaultRequestTimeout, retryDelay: defaultRetryDelay, limiter: newAdaptiveLimiter(),
+		requestTimeout: defaultRequestTimeout, retryDelay: defaultRetryDelay, limiter: newAdaptiveLimiter(), sizer: newBatchSizer(),
 	}
-	endpoint.blocksPerBatch.Store(maxBlocksPerBatch)
 	return endpoint, nil
 }
 

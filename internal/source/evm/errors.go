@@ -17,19 +17,22 @@ import (
 )
 
 const (
-	// unavailableCode is "resource unavailable" in EIP-1474, which go-ethereum also sends for a timeout.
-	unavailableCode    = -32002
 	methodNotFoundCode = -32601
 	// prunedHistoryCode is go-ethereum's code for a block that history expiry has removed.
 	prunedHistoryCode = 4444
 )
 
+// unavailableCodes holds "resource unavailable" of EIP-1474, which go-ethereum also sends for a timeout, and the codes
+// that providers use for a timeout or a failed upstream node.
+var unavailableCodes = []int{-32002, -32020, 30}
+
 // rateLimitCodes holds the JSON-RPC error code of a rate limit in EIP-1474, and those that providers use.
 var rateLimitCodes = []int{-32005, -32007, -32016, http.StatusTooManyRequests}
 
 var (
-	errMethodNotFound = errors.New("the endpoint does not implement the method")
-	errPruned         = errors.New("missing from the endpoint, as after pruning: use one with the full history, or create the source with a higher --first-height")
+	errMethodNotFound   = errors.New("the endpoint does not implement the method")
+	errRetriesExhausted = errors.New("after every retry")
+	errPruned           = errors.New("missing from the endpoint, as after pruning: use one with the full history, or create the source with a higher --first-height")
 )
 
 // callError is a JSON-RPC error without its message, which the endpoint chooses.
@@ -78,6 +81,14 @@ func redactError(err error) error {
 	return err // The result failed to decode or to verify.
 }
 
+func isRateLimit(err error) bool {
+	if httpError, ok := errors.AsType[rpc.HTTPError](err); ok {
+		return httpError.StatusCode == http.StatusTooManyRequests
+	}
+	rpcError, ok := errors.AsType[*callError](err)
+	return ok && slices.Contains(rateLimitCodes, rpcError.Code)
+}
+
 func isTransient(err error) bool {
 	if httpError, ok := errors.AsType[rpc.HTTPError](err); ok {
 		status := httpError.StatusCode
@@ -85,7 +96,7 @@ func isTransient(err error) bool {
 	}
 	if rpcError, ok := errors.AsType[*callError](err); ok {
 		code := rpcError.Code
-		return code == unavailableCode || slices.Contains(rateLimitCodes, code)
+		return slices.Contains(unavailableCodes, code) || slices.Contains(rateLimitCodes, code)
 	}
 	_, isNetworkError := errors.AsType[net.Error](err)
 	return isNetworkError || errors.Is(err, io.ErrUnexpectedEOF)

@@ -55,6 +55,20 @@ func (r rawReceipts) Len() int { return len(r) }
 
 func (r rawReceipts) EncodeIndex(index int, buffer *bytes.Buffer) { buffer.Write(r[index]) }
 
+// convertToArbitrumClassic returns r as the tries of Arbitrum One held receipts before Nitro: without the type that a
+// Nitro node reports for them, and with the byte 0 whatever their status.
+func (r rawReceipts) convertToArbitrumClassic() rawReceipts {
+	const classicType = 0x78
+	converted := make(rawReceipts, len(r))
+	for i, encoded := range r {
+		converted[i] = bytes.Clone(bytes.TrimPrefix(encoded, []byte{classicType}))
+		if fields, _, err := rlp.SplitList(converted[i]); err == nil && len(fields) > 0 {
+			fields[0] = 0
+		}
+	}
+	return converted
+}
+
 // encodeReceipts gives every type but a deposit the four standard fields. The receipts root decides whether that is right.
 func encodeReceipts(receipts []receipt) rawReceipts {
 	encoded := make(rawReceipts, len(receipts))

@@ -22,6 +22,8 @@ import (
 const (
 	maxResponseBytes = 256 << 20
 	maxAttempts      = 6
+	// maxBatchAttempts is lower than maxAttempts, because a batch is retried in parts afterwards.
+	maxBatchAttempts = 3
 	// defaultRetryDelay is the mean delay after the first attempt. It doubles after each further one.
 	defaultRetryDelay     = 250 * time.Millisecond
 	defaultRequestTimeout = 30 * time.Second
@@ -58,8 +60,12 @@ func (e *Endpoint) sendWithRetries(ctx context.Context, calls []call) error {
 		if err == nil {
 			return nil
 		}
-		if attempt == maxAttempts || !isTransient(err) || backoff.Sleep(ctx) != nil {
+		if !isTransient(err) {
 			return fmt.Errorf("%s: %w", calls[0].Method, redactError(err))
+		}
+		isLastForBatch := len(calls) > 1 && (attempt == maxBatchAttempts || !e.sizer.isAccepted(len(calls)))
+		if attempt == maxAttempts || isLastForBatch || backoff.Sleep(ctx) != nil {
+			return fmt.Errorf("%s: %w (%w)", calls[0].Method, redactError(err), errRetriesExhausted)
 		}
 	}
 }
@@ -70,7 +76,18 @@ func (e *Endpoint) sendCalls(ctx context.Context, calls []call) (err error) {
 		return nil
 	}
 	release := e.limiter.acquireSlot()
-	defer func() { release(err != nil && ctx.Err() == nil && isTransient(err)) }()
+	if err := e.pacer.waitForTurn(ctx, len(calls)); err != nil {
+		release(false)
+		return err
+	}
+	defer func(startTime time.Time) {
+		isOverloaded := err != nil && ctx.Err() == nil && isTransient(err) && e.sizer.isAccepted(len(calls))
+		if release(isOverloaded); err == nil {
+			e.pacer.recordSuccess(startTime, len(calls))
+		} else if isOverloaded && isRateLimit(err) {
+			e.pacer.recordRateLimit()
+		}
+	}(time.Now())
 	for i := range calls {
 		calls[i].Version, calls[i].ID = "2.0", i+1
 	}
