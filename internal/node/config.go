@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/node/sealing"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -20,7 +21,7 @@ import (
 // Defaults of the Config fields with the same names.
 const (
 	DefaultUploadMemoryBytes = 256 << 20
-	DefaultInlineBodyBytes   = 4 << 10
+	DefaultInlineBodyBytes   = sealing.DefaultInlineBodyBytes
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 )
 
 type metrics struct {
-	requests        *prometheus.CounterVec
-	durations       *prometheus.HistogramVec
-	verifiedMembers prometheus.Counter
-	staleSeals      prometheus.Counter
+	requests      *prometheus.CounterVec
+	durations     *prometheus.HistogramVec
+	gatewayClaims prometheus.Counter
+	staleSeals    prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -30,8 +30,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "bcr_request_duration_seconds", Help: "Time from a decoded unary request to its response.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 		}, []string{"method"}),
-		verifiedMembers: factory.NewCounter(prometheus.CounterOpts{
-			Name: "bcr_verified_members_total", Help: "Members whose proofs this replica verified.",
+		gatewayClaims: factory.NewCounter(prometheus.CounterOpts{
+			Name: "bcr_claims_from_gateways_total", Help: "Claims that gateways passed to this replica.",
 		}),
 		staleSeals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "bcr_stale_seals_total", Help: "Seals that were stale at apply, so that their body was written again.",

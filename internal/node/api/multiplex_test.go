@@ -1,12 +1,14 @@
 package api
 
 import (
+	"context"
 	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -38,4 +40,19 @@ func TestFailedStreamWaitsForItsCallsAndIsNoRefusal(t *testing.T) {
 		require.Equal(t, apierror.OutcomeUnknown, apierror.ReasonOf(err))
 		require.Equal(t, time.Second, time.Since(startTime))
 	})
+}
+
+func TestPanicFailsOnlyItsCall(t *testing.T) {
+	handler := newUnaryHandler(func(_ context.Context, request *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {
+		return &bcrv1.GetClaimResponse{CommitIndex: 1 / request.GetSequence()}, nil
+	})
+	var calls []multiplexedCall
+	var reasons [2]apierror.Reason
+	for i := range reasons {
+		request, err := proto.Marshal(&bcrv1.GetClaimRequest{Sequence: uint64(i)})
+		require.NoError(t, err)
+		calls = append(calls, multiplexedCall{t.Context(), request, func(_ proto.Message, err error) { reasons[i] = apierror.ReasonOf(err) }})
+	}
+	handler(t.Context(), calls)
+	require.Equal(t, [2]apierror.Reason{apierror.Internal, 0}, reasons)
 }

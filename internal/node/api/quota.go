@@ -11,9 +11,6 @@ import (
 const (
 	// Each host has one quota of transfers and one of evidence, so that its transfers never delay a watcher on it.
 	hostWritesPerSecond, hostWriteBurst = 100, 10_000
-	// A claim that passes the replica's checks and is refused at apply has written its body and its refusal.
-	refusedBytesPerSecond, refusedBytesBurst = 1 << 20, 64 << 20
-	bytesPerRefusal                          = refusedBytesPerSecond / hostWritesPerSecond
 )
 
 func (s *Server) admitTransfer(ctx context.Context) error {

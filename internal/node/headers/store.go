@@ -108,7 +108,7 @@ func (s *Store) SetCheckpoint(checkpoint ledger.Checkpoint, lastGoodHeights []ui
 // WaitForHeight returns the latest view once it holds height. After 500 ms, or when ctx ends, it fails with
 // apierror.HeadersMissing.
 func (s *Store) WaitForHeight(ctx context.Context, height uint64) (*View, error) {
-	if view, err := s.getViewWithHeight(height); err == nil {
+	if view, err := s.GetViewWithHeight(height); err == nil {
 		return view, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
@@ -117,7 +117,7 @@ func (s *Store) WaitForHeight(ctx context.Context, height uint64) (*View, error)
 		s.mutex.Lock()
 		progressed := s.progressed
 		s.mutex.Unlock()
-		view, err := s.getViewWithHeight(height)
+		view, err := s.GetViewWithHeight(height)
 		if err == nil {
 			return view, nil
 		}
@@ -129,7 +129,8 @@ func (s *Store) WaitForHeight(ctx context.Context, height uint64) (*View, error)
 	}
 }
 
-func (s *Store) getViewWithHeight(height uint64) (*View, error) {
+// GetViewWithHeight is WaitForHeight without the wait.
+func (s *Store) GetViewWithHeight(height uint64) (*View, error) {
 	view := s.view.Load()
 	if view == nil {
 		return nil, apierror.New(apierror.HeadersMissing, "this replica has no committed checkpoint")

@@ -124,7 +124,7 @@ func requireChain(t *testing.T, store *Store, chain *ledgertest.Chain) {
 
 func requireMissing(t *testing.T, store *Store, height uint64) {
 	t.Helper()
-	_, err := store.getViewWithHeight(height)
+	_, err := store.GetViewWithHeight(height)
 	require.Equal(t, apierror.HeadersMissing, apierror.ReasonOf(err))
 }
 
@@ -166,7 +166,7 @@ func TestUnfreezeDiscardsHeightsAfterLastGoodHeight(t *testing.T) {
 	const lastGoodHeight = firstHeight + 4
 	original.requestCount.Store(0)
 	store.SetCheckpoint(replacement.getCheckpoint(), []uint64{lastGoodHeight})
-	_, err := store.getViewWithHeight(lastGoodHeight)
+	_, err := store.GetViewWithHeight(lastGoodHeight)
 	require.NoError(t, err)
 	// The original source still answers, with headers that the new checkpoint does not attest.
 	require.Eventually(t, func() bool { return original.requestCount.Load() > 1 }, testTimeout, time.Millisecond)

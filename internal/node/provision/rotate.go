@@ -95,13 +95,18 @@ func updateGenesis(layout Layout, edit func(*genesis.Genesis)) ([]string, error)
 		return nil, fmt.Errorf("%s is one replica's directory; expected the cluster directory that bcr init wrote", layout)
 	}
 	edit(document)
-	paths := append(layout.listPaths("replica-*/"+genesisFile), layout.GenesisPath())
+	paths := append(layout.listNodePaths(genesisFile), layout.GenesisPath())
 	for _, path := range paths {
 		if err := document.Save(path); err != nil {
 			return nil, err
 		}
 	}
 	return paths, nil
+}
+
+// listNodePaths is listPaths in the directory of each replica and gateway.
+func (l Layout) listNodePaths(pattern string) []string {
+	return append(l.listPaths("replica-*/"+pattern), l.listPaths("gateway-*/"+pattern)...)
 }
 
 func (l Layout) listPaths(pattern string) (paths []string) {
@@ -129,7 +134,7 @@ func loadIssuedCertificates(layout Layout) (*pki.Authority, []issuedCertificate,
 		return nil, nil, err
 	}
 	var issued []issuedCertificate
-	for _, path := range append(layout.listPaths("replica-*/*"+certificateExtension), layout.listPaths("*"+certificateExtension)...) {
+	for _, path := range append(layout.listNodePaths("*"+certificateExtension), layout.listPaths("*"+certificateExtension)...) {
 		chain, err := pki.ReadCertificates(path)
 		if err != nil {
 			return nil, nil, err

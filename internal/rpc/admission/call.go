@@ -8,23 +8,29 @@ type Call struct {
 	parent *exchange
 }
 
+// callOverheadBytes is less than the overhead of a request, which has a connection.
+const callOverheadBytes = 16 * kib
+
+// WaitToStartCalls precedes the calls of a multiplexed request, and waits until their class has a slot. An error is a refusal.
+func WaitToStartCalls(ctx context.Context, procedure string, callCount int) error {
+	parent := getExchange(ctx)
+	parent.releaseWorker()
+	return parent.acquireSlots(ctx, parent.gate.classes[findLimits(procedure, false)], callCount)
+}
+
 // StartCall admits a call of procedure whose request has byteCount bytes, and returns the context of its handler. Only the
 // goroutine of the multiplexed request may call it. An error is a refusal.
 func StartCall(ctx context.Context, procedure string, byteCount int) (context.Context, *Call, error) {
 	parent := getExchange(ctx)
-	parent.releaseWorker()
 	target := parent.gate.classes[findLimits(procedure, false)]
-	call := &Call{exchange: exchange{gate: parent.gate, class: target, party: parent.party, address: parent.address}, parent: parent}
-	err := call.openLeases()
-	if err == nil && !call.memory.acquireAmount(target.overheadBytes+byteCount) {
-		err = errFull
-	}
-	if err != nil {
+	call := &Call{exchange: exchange{gate: parent.gate, class: target, principal: parent.principal, address: parent.address}, parent: parent}
+	call.memory = target.memory.openLease(call.principal)
+	if !call.memory.acquireAmount(callOverheadBytes + byteCount) {
 		call.close()
-		return nil, nil, err
+		return nil, nil, errFull
 	}
 	parent.runningCallCount.Add(1)
-	return call.startProcessing(ctx), call, nil
+	return call.bindContext(ctx), call, nil
 }
 
 // FinishCall releases the call, and charges its response to the multiplexed request, whose handler must still be running. Any

@@ -11,7 +11,7 @@ import (
 )
 
 func TestMultiplexedCallsAreLimitedByTheirOwnClass(t *testing.T) {
-	gate := NewGate(Config{UploadMemoryBytes: 8 * claims.overheadBytes})
+	gate := NewGate(Config{UploadMemoryBytes: 8 * callOverheadBytes})
 	gate.WrapProcedure(api.RegistryServiceSubmitClaimProcedure, false, nil)
 	var calls []*Call
 	handler := gate.WrapProcedure(api.RegistryServiceMultiplexProcedure, true, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {

@@ -15,9 +15,8 @@ import (
 )
 
 var (
-	errFull     = apierror.New(apierror.Overloaded, "the server is at its admission limit for this kind of request")
-	errStalled  = apierror.New(apierror.Overloaded, "the request body arrived too slowly")
-	errQueueing = apierror.New(apierror.Overloaded, "the server receives requests of this kind faster than it completes them")
+	errFull    = apierror.New(apierror.Overloaded, "the server is at its admission limit for this kind of request")
+	errStalled = apierror.New(apierror.Overloaded, "the request body arrived too slowly")
 
 	// expiredDeadline makes pending and future I/O fail.
 	expiredDeadline = time.Unix(1, 0)
@@ -27,17 +26,20 @@ var (
 // that stops reading. It belongs to the request's goroutine.
 type exchange struct {
 	http.ResponseWriter
-	gate    *Gate
-	class   *class
-	party   party
-	address string
-	ctx     context.Context
+	gate      *Gate
+	class     *class
+	principal principal
+	address   string
+	ctx       context.Context
 
-	memory  *lease
-	buffer  *[]byte
-	payload []byte
+	memory *lease
+	// skipsSlotQueue means that the principal was within its guaranteed share of memory, or that the request has queued.
+	skipsSlotQueue bool
+	buffer         *[]byte
+	payload        []byte
 	// The request holds these until its first output. Each may be zero.
-	active        *lease
+	slots         *scheduler
+	slotCount     int
 	worker        *scheduler
 	reservedBytes int
 	// abortStream is nil for a unary request. A stream never ends by itself, so it is always revocable.
@@ -52,11 +54,10 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 	if err := cmp.Or(e.gate.checkRequest(request), e.checkLength(request.ContentLength)); err != nil {
 		return err
 	}
-	e.party, e.address = e.gate.identifyParty(request), request.RemoteAddr
+	e.principal, e.address = e.gate.identifyPrincipal(request), request.RemoteAddr
+	e.memory = e.class.memory.openLease(e.principal)
 	defer e.close()
-	if err := e.openLeases(); err != nil {
-		return err
-	}
+	e.skipsSlotQueue = !e.memory.exceedsShare()
 	body, err := e.receiveBody(request)
 	if err == nil && e.gate.config.SplitBody != nil {
 		body, e.payload, err = e.gate.config.SplitBody(request, body)
@@ -64,7 +65,10 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 	if err != nil {
 		return err
 	}
-	ctx := e.startProcessing(request.Context())
+	if err := e.acquireSlots(request.Context(), e.class, 1); err != nil {
+		return err
+	}
+	ctx := e.bindContext(request.Context())
 	if isStream {
 		e.Header().Set("X-Accel-Buffering", "no") // By default nginx forwards a response only in full buffers.
 	}
@@ -95,22 +99,8 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 	return nil
 }
 
-// openLeases refuses a request over the concurrency limit before its upload, although it counts only after that.
-func (e *exchange) openLeases() error {
-	e.memory = e.class.memory.openLease(e.party)
-	if e.class.maxConcurrency > 0 {
-		if e.active = e.class.active.openLease(e.party); !e.active.acquireAmount(0) {
-			return errQueueing
-		}
-	}
-	return nil
-}
-
-// startProcessing returns the context of the handler.
-func (e *exchange) startProcessing(ctx context.Context) context.Context {
-	if e.active != nil {
-		e.active.chargeAmount(1)
-	}
+// bindContext returns the context of the handler.
+func (e *exchange) bindContext(ctx context.Context) context.Context {
 	return context.WithValue(ctx, exchangeKey{}, e)
 }
 
@@ -124,6 +114,14 @@ func (e *exchange) checkLength(byteCount int64) error {
 // receiveBody charges the request by its Content-Length, and only then reads its body. A body of unknown length is
 // charged as it arrives.
 func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
+	// A large request is refused before its upload, or not at all. It holds no slot while it waits for its client.
+	if awaitsContinue(request) {
+		if err := e.acquireSlots(request.Context(), e.class, 1); err != nil {
+			return nil, err
+		}
+		e.releaseSlots()
+		e.skipsSlotQueue = true
+	}
 	releaseUpload, err := e.waitToUpload(request)
 	if err != nil {
 		return nil, err
@@ -178,18 +176,25 @@ func (e *exchange) readBody(body io.Reader) ([]byte, error) {
 	}
 }
 
+func (e *exchange) getWorkers(group workerGroup) *scheduler {
+	if e.principal.isDesignated {
+		return e.gate.reservedWorkers[group]
+	}
+	return e.gate.workers[group]
+}
+
 // holdWorker takes a worker for decoding or encoding, which happen inside Connect.
 func (e *exchange) holdWorker(ctx context.Context, group workerGroup) error {
-	err := e.gate.workers[group].acquireWorker(ctx, e.party, e.address)
+	err := e.getWorkers(group).acquireWorkers(ctx, e.principal, e.address, 1)
 	if err == nil {
-		e.worker = e.gate.workers[group]
+		e.worker = e.getWorkers(group)
 	}
 	return err
 }
 
 func (e *exchange) releaseWorker() {
 	if e.worker != nil {
-		e.worker.releaseWorker()
+		e.worker.addIdle(1)
 		e.worker = nil
 	}
 }
@@ -197,13 +202,11 @@ func (e *exchange) releaseWorker() {
 // finishProcessing releases what the request needed to build its response.
 func (e *exchange) finishProcessing() {
 	e.releaseWorker()
-	if e.active != nil {
-		e.active.close()
-	}
+	e.releaseSlots()
 	if e.reservedBytes > 0 && e.abortStream == nil { // A stream needs its reservation for its later messages.
 		e.memory.chargeAmount(-e.reservedBytes)
 	}
-	e.active, e.reservedBytes = nil, 0
+	e.reservedBytes = 0
 }
 
 // Write implements http.ResponseWriter. Large data is charged until the client has received it.
@@ -241,7 +244,7 @@ func (e *exchange) Flush() {
 
 // paceFeed waits until an anonymous feed may send byteCount bytes. Each subscriber multiplies what is written to the registry.
 func (e *exchange) paceFeed(byteCount int) error {
-	if e.class.limits != defaultStream || e.party.isDesignated {
+	if e.class.limits != defaultStream || e.principal.isDesignated {
 		return nil
 	}
 	return e.gate.feedBytes.waitForTokens(e.ctx, e.address, byteCount)

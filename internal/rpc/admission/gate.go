@@ -33,6 +33,8 @@ type Config struct {
 	// SeparatesHosts gives a designated account a share on each host, for an Audience that includes untrusted servers,
 	// which can replay its token.
 	SeparatesHosts bool
+	// ServesGateways enables AdmitGatewayCall.
+	ServesGateways bool
 	// CheckRequest can refuse a request before its body is read, and while it is queued. It must not block.
 	CheckRequest func(*http.Request) error
 	// SplitBody divides a body into the message that the handler decodes, and a payload for GetPayload.
@@ -44,28 +46,33 @@ type Config struct {
 
 // Gate admits the requests of a daemon. Wrap every handler before any is served.
 type Gate struct {
-	config      Config
-	classes     map[*limits]*class
-	workers     [workerGroupCount]*scheduler
-	feedBytes   pacer
-	credentials *lru.TwoQueueCache[string, credential.Credential]
+	config  Config
+	classes map[*limits]*class
+	// Only designated accounts take reservedWorkers, and they take no others.
+	workers, reservedWorkers [workerGroupCount]*scheduler
+	feedBytes                pacer
+	credentials              *lru.TwoQueueCache[string, credential.Credential]
 }
 
 // class is the state of one row of the table.
 type class struct {
 	*limits
-	// memory counts bytes, and active the requests that limits.maxConcurrency bounds.
-	memory, active resource
-	concurrency    concurrencyLimit
+	memory resource
+	// slots is nil unless the class has a maxConcurrency.
+	slots *scheduler
 }
 
 // NewGate returns a Gate without handlers.
 func NewGate(config Config) *Gate {
 	credentials, _ := lru.New2Q[string, credential.Credential](maxCacheEntries) // Only a size below 1 fails.
-	return &Gate{
-		config: config, classes: map[*limits]*class{}, workers: newWorkers(), credentials: credentials,
+	gate := &Gate{
+		config: config, classes: map[*limits]*class{}, workers: newWorkers(), reservedWorkers: newWorkers(), credentials: credentials,
 		feedBytes: newPacer(feedBytesPerProcessor*runtime.GOMAXPROCS(0), maxTransitBytes),
 	}
+	if config.ServesGateways {
+		gate.openClass(gatewayBatches)
+	}
+	return gate
 }
 
 // WrapService takes the results of a generated NewServiceHandler, and returns the arguments of http.ServeMux.Handle.
@@ -114,9 +121,9 @@ func (g *Gate) openClass(row *limits) *class {
 	if g.classes[row] != nil {
 		return g.classes[row]
 	}
-	opened := &class{
-		limits: row, memory: newResource(row.capacityBytes), active: newResource(getCapacityFor(row.maxConcurrency)),
-		concurrency: newConcurrencyLimit(),
+	opened := &class{limits: row, memory: newResource(row.capacityBytes)}
+	if row.maxConcurrency > 0 {
+		opened.slots = newScheduler(row.maxConcurrency)
 	}
 	if row == claims && g.config.UploadMemoryBytes != 0 {
 		opened.memory = newResource(g.config.UploadMemoryBytes)
@@ -139,7 +146,7 @@ func (g *Gate) checkRequest(request *http.Request) error {
 	return g.config.CheckRequest(request)
 }
 
-// IsShedding reports whether a unary procedure recently refused a party within its guaranteed share. A party that floods
+// IsShedding reports whether a unary procedure recently refused a principal within its guaranteed share. A principal that floods
 // the daemon is outside its share.
 func (g *Gate) IsShedding(procedure string) bool {
 	memory := g.classes[findLimits(procedure, false)].memory
@@ -150,6 +157,6 @@ func (g *Gate) IsShedding(procedure string) bool {
 
 // ProbeWorkers waits for a worker of a unary procedure as a new host would, and fails if ctx ends first.
 func (g *Gate) ProbeWorkers(ctx context.Context, procedure string) error {
-	_, err := runTask(ctx, g.workers[findLimits(procedure, false).workers], party{}, "", func() (any, error) { return nil, nil })
+	_, err := runTask(ctx, g.workers[findLimits(procedure, false).workers], principal{}, "", func() (any, error) { return nil, nil })
 	return err
 }

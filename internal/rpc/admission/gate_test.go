@@ -204,7 +204,6 @@ func BenchmarkAdmitClaim(b *testing.B) {
 	content := make([]byte, 1000)
 	handler := NewGate(Config{}).WrapProcedure(claimProcedure, false, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_ = RunTask(request.Context(), func() error { return nil })
-		RecordLatency(request.Context(), time.Millisecond)
 		_, _ = writer.Write(content[:100])
 	}))
 	b.ReportAllocs()

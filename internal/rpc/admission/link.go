@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// largeBytes is the size above which a body or response waits for its party's link.
+	// largeBytes is the size above which a body or response waits for its principal's link.
 	largeBytes = 64 * kib
 	// maxTransitBytes fills a link of 200 MB/s with a round trip of 80 ms.
 	maxTransitBytes = 16 * mib
@@ -25,7 +25,7 @@ const (
 var errLinkBusy = apierror.New(apierror.Overloaded,
 	"up to %d bytes of large messages are already in transit between this host and the server", maxTransitBytes)
 
-// link bounds the large bodies that are in transit for one party. More would not arrive sooner: they would fill its TCP
+// link bounds the large bodies that are in transit for one principal. More would not arrive sooner: they would fill its TCP
 // memory and the queue of its network link, until its other requests time out.
 type link struct{ uploads, uploadBacklog, downloads *semaphore.Weighted }
 
@@ -38,12 +38,16 @@ func (l *lease) getLink() *link {
 	return l.holder.link
 }
 
-// waitToUpload holds back "100 Continue" until the body fits the party's link. Unless it fails, the caller must call release.
+// awaitsContinue reports whether request has a large body that its client has yet to send. A client that does not wait for
+// "100 Continue" is already sending, and on HTTP/2 its unread body would block the connection's other streams.
+func awaitsContinue(request *http.Request) bool {
+	return request.ContentLength > largeBytes && request.Header.Get("Expect") != ""
+}
+
+// waitToUpload holds back "100 Continue" until the body fits the principal's link. Unless it fails, the caller must call release.
 func (e *exchange) waitToUpload(request *http.Request) (release func(), err error) {
-	// A client that does not wait for "100 Continue" is already sending. On HTTP/2 its unread body would block the
-	// connection's other streams.
 	byteCount := request.ContentLength
-	if byteCount <= largeBytes || request.Header.Get("Expect") == "" {
+	if !awaitsContinue(request) {
 		return func() {}, nil
 	}
 	shared, timeout := e.memory.getLink(), queueTimeout
@@ -78,7 +82,7 @@ func (e *exchange) waitToUpload(request *http.Request) (release func(), err erro
 	}
 }
 
-// waitToDownload waits until a response of byteCount bytes fits the party's link.
+// waitToDownload waits until a response of byteCount bytes fits the principal's link.
 func (e *exchange) waitToDownload(ctx context.Context, byteCount int) error {
 	downloads, weight := e.memory.getLink().downloads, int64(min(byteCount, maxTransitBytes))
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)

@@ -80,7 +80,7 @@ func (c *connection) Close() error {
 }
 
 // assignTo moves an anonymous connection to the reserved capacity of account, if it fits.
-func (c *connection) assignTo(account party) {
+func (c *connection) assignTo(account principal) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed || c.slot.holder.isDesignated {
@@ -94,10 +94,10 @@ func (c *connection) assignTo(account party) {
 	slot.close()
 }
 
-func (c *connection) getParty() party {
+func (c *connection) getPrincipal() principal {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.slot.holder.party
+	return c.slot.holder.principal
 }
 
 type connectionKey struct{}
@@ -122,7 +122,7 @@ func limitStreams(next http.Handler) http.Handler {
 			return
 		}
 		carrier := request.Context().Value(connectionKey{}).(*connection)
-		slot := carrier.connections.openLease(carrier.getParty())
+		slot := carrier.connections.openLease(carrier.getPrincipal())
 		defer slot.close()
 		if !slot.acquireAmount(1) {
 			panic(http.ErrAbortHandler) // Unlike a response, a reset is not subject to flow control.

@@ -21,7 +21,7 @@ func startEchoServer(t *testing.T, designatedCount int) string {
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
 			if designatedCount--; designatedCount >= 0 {
-				accepted.(*connection).assignTo(party{isDesignated: true})
+				accepted.(*connection).assignTo(principal{isDesignated: true})
 			}
 			go func() {
 				defer accepted.Close()

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Each party is guaranteed 1/shareCount of a pool.
+	// Each principal is guaranteed 1/shareCount of a pool.
 	shareCount = 256
 	// Designated accounts have a pool of their own, of 1/reservedDivisor of the public capacity.
 	reservedDivisor = 4
@@ -21,7 +21,7 @@ func newResource(capacity int) resource {
 }
 
 // openLease returns an empty lease, which the caller must close.
-func (r resource) openLease(owner party) *lease {
+func (r resource) openLease(owner principal) *lease {
 	p := r.public
 	if owner.isDesignated {
 		p = r.reserved
@@ -30,32 +30,32 @@ func (r resource) openLease(owner party) *lease {
 	defer p.mutex.Unlock()
 	holder := p.holders[owner]
 	if holder == nil {
-		holder = &holding{party: owner}
+		holder = &holding{principal: owner}
 		p.holders[owner] = holder
 	}
 	holder.leaseCount++
 	return &lease{pool: p, holder: holder}
 }
 
-// pool divides a capacity between parties. Any party is admitted while less than 6/8 of it is used, one that holds less
+// pool divides a capacity between principals. Any principal is admitted while less than 6/8 of it is used, one that holds less
 // than an equal part of those 6/8 until 7/8, and one within its guaranteed share until the pool is full. The last lease
 // admitted may exceed the limit, so that a large one does not starve.
 //
-// At its limit, a party revokes leases that wait for their client: stalled ones, and those of a party that holds more.
-// Other leases end by themselves, and their party then gets no new one.
+// At its limit, a principal revokes leases that wait for their client: stalled ones, and those of a principal that holds more.
+// Other leases end by themselves, and their principal then gets no new one.
 type pool struct {
 	mutex          sync.Mutex
 	capacity, used int
-	holders        map[party]*holding
+	holders        map[principal]*holding
 	// borrowers are the holders that exceed their guaranteed share, so there are about shareCount at most.
 	borrowers map[*holding]struct{}
-	// lastShedTime is when a party within its guaranteed share was last refused.
+	// lastShedTime is when a principal within its guaranteed share was last refused.
 	lastShedTime time.Time
 }
 
-// holding is one party's use of a pool. pool.mutex guards it.
+// holding is one principal's use of a pool. pool.mutex guards it.
 type holding struct {
-	party
+	principal
 	used, leaseCount int
 	// revocable holds leases, in the order of their client's last progress.
 	revocable list.List
@@ -77,7 +77,7 @@ type lease struct {
 }
 
 func newPool(capacity int) *pool {
-	return &pool{capacity: capacity, holders: map[party]*holding{}, borrowers: map[*holding]struct{}{}}
+	return &pool{capacity: capacity, holders: map[principal]*holding{}, borrowers: map[*holding]struct{}{}}
 }
 
 func (p *pool) setCapacity(capacity int) {
@@ -94,7 +94,7 @@ func (p *pool) getUsage() (used int, lastShedTime time.Time) {
 
 func (p *pool) exceedsShare(amount int) bool { return amount > p.capacity/shareCount }
 
-// exceedsShare reports whether the lease's party holds more than its guaranteed share.
+// exceedsShare reports whether the lease's principal holds more than its guaranteed share.
 func (l *lease) exceedsShare() bool {
 	l.pool.mutex.Lock()
 	defer l.pool.mutex.Unlock()
@@ -107,7 +107,7 @@ func (l *lease) acquireAmount(amount int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isWithinShare, eighths := !p.exceedsShare(l.holder.used), 6
-	if amount > 8*largeBytes { // A party's large requests leave an eighth for its small ones.
+	if amount > 8*largeBytes { // A principal's large requests leave an eighth for its small ones.
 		eighths--
 	}
 	if isWithinShare {
@@ -162,7 +162,7 @@ func (l *lease) addWithinLimit(amount, eighths int) bool {
 	return !l.isRevoked
 }
 
-// findVictim returns a stalled lease, or else one whose party would keep the most, and at least minRemaining.
+// findVictim returns a stalled lease, or else one whose principal would keep the most, and at least minRemaining.
 func (p *pool) findVictim(minRemaining int) (victim *lease) {
 	for borrower := range p.borrowers {
 		switch oldest := borrower.getOldestRevocable(); {
@@ -252,9 +252,9 @@ func (l *lease) close() {
 	defer l.pool.mutex.Unlock()
 	l.releaseLocked()
 	if l.holder.leaseCount--; l.holder.leaseCount == 0 {
-		delete(l.pool.holders, l.holder.party)
+		delete(l.pool.holders, l.holder.principal)
 	}
 }
 
-// getCapacityFor returns the capacity of a pool in which one party can hold amount.
+// getCapacityFor returns the capacity of a pool in which one principal can hold amount.
 func getCapacityFor(amount int) int { return (amount*8 + 5) / 6 }

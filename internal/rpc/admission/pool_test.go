@@ -13,7 +13,7 @@ import (
 const testCapacity = 8 * shareCount
 
 // fillPool acquires leases of amount for owner until one is refused. Unless abort is nil, they are revocable.
-func fillPool(shared resource, owner party, amount int, abort func()) (leases []*lease) {
+func fillPool(shared resource, owner principal, amount int, abort func()) (leases []*lease) {
 	for {
 		opened := shared.openLease(owner)
 		if !opened.acquireAmount(amount) {
@@ -25,7 +25,7 @@ func fillPool(shared resource, owner party, amount int, abort func()) (leases []
 	}
 }
 
-func newHost(number int) party { return party{name: fmt.Sprint("host", number)} }
+func newHost(number int) principal { return principal{name: fmt.Sprint("host", number)} }
 
 func TestOnlyARefusalWithinTheGuaranteedShareIsShed(t *testing.T) {
 	shared := newResource(testCapacity)
@@ -54,7 +54,7 @@ func TestHostsCannotTakeTheReservedCapacity(t *testing.T) {
 	for i := range shareCount {
 		fillPool(shared, newHost(i), 1, nil)
 	}
-	require.Len(t, fillPool(shared, party{isDesignated: true}, 1, t.Fail), testCapacity/reservedDivisor*6/8)
+	require.Len(t, fillPool(shared, principal{isDesignated: true}, 1, t.Fail), testCapacity/reservedDivisor*6/8)
 	require.Empty(t, fillPool(shared, newHost(-1), 1, nil))
 }
 

@@ -8,16 +8,16 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Quota is a token bucket for each party. Its methods take the context of an admitted request. It is safe for concurrent use.
+// Quota is a token bucket for each principal. Its methods take the context of an admitted request. It is safe for concurrent use.
 type Quota struct {
 	perSecond rate.Limit
 	burst     int
-	buckets   *lru.Cache[party, *rate.Limiter]
+	buckets   *lru.Cache[principal, *rate.Limiter]
 }
 
-// NewQuota returns a Quota that allows each party burst tokens at once, and perSecond in the long run.
+// NewQuota returns a Quota that allows each principal burst tokens at once, and perSecond in the long run.
 func NewQuota(perSecond rate.Limit, burst int) *Quota {
-	buckets, _ := lru.New[party, *rate.Limiter](maxCacheEntries) // Only a size below 1 fails.
+	buckets, _ := lru.New[principal, *rate.Limiter](maxCacheEntries) // Only a size below 1 fails.
 	return &Quota{perSecond: perSecond, burst: burst, buckets: buckets}
 }
 
@@ -35,7 +35,7 @@ func (q *Quota) ChargeTokens(ctx context.Context, tokenCount int) {
 }
 
 func (q *Quota) getBucket(ctx context.Context) *rate.Limiter {
-	owner := getExchange(ctx).party
+	owner := getExchange(ctx).principal
 	if bucket, ok := q.buckets.Get(owner); ok {
 		return bucket
 	}

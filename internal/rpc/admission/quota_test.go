@@ -10,7 +10,7 @@ import (
 )
 
 func newHostContext(address string) context.Context {
-	return context.WithValue(context.Background(), exchangeKey{}, &exchange{party: getHost(address)})
+	return context.WithValue(context.Background(), exchangeKey{}, &exchange{principal: getHost(address)})
 }
 
 func drainTokens(quota *Quota, address string) (count int) {

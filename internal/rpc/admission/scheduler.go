@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"strconv"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -10,84 +9,92 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 )
 
-// scheduler runs CPU-bound tasks on a fixed number of workers. It serves waiting tasks round-robin: between hosts and
-// designated accounts, then between parties, then between connections. So a client's backlog delays only that client.
-// The queue needs no limit, because each task belongs to a request or connection that a pool admitted.
+var errCallerLeft = apierror.New(apierror.Overloaded, "the request ended while it was queued")
+
+// scheduler divides a fixed number of workers, or of a class's slots. It serves waiters round-robin between principals, and
+// then between connections. So a client's backlog delays only that client. The queue needs no limit, because each waiter
+// belongs to a request or connection that a pool admitted.
 type scheduler struct {
 	mutex sync.Mutex
-	// idleCount is 0 whenever a task waits.
+	// idleCount is at most 0 whenever a task waits. It is negative after a waiter has taken more workers than were idle.
 	idleCount int
 	waiting   fairQueue
 }
 
-// waiter is a queued task. It receives its worker from started, unless canceled is closed first.
+// waiter is a queued task. scheduler.mutex guards it.
 type waiter struct {
-	started  chan struct{}
-	canceled <-chan struct{}
+	// workerCount is 0 once the waiter has its workers or has left.
+	workerCount int
+	started     chan struct{}
 }
 
 func newScheduler(workerCount int) *scheduler { return &scheduler{idleCount: max(1, workerCount)} }
 
 // runTask waits for a worker, and calls task on the caller's goroutine.
-func runTask[T any](ctx context.Context, s *scheduler, owner party, address string, task func() (T, error)) (result T, err error) {
-	if err := s.acquireWorker(ctx, owner, address); err != nil {
+func runTask[T any](ctx context.Context, s *scheduler, owner principal, address string, task func() (T, error)) (result T, err error) {
+	if err := s.acquireWorkers(ctx, owner, address, 1); err != nil {
 		return result, err
 	}
-	defer s.releaseWorker()
+	defer s.addIdle(1)
 	return task()
 }
 
-// acquireWorker returns a refusal if ctx ends first. address identifies the connection.
-func (s *scheduler) acquireWorker(ctx context.Context, owner party, address string) error {
-	if ctx.Err() == nil {
-		started := s.enqueueWaiter(ctx, owner, address)
-		if started == nil {
-			return nil
-		}
-		select {
-		case <-started:
-			return nil
-		case <-ctx.Done():
-		}
+// acquireWorkers takes workerCount workers as soon as one is idle. It returns a refusal if ctx ends first. address identifies
+// the connection.
+func (s *scheduler) acquireWorkers(ctx context.Context, owner principal, address string, workerCount int) error {
+	if ctx.Err() != nil {
+		return errCallerLeft
 	}
-	return apierror.New(apierror.Overloaded, "the request ended while it was queued: %v", ctx.Err())
-}
-
-// enqueueWaiter returns nil if it took an idle worker instead.
-func (s *scheduler) enqueueWaiter(ctx context.Context, owner party, address string) (started <-chan struct{}) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.idleCount > 0 {
-		s.idleCount--
+	if s.tryAcquire(workerCount) {
 		return nil
 	}
-	queued := waiter{started: make(chan struct{}), canceled: ctx.Done()}
-	s.waiting.pushWaiter(queued, strconv.FormatBool(owner.isDesignated), owner.name, address)
-	return queued.started
-}
-
-func (s *scheduler) releaseWorker() {
-	for next, ok := s.dequeueWaiter(); ok; next, ok = s.dequeueWaiter() {
-		select {
-		case next.started <- struct{}{}:
-			return
-		case <-next.canceled:
-		}
+	queued := &waiter{workerCount: workerCount, started: make(chan struct{})}
+	s.mutex.Lock()
+	s.waiting.pushWaiter(queued, owner.name, address)
+	s.startWaiters()
+	s.mutex.Unlock()
+	select {
+	case <-queued.started:
+		return nil
+	case <-ctx.Done():
 	}
-}
-
-// dequeueWaiter makes the caller's worker idle if no task waits.
-func (s *scheduler) dequeueWaiter() (next waiter, ok bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.waiting.isEmpty() {
-		s.idleCount++
-		return next, false
-	}
-	return s.waiting.popWaiter(), true
+	s.idleCount += workerCount - queued.workerCount
+	queued.workerCount = 0
+	s.startWaiters()
+	return errCallerLeft
 }
 
-// pacer divides a rate between parties: the one worker of its queue waits for the next tokens.
+func (s *scheduler) tryAcquire(workerCount int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.idleCount <= 0 {
+		return false
+	}
+	s.idleCount -= workerCount
+	return true
+}
+
+// addIdle releases workerCount workers, or takes them without waiting if it is negative.
+func (s *scheduler) addIdle(workerCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.idleCount += workerCount
+	s.startWaiters()
+}
+
+// startWaiters requires s.mutex.
+func (s *scheduler) startWaiters() {
+	for s.idleCount > 0 && !s.waiting.isEmpty() {
+		next := s.waiting.popWaiter()
+		s.idleCount -= next.workerCount
+		next.workerCount = 0
+		close(next.started)
+	}
+}
+
+// pacer divides a rate between principals: the one worker of its queue waits for the next tokens.
 type pacer struct {
 	queue  *scheduler
 	tokens *rate.Limiter
@@ -98,10 +105,10 @@ func newPacer(perSecond, burst int) pacer {
 }
 
 func (p pacer) waitForTokens(ctx context.Context, address string, tokenCount int) error {
-	if err := p.queue.acquireWorker(ctx, getHost(address), address); err != nil {
+	if err := p.queue.acquireWorkers(ctx, getHost(address), address, 1); err != nil {
 		return err
 	}
-	defer p.queue.releaseWorker()
+	defer p.queue.addIdle(1)
 	return p.tokens.WaitN(ctx, min(tokenCount, p.tokens.Burst()))
 }
 
@@ -109,18 +116,18 @@ func (p pacer) waitForTokens(ctx context.Context, address string, tokenCount int
 // of which is empty.
 type fairQueue struct {
 	key        string
-	waiters    []waiter
+	waiters    []*waiter
 	children   map[string]*fairQueue
 	childOrder []*fairQueue
 }
 
 func (q *fairQueue) isEmpty() bool { return len(q.waiters) == 0 && len(q.childOrder) == 0 }
 
-// pushWaiter appends queued to the leaf at path, and returns that leaf's length.
-func (q *fairQueue) pushWaiter(queued waiter, path ...string) int {
+// pushWaiter appends queued to the leaf at path.
+func (q *fairQueue) pushWaiter(queued *waiter, path ...string) {
 	if len(path) == 0 {
 		q.waiters = append(q.waiters, queued)
-		return len(q.waiters)
+		return
 	}
 	child := q.children[path[0]]
 	if child == nil {
@@ -131,11 +138,11 @@ func (q *fairQueue) pushWaiter(queued waiter, path ...string) int {
 		q.children[child.key] = child
 		q.childOrder = append(q.childOrder, child)
 	}
-	return child.pushWaiter(queued, path[1:]...)
+	child.pushWaiter(queued, path[1:]...)
 }
 
 // popWaiter removes the next waiter. The queue must not be empty.
-func (q *fairQueue) popWaiter() waiter {
+func (q *fairQueue) popWaiter() *waiter {
 	if len(q.waiters) > 0 {
 		next := q.waiters[0]
 		q.waiters = q.waiters[1:]

@@ -14,8 +14,7 @@ import (
 func runQueuedTasks(workers *scheduler, taskDuration time.Duration, addresses ...string) (order []string) {
 	for _, address := range append([]string{"running:1"}, addresses...) {
 		go func() {
-			owner := party{name: getHost(address).name, isDesignated: address == "watcher:1"}
-			_, _ = runTask(context.Background(), workers, owner, address, func() (any, error) {
+			_, _ = runTask(context.Background(), workers, getHost(address), address, func() (any, error) {
 				order = append(order, address)
 				time.Sleep(taskDuration)
 				return nil, nil
@@ -35,10 +34,44 @@ func TestSchedulerAlternatesBetweenHostsAndThenConnections(t *testing.T) {
 	})
 }
 
-func TestDesignatedAccountsGetEveryOtherWorker(t *testing.T) {
+func newHandlerContext(ctx context.Context, gate *Gate, owner principal) context.Context {
+	return (&exchange{gate: gate, class: gate.openClass(defaultUnary), principal: owner}).bindContext(ctx)
+}
+
+func TestDesignatedAccountsHaveWorkersThatNoHostCanTake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		order := runQueuedTasks(newScheduler(1), time.Millisecond, "a:1", "b:1", "c:1", "watcher:1", "watcher:1")
-		require.Equal(t, []string{"a:1", "watcher:1", "b:1", "watcher:1", "c:1"}, order)
+		gate := NewGate(Config{})
+		for _, workers := range gate.workers {
+			workers.addIdle(-workers.idleCount)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		keeperCtx := newHandlerContext(ctx, gate, principal{name: "keeper", isDesignated: true})
+		require.NoError(t, RunLargeTask(keeperCtx, func(yield func() error) error { return yield() }))
+		require.ErrorIs(t, RunTask(newHandlerContext(ctx, gate, principal{name: "host"}), nil), errCallerLeft)
+	})
+}
+
+func TestLongTaskSharesItsWorkerAndEndsWithItsCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, ended := NewGate(Config{}), make(chan error)
+		ctx, cancel := context.WithCancel(newHandlerContext(t.Context(), gate, principal{name: "slow"}))
+		go func() {
+			ended <- RunLongTask(ctx, func(yield func() error) (err error) {
+				for ; err == nil; err = yield() {
+					time.Sleep(time.Millisecond)
+				}
+				return err
+			})
+		}()
+		synctest.Wait()
+		startTime := time.Now()
+		require.NoError(t, RunTask(newHandlerContext(t.Context(), gate, principal{name: "other"}), func() error { return nil }))
+		require.LessOrEqual(t, time.Since(startTime), timeSlice)
+		cancel()
+		require.ErrorIs(t, <-ended, errCallerLeft)
+		require.LessOrEqual(t, time.Since(startTime), 2*timeSlice)
+		require.Equal(t, 1, gate.workers[controlWorkers].idleCount)
 	})
 }
 
@@ -47,9 +80,9 @@ func TestCanceledWaiterTakesNoWorker(t *testing.T) {
 		workers := newScheduler(1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.NoError(t, workers.acquireWorker(ctx, party{}, ""))
-		require.Error(t, workers.acquireWorker(ctx, party{}, ""))
-		workers.releaseWorker()
+		require.NoError(t, workers.acquireWorkers(ctx, principal{}, "", 1))
+		require.Error(t, workers.acquireWorkers(ctx, principal{}, "", 1))
+		workers.addIdle(1)
 		require.Equal(t, 1, workers.idleCount)
 	})
 }

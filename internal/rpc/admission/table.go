@@ -1,6 +1,6 @@
 // Package admission bounds the connections, memory and CPU that clients use, on every daemon.
 //
-// A party is a host or an authenticated designated account. Two mechanisms divide everything between parties: a pool
+// A principal is a host or an authenticated designated account. Two mechanisms divide everything between principals: a pool
 // refuses what does not fit, and a scheduler queues CPU-bound tasks. A Gate applies both to each class of request in
 // the table below, and a listener to connections. See journal/one-admission-layer.md.
 package admission
@@ -38,6 +38,11 @@ const (
 	// A client must send or receive progressBytes within stallTimeout, or within contendedStallTimeout if another request
 	// needs its capacity. The latter must outlast TCP retransmissions, or a congested link completes no upload.
 	progressBytes, stallTimeout, contendedStallTimeout = 16 * kib, 5 * time.Second, time.Second
+	// timeSlice is how long a long task keeps its worker from the tasks that wait.
+	timeSlice = 2 * time.Millisecond
+	// maxConcurrentClaims carries 4,000 claims a second through a commit of 250 ms, and queues about as long on a saturated
+	// replica of 8 cores.
+	maxConcurrentClaims = 1024
 	// queueTimeout is below the 1 s after which common clients send a body without "100 Continue".
 	queueTimeout = 750 * time.Millisecond
 )
@@ -47,11 +52,11 @@ type limits struct {
 	name string
 	// A request is charged overheadBytes, its body and any large response, against capacityBytes.
 	capacityBytes, overheadBytes, maxRequestBytes int
-	// maxConcurrency, unless 0, bounds a party's requests between their body and their response. RecordLatency lowers it.
+	// maxConcurrency, unless 0, is the number of slots for requests between their body and their response.
 	maxConcurrency int
 	workers        workerGroup
 	// hasLargeResponses makes a unary response over largeBytes take memory and a worker for its encoding. With
-	// queuesDownloads it also waits for its party's link.
+	// queuesDownloads it also waits for its principal's link.
 	hasLargeResponses, queuesDownloads bool
 	// isBidirectional passes the body of a stream to its handler as it arrives.
 	isBidirectional bool
@@ -66,8 +71,10 @@ var (
 	defaultStream = &limits{name: "streams", capacityBytes: 256 * mib, overheadBytes: 128 * kib, maxRequestBytes: kib}
 )
 
+var gatewayBatches = &limits{name: "gateway_batches", capacityBytes: 512 * mib, overheadBytes: 64 * kib}
+
 var claims = &limits{
-	name: "claims", capacityBytes: 256 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxRequestBytes, maxConcurrency: maxConcurrency,
+	name: "claims", capacityBytes: 256 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxRequestBytes, maxConcurrency: maxConcurrentClaims,
 	procedures: []string{api.RegistryServiceSubmitClaimProcedure, api.RegistryServiceSubmitTransferProcedure},
 }
 

@@ -2,6 +2,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"github.com/rs/cors"
+
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
@@ -35,6 +38,19 @@ type Config struct {
 	KeyFile         string
 	// OpenSocket, unless nil, replaces TCP.
 	OpenSocket func(address string) (net.Listener, error)
+}
+
+// ApplyURL fills in the address and the certificate, unless they are set, for a server that clients reach at clientURL.
+func (c *Config) ApplyURL(clientURL, certificateFile, keyFile string) error {
+	parsed, err := genesis.ParseURL(clientURL)
+	if err != nil {
+		return err
+	}
+	c.Address = cmp.Or(c.Address, net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)))
+	if parsed.Scheme == "https" && c.CertificateFile == "" {
+		c.CertificateFile, c.KeyFile = certificateFile, keyFile
+	}
+	return nil
 }
 
 // Listen opens the listener. Without a certificate it accepts only a loopback address.

@@ -258,9 +258,10 @@ type VerifiedMembers struct {
 	Body             []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	Positions        []byte                 `protobuf:"bytes,4,opt,name=positions,proto3" json:"positions,omitempty"`
 	// Packed events, one after another.
-	LastMatches   []byte `protobuf:"bytes,5,opt,name=last_matches,json=lastMatches,proto3" json:"last_matches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastMatches        []byte `protobuf:"bytes,5,opt,name=last_matches,json=lastMatches,proto3" json:"last_matches,omitempty"`
+	PrecedingTimestamp uint64 `protobuf:"varint,6,opt,name=preceding_timestamp,json=precedingTimestamp,proto3" json:"preceding_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *VerifiedMembers) Reset() {
@@ -326,6 +327,13 @@ func (x *VerifiedMembers) GetLastMatches() []byte {
 		return x.LastMatches
 	}
 	return nil
+}
+
+func (x *VerifiedMembers) GetPrecedingTimestamp() uint64 {
+	if x != nil {
+		return x.PrecedingTimestamp
+	}
+	return 0
 }
 
 // OutcomeBatch has one outcome for each candidate, in their order.
@@ -469,13 +477,14 @@ const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
 	"\x05claim\x18\x02 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12!\n" +
 	"\ffilter_index\x18\x03 \x01(\rR\vfilterIndex\x126\n" +
 	"\x17required_attestor_epoch\x18\x04 \x01(\x04R\x15requiredAttestorEpoch\x12B\n" +
-	"\amembers\x18\x05 \x01(\v2(.bcr.internal.sealing.v1.VerifiedMembersR\amembers\"\xbe\x01\n" +
+	"\amembers\x18\x05 \x01(\v2(.bcr.internal.sealing.v1.VerifiedMembersR\amembers\"\xef\x01\n" +
 	"\x0fVerifiedMembers\x12)\n" +
 	"\x10checkpoint_index\x18\x01 \x01(\rR\x0fcheckpointIndex\x12+\n" +
 	"\x11through_timestamp\x18\x02 \x01(\x04R\x10throughTimestamp\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x1c\n" +
 	"\tpositions\x18\x04 \x01(\fR\tpositions\x12!\n" +
-	"\flast_matches\x18\x05 \x01(\fR\vlastMatches\"L\n" +
+	"\flast_matches\x18\x05 \x01(\fR\vlastMatches\x12/\n" +
+	"\x13preceding_timestamp\x18\x06 \x01(\x04R\x12precedingTimestamp\"L\n" +
 	"\fOutcomeBatch\x12<\n" +
 	"\boutcomes\x18\x01 \x03(\v2 .bcr.internal.sealing.v1.OutcomeR\boutcomes\"\x96\x01\n" +
 	"\aOutcome\x12!\n" +

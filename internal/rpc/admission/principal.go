@@ -12,24 +12,24 @@ import (
 // ipv6HostPrefixBits is the length of the subnet that one machine usually controls.
 const ipv6HostPrefixBits = 64
 
-// party is the unit by which clients share every limit.
-type party struct {
+// principal is the unit by which clients share every limit.
+type principal struct {
 	// name is an IPv4 address or an IPv6 subnet, or starts with the bytes of a designated account's address.
 	name         string
 	isDesignated bool
 }
 
-// getHost returns the party of an anonymous client. address is the text of a net.TCPAddr.
-func getHost(address string) party {
+// getHost returns the principal of an anonymous client. address is the text of a net.TCPAddr.
+func getHost(address string) principal {
 	if !strings.HasPrefix(address, "[") {
-		return party{name: address[:max(0, strings.LastIndexByte(address, ':'))]}
+		return principal{name: address[:max(0, strings.LastIndexByte(address, ':'))]}
 	}
 	parsed, _ := netip.ParseAddrPort(address) // Malformed addresses are all one host.
-	return party{name: netip.PrefixFrom(parsed.Addr(), ipv6HostPrefixBits).Masked().String()}
+	return principal{name: netip.PrefixFrom(parsed.Addr(), ipv6HostPrefixBits).Masked().String()}
 }
 
-// identifyParty returns the designated account whose current credential request carries, or else its host.
-func (g *Gate) identifyParty(request *http.Request) party {
+// identifyPrincipal returns the designated account whose current credential request carries, or else its host.
+func (g *Gate) identifyPrincipal(request *http.Request) principal {
 	host, token := getHost(request.RemoteAddr), request.Header.Get(credential.Header)
 	if token == "" || g.config.IsDesignated == nil {
 		return host
@@ -50,7 +50,7 @@ func (g *Gate) identifyParty(request *http.Request) party {
 	if !parsed.IsCurrent() || !g.config.IsDesignated(parsed.Account) {
 		return host
 	}
-	account := party{name: string(parsed.Account[:]), isDesignated: true}
+	account := principal{name: string(parsed.Account[:]), isDesignated: true}
 	if g.config.SeparatesHosts {
 		account.name += host.name
 	}

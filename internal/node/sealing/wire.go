@@ -1,0 +1,157 @@
+package sealing
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/node/sealing/sealingpb"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// The methods that a gateway calls on a replica.
+const (
+	// MethodGetStatus has no request, and returns a sealingpb.ReplicaStatus unless the replica would refuse a batch.
+	MethodGetStatus = "gateway.status"
+	// MethodCommit takes the result of EncodeCandidates, and returns that of EncodeOutcomes.
+	MethodCommit = "gateway.commit"
+)
+
+// EncodeCandidates returns a batch from a gateway that has the headers of registryEpoch.
+func EncodeCandidates(registryEpoch uint64, candidates []*Candidate) ([]byte, error) {
+	batch := &sealingpb.CandidateBatch{RegistryEpoch: registryEpoch}
+	var filterHashes []common.Hash
+	var checkpoints []ledger.Checkpoint
+	for _, candidate := range candidates {
+		message := &sealingpb.Candidate{
+			ClaimId: candidate.ID[:], Claim: candidate.Claim.ToEncodedProto(), RequiredAttestorEpoch: candidate.RequiredAttestorEpoch,
+			FilterIndex: internValue(&filterHashes, candidate.Claim.Filter.Hash()),
+		}
+		if len(batch.Filters) < len(filterHashes) {
+			batch.Filters = append(batch.Filters, message.GetClaim().GetScope().GetFilter())
+		}
+		message.Claim.Scope.Filter = nil
+		if members := &candidate.Members; candidate.IsVerified {
+			message.Members = &sealingpb.VerifiedMembers{
+				CheckpointIndex: internValue(&checkpoints, candidate.Checkpoint), ThroughTimestamp: candidate.ThroughTimestamp,
+				PrecedingTimestamp: candidate.PrecedingTimestamp, Body: members.Body, Positions: members.Positions,
+			}
+			for i := range members.LastMatches {
+				message.Members.LastMatches = members.LastMatches[i].AppendPacked(message.Members.LastMatches)
+			}
+		}
+		batch.Candidates = append(batch.Candidates, message)
+	}
+	for _, checkpoint := range checkpoints {
+		batch.Checkpoints = append(batch.Checkpoints, checkpoint.ToProto())
+	}
+	return proto.Marshal(batch)
+}
+
+// internValue returns the index of value in values, to which it appends a new one.
+func internValue[T comparable](values *[]T, value T) uint32 {
+	index := slices.Index(*values, value)
+	if index < 0 {
+		index, *values = len(*values), append(*values, value)
+	}
+	return uint32(index)
+}
+
+// DecodeCandidates is the inverse of EncodeCandidates, for a batch from gatewayID. The caller sets each Finish.
+func DecodeCandidates(gatewayID uint64, encoded []byte) (candidates []*Candidate, err error) {
+	var batch sealingpb.CandidateBatch
+	if err := proto.Unmarshal(encoded, &batch); err != nil {
+		return nil, err
+	}
+	checkpoints := make([]ledger.Checkpoint, len(batch.GetCheckpoints()))
+	for i, message := range batch.GetCheckpoints() {
+		if checkpoints[i], err = ledger.CheckpointFromProto(message); err != nil {
+			return nil, err
+		}
+	}
+	candidates = make([]*Candidate, len(batch.GetCandidates()))
+	for i, message := range batch.GetCandidates() {
+		if candidates[i], err = decodeCandidate(message, batch.GetFilters(), checkpoints); err != nil {
+			return nil, fmt.Errorf("candidate %d: %w", i, err)
+		}
+		candidates[i].Gateway = registry.Gateway{ID: gatewayID, RegistryEpoch: batch.GetRegistryEpoch()}
+	}
+	return candidates, nil
+}
+
+func decodeCandidate(message *sealingpb.Candidate, filters []*bcrv1.Filter, checkpoints []ledger.Checkpoint) (*Candidate, error) {
+	scope, members := message.GetClaim().GetScope(), message.GetMembers()
+	if scope == nil || int(message.GetFilterIndex()) >= len(filters) || members != nil && int(members.GetCheckpointIndex()) >= len(checkpoints) {
+		return nil, fmt.Errorf("expected a scope, a filter_index below %d and a checkpoint_index below %d", len(filters), len(checkpoints))
+	}
+	scope.Filter = filters[message.GetFilterIndex()]
+	statement, err := claim.FromProto(message.GetClaim())
+	candidate := &Candidate{
+		Seal:       registry.Seal{ID: common.BytesToHash(message.GetClaimId()), Claim: &statement},
+		IsVerified: members != nil, RequiredAttestorEpoch: message.GetRequiredAttestorEpoch(),
+	}
+	if err != nil || members == nil {
+		return candidate, err
+	}
+	candidate.Checkpoint, candidate.ThroughTimestamp = checkpoints[members.GetCheckpointIndex()], members.GetThroughTimestamp()
+	candidate.PrecedingTimestamp = members.GetPrecedingTimestamp()
+	candidate.Members = claim.VerifiedMembers{Body: members.GetBody(), Positions: members.GetPositions()}
+	var matchesErr, bodyErr error
+	if len(members.GetLastMatches()) > 0 {
+		candidate.Members.LastMatches, matchesErr = claim.Members(members.GetLastMatches()).Decode()
+	}
+	if statement.IsAllWallet() && statement.MemberCount > 0 { // No other seal lists its members.
+		candidate.Members.Members, bodyErr = bodycodec.DecompressBody(members.GetBody())
+	}
+	return candidate, cmp.Or(matchesErr, bodyErr)
+}
+
+// EncodeOutcomes returns a replica's answer to a batch.
+func EncodeOutcomes(outcomes []Outcome) ([]byte, error) {
+	batch := &sealingpb.OutcomeBatch{Outcomes: make([]*sealingpb.Outcome, len(outcomes))}
+	for i, outcome := range outcomes {
+		batch.Outcomes[i] = &sealingpb.Outcome{
+			CommitIndex: uint64(outcome.CommitIndex), Sequence: uint64(outcome.Sequence), WasProposed: outcome.WasProposed, Error: EncodeError(outcome.Err),
+		}
+	}
+	return proto.Marshal(batch)
+}
+
+// EncodeError returns the report of one call's failure in a batch, and nil for nil.
+func EncodeError(err error) *bcrv1.ErrorReport {
+	if err == nil {
+		return nil
+	}
+	failure := apierror.From(err)
+	return &bcrv1.ErrorReport{Error: strings.ToValidUTF8(failure.Error(), "?"), Detail: failure.ToProto()}
+}
+
+// DecodeOutcomes is the inverse of EncodeOutcomes.
+func DecodeOutcomes(encoded []byte, expectedCount int) ([]Outcome, error) {
+	var batch sealingpb.OutcomeBatch
+	if err := proto.Unmarshal(encoded, &batch); err != nil {
+		return nil, err
+	}
+	if len(batch.GetOutcomes()) != expectedCount {
+		return nil, fmt.Errorf("the batch has %d outcomes, expected %d", len(batch.GetOutcomes()), expectedCount)
+	}
+	outcomes := make([]Outcome, expectedCount)
+	for i, message := range batch.GetOutcomes() {
+		outcomes[i] = Outcome{
+			CommitIndex: registry.CommitIndex(message.GetCommitIndex()), Sequence: registry.Sequence(message.GetSequence()), WasProposed: message.GetWasProposed(),
+		}
+		if report := message.GetError(); report != nil {
+			outcomes[i].Err = apierror.FromProto(report.GetError(), report.GetDetail())
+		}
+	}
+	return outcomes, nil
+}
