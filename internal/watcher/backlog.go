@@ -10,6 +10,8 @@ const (
 	claimWeight, filterWeight, termWeight = 512, 1024, 256
 	// With open claims of maxOpenWeight unresolved, the watcher stops reading the feed.
 	maxOpenWeight = 64 << 20
+	// From maxBackupWeight, a watcher without a key keeps only the range of the further claims that are not assigned to it.
+	maxBackupWeight = 16 << 20
 	// With settled claims of maxSettledWeight unresolved, it keeps only the range of the sequences of further ones.
 	maxSettledWeight = 8 << 20
 )
@@ -30,8 +32,9 @@ func (r *sequenceRange) includeRange(other sequenceRange) {
 
 // backlog holds the claims that are not yet resolved. Only the coordinator's goroutine uses it.
 //
-// Invariant: a claim before received is complete or settled, unless it is in a task of openTasks. If it is settled,
-// its omissions are stored, unless it is in a task or in deferred. The watermark and the cursor follow from that alone.
+// Invariant: a claim before received is complete or settled, unless it is in a task of openTasks or, for a watcher without a
+// key, in deferred or a task of settledWork. If it is settled, its omissions are stored, unless it is in a task or in deferred.
+// The watermark and the cursor follow from that alone.
 type backlog struct {
 	tasks map[*task]struct{}
 	// openTasks is ordered by the commit index of each task's first claim.
@@ -41,7 +44,7 @@ type backlog struct {
 	refutations map[uint64]*task
 	// refuted has the sequences that the feed announced as refuted, for as long as they may await their first count.
 	refuted map[uint64]bool
-	// deferred contains the settled claims that were skipped or did not fit, and that must be read from the feed again.
+	// deferred contains the claims that were skipped or did not fit, and that must be read from the feed again.
 	deferred sequenceRange
 
 	// The position of the feed.

@@ -45,6 +45,12 @@ func (p *backupPacer) getDelay(sequence uint64) time.Duration {
 	return minBackupDelay + time.Duration(stepCount*float64(backupDelayStep))
 }
 
+// getDesignatedDelay returns how long a designated watcher leaves a claim to the assigned ones. Designated watchers are few and
+// their watermarks wait for every refutation, so they are not paced: the fastest of them bounds the slowest refutation.
+func (p *backupPacer) getDesignatedDelay(sequence uint64) time.Duration {
+	return minBackupDelay + time.Duration(p.getRank(sequence)*float64(2*backupDelayStep))
+}
+
 // recordResult counts an attempt that refuted its claim or found it settled.
 func (p *backupPacer) recordResult(disputed sealedClaim, isWon bool) {
 	if !isWon {

@@ -105,3 +105,49 @@ func TestClaimThatBecomesFinalDuringItsRefutationGetsEvidence(t *testing.T) {
 		require.Equal(f, []uint64{2}, readLocked(f.registry, &f.registry.evidenceHeights))
 	})
 }
+
+func TestDesignatedWatcherRefutesABurstWithoutWaitingForTheAssignedWatchers(t *testing.T) {
+	const claimCount = 100
+	runWithFixture(t, func(f *fixture) {
+		f.registry.commitLatency, f.registry.assignedCount = 200*time.Millisecond, math.MaxInt
+		f.startWatcher()
+		time.Sleep(time.Second)
+		for range claimCount {
+			f.sealClaim(statusOpen, 2)
+		}
+		time.Sleep(600 * time.Millisecond)
+		require.Len(f, readLocked(f.registry, &f.registry.refuted), claimCount)
+	})
+}
+
+func TestWatcherThatIsFarBehindRefutesAssignedClaimsAtOnceAndDeferredOnesLater(t *testing.T) {
+	const backlogCount = 150_000
+	runWithFixture(t, func(f *fixture) {
+		f.index.scopeLatency, f.registry.assignedCount = time.Millisecond, backlogCount+1
+		for range backlogCount {
+			f.sealClaim(statusOpen, 1)
+		}
+		f.sealFalseClaims(2)
+		f.startWatchers(1)
+		time.Sleep(2 * time.Second)
+		require.Equal(f, []uint64{backlogCount + 2}, readLocked(f.registry, &f.registry.refuted))
+		time.Sleep(backlogCount*f.index.scopeLatency + 10*time.Second)
+		require.Equal(f, []uint64{backlogCount + 2, backlogCount + 1}, readLocked(f.registry, &f.registry.refuted))
+	})
+}
+
+func TestWatchersWhoseIndexIsBehindReadFewClaims(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.index.headHeight.Store(0)
+		f.startWatcher()
+		f.startWatchers(30)
+		for range 100 {
+			f.sealClaim(statusOpen, 1)
+			time.Sleep(20 * time.Millisecond)
+		}
+		require.Less(f, readLocked(f.registry, &f.registry.claimReadCount), 15)
+		f.index.headHeight.Store(1)
+		time.Sleep(time.Second)
+		require.EqualValues(f, 100, readLocked(f.registry, &f.registry.watermark))
+	})
+}

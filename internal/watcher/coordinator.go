@@ -23,7 +23,7 @@ const (
 
 // workerLimits has the most running tasks of each kind. backupPacer sets that of backupRefutation.
 var workerLimits = [taskKindCount]int{
-	assignedCount: 1, backupCount: 1, repeatedCount: 4, assignedRefutation: 32, repeatedRefutation: 8, settledWork: 1,
+	assignedCount: 1, backupCount: 1, repeatedCount: 4, assignedRefutation: 128, repeatedRefutation: 8, settledWork: 1,
 }
 
 type completion struct {
@@ -122,7 +122,12 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 		}
 	}
 	for _, count := range message.tasks {
-		c.scheduleTask(count)
+		// A watcher that signs nothing defers what it is only a backup for, so that it stays current for its assigned claims.
+		if count.kind == backupCount && c.sweeper.Key == nil && !c.sweeper.isSeries && c.openWeight >= maxBackupWeight {
+			c.deferred.includeRange(sequenceRange{count.firstSequence, count.firstSequence + uint64(count.claimCount)})
+		} else {
+			c.scheduleTask(count)
+		}
 	}
 }
 
@@ -149,7 +154,7 @@ func (c *coordinator) completeTask(completed *task, result outcome) {
 	}
 	for _, disputed := range result.disputed {
 		switch {
-		case completed.kind == settledWork:
+		case completed.kind == settledWork && disputed.status != statusOpen:
 			c.scheduleTask(c.newEvidenceTask(disputed))
 		case c.refuted[disputed.Sequence]:
 			c.scheduleEvidence(disputed, statusRefuted)
@@ -184,8 +189,12 @@ func (c *coordinator) endOutage() {
 
 func (c *coordinator) scheduleRefutation(disputed sealedClaim) {
 	refutation := c.sweeper.newTask(assignedRefutation, (*sweeper).refuteClaim, []sealedClaim{disputed})
-	// Default verdicts wait for the series watermark, so a watcher that signs it is no backup for a series claim.
-	if !disputed.isAssigned && (!c.sweeper.isSeries || c.sweeper.Key == nil) {
+	switch {
+	case disputed.isAssigned:
+	case c.sweeper.isSeries && c.sweeper.Key != nil: // Default verdicts wait for its series watermark.
+	case c.sweeper.isDesignated.Load():
+		refutation.startTime = time.Now().Add(c.pacer.getDesignatedDelay(disputed.Sequence))
+	default:
 		refutation.kind = backupRefutation
 		refutation.startTime = time.Now().Add(c.pacer.getDelay(disputed.Sequence) / time.Duration(c.pacer.concurrency))
 	}
@@ -250,6 +259,7 @@ func (c *coordinator) startTasks(ctx context.Context) {
 	for kind := range taskKindCount {
 		for len(c.queues[kind]) > 0 && c.canStart(kind) {
 			started := c.queues[kind].popTask()
+			started.holdsWatermark = c.sweeper.isDesignated.Load() && len(c.openTasks) > 0 && c.openTasks[0].task == started
 			c.runningCounts[kind]++
 			c.workers.Go(func() {
 				result := started.run(c.sweeper, ctx, started)

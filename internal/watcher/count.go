@@ -6,11 +6,18 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
 )
 
-// statusReadDelay is how long an index may lack a claim's heights before the watcher reads the claim's status and warns.
-const statusReadDelay = 500 * time.Millisecond
+// getStatusReadDelay returns how long an index may lack a claim's heights before the watcher reads the claim's status and
+// warns. It is also the least time between two such reads of claims that do not hold a watermark. Only a watermark makes them urgent.
+func (s *sweeper) getStatusReadDelay() time.Duration {
+	if s.Key == nil {
+		return warningInterval
+	}
+	return 500 * time.Millisecond
+}
 
 // feedSpread covers the time in which a claim reaches all watchers of a process. Backups without a key rely on page
 // checksums that were verified from that long before they received the claim, so together they verify a page about once.
@@ -28,7 +35,7 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 	if len(unchecked) == 0 {
 		return result
 	}
-	isOverdue := time.Since(batch.creationTime) >= statusReadDelay
+	isOverdue := time.Since(batch.creationTime) >= s.getStatusReadDelay()
 	if isOverdue && failures[0].err != nil {
 		s.logWarning("a claim could not be checked", fmt.Errorf("sequence %d: %w", unchecked[0].Sequence, failures[0].err))
 	}
@@ -38,7 +45,8 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 	canRead := true
 	for i, sealed := range unchecked {
 		undercountingIndex := failures[i].undercountingIndex
-		if canRead && !sealed.isSettled() && (undercountingIndex != nil || isOverdue && len(remaining) == 0 && !failures[i].isOutage()) {
+		needsStatus := isOverdue && len(remaining) == 0 && !failures[i].isOutage() && (batch.holdsWatermark || s.statusReads.Allow())
+		if canRead && !sealed.isSettled() && (undercountingIndex != nil || needsStatus) {
 			response, err := s.readClaim(ctx, sealed)
 			if canRead = err == nil; canRead {
 				if sealed.status = response.GetClaim().GetStatus(); sealed.status == statusOpen {
@@ -66,6 +74,9 @@ func (s *sweeper) newRepeatedCountTask(previous *task, claims []sealedClaim) *ta
 		repeated.kind = settledWork
 	}
 	repeated.creationTime, repeated.backoff = previous.creationTime, previous.backoff
+	if previous.kind == backupCount && s.Key == nil { // The assigned and the designated watchers retry promptly.
+		repeated.backoff = wait.Backoff{Min: 2 * maxOpenRetryDelay, Max: 2 * maxOpenRetryDelay}
+	}
 	repeated.startTime = time.Now().Add(repeated.backoff.DrawDelay())
 	return repeated
 }

@@ -30,7 +30,10 @@ func (s *sweeper) submitEvidence(ctx context.Context, evidence *task) outcome {
 	if err != nil {
 		return outcome{err: err}
 	}
+	wasSettled := disputed.isSettled()
 	switch disputed.status = finder.status; {
+	case disputed.status == statusOpen && !wasSettled: // It was deferred while it was open.
+		return outcome{disputed: []sealedClaim{disputed}}
 	case disputed.status == statusOpen:
 		err = errors.New("the replica has not applied the claim's settlement")
 	case !disputed.needsEvidence():

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 )
@@ -32,6 +33,10 @@ type sweeper struct {
 	summary          atomic.Pointer[backlogSummary]
 	watermark        atomic.Pointer[pendingWatermark]
 	watermarkChanges chan struct{}
+	// isDesignated is whether the registry named the watcher's key when reportWatermarks last asked.
+	isDesignated atomic.Bool
+	// statusReads limits the reads of claims that no index can count yet.
+	statusReads *rate.Limiter
 }
 
 // startGoroutines runs the sweeper in group, from start.
@@ -39,6 +44,7 @@ func (s *sweeper) startGoroutines(ctx context.Context, group *errgroup.Group, st
 	s.summary.Store(&backlogSummary{cursor: start, remainingMs: math.Inf(1)})
 	s.watermark.Store(new(pendingWatermark))
 	s.watermarkChanges = make(chan struct{}, 1)
+	s.statusReads = rate.NewLimiter(rate.Every(s.getStatusReadDelay()), 1)
 	messages := make(chan feedMessage)
 	group.Go(func() error { return s.followFeed(ctx, start, messages) })
 	group.Go(func() error { return newCoordinator(s, start).runTasks(ctx, messages) })

@@ -23,7 +23,7 @@ const (
 	backupRefutation
 	// repeatedRefutation keeps refutations that cannot succeed from starving new ones.
 	repeatedRefutation
-	// settledWork is every task on settled claims: reading them again, counting them, and submitting evidence.
+	// settledWork is every task on settled or deferred claims: reading them again, counting them, and submitting evidence.
 	settledWork
 	taskKindCount
 )
@@ -42,6 +42,8 @@ type task struct {
 	// startTime, unless zero, is the earliest time of the next call of run.
 	creationTime, startTime time.Time
 	backoff                 wait.Backoff
+	// holdsWatermark is set for a run of the oldest task of a designated watcher.
+	holdsWatermark bool
 
 	// These describe the claims, so that the coordinator need not read them.
 	firstSequence, firstCommitIndex, deadlineClockMs uint64

@@ -26,6 +26,9 @@ func (s *sweeper) reportWatermarks(ctx context.Context) error {
 	backoff := wait.Backoff{Min: minRetryDelay, Max: watermarkInterval}
 	for ctx.Err() == nil {
 		reported, isDesignated, err := s.readWatermark(ctx)
+		if err == nil {
+			s.isDesignated.Store(isDesignated)
+		}
 		if isDesignated {
 			err = s.reportUntil(ctx, reported, time.After(designationInterval))
 		} else if err == nil {

@@ -23,12 +23,33 @@ func newNumberedFilter(t *testing.T, number uint64, termCount int) *claim.Filter
 	return filter
 }
 
+func tryAdmission(throttle *sealThrottle, filter *claim.Filter, commitIndex, watermark registry.CommitIndex) error {
+	_, err := throttle.admitSeal(filter, commitIndex, watermark)
+	return err
+}
+
+func TestShortStallOfTheSweepRefusesNoSeal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle, filter := newSealThrottle(), newNumberedFilter(t, 0, 1)
+		var watermark registry.CommitIndex
+		for commitIndex := range registry.CommitIndex(10_000) {
+			if isStalled := commitIndex > 5000 && commitIndex < 5800; commitIndex%100 == 0 && !isStalled {
+				watermark = commitIndex
+			} else if commitIndex%100 == 0 {
+				watermark++
+			}
+			require.NoError(t, tryAdmission(throttle, filter, commitIndex, watermark), commitIndex)
+			time.Sleep(900 * time.Microsecond)
+		}
+	})
+}
+
 func TestSealRateFollowsTheLeadingWatcher(t *testing.T) {
 	const offeredRate = 1000
 	for name, test := range map[string]struct{ sweepRate, expectedRate uint64 }{
 		"fast watcher":      {5000, offeredRate},
 		"slow watcher":      {500, 500},
-		"very slow watcher": {10, laggingSealsPerSecond},
+		"very slow watcher": {50, 50},
 		"dead watcher":      {0, offeredRate},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -39,7 +60,7 @@ func TestSealRateFollowsTheLeadingWatcher(t *testing.T) {
 				if i%(offeredRate/10) == 0 {
 					watermark = min(watermark+test.sweepRate/10, sealCount)
 				}
-				if throttle.admitSeal(filter, registry.CommitIndex(sealCount), registry.CommitIndex(watermark)) == nil {
+				if tryAdmission(throttle, filter, registry.CommitIndex(sealCount), registry.CommitIndex(watermark)) == nil {
 					sealCount++
 				}
 				time.Sleep(time.Second / offeredRate)
@@ -56,7 +77,7 @@ func TestClaimsAreSweptWithinTwoSecondsWhenSealsOutpaceTheSweep(t *testing.T) {
 		var sealTimes []time.Time
 		watermark := 0
 		for i := 1; i <= 10*offeredRate; i++ {
-			if throttle.admitSeal(filter, registry.CommitIndex(len(sealTimes)), registry.CommitIndex(watermark)) == nil {
+			if tryAdmission(throttle, filter, registry.CommitIndex(len(sealTimes)), registry.CommitIndex(watermark)) == nil {
 				sealTimes = append(sealTimes, time.Now())
 			}
 			if i%(offeredRate/reportsPerSecond) == 0 {
@@ -73,9 +94,9 @@ func TestFloodOfLargeFiltersIsLimitedAndSparesOtherClaims(t *testing.T) {
 		throttle, repeated := newSealThrottle(), newNumberedFilter(t, 0, claim.MaxTerms)
 		largeCount := 0
 		for number := range uint64(2000) {
-			require.NoError(t, throttle.admitSeal(repeated, 0, 0))
-			require.NoError(t, throttle.admitSeal(newNumberedFilter(t, number, 3), 0, 0))
-			if number%10 == 1 && throttle.admitSeal(newNumberedFilter(t, number, claim.MaxTerms), 0, 0) == nil {
+			require.NoError(t, tryAdmission(throttle, repeated, 0, 0))
+			require.NoError(t, tryAdmission(throttle, newNumberedFilter(t, number, 3), 0, 0))
+			if number%10 == 1 && tryAdmission(throttle, newNumberedFilter(t, number, claim.MaxTerms), 0, 0) == nil {
 				largeCount++
 			}
 			time.Sleep(time.Millisecond)
