@@ -4186,7 +4186,9 @@ type ClusterStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Replicas []*ReplicaReport       `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// A stale read from the most advanced replica; absent if that fails.
-	Registry      *GetRegistryResponse `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
+	Registry *GetRegistryResponse `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
+	// From the same replica; absent if that fails.
+	Health        *Health `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4231,6 +4233,13 @@ func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
 func (x *ClusterStatus) GetRegistry() *GetRegistryResponse {
 	if x != nil {
 		return x.Registry
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetHealth() *Health {
+	if x != nil {
+		return x.Health
 	}
 	return nil
 }
@@ -4600,7 +4609,7 @@ var File_bcr_v1_registry_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x15bcr/v1/registry.proto\x12\x06bcr.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\x1a\x14bcr/v1/verdict.proto\"Z\n" +
+	"\x15bcr/v1/registry.proto\x12\x06bcr.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/health.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\x1a\x14bcr/v1/verdict.proto\"Z\n" +
 	"\vConsistency\x12*\n" +
 	"\x10min_commit_index\x18\x01 \x01(\x04H\x00R\x0eminCommitIndex\x12\x16\n" +
 	"\x05stale\x18\x02 \x01(\bH\x00R\x05staleB\a\n" +
@@ -4904,10 +4913,11 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12 \n" +
-	"\vrestartable\x18\x05 \x01(\bR\vrestartable\"{\n" +
+	"\vrestartable\x18\x05 \x01(\bR\vrestartable\"\xa3\x01\n" +
 	"\rClusterStatus\x121\n" +
 	"\breplicas\x18\x01 \x03(\v2\x15.bcr.v1.ReplicaReportR\breplicas\x127\n" +
-	"\bregistry\x18\x02 \x01(\v2\x1b.bcr.v1.GetRegistryResponseR\bregistry\"n\n" +
+	"\bregistry\x18\x02 \x01(\v2\x1b.bcr.v1.GetRegistryResponseR\bregistry\x12&\n" +
+	"\x06health\x18\x03 \x01(\v2\x0e.bcr.v1.HealthR\x06health\"n\n" +
 	"\x16StreamDecisionsRequest\x12\"\n" +
 	"\x04from\x18\x01 \x01(\v2\x0e.bcr.v1.CursorR\x04from\x120\n" +
 	"\x14through_commit_index\x18\x02 \x01(\x04R\x12throughCommitIndex\"l\n" +
@@ -4941,7 +4951,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xab\x12\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xcb\x13\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -4973,7 +4983,9 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\aGetGaps\x12\x16.bcr.v1.GetGapsRequest\x1a\x17.bcr.v1.GetGapsResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"GetHistory\x12\x19.bcr.v1.GetHistoryRequest\x1a\x1a.bcr.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12Z\n" +
-	"\x10GetReplicaStatus\x12\x1f.bcr.v1.GetReplicaStatusRequest\x1a .bcr.v1.GetReplicaStatusResponse\"\x03\x90\x02\x01\x12B\n" +
+	"\x10GetReplicaStatus\x12\x1f.bcr.v1.GetReplicaStatusRequest\x1a .bcr.v1.GetReplicaStatusResponse\"\x03\x90\x02\x01\x12E\n" +
+	"\tGetHealth\x12\x18.bcr.v1.GetHealthRequest\x1a\x19.bcr.v1.GetHealthResponse\"\x03\x90\x02\x01\x12W\n" +
+	"\x0fReportReadiness\x12\x1e.bcr.v1.ReportReadinessRequest\x1a\x1f.bcr.v1.ReportReadinessResponse\"\x03\x90\x02\x02\x12B\n" +
 	"\tMultiplex\x12\x18.bcr.v1.MultiplexRequest\x1a\x19.bcr.v1.MultiplexResponse0\x01\x12T\n" +
 	"\x0fStreamDecisions\x12\x1e.bcr.v1.StreamDecisionsRequest\x1a\x1f.bcr.v1.StreamDecisionsResponse0\x01\x12Q\n" +
 	"\x0eStreamVerdicts\x12\x1d.bcr.v1.StreamVerdictsRequest\x1a\x1e.bcr.v1.StreamVerdictsResponse0\x01\x12H\n" +
@@ -5088,8 +5100,13 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(VerdictKind)(0),                  // 91: bcr.v1.VerdictKind
 	(VerdictReason)(0),                // 92: bcr.v1.VerdictReason
 	(*Replica)(nil),                   // 93: bcr.v1.Replica
-	(*Cursor)(nil),                    // 94: bcr.v1.Cursor
-	(*Decision)(nil),                  // 95: bcr.v1.Decision
+	(*Health)(nil),                    // 94: bcr.v1.Health
+	(*Cursor)(nil),                    // 95: bcr.v1.Cursor
+	(*Decision)(nil),                  // 96: bcr.v1.Decision
+	(*GetHealthRequest)(nil),          // 97: bcr.v1.GetHealthRequest
+	(*ReportReadinessRequest)(nil),    // 98: bcr.v1.ReportReadinessRequest
+	(*GetHealthResponse)(nil),         // 99: bcr.v1.GetHealthResponse
+	(*ReportReadinessResponse)(nil),   // 100: bcr.v1.ReportReadinessResponse
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
 	4,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
@@ -5162,74 +5179,79 @@ var file_bcr_v1_registry_proto_depIdxs = []int32{
 	63,  // 67: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
 	64,  // 68: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
 	23,  // 69: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	94,  // 70: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	95,  // 71: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	69,  // 72: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	5,   // 73: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	7,   // 74: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	9,   // 75: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	11,  // 76: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	13,  // 77: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	15,  // 78: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	17,  // 79: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	19,  // 80: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	21,  // 81: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	24,  // 82: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	26,  // 83: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	28,  // 84: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
-	30,  // 85: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	32,  // 86: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	34,  // 87: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	36,  // 88: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	38,  // 89: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	40,  // 90: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	44,  // 91: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	46,  // 92: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	48,  // 93: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	50,  // 94: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	52,  // 95: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	54,  // 96: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	56,  // 97: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	62,  // 98: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	2,   // 99: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	66,  // 100: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	59,  // 101: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	68,  // 102: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	6,   // 103: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	8,   // 104: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	10,  // 105: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	12,  // 106: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	14,  // 107: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	16,  // 108: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	18,  // 109: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	20,  // 110: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	23,  // 111: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	25,  // 112: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	27,  // 113: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	29,  // 114: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
-	31,  // 115: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	33,  // 116: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	35,  // 117: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	37,  // 118: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	39,  // 119: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	43,  // 120: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	45,  // 121: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	47,  // 122: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	49,  // 123: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	51,  // 124: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	53,  // 125: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	55,  // 126: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	58,  // 127: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	63,  // 128: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	3,   // 129: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	67,  // 130: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	61,  // 131: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	70,  // 132: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	103, // [103:133] is the sub-list for method output_type
-	73,  // [73:103] is the sub-list for method input_type
-	73,  // [73:73] is the sub-list for extension type_name
-	73,  // [73:73] is the sub-list for extension extendee
-	0,   // [0:73] is the sub-list for field type_name
+	94,  // 70: bcr.v1.ClusterStatus.health:type_name -> bcr.v1.Health
+	95,  // 71: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	96,  // 72: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	69,  // 73: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	5,   // 74: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	7,   // 75: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	9,   // 76: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	11,  // 77: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	13,  // 78: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	15,  // 79: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	17,  // 80: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	19,  // 81: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	21,  // 82: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	24,  // 83: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	26,  // 84: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	28,  // 85: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	30,  // 86: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	32,  // 87: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	34,  // 88: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	36,  // 89: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	38,  // 90: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	40,  // 91: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	44,  // 92: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	46,  // 93: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	48,  // 94: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	50,  // 95: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	52,  // 96: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	54,  // 97: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	56,  // 98: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	62,  // 99: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	97,  // 100: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
+	98,  // 101: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
+	2,   // 102: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	66,  // 103: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	59,  // 104: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	68,  // 105: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	6,   // 106: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	8,   // 107: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	10,  // 108: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	12,  // 109: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	14,  // 110: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	16,  // 111: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	18,  // 112: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	20,  // 113: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	23,  // 114: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	25,  // 115: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	27,  // 116: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	29,  // 117: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	31,  // 118: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	33,  // 119: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	35,  // 120: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	37,  // 121: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	39,  // 122: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	43,  // 123: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	45,  // 124: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	47,  // 125: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	49,  // 126: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	51,  // 127: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	53,  // 128: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	55,  // 129: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	58,  // 130: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	63,  // 131: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	99,  // 132: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
+	100, // 133: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
+	3,   // 134: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	67,  // 135: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	61,  // 136: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	70,  // 137: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	106, // [106:138] is the sub-list for method output_type
+	74,  // [74:106] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -5239,6 +5261,7 @@ func file_bcr_v1_registry_proto_init() {
 	}
 	file_bcr_v1_decisions_proto_init()
 	file_bcr_v1_errors_proto_init()
+	file_bcr_v1_health_proto_init()
 	file_bcr_v1_series_proto_init()
 	file_bcr_v1_types_proto_init()
 	file_bcr_v1_verdict_proto_init()

@@ -108,6 +108,12 @@ const (
 	// RegistryServiceGetReplicaStatusProcedure is the fully-qualified name of the RegistryService's
 	// GetReplicaStatus RPC.
 	RegistryServiceGetReplicaStatusProcedure = "/bcr.v1.RegistryService/GetReplicaStatus"
+	// RegistryServiceGetHealthProcedure is the fully-qualified name of the RegistryService's GetHealth
+	// RPC.
+	RegistryServiceGetHealthProcedure = "/bcr.v1.RegistryService/GetHealth"
+	// RegistryServiceReportReadinessProcedure is the fully-qualified name of the RegistryService's
+	// ReportReadiness RPC.
+	RegistryServiceReportReadinessProcedure = "/bcr.v1.RegistryService/ReportReadiness"
 	// RegistryServiceMultiplexProcedure is the fully-qualified name of the RegistryService's Multiplex
 	// RPC.
 	RegistryServiceMultiplexProcedure = "/bcr.v1.RegistryService/Multiplex"
@@ -165,6 +171,11 @@ type RegistryServiceClient interface {
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
+	// Reports every link from the chain to a verdict, as the answering replica sees it. It needs no quorum.
+	GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error)
+	// The heartbeat that a keeper or watcher sends to each replica for GetHealth. Only a designated account's is recorded,
+	// in memory, and no verdict depends on it.
+	ReportReadiness(context.Context, *v1.ReportReadinessRequest) (*v1.ReportReadinessResponse, error)
 	// Runs independent calls of one method concurrently, at a lower cost than one request for each, and streams their results
 	// as they end. If the stream fails with a refusal, no call has run. After any other failure, the outcome of a write
 	// without a result is unknown.
@@ -361,6 +372,20 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getHealth: connect.NewClient[v1.GetHealthRequest, v1.GetHealthResponse](
+			httpClient,
+			baseURL+RegistryServiceGetHealthProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("GetHealth")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		reportReadiness: connect.NewClient[v1.ReportReadinessRequest, v1.ReportReadinessResponse](
+			httpClient,
+			baseURL+RegistryServiceReportReadinessProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("ReportReadiness")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		multiplex: connect.NewClient[v1.MultiplexRequest, v1.MultiplexResponse](
 			httpClient,
 			baseURL+RegistryServiceMultiplexProcedure,
@@ -416,6 +441,8 @@ type registryServiceClient struct {
 	getGaps           *connect.Client[v1.GetGapsRequest, v1.GetGapsResponse]
 	getHistory        *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	getReplicaStatus  *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
+	getHealth         *connect.Client[v1.GetHealthRequest, v1.GetHealthResponse]
+	reportReadiness   *connect.Client[v1.ReportReadinessRequest, v1.ReportReadinessResponse]
 	multiplex         *connect.Client[v1.MultiplexRequest, v1.MultiplexResponse]
 	streamDecisions   *connect.Client[v1.StreamDecisionsRequest, v1.StreamDecisionsResponse]
 	streamVerdicts    *connect.Client[v1.StreamVerdictsRequest, v1.StreamVerdictsResponse]
@@ -652,6 +679,24 @@ func (c *registryServiceClient) GetReplicaStatus(ctx context.Context, req *v1.Ge
 	return nil, err
 }
 
+// GetHealth calls bcr.v1.RegistryService.GetHealth.
+func (c *registryServiceClient) GetHealth(ctx context.Context, req *v1.GetHealthRequest) (*v1.GetHealthResponse, error) {
+	response, err := c.getHealth.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReportReadiness calls bcr.v1.RegistryService.ReportReadiness.
+func (c *registryServiceClient) ReportReadiness(ctx context.Context, req *v1.ReportReadinessRequest) (*v1.ReportReadinessResponse, error) {
+	response, err := c.reportReadiness.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Multiplex calls bcr.v1.RegistryService.Multiplex.
 func (c *registryServiceClient) Multiplex(ctx context.Context, req *v1.MultiplexRequest) (*connect.ServerStreamForClient[v1.MultiplexResponse], error) {
 	return c.multiplex.CallServerStream(ctx, connect.NewRequest(req))
@@ -715,6 +760,11 @@ type RegistryServiceHandler interface {
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
+	// Reports every link from the chain to a verdict, as the answering replica sees it. It needs no quorum.
+	GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error)
+	// The heartbeat that a keeper or watcher sends to each replica for GetHealth. Only a designated account's is recorded,
+	// in memory, and no verdict depends on it.
+	ReportReadiness(context.Context, *v1.ReportReadinessRequest) (*v1.ReportReadinessResponse, error)
 	// Runs independent calls of one method concurrently, at a lower cost than one request for each, and streams their results
 	// as they end. If the stream fails with a refusal, no call has run. After any other failure, the outcome of a write
 	// without a result is unknown.
@@ -907,6 +957,20 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	registryServiceGetHealthHandler := connect.NewUnaryHandlerSimple(
+		RegistryServiceGetHealthProcedure,
+		svc.GetHealth,
+		connect.WithSchema(registryServiceMethods.ByName("GetHealth")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	registryServiceReportReadinessHandler := connect.NewUnaryHandlerSimple(
+		RegistryServiceReportReadinessProcedure,
+		svc.ReportReadiness,
+		connect.WithSchema(registryServiceMethods.ByName("ReportReadiness")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	registryServiceMultiplexHandler := connect.NewServerStreamHandlerSimple(
 		RegistryServiceMultiplexProcedure,
 		svc.Multiplex,
@@ -985,6 +1049,10 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceGetHistoryHandler.ServeHTTP(w, r)
 		case RegistryServiceGetReplicaStatusProcedure:
 			registryServiceGetReplicaStatusHandler.ServeHTTP(w, r)
+		case RegistryServiceGetHealthProcedure:
+			registryServiceGetHealthHandler.ServeHTTP(w, r)
+		case RegistryServiceReportReadinessProcedure:
+			registryServiceReportReadinessHandler.ServeHTTP(w, r)
 		case RegistryServiceMultiplexProcedure:
 			registryServiceMultiplexHandler.ServeHTTP(w, r)
 		case RegistryServiceStreamDecisionsProcedure:
@@ -1104,6 +1172,14 @@ func (UnimplementedRegistryServiceHandler) GetHistory(context.Context, *v1.GetHi
 
 func (UnimplementedRegistryServiceHandler) GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetReplicaStatus is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetHealth is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) ReportReadiness(context.Context, *v1.ReportReadinessRequest) (*v1.ReportReadinessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.ReportReadiness is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) Multiplex(context.Context, *v1.MultiplexRequest, *connect.ServerStream[v1.MultiplexResponse]) error {
