@@ -16,9 +16,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
-	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
@@ -107,22 +105,6 @@ func (d *tlsDialer) dialConnection(ctx context.Context, network, address string)
 		return nil, err
 	}
 	return connection, nil
-}
-
-// NewSources returns a client of each source URL.
-func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServiceClient, error) {
-	httpClient, err := NewHTTPClient(caCertificate)
-	if err != nil {
-		return nil, err
-	}
-	var sources []bcrv1connect.SourceServiceClient
-	for _, url := range urls {
-		if _, err := genesis.ParseURL(url); err != nil {
-			return nil, fmt.Errorf("source %w", err)
-		}
-		sources = append(sources, bcrv1connect.NewSourceServiceClient(httpClient, url, WithDefaults()))
-	}
-	return sources, nil
 }
 
 // WithDefaults returns the options of a generated client that calls one server, without retries. Its unary

@@ -1,0 +1,272 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/secret"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	// The next source is also asked once a call has taken minSourceHedgeDelay, plus hedgeDelayPerBlock for each block
+	// that the call reads.
+	minSourceHedgeDelay = 250 * time.Millisecond
+	hedgeDelayPerBlock  = 2 * time.Millisecond
+	maxSourceHedgeDelay = 5 * time.Second
+	// searchBlockCount stands for the blocks that a search reads, whose number the caller does not know.
+	searchBlockCount = 256
+	// A source that fails where another succeeds is asked last for a time that doubles with each such failure.
+	minDemotion, maxDemotion = time.Second, 16 * time.Second
+)
+
+// Source is one member of a SourceSet.
+type Source struct {
+	bcrv1connect.SourceServiceClient
+	// URL is empty unless NewSources created the client. Name identifies the source without the secrets of its URL.
+	URL, Name string
+	health    *sourceHealth
+}
+
+// sourceHealth is what a SourceSet remembers of one source.
+type sourceHealth struct {
+	mutex        sync.Mutex
+	demotion     time.Duration
+	demotedUntil time.Time
+	failureCount atomic.Uint64
+}
+
+func (h *sourceHealth) demote(minDuration time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if time.Now().After(h.demotedUntil) { // Concurrent calls that fail together count once.
+		h.demotion *= 2
+	}
+	h.demotion = min(max(h.demotion, minDuration), maxDemotion)
+	h.demotedUntil = time.Now().Add(h.demotion)
+}
+
+func (h *sourceHealth) recordSuccess() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.demotion = 0
+}
+
+func (h *sourceHealth) getRemainingDemotion(now time.Time) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return max(h.demotedUntil.Sub(now), 0)
+}
+
+// ReportWrongAnswer makes the set ask s last, because an answer that CallSources returned has proven wrong.
+func (s Source) ReportWrongAnswer() {
+	if s.health != nil {
+		s.health.failureCount.Add(1)
+		s.health.demote(maxDemotion)
+	}
+}
+
+// IsProofRefusal reports whether a registry refused a claim for the members that a source had prepared.
+func IsProofRefusal(err error) bool {
+	return slices.Contains([]apierror.Reason{
+		apierror.InvalidProof, apierror.MembersMismatch, apierror.MemberUnordered, apierror.MemberDuplicate, apierror.OutOfScope,
+		apierror.TooManyMembers, apierror.LimitExceeded,
+	}, apierror.ReasonOf(err))
+}
+
+// NewSources returns a client of each source URL. NewSourceSet combines them.
+func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServiceClient, error) {
+	httpClient, err := NewHTTPClient(caCertificate)
+	if err != nil {
+		return nil, err
+	}
+	var sources []bcrv1connect.SourceServiceClient
+	for _, url := range urls {
+		parsed, err := genesis.ParseURL(url)
+		if err != nil {
+			return nil, fmt.Errorf("source %w", err)
+		}
+		source := Source{SourceServiceClient: bcrv1connect.NewSourceServiceClient(httpClient, url, WithDefaults()), URL: url, Name: url}
+		if secret.IsPossiblySecret(url) {
+			source.Name = parsed.Scheme + "://" + parsed.Host
+		}
+		sources = append(sources, source)
+	}
+	return sources, nil
+}
+
+// SourceSet is a SourceServiceClient over several untrusted sources of one ledger. It prefers the first, uses the next
+// when that one is dead, silent, behind or wrong, and returns to the first within 16 s of its recovery. It is safe for
+// concurrent use.
+type SourceSet struct{ sources []Source }
+
+// NewSourceSet returns the set of clients, which are in order of preference.
+func NewSourceSet(clients ...bcrv1connect.SourceServiceClient) *SourceSet {
+	set := new(SourceSet)
+	for i, service := range clients {
+		source, isNamed := service.(Source)
+		if !isNamed {
+			source = Source{SourceServiceClient: service, Name: fmt.Sprint(i + 1)}
+		}
+		source.health = new(sourceHealth)
+		set.sources = append(set.sources, source)
+	}
+	return set
+}
+
+// AsSourceSet returns service if it is a SourceSet, and otherwise the set that has only service.
+func AsSourceSet(service bcrv1connect.SourceServiceClient) *SourceSet {
+	if set, isSet := service.(*SourceSet); isSet {
+		return set
+	}
+	return NewSourceSet(service)
+}
+
+// ListSources returns the sources in order of preference.
+func (s *SourceSet) ListSources() []Source { return slices.Clone(s.sources) }
+
+// CountFailures returns the number of calls that a source has failed, answered wrongly or left to a later source.
+func (s *SourceSet) CountFailures() (count uint64) {
+	for _, source := range s.sources {
+		count += source.health.failureCount.Load()
+	}
+	return count
+}
+
+// CallSources returns the first result of call, and the source that gave it. call reads about blockCount blocks, and
+// should verify the answer, so that a wrong one counts as a failure. Calls on several sources can overlap; all have
+// returned when CallSources does. Only ctx bounds the time for which it waits if every source is silent.
+func CallSources[Result any](
+	ctx context.Context, set *SourceSet, blockCount uint64, call func(context.Context, Source) (Result, error),
+) (result Result, _ Source, _ error) {
+	if len(set.sources) == 0 {
+		return result, Source{}, apierror.New(apierror.Unavailable, "no source is configured")
+	}
+	sources, now := set.ListSources(), time.Now()
+	slices.SortStableFunc(sources, func(a, b Source) int {
+		return cmp.Compare(a.health.getRemainingDemotion(now), b.health.getRemainingDemotion(now))
+	})
+	results := make([]Result, len(sources))
+	hedgeDelay := minSourceHedgeDelay + time.Duration(min(blockCount, uint64(maxSourceHedgeDelay/hedgeDelayPerBlock)))*hedgeDelayPerBlock
+	winnerIndex, failures := hedgeCalls(ctx, len(sources), hedgeDelay, func(ctx context.Context, index int) (err error) {
+		results[index], err = call(ctx, sources[index])
+		return err
+	})
+	if winnerIndex < 0 {
+		for _, source := range sources {
+			source.health.failureCount.Add(1)
+		}
+		return result, Source{}, joinFailures(sources, failures)
+	}
+	for _, source := range sources[:winnerIndex] {
+		source.health.failureCount.Add(1)
+		source.health.demote(minDemotion)
+	}
+	sources[winnerIndex].health.recordSuccess()
+	return results[winnerIndex], sources[winnerIndex], nil
+}
+
+// hedgeCalls returns the first index below count for which call succeeds, or -1 and the failure of each. It starts each
+// call once an earlier one has failed or hedgeDelay has passed. While it waits for a slow call, it repeats those that
+// failed for a transient reason, so a silent source cannot hide that another one has caught up.
+func hedgeCalls(ctx context.Context, count int, hedgeDelay time.Duration, call func(ctx context.Context, index int) error) (winnerIndex int, failures []error) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failures, finished := make([]error, count), make(chan int, count)
+	var retryIndexes []int
+	runningCount := 0
+	startCall := func(index int) {
+		runningCount++
+		outcome := &failures[index]
+		calls.Go(func() { *outcome = call(ctx, index); finished <- index })
+	}
+	for startedCount := 0; startedCount < count || runningCount > 0; {
+		if startedCount < count {
+			startCall(startedCount)
+			startedCount++
+		}
+		select {
+		case index := <-finished:
+			if runningCount--; failures[index] == nil {
+				return index, nil
+			} else if apierror.IsRetryable(failures[index]) {
+				retryIndexes = append(retryIndexes, index)
+			}
+		case <-time.After(hedgeDelay):
+			for _, index := range retryIndexes {
+				startCall(index)
+			}
+			retryIndexes = nil
+		}
+	}
+	return -1, failures
+}
+
+// joinFailures names each source in its failure. The refusals of those that answered come first, and give the reason.
+func joinFailures(sources []Source, failures []error) error {
+	if len(sources) == 1 {
+		return failures[0]
+	}
+	var refusals, outages []error
+	for i, failure := range failures {
+		if failure = fmt.Errorf("source %s: %w", sources[i].Name, failure); apierror.ReasonOf(failure) == apierror.Unavailable {
+			outages = append(outages, failure)
+		} else {
+			refusals = append(refusals, failure)
+		}
+	}
+	return errors.Join(append(refusals, outages...)...)
+}
+
+func callMethod[Request, Response any](
+	ctx context.Context, set *SourceSet, blockCount uint64, method func(Source, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	response, _, err := CallSources(ctx, set, blockCount, func(ctx context.Context, source Source) (*Response, error) { return method(source, ctx, request) })
+	return response, err
+}
+
+// GetSource implements SourceService.
+func (s *SourceSet) GetSource(ctx context.Context, request *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
+	return callMethod(ctx, s, 0, Source.GetSource, request)
+}
+
+// GetHeaders implements SourceService.
+func (s *SourceSet) GetHeaders(ctx context.Context, request *bcrv1.GetHeadersRequest) (*bcrv1.GetHeadersResponse, error) {
+	return callMethod(ctx, s, request.GetThroughHeight()-request.GetFromHeight(), Source.GetHeaders, request)
+}
+
+// GetBlocks implements SourceService.
+func (s *SourceSet) GetBlocks(ctx context.Context, request *bcrv1.GetBlocksRequest) (*bcrv1.GetBlocksResponse, error) {
+	return callMethod(ctx, s, request.GetThroughHeight()-request.GetFromHeight(), Source.GetBlocks, request)
+}
+
+// PrepareClaim implements SourceService.
+func (s *SourceSet) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	return callMethod(ctx, s, searchBlockCount, Source.PrepareClaim, request)
+}
+
+// ProveEvents implements SourceService.
+func (s *SourceSet) ProveEvents(ctx context.Context, request *bcrv1.ProveEventsRequest) (*bcrv1.ProveEventsResponse, error) {
+	return callMethod(ctx, s, 1, Source.ProveEvents, request)
+}
+
+// FindOmissions implements SourceService.
+func (s *SourceSet) FindOmissions(ctx context.Context, request *bcrv1.FindOmissionsRequest) (*bcrv1.FindOmissionsResponse, error) {
+	return callMethod(ctx, s, searchBlockCount, Source.FindOmissions, request)
+}
+
+// ConfirmHead implements SourceService.
+func (s *SourceSet) ConfirmHead(ctx context.Context, request *bcrv1.ConfirmHeadRequest) (*bcrv1.ConfirmHeadResponse, error) {
+	return callMethod(ctx, s, searchBlockCount, Source.ConfirmHead, request)
+}
