@@ -4,9 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -20,6 +22,15 @@ const MaxClockSkewSeconds = 60
 // GetMaxTimestamp returns the latest block timestamp that is not in the future at nowTimestamp. Both are Unix seconds.
 func GetMaxTimestamp(nowTimestamp uint64) uint64 {
 	return min(nowTimestamp, math.MaxUint64-MaxClockSkewSeconds) + MaxClockSkewSeconds
+}
+
+// CheckNotInFuture returns an error if timestamp, which is that of the block at height, is in the future at now.
+func CheckNotInFuture(height, timestamp uint64, now time.Time) error {
+	if timestamp > GetMaxTimestamp(uint64(now.Unix())) {
+		return apierror.New(apierror.FailedPrecondition,
+			"block %d is dated in the future: its timestamp %d is over %d s ahead of the clock", height, timestamp, MaxClockSkewSeconds)
+	}
+	return nil
 }
 
 // Header commits to one block. ParentHash and BlockHash are the source chain's hashes.

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"path/filepath"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/spf13/cobra"
@@ -15,6 +18,8 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/internal/source/evm"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 func init() { registerCommand(newAttestorCommand) }
@@ -30,7 +35,7 @@ func newAttestorCommand() *cobra.Command {
 	var flags attestorFlags
 	command := &cobra.Command{
 		Use:   "attestor",
-		Short: "Run one attestor of an EVM source, or manage attestor keys",
+		Short: "Run one attestor of a source, or manage attestor keys",
 		Args:  cobra.NoArgs,
 		RunE:  flags.runAttestor,
 	}
@@ -45,15 +50,11 @@ func newAttestorCommand() *cobra.Command {
 }
 
 func (f *attestorFlags) runAttestor(command *cobra.Command, _ []string) error {
-	rpcURL, err := f.endpoint.loadURL()
-	if rpcURL == "" {
-		return cmp.Or(err, errors.New("set --rpc-url, --rpc-url-file or BCR_RPC_URL to the attestor's own JSON-RPC endpoint"))
-	}
 	descriptor, descriptorErr := source.LoadDescriptor(f.descriptorPath)
 	keys, keyErr := attestor.LoadKeys(f.keyPath)
-	endpoint, endpointErr := evm.NewEndpoint(rpcURL, descriptor.Source.ChainID, slog.Default())
+	extendLog, pollInterval, chainErr := f.selectChain(descriptor.Source)
 	listener, listenErr := httpserver.Listen(f.listener)
-	if err := cmp.Or(descriptorErr, keyErr, endpointErr, listenErr); err != nil {
+	if err := cmp.Or(chainErr, descriptorErr, keyErr, listenErr); err != nil {
 		return err
 	}
 	opened, err := source.OpenAttestor(f.dataDirectory, descriptor.Source, keys, slog.Default())
@@ -68,9 +69,26 @@ func (f *attestorFlags) runAttestor(command *cobra.Command, _ []string) error {
 	mux.Handle(attestor.NewHandler(opened.Signer()))
 	slog.Info("attesting", "source_id", descriptor.Source.ID, "address", listener.Addr())
 	group, ctx := errgroup.WithContext(command.Context())
-	group.Go(func() error { opened.Run(ctx, endpoint.FetchBlocks, endpointPollInterval); return nil })
+	group.Go(func() error { opened.Run(ctx, extendLog, pollInterval); return nil })
 	group.Go(func() error { return httpserver.Serve(ctx, listener, mux) })
 	return group.Wait()
+}
+
+// selectChain returns the attestor's endpoint or, without one, the simulated chain in the directory of the descriptor.
+func (f *attestorFlags) selectChain(identity ledger.Source) (_ source.ExtendFunc, pollInterval time.Duration, _ error) {
+	rpcURL, err := f.endpoint.loadURL()
+	if err != nil {
+		return nil, 0, err
+	}
+	if rpcURL != "" {
+		endpoint, err := evm.NewEndpoint(rpcURL, identity.ChainID, slog.Default())
+		return endpoint.ExtendLog, endpointPollInterval, err
+	}
+	chain, err := simulated.Load(filepath.Dir(f.descriptorPath))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = errors.New("set --rpc-url, --rpc-url-file or BCR_RPC_URL to the attestor's own JSON-RPC endpoint")
+	}
+	return source.FollowChain(chain), simulatedPollInterval, err
 }
 
 func newAttestorKeyCommand() *cobra.Command {

@@ -65,6 +65,9 @@ func (v *View) Epoch() uint64 { return v.settings.epoch }
 // Source returns the registry's source. Its ChainID is that of this replica's genesis file.
 func (v *View) Source() ledger.Source { return v.settings.source }
 
+// Attestors returns the current attestor set. The caller must not modify it.
+func (v *View) Attestors() ledger.AttestorSet { return v.settings.attestors }
+
 // ClockMs returns the challenge clock.
 func (v *View) ClockMs() ClockReading { return v.counters.ClockMs }
 

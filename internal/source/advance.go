@@ -55,7 +55,7 @@ func (s *Source) Run(ctx context.Context, pollInterval time.Duration, onProgress
 		s.recordStall(err)
 	}
 	s.pollChain(ctx, pollInterval, func() (bool, error) {
-		isBehind, err := s.addBlocks(ctx, onProgress)
+		isBehind, err := s.readHead(func() (bool, error) { return s.addBlocks(ctx, onProgress) })
 		err = cmp.Or(err, s.publishCheckpoint(ctx))
 		hasBacklog, groupsErr := s.extendGroups(ctx, onProgress)
 		return isBehind || hasBacklog, cmp.Or(err, groupsErr)

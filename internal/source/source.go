@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -149,12 +150,17 @@ func (s *Source) Attest(ctx context.Context, height uint64) (ledger.SignedCheckp
 	return s.collector.CollectAttestations(ctx, s.GetAttestors(), height)
 }
 
-// CheckReady returns an error until the source has an attested checkpoint.
+// ConfirmHead returns the attestors' answers to challenge.
+func (s *Source) ConfirmHead(ctx context.Context, challenge ledger.HeadChallenge) ([]ledger.HeadConfirmation, error) {
+	return s.collector.CollectConfirmations(ctx, s.GetAttestors(), challenge)
+}
+
+// CheckReady returns an error until the source has an attested checkpoint, and while it makes no progress.
 func (s *Source) CheckReady() error {
 	if s.GetCheckpoint() == nil {
 		return apierror.New(apierror.Unavailable, "the source has no attested checkpoint yet")
 	}
-	return nil
+	return s.checkProgress()
 }
 
 // SetDesignated replaces the accounts for which the source reserves capacity.
@@ -174,6 +180,8 @@ type signingDirectory struct {
 	signer      *attestor.Attestor
 	logger      *slog.Logger
 	stallReason atomic.Value // string
+	// progressedAt is the time of the last successful step of pollChain, or of its start.
+	progressedAt atomic.Pointer[time.Time]
 	// closers is in the order of opening.
 	closers []io.Closer
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -169,11 +170,11 @@ func TestAttestorIsReadyOnlyWithAHeaderAndWithoutAStall(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	opened.Run(ctx, func(context.Context, uint64) ([]ledger.Block, bool, error) {
+	opened.Run(ctx, func(context.Context, *headerlog.Log) (bool, error) {
 		if opened.GetStallReason() != "" {
 			cancel()
 		}
-		return nil, false, errors.New("the endpoint is down")
+		return false, errors.New("the endpoint is down")
 	}, pollInterval)
 	require.ErrorContains(t, opened.CheckReady(), "the endpoint is down")
 }

@@ -9,12 +9,20 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
+	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// FetchFunc returns consecutive verified, final blocks from fromHeight. With an error it returns the blocks
-// before the failure. isBehind means that more blocks are available.
-type FetchFunc func(ctx context.Context, fromHeight uint64) (blocks []ledger.Block, isBehind bool, err error)
+// ExtendFunc appends the headers of verified, final blocks to log. isBehind means that more blocks are final.
+type ExtendFunc func(ctx context.Context, log *headerlog.Log) (isBehind bool, err error)
+
+// FollowChain returns the ExtendFunc of a chain that can read any of its blocks, such as a simulated one.
+func FollowChain(chain Chain) ExtendFunc {
+	return func(ctx context.Context, log *headerlog.Log) (bool, error) {
+		nextHeight, isBehind, syncErr := chain.Sync(ctx)
+		return isBehind, cmp.Or(log.ExtendLog(ctx, chain, nextHeight, func() {}), syncErr)
+	}
+}
 
 // StandaloneAttestor is an attestor with its own view of the chain. It keeps headers, but no blocks or index.
 type StandaloneAttestor struct {
@@ -31,24 +39,19 @@ func OpenAttestor(dataDirectory string, source ledger.Source, keys []ed25519.Pri
 }
 
 // Signer returns the signer of the headers that Run computes.
-func (a *StandaloneAttestor) Signer() attestor.Signer { return a.signer }
+func (a *StandaloneAttestor) Signer() *attestor.Attestor { return a.signer }
 
-// CheckReady returns an error while the attestor is stalled or has no header to sign.
+// CheckReady returns an error while the attestor is stalled, makes no progress or has no header to sign.
 func (a *StandaloneAttestor) CheckReady() error {
 	if reason := a.GetStallReason(); reason != "" {
 		return errors.New(reason)
 	}
-	return a.Headers.CheckCovered(a.Headers.Source().FirstHeight)
+	return cmp.Or(a.Headers.CheckCovered(a.Headers.Source().FirstHeight), a.checkProgress())
 }
 
-// Run appends the headers of the fetched blocks until ctx ends.
-func (a *StandaloneAttestor) Run(ctx context.Context, fetch FetchFunc, pollInterval time.Duration) {
+// Run follows the chain with extendLog until ctx ends.
+func (a *StandaloneAttestor) Run(ctx context.Context, extendLog ExtendFunc, pollInterval time.Duration) {
 	a.pollChain(ctx, pollInterval, func() (bool, error) {
-		blocks, isBehind, fetchErr := fetch(ctx, a.Headers.NextHeight())
-		headers := make([]ledger.Header, len(blocks))
-		for i := range blocks {
-			headers[i] = blocks[i].Header(a.Headers.Source().ID)
-		}
-		return isBehind, cmp.Or(a.Headers.Append(headers), fetchErr)
+		return a.readHead(func() (bool, error) { return extendLog(ctx, a.Headers) })
 	})
 }

@@ -111,6 +111,13 @@ var table = []*limits{claims, {
 	name: "omission", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, workers: refutationWorkers, hasLargeResponses: true,
 	procedures: []string{api.SourceServiceProveEventsProcedure, api.SourceServiceFindOmissionsProcedure},
 }, {
+	// A source passes each confirmation request to every attestor, whose class holds those of many sources.
+	name: "confirmations", capacityBytes: 32 * mib, overheadBytes: 128 * kib, maxRequestBytes: kib,
+	procedures: []string{api.SourceServiceConfirmHeadProcedure},
+}, {
+	name: "attestor_confirmations", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: kib,
+	procedures: []string{api.AttestorServiceConfirmHeadProcedure},
+}, {
 	name: "counts", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers,
 	procedures: []string{api.IndexServiceCountEventsProcedure},
 }, {

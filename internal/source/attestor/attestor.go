@@ -1,13 +1,16 @@
-// Package attestor signs the checkpoints of a header log, and collects a threshold of such signatures.
+// Package attestor signs the checkpoints of a header log and confirms its head, and collects a threshold of such signatures.
 package attestor
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
@@ -19,6 +22,8 @@ import (
 type Signer interface {
 	// SignCheckpoint signs the signer's own checkpoint at height, or at its head if that is lower.
 	SignCheckpoint(ctx context.Context, attestorEpoch, height uint64) (ledger.SignedCheckpoint, error)
+	// ConfirmHead signs a finalized head that the signer reads from its chain after the call began.
+	ConfirmHead(ctx context.Context, challenge ledger.HeadChallenge) ([]ledger.HeadConfirmation, error)
 }
 
 // Attestor is a Signer that never signs two different checkpoints at one height.
@@ -30,6 +35,7 @@ type Attestor struct {
 	keys      []ed25519.PrivateKey
 	log       *headerlog.Log
 	statePath string
+	reading   atomic.Pointer[headReading]
 
 	mutex sync.Mutex
 	// highestSigned is nil before the first signature.
@@ -39,6 +45,7 @@ type Attestor struct {
 // New returns an attestor that signs with every key, and keeps its highest signed checkpoint at statePath.
 func New(keys []ed25519.PrivateKey, log *headerlog.Log, statePath string) (*Attestor, error) {
 	attestor := &Attestor{keys: keys, log: log, statePath: statePath}
+	attestor.reading.Store(&headReading{superseded: make(chan struct{})})
 	if err := statefile.Load(statePath, &attestor.highestSigned); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -50,10 +57,7 @@ func (a *Attestor) SignCheckpoint(_ context.Context, attestorEpoch, height uint6
 	if nextHeight := a.log.NextHeight(); nextHeight > a.log.Source().FirstHeight {
 		height = min(height, nextHeight-1)
 	}
-	checkpoint, err := a.log.BuildCheckpoint(attestorEpoch, height)
-	if err == nil {
-		err = a.recordSigning(checkpoint)
-	}
+	checkpoint, err := a.prepareCheckpoint(attestorEpoch, height)
 	if err != nil {
 		return ledger.SignedCheckpoint{}, err
 	}
@@ -62,6 +66,16 @@ func (a *Attestor) SignCheckpoint(_ context.Context, attestorEpoch, height uint6
 		signed.Attestations = append(signed.Attestations, checkpoint.Sign(key))
 	}
 	return signed, nil
+}
+
+// prepareCheckpoint returns the log's checkpoint at height once it is safe to sign.
+func (a *Attestor) prepareCheckpoint(attestorEpoch, height uint64) (ledger.Checkpoint, error) {
+	checkpoint, checkpointErr := a.log.BuildCheckpoint(attestorEpoch, height)
+	header, headerErr := a.log.ReadHeader(height)
+	if err := cmp.Or(checkpointErr, headerErr, ledger.CheckNotInFuture(height, header.Timestamp, time.Now())); err != nil {
+		return ledger.Checkpoint{}, err
+	}
+	return checkpoint, a.recordSigning(checkpoint)
 }
 
 // recordSigning returns nil once it is safe to sign checkpoint, which is from the log.

@@ -4,15 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-const signTimeout = 2 * time.Second
+const (
+	signTimeout = 2 * time.Second
+	// Attestors poll their chains independently, so one that is behind is asked again every catchUpInterval. After
+	// catchUpTimeout, a collector that has heard from the threshold settles for a lower height.
+	catchUpInterval = 25 * time.Millisecond
+	catchUpTimeout  = time.Second
+)
 
 // Collector gathers attestations for the checkpoints of Log. It trusts no signer.
 type Collector struct {
@@ -35,31 +43,39 @@ type signResult struct {
 	err    error
 }
 
+// isBehind reports whether the signer may yet sign at height.
+func (r signResult) isBehind(height uint64) bool { return r.err == nil && r.signed.Height < height }
+
 // collectAt asks every signer for the checkpoint at height, and returns as soon as the threshold has signed.
-// Otherwise agreedHeights has the height that each attestor signed in agreement with the log.
+// Otherwise agreedHeights has the highest height that each attestor signed in agreement with the log.
 func (c Collector) collectAt(ctx context.Context, set ledger.AttestorSet, height uint64) (_ ledger.SignedCheckpoint, agreedHeights []uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, signTimeout)
 	defer cancel()
-	results := make(chan signResult, len(c.Signers))
+	results := make(chan signResult)
 	for _, signer := range c.Signers {
-		go func() {
-			signed, err := signer.SignCheckpoint(ctx, set.Epoch, height)
-			results <- signResult{signed, err}
-		}()
+		go pollSigner(ctx, signer, set.Epoch, height, results)
 	}
 	var attestations []ledger.Attestation
 	var failures []error
-	isCounted := make(map[string]bool)
-	for range c.Signers {
-		verified, err := c.verifyResult(set, <-results, height)
-		failures = append(failures, err)
+	heightsByKey := make(map[string]uint64)
+	catchUpDeadline := time.Now().Add(catchUpTimeout)
+	for pendingCount := len(c.Signers); pendingCount > 0 && (len(heightsByKey) < set.Threshold || time.Now().Before(catchUpDeadline)); {
+		var result signResult
+		select {
+		case result = <-results:
+		case <-ctx.Done():
+			result.err, pendingCount = fmt.Errorf("%d attestors are silent or behind: %w", pendingCount, ctx.Err()), 0
+		}
+		verified, err := c.verifyResult(set, result, height)
+		if !result.isBehind(height) {
+			pendingCount--
+			failures = append(failures, err)
+		}
 		for _, attestation := range verified.Attestations {
-			if isCounted[string(attestation.PublicKey)] {
+			if known, isKnown := heightsByKey[string(attestation.PublicKey)]; isKnown && known >= verified.Height {
 				continue
 			}
-			isCounted[string(attestation.PublicKey)] = true
-			agreedHeights = append(agreedHeights, verified.Height)
-			if verified.Height == height {
+			if heightsByKey[string(attestation.PublicKey)] = verified.Height; verified.Height == height {
 				attestations = append(attestations, attestation)
 			}
 			if len(attestations) == set.Threshold {
@@ -69,7 +85,22 @@ func (c Collector) collectAt(ctx context.Context, set ledger.AttestorSet, height
 	}
 	shortfall := apierror.New(apierror.TooFewAttestors, "checkpoint %d has %d attestations of epoch %d; the threshold is %d",
 		height, len(attestations), set.Epoch, set.Threshold)
-	return ledger.SignedCheckpoint{}, agreedHeights, errors.Join(shortfall, errors.Join(failures...))
+	return ledger.SignedCheckpoint{}, slices.Collect(maps.Values(heightsByKey)), errors.Join(shortfall, errors.Join(failures...))
+}
+
+// pollSigner sends the answers of signer to results until it signs at height or fails, or ctx ends.
+func pollSigner(ctx context.Context, signer Signer, attestorEpoch, height uint64, results chan<- signResult) {
+	for {
+		var result signResult
+		result.signed, result.err = signer.SignCheckpoint(ctx, attestorEpoch, height)
+		select {
+		case results <- result:
+		case <-ctx.Done():
+		}
+		if !result.isBehind(height) || wait.Sleep(ctx, catchUpInterval) != nil {
+			return
+		}
+	}
 }
 
 // verifyResult returns the log's checkpoint at the height of result, at most maxHeight, with those of the

@@ -41,7 +41,7 @@ func TestCollectReturnsHighestHeightThatThresholdHasReached(t *testing.T) {
 	require.EqualValues(t, 6, height)
 }
 
-type unresponsiveSigner struct{}
+type unresponsiveSigner struct{ attestor.Signer }
 
 func (unresponsiveSigner) SignCheckpoint(ctx context.Context, _, _ uint64) (ledger.SignedCheckpoint, error) {
 	<-ctx.Done()
@@ -72,7 +72,7 @@ func TestCollectReportsAttestorOnAnotherChain(t *testing.T) {
 func TestCollectReachesRemoteSigners(t *testing.T) {
 	signers := newSigners(t, sourcetest.NewChain(10), 0, 9, 9, 9, 9, 8)
 	for i, signer := range signers {
-		_, handler := attestor.NewHandler(signer)
+		_, handler := attestor.NewHandler(signer.(*attestor.Attestor))
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
 		signers[i] = attestor.NewRemoteSigner(server.Client(), server.URL)

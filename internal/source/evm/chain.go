@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/source/recordlog"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -59,9 +61,15 @@ func (c *Chain) Sync(ctx context.Context) (nextHeight uint64, isBehind bool, err
 	if c.endpoint == nil {
 		return c.records.NextHeight(), false, nil
 	}
-	blocks, isBehind, fetchErr := c.endpoint.FetchBlocks(ctx, c.records.NextHeight())
+	blocks, isBehind, fetchErr := c.endpoint.followChain(ctx, storedChain{FirstHeight: c.firstHeight, NextHeight: c.records.NextHeight(), GetBlockHash: c.getBlockHash})
 	err = cmp.Or(c.AppendBlocks(blocks), fetchErr)
 	return c.records.NextHeight(), isBehind, err
+}
+
+func (c *Chain) getBlockHash(height uint64) (common.Hash, error) {
+	var block ledger.Block
+	err := c.ReadBlock(height, &block)
+	return block.Hash, err
 }
 
 // AppendBlocks durably stores linked blocks, all or none. Those that are stored already must be identical.

@@ -33,6 +33,10 @@ type Endpoint struct {
 	lacksRawReceipts atomic.Bool
 	// prefetched is the range that follows the last one returned, or nil.
 	prefetched *rangeFetch
+
+	// finalized is the head that FetchBlocks last read. fork is the error of followChain once it has seen a fork.
+	finalized *verifiedHeader
+	fork      error
 }
 
 // NewEndpoint returns the Endpoint at an HTTP or HTTPS URL, which must serve the chain chainID unless that is 0. It does no I/O.
@@ -70,7 +74,7 @@ func (e *Endpoint) FetchBlocks(ctx context.Context, fromHeight uint64) (blocks [
 	if err != nil {
 		return nil, false, fmt.Errorf("wait for block %d: read the finalized block: %w", fromHeight, err)
 	}
-	if finalized.height+1 < fromHeight {
+	if e.finalized = finalized; finalized.height+1 < fromHeight {
 		return nil, false, fmt.Errorf("wait for block %d: the endpoint lags, with the finalized height %d", fromHeight, finalized.height)
 	}
 	current := e.prefetched

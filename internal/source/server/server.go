@@ -22,6 +22,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/prover"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -87,4 +88,13 @@ func (s *service) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1.Ge
 		response.Checkpoint, response.Head = checkpoint.ToProto(), head.ToProto()
 	}
 	return response, nil
+}
+
+func (s *service) ConfirmHead(ctx context.Context, request *bcrv1.ConfirmHeadRequest) (*bcrv1.ConfirmHeadResponse, error) {
+	challenge, err := ledger.HeadChallengeFromProto(s.source.Headers.Source().ID, request)
+	if err != nil {
+		return nil, err
+	}
+	confirmations, err := s.source.ConfirmHead(ctx, challenge)
+	return ledger.HeadConfirmationsToProto(confirmations), err
 }

@@ -118,6 +118,165 @@ func (x *SignCheckpointResponse) GetCheckpoint() *SignedCheckpoint {
 	return nil
 }
 
+type ConfirmHeadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AttestorEpoch uint64                 `protobuf:"varint,1,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
+	// 32 random bytes in hexadecimal.
+	Nonce         string `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmHeadRequest) Reset() {
+	*x = ConfirmHeadRequest{}
+	mi := &file_bcr_v1_attestor_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmHeadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmHeadRequest) ProtoMessage() {}
+
+func (x *ConfirmHeadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_attestor_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmHeadRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmHeadRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_attestor_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConfirmHeadRequest) GetAttestorEpoch() uint64 {
+	if x != nil {
+		return x.AttestorEpoch
+	}
+	return 0
+}
+
+func (x *ConfirmHeadRequest) GetNonce() string {
+	if x != nil {
+		return x.Nonce
+	}
+	return ""
+}
+
+type ConfirmHeadResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Confirmations []*HeadConfirmation    `protobuf:"bytes,1,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmHeadResponse) Reset() {
+	*x = ConfirmHeadResponse{}
+	mi := &file_bcr_v1_attestor_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmHeadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmHeadResponse) ProtoMessage() {}
+
+func (x *ConfirmHeadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_attestor_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmHeadResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmHeadResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_attestor_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ConfirmHeadResponse) GetConfirmations() []*HeadConfirmation {
+	if x != nil {
+		return x.Confirmations
+	}
+	return nil
+}
+
+// HeadConfirmation is one attestor's signature of its finalized head, together with the source id and the request's
+// attestor_epoch and nonce.
+type HeadConfirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	HeaderHash    string                 `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	Attestation   *Attestation           `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadConfirmation) Reset() {
+	*x = HeadConfirmation{}
+	mi := &file_bcr_v1_attestor_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadConfirmation) ProtoMessage() {}
+
+func (x *HeadConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_attestor_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadConfirmation.ProtoReflect.Descriptor instead.
+func (*HeadConfirmation) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_attestor_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HeadConfirmation) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *HeadConfirmation) GetHeaderHash() string {
+	if x != nil {
+		return x.HeaderHash
+	}
+	return ""
+}
+
+func (x *HeadConfirmation) GetAttestation() *Attestation {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 var File_bcr_v1_attestor_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_attestor_proto_rawDesc = "" +
@@ -129,9 +288,20 @@ const file_bcr_v1_attestor_proto_rawDesc = "" +
 	"\x16SignCheckpointResponse\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.bcr.v1.SignedCheckpointR\n" +
-	"checkpoint2b\n" +
+	"checkpoint\"Q\n" +
+	"\x12ConfirmHeadRequest\x12%\n" +
+	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\tR\x05nonce\"U\n" +
+	"\x13ConfirmHeadResponse\x12>\n" +
+	"\rconfirmations\x18\x01 \x03(\v2\x18.bcr.v1.HeadConfirmationR\rconfirmations\"\x82\x01\n" +
+	"\x10HeadConfirmation\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1f\n" +
+	"\vheader_hash\x18\x02 \x01(\tR\n" +
+	"headerHash\x125\n" +
+	"\vattestation\x18\x03 \x01(\v2\x13.bcr.v1.AttestationR\vattestation2\xaa\x01\n" +
 	"\x0fAttestorService\x12O\n" +
-	"\x0eSignCheckpoint\x12\x1d.bcr.v1.SignCheckpointRequest\x1a\x1e.bcr.v1.SignCheckpointResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
+	"\x0eSignCheckpoint\x12\x1d.bcr.v1.SignCheckpointRequest\x1a\x1e.bcr.v1.SignCheckpointResponse\x12F\n" +
+	"\vConfirmHead\x12\x1a.bcr.v1.ConfirmHeadRequest\x1a\x1b.bcr.v1.ConfirmHeadResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
 var (
 	file_bcr_v1_attestor_proto_rawDescOnce sync.Once
@@ -145,21 +315,29 @@ func file_bcr_v1_attestor_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_attestor_proto_rawDescData
 }
 
-var file_bcr_v1_attestor_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_bcr_v1_attestor_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_bcr_v1_attestor_proto_goTypes = []any{
 	(*SignCheckpointRequest)(nil),  // 0: bcr.v1.SignCheckpointRequest
 	(*SignCheckpointResponse)(nil), // 1: bcr.v1.SignCheckpointResponse
-	(*SignedCheckpoint)(nil),       // 2: bcr.v1.SignedCheckpoint
+	(*ConfirmHeadRequest)(nil),     // 2: bcr.v1.ConfirmHeadRequest
+	(*ConfirmHeadResponse)(nil),    // 3: bcr.v1.ConfirmHeadResponse
+	(*HeadConfirmation)(nil),       // 4: bcr.v1.HeadConfirmation
+	(*SignedCheckpoint)(nil),       // 5: bcr.v1.SignedCheckpoint
+	(*Attestation)(nil),            // 6: bcr.v1.Attestation
 }
 var file_bcr_v1_attestor_proto_depIdxs = []int32{
-	2, // 0: bcr.v1.SignCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	0, // 1: bcr.v1.AttestorService.SignCheckpoint:input_type -> bcr.v1.SignCheckpointRequest
-	1, // 2: bcr.v1.AttestorService.SignCheckpoint:output_type -> bcr.v1.SignCheckpointResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: bcr.v1.SignCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	4, // 1: bcr.v1.ConfirmHeadResponse.confirmations:type_name -> bcr.v1.HeadConfirmation
+	6, // 2: bcr.v1.HeadConfirmation.attestation:type_name -> bcr.v1.Attestation
+	0, // 3: bcr.v1.AttestorService.SignCheckpoint:input_type -> bcr.v1.SignCheckpointRequest
+	2, // 4: bcr.v1.AttestorService.ConfirmHead:input_type -> bcr.v1.ConfirmHeadRequest
+	1, // 5: bcr.v1.AttestorService.SignCheckpoint:output_type -> bcr.v1.SignCheckpointResponse
+	3, // 6: bcr.v1.AttestorService.ConfirmHead:output_type -> bcr.v1.ConfirmHeadResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_attestor_proto_init() }
@@ -174,7 +352,7 @@ func file_bcr_v1_attestor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_attestor_proto_rawDesc), len(file_bcr_v1_attestor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

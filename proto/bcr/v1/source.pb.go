@@ -753,7 +753,7 @@ var File_bcr_v1_source_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_source_proto_rawDesc = "" +
 	"\n" +
-	"\x13bcr/v1/source.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\x12\n" +
+	"\x13bcr/v1/source.proto\x12\x06bcr.v1\x1a\x15bcr/v1/attestor.proto\x1a\x12bcr/v1/types.proto\"\x12\n" +
 	"\x10GetSourceRequest\"\xc6\x01\n" +
 	"\x11GetSourceResponse\x120\n" +
 	"\x06source\x18\x01 \x01(\v2\x18.bcr.v1.SourceDescriptorR\x06source\x128\n" +
@@ -801,7 +801,7 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\v2\x18.bcr.v1.SourceDescriptorR\x06source\x12\x1f\n" +
 	"\vblock_count\x18\x02 \x01(\x04R\n" +
 	"blockCount\x12,\n" +
-	"\x12excluded_log_count\x18\x03 \x01(\rR\x10excludedLogCount2\xb9\x03\n" +
+	"\x12excluded_log_count\x18\x03 \x01(\rR\x10excludedLogCount2\x81\x04\n" +
 	"\rSourceService\x12@\n" +
 	"\tGetSource\x12\x18.bcr.v1.GetSourceRequest\x1a\x19.bcr.v1.GetSourceResponse\x12C\n" +
 	"\n" +
@@ -809,7 +809,8 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"\tGetBlocks\x12\x18.bcr.v1.GetBlocksRequest\x1a\x19.bcr.v1.GetBlocksResponse\x12I\n" +
 	"\fPrepareClaim\x12\x1b.bcr.v1.PrepareClaimRequest\x1a\x1c.bcr.v1.PrepareClaimResponse\x12F\n" +
 	"\vProveEvents\x12\x1a.bcr.v1.ProveEventsRequest\x1a\x1b.bcr.v1.ProveEventsResponse\x12L\n" +
-	"\rFindOmissions\x12\x1c.bcr.v1.FindOmissionsRequest\x1a\x1d.bcr.v1.FindOmissionsResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
+	"\rFindOmissions\x12\x1c.bcr.v1.FindOmissionsRequest\x1a\x1d.bcr.v1.FindOmissionsResponse\x12F\n" +
+	"\vConfirmHead\x12\x1a.bcr.v1.ConfirmHeadRequest\x1a\x1b.bcr.v1.ConfirmHeadResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
 var (
 	file_bcr_v1_source_proto_rawDescOnce sync.Once
@@ -844,6 +845,8 @@ var file_bcr_v1_source_proto_goTypes = []any{
 	(*Claim)(nil),                 // 16: bcr.v1.Claim
 	(*Scope)(nil),                 // 17: bcr.v1.Scope
 	(*EventProof)(nil),            // 18: bcr.v1.EventProof
+	(*ConfirmHeadRequest)(nil),    // 19: bcr.v1.ConfirmHeadRequest
+	(*ConfirmHeadResponse)(nil),   // 20: bcr.v1.ConfirmHeadResponse
 }
 var file_bcr_v1_source_proto_depIdxs = []int32{
 	13, // 0: bcr.v1.GetSourceResponse.source:type_name -> bcr.v1.SourceDescriptor
@@ -862,14 +865,16 @@ var file_bcr_v1_source_proto_depIdxs = []int32{
 	6,  // 13: bcr.v1.SourceService.PrepareClaim:input_type -> bcr.v1.PrepareClaimRequest
 	8,  // 14: bcr.v1.SourceService.ProveEvents:input_type -> bcr.v1.ProveEventsRequest
 	10, // 15: bcr.v1.SourceService.FindOmissions:input_type -> bcr.v1.FindOmissionsRequest
-	1,  // 16: bcr.v1.SourceService.GetSource:output_type -> bcr.v1.GetSourceResponse
-	3,  // 17: bcr.v1.SourceService.GetHeaders:output_type -> bcr.v1.GetHeadersResponse
-	5,  // 18: bcr.v1.SourceService.GetBlocks:output_type -> bcr.v1.GetBlocksResponse
-	7,  // 19: bcr.v1.SourceService.PrepareClaim:output_type -> bcr.v1.PrepareClaimResponse
-	9,  // 20: bcr.v1.SourceService.ProveEvents:output_type -> bcr.v1.ProveEventsResponse
-	11, // 21: bcr.v1.SourceService.FindOmissions:output_type -> bcr.v1.FindOmissionsResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
+	19, // 16: bcr.v1.SourceService.ConfirmHead:input_type -> bcr.v1.ConfirmHeadRequest
+	1,  // 17: bcr.v1.SourceService.GetSource:output_type -> bcr.v1.GetSourceResponse
+	3,  // 18: bcr.v1.SourceService.GetHeaders:output_type -> bcr.v1.GetHeadersResponse
+	5,  // 19: bcr.v1.SourceService.GetBlocks:output_type -> bcr.v1.GetBlocksResponse
+	7,  // 20: bcr.v1.SourceService.PrepareClaim:output_type -> bcr.v1.PrepareClaimResponse
+	9,  // 21: bcr.v1.SourceService.ProveEvents:output_type -> bcr.v1.ProveEventsResponse
+	11, // 22: bcr.v1.SourceService.FindOmissions:output_type -> bcr.v1.FindOmissionsResponse
+	20, // 23: bcr.v1.SourceService.ConfirmHead:output_type -> bcr.v1.ConfirmHeadResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -880,6 +885,7 @@ func file_bcr_v1_source_proto_init() {
 	if File_bcr_v1_source_proto != nil {
 		return
 	}
+	file_bcr_v1_attestor_proto_init()
 	file_bcr_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -36,11 +36,16 @@ const (
 	// AttestorServiceSignCheckpointProcedure is the fully-qualified name of the AttestorService's
 	// SignCheckpoint RPC.
 	AttestorServiceSignCheckpointProcedure = "/bcr.v1.AttestorService/SignCheckpoint"
+	// AttestorServiceConfirmHeadProcedure is the fully-qualified name of the AttestorService's
+	// ConfirmHead RPC.
+	AttestorServiceConfirmHeadProcedure = "/bcr.v1.AttestorService/ConfirmHead"
 )
 
 // AttestorServiceClient is a client for the bcr.v1.AttestorService service.
 type AttestorServiceClient interface {
 	SignCheckpoint(context.Context, *v1.SignCheckpointRequest) (*v1.SignCheckpointResponse, error)
+	// Signs the finalized head that the attestor reads from its endpoint after it has received the request.
+	ConfirmHead(context.Context, *v1.ConfirmHeadRequest) (*v1.ConfirmHeadResponse, error)
 }
 
 // NewAttestorServiceClient constructs a client for the bcr.v1.AttestorService service. By default,
@@ -60,12 +65,19 @@ func NewAttestorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(attestorServiceMethods.ByName("SignCheckpoint")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmHead: connect.NewClient[v1.ConfirmHeadRequest, v1.ConfirmHeadResponse](
+			httpClient,
+			baseURL+AttestorServiceConfirmHeadProcedure,
+			connect.WithSchema(attestorServiceMethods.ByName("ConfirmHead")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // attestorServiceClient implements AttestorServiceClient.
 type attestorServiceClient struct {
 	signCheckpoint *connect.Client[v1.SignCheckpointRequest, v1.SignCheckpointResponse]
+	confirmHead    *connect.Client[v1.ConfirmHeadRequest, v1.ConfirmHeadResponse]
 }
 
 // SignCheckpoint calls bcr.v1.AttestorService.SignCheckpoint.
@@ -77,9 +89,20 @@ func (c *attestorServiceClient) SignCheckpoint(ctx context.Context, req *v1.Sign
 	return nil, err
 }
 
+// ConfirmHead calls bcr.v1.AttestorService.ConfirmHead.
+func (c *attestorServiceClient) ConfirmHead(ctx context.Context, req *v1.ConfirmHeadRequest) (*v1.ConfirmHeadResponse, error) {
+	response, err := c.confirmHead.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AttestorServiceHandler is an implementation of the bcr.v1.AttestorService service.
 type AttestorServiceHandler interface {
 	SignCheckpoint(context.Context, *v1.SignCheckpointRequest) (*v1.SignCheckpointResponse, error)
+	// Signs the finalized head that the attestor reads from its endpoint after it has received the request.
+	ConfirmHead(context.Context, *v1.ConfirmHeadRequest) (*v1.ConfirmHeadResponse, error)
 }
 
 // NewAttestorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -95,10 +118,18 @@ func NewAttestorServiceHandler(svc AttestorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(attestorServiceMethods.ByName("SignCheckpoint")),
 		connect.WithHandlerOptions(opts...),
 	)
+	attestorServiceConfirmHeadHandler := connect.NewUnaryHandlerSimple(
+		AttestorServiceConfirmHeadProcedure,
+		svc.ConfirmHead,
+		connect.WithSchema(attestorServiceMethods.ByName("ConfirmHead")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/bcr.v1.AttestorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AttestorServiceSignCheckpointProcedure:
 			attestorServiceSignCheckpointHandler.ServeHTTP(w, r)
+		case AttestorServiceConfirmHeadProcedure:
+			attestorServiceConfirmHeadHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -110,4 +141,8 @@ type UnimplementedAttestorServiceHandler struct{}
 
 func (UnimplementedAttestorServiceHandler) SignCheckpoint(context.Context, *v1.SignCheckpointRequest) (*v1.SignCheckpointResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AttestorService.SignCheckpoint is not implemented"))
+}
+
+func (UnimplementedAttestorServiceHandler) ConfirmHead(context.Context, *v1.ConfirmHeadRequest) (*v1.ConfirmHeadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AttestorService.ConfirmHead is not implemented"))
 }

@@ -49,6 +49,9 @@ const (
 	// SourceServiceFindOmissionsProcedure is the fully-qualified name of the SourceService's
 	// FindOmissions RPC.
 	SourceServiceFindOmissionsProcedure = "/bcr.v1.SourceService/FindOmissions"
+	// SourceServiceConfirmHeadProcedure is the fully-qualified name of the SourceService's ConfirmHead
+	// RPC.
+	SourceServiceConfirmHeadProcedure = "/bcr.v1.SourceService/ConfirmHead"
 )
 
 // SourceServiceClient is a client for the bcr.v1.SourceService service.
@@ -63,6 +66,8 @@ type SourceServiceClient interface {
 	ProveEvents(context.Context, *v1.ProveEventsRequest) (*v1.ProveEventsResponse, error)
 	// Proves the events of a scope that are not among the given positions.
 	FindOmissions(context.Context, *v1.FindOmissionsRequest) (*v1.FindOmissionsResponse, error)
+	// Passes a replica's nonce to every attestor, and returns the confirmations that arrive in time.
+	ConfirmHead(context.Context, *v1.ConfirmHeadRequest) (*v1.ConfirmHeadResponse, error)
 }
 
 // NewSourceServiceClient constructs a client for the bcr.v1.SourceService service. By default, it
@@ -112,6 +117,12 @@ func NewSourceServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(sourceServiceMethods.ByName("FindOmissions")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmHead: connect.NewClient[v1.ConfirmHeadRequest, v1.ConfirmHeadResponse](
+			httpClient,
+			baseURL+SourceServiceConfirmHeadProcedure,
+			connect.WithSchema(sourceServiceMethods.ByName("ConfirmHead")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -123,6 +134,7 @@ type sourceServiceClient struct {
 	prepareClaim  *connect.Client[v1.PrepareClaimRequest, v1.PrepareClaimResponse]
 	proveEvents   *connect.Client[v1.ProveEventsRequest, v1.ProveEventsResponse]
 	findOmissions *connect.Client[v1.FindOmissionsRequest, v1.FindOmissionsResponse]
+	confirmHead   *connect.Client[v1.ConfirmHeadRequest, v1.ConfirmHeadResponse]
 }
 
 // GetSource calls bcr.v1.SourceService.GetSource.
@@ -179,6 +191,15 @@ func (c *sourceServiceClient) FindOmissions(ctx context.Context, req *v1.FindOmi
 	return nil, err
 }
 
+// ConfirmHead calls bcr.v1.SourceService.ConfirmHead.
+func (c *sourceServiceClient) ConfirmHead(ctx context.Context, req *v1.ConfirmHeadRequest) (*v1.ConfirmHeadResponse, error) {
+	response, err := c.confirmHead.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SourceServiceHandler is an implementation of the bcr.v1.SourceService service.
 type SourceServiceHandler interface {
 	GetSource(context.Context, *v1.GetSourceRequest) (*v1.GetSourceResponse, error)
@@ -191,6 +212,8 @@ type SourceServiceHandler interface {
 	ProveEvents(context.Context, *v1.ProveEventsRequest) (*v1.ProveEventsResponse, error)
 	// Proves the events of a scope that are not among the given positions.
 	FindOmissions(context.Context, *v1.FindOmissionsRequest) (*v1.FindOmissionsResponse, error)
+	// Passes a replica's nonce to every attestor, and returns the confirmations that arrive in time.
+	ConfirmHead(context.Context, *v1.ConfirmHeadRequest) (*v1.ConfirmHeadResponse, error)
 }
 
 // NewSourceServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -236,6 +259,12 @@ func NewSourceServiceHandler(svc SourceServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(sourceServiceMethods.ByName("FindOmissions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	sourceServiceConfirmHeadHandler := connect.NewUnaryHandlerSimple(
+		SourceServiceConfirmHeadProcedure,
+		svc.ConfirmHead,
+		connect.WithSchema(sourceServiceMethods.ByName("ConfirmHead")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/bcr.v1.SourceService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SourceServiceGetSourceProcedure:
@@ -250,6 +279,8 @@ func NewSourceServiceHandler(svc SourceServiceHandler, opts ...connect.HandlerOp
 			sourceServiceProveEventsHandler.ServeHTTP(w, r)
 		case SourceServiceFindOmissionsProcedure:
 			sourceServiceFindOmissionsHandler.ServeHTTP(w, r)
+		case SourceServiceConfirmHeadProcedure:
+			sourceServiceConfirmHeadHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -281,4 +312,8 @@ func (UnimplementedSourceServiceHandler) ProveEvents(context.Context, *v1.ProveE
 
 func (UnimplementedSourceServiceHandler) FindOmissions(context.Context, *v1.FindOmissionsRequest) (*v1.FindOmissionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.SourceService.FindOmissions is not implemented"))
+}
+
+func (UnimplementedSourceServiceHandler) ConfirmHead(context.Context, *v1.ConfirmHeadRequest) (*v1.ConfirmHeadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.SourceService.ConfirmHead is not implemented"))
 }
