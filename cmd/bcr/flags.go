@@ -32,7 +32,7 @@ func (f *connectionFlags) bindFlags(command *cobra.Command) {
 }
 
 func (f *connectionFlags) bindSource(command *cobra.Command) {
-	command.PersistentFlags().StringSliceVar(&f.sourceURLs, "source", getEnvList("BCR_SOURCE"), "source `URL` (BCR_SOURCE)")
+	command.PersistentFlags().StringSliceVar(&f.sourceURLs, "source", getEnvList("BCR_SOURCE"), "source `URLs`, in order of preference (BCR_SOURCE)")
 }
 
 func getEnvList(name string) []string {
@@ -155,11 +155,8 @@ func (f *connectionFlags) newSources() ([]bcrv1connect.SourceServiceClient, erro
 	return client.NewSources(f.sourceURLs, config.CACertificate)
 }
 
-// newSource returns a client of the first source.
-func (f *connectionFlags) newSource() (bcrv1connect.SourceServiceClient, error) {
+// newSource returns one client of all the sources, which prefers the first.
+func (f *connectionFlags) newSource() (*client.SourceSet, error) {
 	sources, err := f.newSources()
-	if err != nil {
-		return nil, err
-	}
-	return sources[0], nil
+	return client.NewSourceSet(sources...), err
 }

@@ -100,21 +100,22 @@ func (f *indexFlags) serveIndex(command *cobra.Command, _ []string) error {
 		return err
 	}
 	defer writer.Close()
-	var follower sync.WaitGroup
-	defer follower.Wait()
+	follower := &remote.Follower{Upstream: upstream, Writer: writer, Logger: slog.Default(), OnProgress: newProgressLogger()}
+	var group sync.WaitGroup
+	defer group.Wait()
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
-	follower.Go(func() { upstream.FollowSource(ctx, writer, slog.Default(), newProgressLogger()) })
-	return f.serveReader(ctx, writer.Reader)
+	group.Go(func() { follower.Run(ctx) })
+	return f.serveReader(ctx, writer.Reader, follower.CheckProgress)
 }
 
-func (f *indexFlags) serveReader(ctx context.Context, reader *index.Reader) error {
+func (f *indexFlags) serveReader(ctx context.Context, reader *index.Reader, readinessChecks ...func() error) error {
 	listener, err := httpserver.Listen(f.listener)
 	if err != nil {
 		return err
 	}
 	slog.Info("serving", "directory", f.directory, "address", listener.Addr())
-	return httpserver.Serve(ctx, listener, remote.NewServerHandler(reader, httpserver.NewMetrics()))
+	return httpserver.Serve(ctx, listener, remote.NewServerHandler(reader, httpserver.NewMetrics(), readinessChecks...))
 }
 
 func (f *indexFlags) downloadIndex(command *cobra.Command, arguments []string) error {
@@ -165,7 +166,7 @@ func (f *indexFlags) openWriter(ctx context.Context) (*remote.Upstream, *index.W
 
 // newUpstream trusts the attestors of the descriptor or genesis file, and after a rotation those of the registry.
 func (f *indexFlags) newUpstream() (*remote.Upstream, error) {
-	service, err := f.connection.newSource()
+	sources, err := f.connection.newSource()
 	if err != nil {
 		return nil, err
 	}
@@ -180,7 +181,7 @@ func (f *indexFlags) newUpstream() (*remote.Upstream, error) {
 		}
 		return descriptor.Attestors, nil
 	}
-	return &remote.Upstream{Service: service, Source: descriptor.Source, GetAttestors: getAttestors}, err
+	return &remote.Upstream{Sources: sources, Source: descriptor.Source, GetAttestors: getAttestors}, err
 }
 
 func printIndexCoverage(command *cobra.Command, coverage index.Coverage) error {

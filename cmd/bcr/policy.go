@@ -2,11 +2,13 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/cmd/internal/policycheck"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
@@ -75,21 +77,27 @@ The exit code is 2 if there is such a contract, or if no term has an event.`,
 }
 
 func (f *policyCheckFlags) checkPolicy(command *cobra.Command, args []string) error {
-	source, sourceErr := f.newSource()
+	sources, sourceErr := f.newSource()
 	httpClient, clientErr := f.newHTTPClient()
 	if err := cmp.Or(sourceErr, clientErr); err != nil {
 		return err
 	}
-	state, err := source.GetSource(command.Context(), &bcrv1.GetSourceRequest{})
-	if state.GetHead() == nil {
-		return cmp.Or(err, errors.New("the source has no attested checkpoint yet"))
+	state, source, err := client.CallSources(command.Context(), sources, 0, func(ctx context.Context, source client.Source) (*bcrv1.GetSourceResponse, error) {
+		state, err := source.GetSource(ctx, &bcrv1.GetSourceRequest{})
+		if state.GetHead() == nil {
+			return nil, cmp.Or(err, errors.New("the source has no attested checkpoint yet"))
+		}
+		return state, nil
+	})
+	if err != nil {
+		return err
 	}
 	identity, _, identityErr := ledger.SourceFromProto(state.GetSource())
 	loaded, policyErr := loadChainPolicy(identity.ChainID, args[0])
 	if err := cmp.Or(identityErr, policyErr); err != nil {
 		return err
 	}
-	checker := policycheck.Checker{Source: source, Index: remote.NewClient(httpClient, f.sourceURLs[0]), Identity: identity, HeadHeight: state.GetHead().GetHeight()}
+	checker := policycheck.Checker{Source: sources, Index: remote.NewClient(httpClient, source.URL), Identity: identity, HeadHeight: state.GetHead().GetHeight()}
 	report, err := checker.CheckFilter(command.Context(), loaded.Filter, f.scanBlockCount)
 	if err != nil {
 		return err

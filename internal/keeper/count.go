@@ -13,7 +13,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/ledger"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
@@ -22,7 +21,9 @@ const (
 	recentBlockCount = 64
 	blocksPerScan    = 256
 	concurrentScans  = 16
-	indexTimeout     = 5 * time.Second
+	// sourceTimeout bounds a call when every source is silent.
+	sourceTimeout = 30 * time.Second
+	indexTimeout  = 5 * time.Second
 )
 
 // blockCount is the verified count of a block that has events of a scope.
@@ -101,11 +102,10 @@ func (k *keeper) scanBlocks(ctx context.Context, state *snapshot, scopes []claim
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentScans)
 	for i, scope := range scopes {
-		scan := func(ctx context.Context, source bcrv1connect.SourceServiceClient) ([]blockCount, error) {
-			return countInBlocks(ctx, remote.NewAttestedBlocks(source, k.Genesis.Source, state.checkpoint), scope)
-		}
 		group.Go(func() (err error) {
-			counts[i], _, err = callSources(ctx, &k.sources, int(scope.ThroughHeight-scope.FromHeight+1), scan)
+			ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
+			defer cancel()
+			counts[i], err = countInBlocks(ctx, remote.NewAttestedBlocks(k.sources, k.Genesis.Source, state.checkpoint), scope)
 			return err
 		})
 	}

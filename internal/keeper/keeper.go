@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
@@ -54,7 +55,7 @@ type Config struct {
 type keeper struct {
 	Config
 	account       common.Address
-	sources       sourceSet
+	sources       *client.SourceSet
 	metrics       *metrics
 	health        health
 	indexWarnings rate.Sometimes
@@ -63,11 +64,12 @@ type keeper struct {
 }
 
 func newKeeper(config Config, registerer prometheus.Registerer) *keeper {
-	metrics := newMetrics(registerer)
+	sources := client.NewSourceSet(config.Sources...)
+	metrics := newMetrics(registerer, sources)
 	return &keeper{
 		Config:        config,
 		account:       crypto.PubkeyToAddress(config.Key.PublicKey),
-		sources:       sourceSet{clients: config.Sources, metrics: metrics},
+		sources:       sources,
 		metrics:       metrics,
 		health:        health{logger: config.Logger, ready: metrics.ready, failures: map[string]error{registryComponent: errNotConnected, fundsComponent: errNotConnected}},
 		indexWarnings: rate.Sometimes{Interval: warningInterval},

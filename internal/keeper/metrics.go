@@ -4,17 +4,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/index"
 )
 
 type metrics struct {
-	sealedClaims, lostRaces, sourceFailures, indexFailures  prometheus.Counter
+	sealedClaims, lostRaces, indexFailures                  prometheus.Counter
 	ready, availableBalance, escrowedBalance                prometheus.Gauge
 	tipLag, sweepLag, sweptHeight, gapBlocks, skippedBlocks *prometheus.GaugeVec
 }
 
-func newMetrics(registerer prometheus.Registerer) *metrics {
+func newMetrics(registerer prometheus.Registerer, sources *client.SourceSet) *metrics {
 	factory := promauto.With(registerer)
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "bcr_keeper_source_failures_total", Help: "Calls to a source that failed or returned wrong data."},
+		func() float64 { return float64(sources.CountFailures()) })
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
@@ -27,7 +30,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		sealedClaims:     newCounter("bcr_keeper_sealed_claims_total", "Claims that this keeper bonded."),
 		lostRaces:        newCounter("bcr_keeper_lost_races_total", "Claims whose range another keeper had claimed first."),
-		sourceFailures:   newCounter("bcr_keeper_source_failures_total", "Calls to a source that failed or returned wrong data."),
 		indexFailures:    newCounter("bcr_keeper_index_failures_total", "Counts for which the index was unusable."),
 		ready:            newGauge("bcr_keeper_ready", "1 if /readyz answers 200."),
 		availableBalance: newGauge("bcr_keeper_available_balance", "Funds that the keeper can bond."),

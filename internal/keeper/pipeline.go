@@ -12,13 +12,13 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
@@ -137,11 +137,13 @@ func (k *keeper) newAuthorization(state *snapshot, snapshotAge time.Duration) cl
 // provenClaim is a draft with the members that a source supplied.
 type provenClaim struct {
 	draft
-	members     claim.ProvenMembers
-	sourceIndex int64
+	members claim.ProvenMembers
+	source  client.Source
 }
 
 func (k *keeper) proveMembers(ctx context.Context, state *snapshot, next draft) (provenClaim, error) {
+	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
+	defer cancel()
 	if next.isOversized {
 		return k.proveOversizedBlock(ctx, state, next)
 	}
@@ -149,7 +151,7 @@ func (k *keeper) proveMembers(ctx context.Context, state *snapshot, next draft) 
 		return provenClaim{draft: next}, nil
 	}
 	request := &bcrv1.PrepareClaimRequest{Claim: next.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
-	prepareClaim := func(ctx context.Context, source bcrv1connect.SourceServiceClient) (provenClaim, error) {
+	prepareClaim := func(ctx context.Context, source client.Source) (provenClaim, error) {
 		response, err := source.PrepareClaim(ctx, request)
 		if err != nil {
 			return provenClaim{}, err
@@ -161,14 +163,14 @@ func (k *keeper) proveMembers(ctx context.Context, state *snapshot, next draft) 
 		proven.MembersRoot, err = hexfield.ParseHash("members_root", response.GetClaim().GetMembersRoot())
 		return proven, err
 	}
-	proven, sourceIndex, err := callSources(ctx, &k.sources, int(next.MemberCount), prepareClaim)
-	proven.sourceIndex = sourceIndex
+	proven, source, err := client.CallSources(ctx, k.sources, uint64(next.MemberCount), prepareClaim)
+	proven.source = source
 	return proven, err
 }
 
 // proveOversizedBlock builds the proof itself, because a source proves either all the events of a block or none.
 func (k *keeper) proveOversizedBlock(ctx context.Context, state *snapshot, next draft) (provenClaim, error) {
-	members, sourceIndex, err := callSources(ctx, &k.sources, blocksPerScan, func(ctx context.Context, source bcrv1connect.SourceServiceClient) (*memberproof.Builder, error) {
+	members, source, err := client.CallSources(ctx, k.sources, blocksPerScan, func(ctx context.Context, source client.Source) (*memberproof.Builder, error) {
 		members, blocks := new(memberproof.Builder), remote.NewAttestedBlocks(source, k.Genesis.Source, state.checkpoint)
 		return members, blocks.ScanBlocks(ctx, next.ThroughHeight, next.ThroughHeight, func(block *ledger.Block) error {
 			logIndexes := listLogIndexes(next.Scope, block)
@@ -180,7 +182,7 @@ func (k *keeper) proveOversizedBlock(ctx context.Context, state *snapshot, next 
 		return provenClaim{}, err
 	}
 	next.MemberCount, next.MembersRoot = uint32(members.MemberCount()), members.MembersRoot()
-	return provenClaim{next, members.ProvenMembers(), sourceIndex}, nil
+	return provenClaim{next, members.ProvenMembers(), source}, nil
 }
 
 // sealClaim does not resolve an unknown outcome, because the registry seals only one claim for a range.
@@ -202,12 +204,11 @@ func (w *worker) sealClaim(ctx context.Context, state *snapshot, proven provenCl
 		return errBlockSkipped
 	}
 	err = fmt.Errorf("seal heights %d to %d: %w", proven.FromHeight, proven.ThroughHeight, err)
-	switch apierror.ReasonOf(err) {
-	case apierror.FailedPrecondition:
+	if apierror.ReasonOf(err) == apierror.FailedPrecondition {
 		return lostRaceError{err, proven.draft}
-	case apierror.InvalidProof, apierror.MembersMismatch, apierror.MemberUnordered, apierror.MemberDuplicate, apierror.OutOfScope,
-		apierror.TooManyMembers, apierror.LimitExceeded:
-		w.sources.reportFailure(proven.sourceIndex)
+	}
+	if client.IsProofRefusal(err) {
+		proven.source.ReportWrongAnswer()
 	}
 	return err
 }

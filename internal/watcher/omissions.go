@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 var errUnprovenSurplus = errors.New("no source proves an event that the index counts")
@@ -147,35 +148,22 @@ func (f *omissionFinder) proveBlock(ctx context.Context, height uint64) ([]*bcrv
 		CheckpointHeight:   f.checkpoint.Height,
 		ExcludedLogIndexes: index.ListLogIndexes(f.excluded, height),
 	}
-	var errs []error
-	firstIndex := int(f.preferredSourceIndex.Load())
-	for offset := range f.Sources {
-		sourceIndex := (firstIndex + offset) % len(f.Sources)
-		proofs, err := f.fetchProofs(ctx, f.Sources[sourceIndex], request)
-		if len(proofs) > 0 {
-			f.preferredSourceIndex.Store(int64(sourceIndex))
-			return proofs, nil
-		}
-		errs = append(errs, err)
-	}
-	return nil, errors.Join(errs...)
-}
-
-func (f *omissionFinder) fetchProofs(ctx context.Context, source bcrv1connect.SourceServiceClient, request *bcrv1.ProveEventsRequest) ([]*bcrv1.EventProof, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	response, err := source.ProveEvents(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	for _, message := range response.GetProofs() {
-		proof, err := ledger.EventProofFromProto(message)
-		if err == nil {
-			err = f.scope.VerifyOmission(f.Genesis.Source, f.checkpoint, f.positions, &proof)
-		}
+	var denialCount atomic.Int64
+	proofs, _, err := client.CallSources(ctx, f.sourceSet, 1, func(ctx context.Context, source client.Source) ([]*bcrv1.EventProof, error) {
+		response, err := source.ProveEvents(ctx, request)
 		if err != nil {
-			return nil, fmt.Errorf("the source returned an invalid proof: %w", err)
+			return nil, err
 		}
+		if len(response.GetProofs()) == 0 {
+			denialCount.Add(1)
+			return nil, errors.New("the source finds no omission")
+		}
+		return response.GetProofs(), f.scope.VerifyOmissions(f.Genesis.Source, f.checkpoint, f.positions, response.GetProofs())
+	})
+	if denialCount.Load() == int64(len(f.Sources)) {
+		return nil, nil
 	}
-	return response.GetProofs(), nil
+	return proofs, err
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/ecdsa"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
@@ -42,7 +42,7 @@ type Registry interface {
 type Config struct {
 	Genesis  *genesis.Genesis
 	Registry Registry
-	// Sources prove omissions. The watcher stays with one until it fails.
+	// Sources prove omissions, in order of preference.
 	Sources []bcrv1connect.SourceServiceClient
 	Indexes *IndexSet
 	// Payee receives the refuter's share of each bond that this watcher wins.
@@ -58,17 +58,16 @@ type Config struct {
 // Watcher is one account's sweep of a registry.
 type Watcher struct {
 	Config
-	metrics             watcherMetrics
-	warnings            rate.Sometimes
-	undesignatedWarning sync.Once
-	// preferredSourceIndex is the source that gave the latest proof.
-	preferredSourceIndex atomic.Int64
+	metrics              watcherMetrics
+	warnings             rate.Sometimes
+	undesignatedWarning  sync.Once
+	sourceSet            *client.SourceSet
 	fullFeed, seriesFeed feedStatus
 }
 
 // New returns a watcher. Call Run once.
 func New(config Config) *Watcher {
-	return &Watcher{Config: config, metrics: config.Metrics.bindWatcher(config.Payee), warnings: rate.Sometimes{Interval: warningInterval}}
+	return &Watcher{Config: config, sourceSet: client.NewSourceSet(config.Sources...), metrics: config.Metrics.bindWatcher(config.Payee), warnings: rate.Sometimes{Interval: warningInterval}}
 }
 
 // Run watches the registry until ctx ends, and then returns nil. It waits through every outage.

@@ -1,16 +1,57 @@
 package evidence
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
+
+// denialTimeout is how long the other sources have to find an omission once one has found none.
+const denialTimeout = 5 * time.Second
+
+// findOmissions returns the verified omissions from stored that the first source to find any has proven.
+func findOmissions(ctx context.Context, registry bcrv1connect.RegistryServiceClient, sources *client.SourceSet, stored *bcrv1.GetClaimResponse) ([]*bcrv1.EventProof, error) {
+	state, stateErr := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	identity, _, identityErr := ledger.SourceFromProto(state.GetSource())
+	checkpoint, checkpointErr := ledger.CheckpointFromProto(stored.GetClaim().GetCheckpoint())
+	request := &bcrv1.FindOmissionsRequest{Scope: stored.GetClaim().GetClaim().GetScope(), CheckpointHeight: checkpoint.Height, Positions: stored.GetPositions()}
+	scope, scopeErr := claim.ScopeFromProto(request.GetScope())
+	if err := cmp.Or(stateErr, identityErr, checkpointErr, scopeErr); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var isDenied atomic.Bool
+	proofs, _, err := client.CallSources(ctx, sources, 1, func(ctx context.Context, source client.Source) ([]*bcrv1.EventProof, error) {
+		response, err := source.FindOmissions(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if len(response.GetProofs()) == 0 {
+			isDenied.Store(true)
+			time.AfterFunc(denialTimeout, cancel)
+			return nil, errors.New("the source finds no omission")
+		}
+		return response.GetProofs(), scope.VerifyOmissions(identity, checkpoint, stored.GetPositions(), response.GetProofs())
+	})
+	if err != nil && isDenied.Load() {
+		return nil, nil
+	}
+	return proofs, err
+}
 
 // Refute asks source for the latest omissions from a claim and submits them: the first as a refutation if the
 // claim is open, and the others as late evidence.
@@ -21,16 +62,12 @@ func Refute(ctx context.Context, registry bcrv1connect.RegistryServiceClient, so
 	if err != nil {
 		return nil, err
 	}
-	omissions, err := source.FindOmissions(ctx, &bcrv1.FindOmissionsRequest{
-		Scope:            stored.GetClaim().GetClaim().GetScope(),
-		CheckpointHeight: stored.GetClaim().GetCheckpoint().GetHeight(),
-		Positions:        stored.GetPositions(),
-	})
+	omissions, err := findOmissions(ctx, registry, client.AsSourceSet(source), stored)
 	if err != nil {
 		return nil, fmt.Errorf("find omissions from claim %s: %w", claimID, err)
 	}
 	report := &bcrv1.RefutationReport{CommitIndex: stored.GetCommitIndex(), ClaimId: stored.GetClaim().GetClaimId()}
-	for i, proof := range omissions.GetProofs() {
+	for i, proof := range omissions {
 		report.OmittedEvents = append(report.OmittedEvents, proof.GetEvent())
 		if i == 0 {
 			refuted, err := registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: claimID, Payee: hexfield.FormatAddress(payee), Proof: proof})

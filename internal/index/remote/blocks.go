@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -15,6 +17,7 @@ import (
 )
 
 const (
+	checkpointTimeout = 10 * time.Second
 	sourceCallTimeout = time.Minute
 	// A retryable failure of a bulk call is retried bulkRetryCount times, for about 50 s in total.
 	bulkRetryCount = 10
@@ -24,12 +27,15 @@ const (
 	sampledBlockCount = 256
 )
 
-// Upstream is an untrusted source node, with what is needed to verify its blocks.
+// Upstream is a set of untrusted source nodes, with what is needed to verify their blocks.
 type Upstream struct {
-	Service bcrv1connect.SourceServiceClient
+	Sources *client.SourceSet
 	Source  ledger.Source
 	// GetAttestors returns the trusted attestor set with which to verify a checkpoint that names epoch.
 	GetAttestors func(ctx context.Context, epoch uint64) (ledger.AttestorSet, error)
+
+	// attestorsMutex serializes the calls of GetAttestors.
+	attestorsMutex sync.Mutex
 }
 
 // AttestedBlocks are the blocks of an Upstream under one verified checkpoint.
@@ -40,23 +46,28 @@ type AttestedBlocks struct {
 	retryCount int
 }
 
-// NewAttestedBlocks returns the blocks of service under a checkpoint that the caller trusts. Their calls are not
-// retried, so that the caller can fail over.
+// NewAttestedBlocks returns the blocks of service under a checkpoint that the caller trusts. A call that every
+// source fails is not retried.
 func NewAttestedBlocks(service bcrv1connect.SourceServiceClient, source ledger.Source, checkpoint ledger.Checkpoint) *AttestedBlocks {
-	return &AttestedBlocks{upstream: &Upstream{Service: service, Source: source}, Checkpoint: checkpoint}
+	return &AttestedBlocks{upstream: &Upstream{Sources: client.AsSourceSet(service), Source: source}, Checkpoint: checkpoint}
 }
 
-// FetchCheckpoint returns the blocks under the node's latest checkpoint, once the threshold has attested it.
+// FetchCheckpoint returns the blocks under a source's latest checkpoint, once the threshold has attested it.
 func (u *Upstream) FetchCheckpoint(ctx context.Context) (*AttestedBlocks, error) {
-	signed, err := u.fetchUnverifiedCheckpoint(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return u.verifyCheckpoint(ctx, signed)
+	blocks, _, err := client.CallSources(ctx, u.Sources, 0, func(ctx context.Context, source client.Source) (*AttestedBlocks, error) {
+		signed, err := fetchUnverifiedCheckpoint(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+		return u.verifyCheckpoint(ctx, signed)
+	})
+	return blocks, err
 }
 
-func (u *Upstream) fetchUnverifiedCheckpoint(ctx context.Context) (ledger.SignedCheckpoint, error) {
-	response, err := callOnce(ctx, u.Service.GetSource, &bcrv1.GetSourceRequest{})
+func fetchUnverifiedCheckpoint(ctx context.Context, source client.Source) (ledger.SignedCheckpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	response, err := source.GetSource(ctx, &bcrv1.GetSourceRequest{})
 	if err != nil {
 		return ledger.SignedCheckpoint{}, err
 	}
@@ -67,7 +78,9 @@ func (u *Upstream) fetchUnverifiedCheckpoint(ctx context.Context) (ledger.Signed
 }
 
 func (u *Upstream) verifyCheckpoint(ctx context.Context, signed ledger.SignedCheckpoint) (*AttestedBlocks, error) {
+	u.attestorsMutex.Lock()
 	attestors, err := u.GetAttestors(ctx, signed.AttestorEpoch)
+	u.attestorsMutex.Unlock()
 	if err == nil {
 		err = attestors.VerifyCheckpoint(u.Source.ID, signed)
 	}
@@ -77,25 +90,30 @@ func (u *Upstream) verifyCheckpoint(ctx context.Context, signed ledger.SignedChe
 	return &AttestedBlocks{upstream: u, Checkpoint: signed.Checkpoint, retryCount: bulkRetryCount}, nil
 }
 
-// ScanBlocks is an index.ScanFunc. It fails at the first block that differs from its attested header.
+// ScanBlocks is an index.ScanFunc. It visits only blocks that match their attested headers, and continues with another
+// source after one that does not.
 func (b *AttestedBlocks) ScanBlocks(ctx context.Context, from, through uint64, visit func(*ledger.Block) error) error {
-	headers, err := b.fetchHeaders(ctx, from, through)
+	headers, _, err := callWithRetries(ctx, b, through-from, func(ctx context.Context, source client.Source) ([]ledger.Header, error) {
+		return b.fetchHeaders(ctx, source, from, through)
+	})
 	if err != nil {
 		return fmt.Errorf("fetch the headers of heights %d to %d: %w", from, through, err)
 	}
 	var block ledger.Block
-	for len(headers) > 0 {
-		request := &bcrv1.GetBlocksRequest{FromHeight: headers[0].Height, ThroughHeight: through}
-		response, err := callWithRetries(ctx, b.retryCount, b.upstream.Service.GetBlocks, request)
+	for mismatchCount := 0; len(headers) > 0; {
+		blocks, source, err := callWithRetries(ctx, b, uint64(len(headers)), func(ctx context.Context, source client.Source) ([][]byte, error) {
+			return fetchBlocks(ctx, source, headers[0].Height, through)
+		})
 		if err != nil {
 			return fmt.Errorf("fetch block %d: %w", headers[0].Height, err)
 		}
-		if count := len(response.GetBlocks()); count == 0 || count > len(headers) {
-			return fmt.Errorf("the source sent %d blocks for heights %d to %d", count, headers[0].Height, through)
-		}
-		for _, packed := range response.GetBlocks() {
+		for _, packed := range blocks {
 			if block.Decode(packed) != nil || block.Header(b.upstream.Source.ID) != headers[0] {
-				return apierror.New(apierror.InvalidProof, "the source's block %d does not match its attested header", headers[0].Height)
+				source.ReportWrongAnswer()
+				if mismatchCount++; mismatchCount == len(b.upstream.Sources.ListSources()) {
+					return apierror.New(apierror.InvalidProof, "the source's block %d does not match its attested header", headers[0].Height)
+				}
+				break
 			}
 			if err := visit(&block); err != nil {
 				return err
@@ -106,9 +124,17 @@ func (b *AttestedBlocks) ScanBlocks(ctx context.Context, from, through uint64, v
 	return nil
 }
 
-func (b *AttestedBlocks) fetchHeaders(ctx context.Context, from, through uint64) ([]ledger.Header, error) {
-	request := &bcrv1.GetHeadersRequest{FromHeight: from, ThroughHeight: through, CheckpointHeight: b.Checkpoint.Height}
-	response, err := callWithRetries(ctx, b.retryCount, b.upstream.Service.GetHeaders, request)
+// fetchBlocks returns at least one packed, unverified block from the height from.
+func fetchBlocks(ctx context.Context, source client.Source, from, through uint64) ([][]byte, error) {
+	response, err := source.GetBlocks(ctx, &bcrv1.GetBlocksRequest{FromHeight: from, ThroughHeight: through})
+	if count := uint64(len(response.GetBlocks())); err == nil && (count == 0 || count > through-from+1) {
+		err = fmt.Errorf("the source sent %d blocks for heights %d to %d", count, from, through)
+	}
+	return response.GetBlocks(), err
+}
+
+func (b *AttestedBlocks) fetchHeaders(ctx context.Context, source client.Source, from, through uint64) ([]ledger.Header, error) {
+	response, err := source.GetHeaders(ctx, &bcrv1.GetHeadersRequest{FromHeight: from, ThroughHeight: through, CheckpointHeight: b.Checkpoint.Height})
 	if err != nil {
 		return nil, err
 	}
@@ -161,22 +187,17 @@ func (b *AttestedBlocks) estimateEventCount(ctx context.Context) (eventCount uin
 	return eventCount, err
 }
 
-func callOnce[Request, Response any](
-	ctx context.Context, method func(context.Context, *Request) (*Response, error), request *Request,
-) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
-	defer cancel()
-	return method(ctx, request)
-}
-
-// callWithRetries lets a long build outlast an overloaded or restarting source.
-func callWithRetries[Request, Response any](
-	ctx context.Context, retryCount int, method func(context.Context, *Request) (*Response, error), request *Request,
-) (*Response, error) {
-	for backoff := (wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}); ; retryCount-- {
-		response, err := callOnce(ctx, method, request)
+// callWithRetries is client.CallSources with retries, which let a long build outlast overloaded or restarting sources.
+func callWithRetries[Result any](
+	ctx context.Context, blocks *AttestedBlocks, blockCount uint64, call func(context.Context, client.Source) (Result, error),
+) (Result, client.Source, error) {
+	backoff := wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for retryCount := blocks.retryCount; ; retryCount-- {
+		callCtx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
+		result, source, err := client.CallSources(callCtx, blocks.upstream.Sources, blockCount, call)
+		cancel()
 		if !apierror.IsRetryable(err) || retryCount == 0 || backoff.Sleep(ctx) != nil {
-			return response, err
+			return result, source, err
 		}
 	}
 }

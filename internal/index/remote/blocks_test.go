@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -41,6 +43,9 @@ func (s *fakeSource) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1
 }
 
 func (s *fakeSource) GetHeaders(_ context.Context, request *bcrv1.GetHeadersRequest) (*bcrv1.GetHeadersResponse, error) {
+	if request.GetCheckpointHeight() > s.chain.Head() {
+		return nil, apierror.New(apierror.RangeNotCovered, "the source is behind")
+	}
 	var headers []ledger.Header
 	for height := request.GetFromHeight(); height <= request.GetThroughHeight(); height++ {
 		headers = append(headers, s.chain.Header(height))
@@ -72,7 +77,11 @@ func (s *fakeSource) GetBlocks(_ context.Context, request *bcrv1.GetBlocksReques
 
 func newUpstream(source *fakeSource) *Upstream {
 	getAttestors := func(context.Context, uint64) (ledger.AttestorSet, error) { return source.chain.Attestors, nil }
-	return &Upstream{Service: source, Source: source.chain.Source, GetAttestors: getAttestors}
+	return &Upstream{Sources: client.NewSourceSet(source), Source: source.chain.Source, GetAttestors: getAttestors}
+}
+
+func catchUp(t testing.TB, source *fakeSource, writer *index.Writer) error {
+	return (&Follower{Upstream: newUpstream(source), Writer: writer}).catchUp(t.Context(), client.Source{SourceServiceClient: source})
 }
 
 func TestUnattestedBlocksNeverEnterTheIndex(t *testing.T) {
@@ -83,7 +92,7 @@ func TestUnattestedBlocksNeverEnterTheIndex(t *testing.T) {
 		"the source sent heights":                      {chain: chain, skipsFirstHeader: true},
 	} {
 		writer := openWriter(t, chain, t.TempDir(), index.Shard{})
-		require.ErrorContains(t, newUpstream(source).catchUp(t.Context(), writer, nil), message)
+		require.ErrorContains(t, catchUp(t, source, writer), message)
 		require.EqualValues(t, 100, writer.NextHeight())
 	}
 }
@@ -92,7 +101,7 @@ func TestBuildRetriesAnOverloadedSource(t *testing.T) {
 	source := &fakeSource{chain: newChain()}
 	source.refusalCount.Store(2)
 	writer := openWriter(t, source.chain, t.TempDir(), index.Shard{})
-	require.NoError(t, newUpstream(source).catchUp(t.Context(), writer, nil))
+	require.NoError(t, catchUp(t, source, writer))
 	require.EqualValues(t, 170, writer.NextHeight())
 }
 
@@ -101,7 +110,9 @@ func TestFollowIndexesEachNewBlock(t *testing.T) {
 	writer := openWriter(t, chain, t.TempDir(), index.Shard{})
 	var follower sync.WaitGroup
 	t.Cleanup(follower.Wait)
-	follower.Go(func() { newUpstream(&fakeSource{chain: chain}).FollowSource(t.Context(), writer, slog.Default(), nil) })
+	follower.Go(func() {
+		(&Follower{Upstream: newUpstream(&fakeSource{chain: chain}), Writer: writer, Logger: slog.Default()}).Run(t.Context())
+	})
 	for range 3 {
 		height := chain.AddBlock().Height
 		require.Eventually(t, func() bool { return writer.NextHeight() > height }, time.Minute, time.Millisecond)
@@ -117,4 +128,43 @@ func TestIndexKeepsTheAttestorEpochOfItsFirstBlock(t *testing.T) {
 	require.NoError(t, blocks.BuildIndex(t.Context(), writer, nil))
 	blocks.Checkpoint.AttestorEpoch = 0
 	require.ErrorContains(t, blocks.BuildIndex(t.Context(), writer, nil), "is of attestor epoch 1, and takes no blocks")
+}
+
+// silentSource accepts calls and never answers.
+type silentSource struct {
+	bcrv1connect.SourceServiceClient
+}
+
+func (silentSource) GetSource(ctx context.Context, _ *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
+	return nil, wait.Sleep(ctx, time.Hour)
+}
+
+func (silentSource) GetHeaders(ctx context.Context, _ *bcrv1.GetHeadersRequest) (*bcrv1.GetHeadersResponse, error) {
+	return nil, wait.Sleep(ctx, time.Hour)
+}
+
+func (silentSource) GetBlocks(ctx context.Context, _ *bcrv1.GetBlocksRequest) (*bcrv1.GetBlocksResponse, error) {
+	return nil, wait.Sleep(ctx, time.Hour)
+}
+
+func TestFollowerUsesTheSecondSourceIfTheFirstFails(t *testing.T) {
+	chain := newChain()
+	head := chain.AddBlock().Height
+	for name, first := range map[string]bcrv1connect.SourceServiceClient{
+		"silent":       silentSource{},
+		"behind":       &fakeSource{chain: newChain()},
+		"wrong block":  &fakeSource{chain: chain, emptiedHeight: 150},
+		"wrong header": &fakeSource{chain: chain, skipsFirstHeader: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			second := &fakeSource{chain: chain}
+			follower := &Follower{Upstream: newUpstream(second), Writer: openWriter(t, chain, t.TempDir(), index.Shard{}), Logger: slog.Default()}
+			follower.Upstream.Sources = client.NewSourceSet(first, second)
+			require.Error(t, follower.CheckProgress())
+			var group sync.WaitGroup
+			t.Cleanup(group.Wait)
+			group.Go(func() { follower.Run(t.Context()) })
+			require.Eventually(t, func() bool { return follower.Writer.NextHeight() > head && follower.CheckProgress() == nil }, time.Minute, time.Millisecond)
+		})
+	}
 }

@@ -2,37 +2,98 @@ package remote
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
 )
 
 const (
-	pollInterval      = 20 * time.Millisecond
-	failureRetryDelay = time.Second
+	// The first source is polled every pollInterval. The others are polled too, because nothing else shows that the
+	// first is behind.
+	pollInterval         = 20 * time.Millisecond
+	fallbackPollInterval = 200 * time.Millisecond
+	failureRetryDelay    = time.Second
+	warningInterval      = 10 * time.Second
+	// progressTimeout is the time for which an index may lag, or hear from no source, and still be ready.
+	progressTimeout = 10 * time.Second
 )
 
-// FollowSource extends writer with each newly attested block until ctx ends. It logs failures and retries.
-func (u *Upstream) FollowSource(ctx context.Context, writer *index.Writer, logger *slog.Logger, onProgress func(index.Progress)) {
+// Follower extends an index with each newly attested block. It is safe for concurrent use.
+type Follower struct {
+	Upstream   *Upstream
+	Writer     *index.Writer
+	Logger     *slog.Logger
+	OnProgress func(index.Progress)
+
+	// mutex guards the changes of Writer, and attestedHeight, which is that of the highest verified checkpoint.
+	mutex          sync.Mutex
+	attestedHeight uint64
+	// currentAt is the last time at which a source answered and the index covered attestedHeight.
+	currentAt atomic.Pointer[time.Time]
+}
+
+// Run follows the sources until ctx ends. It logs failures and retries.
+func (f *Follower) Run(ctx context.Context) {
+	var pollers sync.WaitGroup
+	defer pollers.Wait()
+	for i, source := range f.Upstream.Sources.ListSources() {
+		interval := fallbackPollInterval
+		if i == 0 {
+			interval = pollInterval
+		}
+		pollers.Go(func() { f.pollSource(ctx, source, interval) })
+	}
+}
+
+func (f *Follower) pollSource(ctx context.Context, source client.Source, interval time.Duration) {
+	warnings := rate.Sometimes{Interval: warningInterval}
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
-		delay = pollInterval
-		if err := u.catchUp(ctx, writer, onProgress); err != nil && ctx.Err() == nil {
-			logger.Warn("the index cannot advance", "next_height", writer.NextHeight(), "error", err)
+		delay = interval
+		if err := f.catchUp(ctx, source); err != nil && ctx.Err() == nil {
+			warnings.Do(func() {
+				f.Logger.Warn("the index cannot advance with a source", "source", source.Name, "next_height", f.Writer.NextHeight(), "error", err)
+			})
 			delay = failureRetryDelay
 		}
 	}
 }
 
-func (u *Upstream) catchUp(ctx context.Context, writer *index.Writer, onProgress func(index.Progress)) error {
-	signed, err := u.fetchUnverifiedCheckpoint(ctx)
-	if err != nil || signed.Height < writer.NextHeight() {
-		return err
-	}
-	blocks, err := u.verifyCheckpoint(ctx, signed)
+// catchUp extends the index to the checkpoint of source, with the blocks of any source.
+func (f *Follower) catchUp(ctx context.Context, source client.Source) error {
+	signed, err := fetchUnverifiedCheckpoint(ctx, source)
 	if err != nil {
 		return err
 	}
-	return blocks.BuildIndex(ctx, writer, onProgress)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if signed.Height >= f.Writer.NextHeight() {
+		blocks, err := f.Upstream.verifyCheckpoint(ctx, signed)
+		if err != nil {
+			return err
+		}
+		f.attestedHeight = max(f.attestedHeight, signed.Height)
+		if err := blocks.BuildIndex(ctx, f.Writer, f.OnProgress); err != nil {
+			return err
+		}
+	}
+	if f.Writer.NextHeight() > f.attestedHeight {
+		f.currentAt.Store(new(time.Now()))
+	}
+	return nil
+}
+
+// CheckProgress returns an error unless the index has recently been level with its sources.
+func (f *Follower) CheckProgress() error {
+	if currentAt := f.currentAt.Load(); currentAt == nil || time.Since(*currentAt) > progressTimeout {
+		return fmt.Errorf("the index is behind its sources, or none answers; its next height is %d", f.Writer.NextHeight())
+	}
+	return nil
 }

@@ -58,7 +58,7 @@ func openWriter(t *testing.T, chain *ledgertest.Chain, directory string, shard i
 
 func buildIndex(t *testing.T, chain *ledgertest.Chain, directory string, shard index.Shard) *index.Writer {
 	writer := openWriter(t, chain, directory, shard)
-	require.NoError(t, newUpstream(&fakeSource{chain: chain}).catchUp(t.Context(), writer, nil))
+	require.NoError(t, catchUp(t, &fakeSource{chain: chain}, writer))
 	return writer
 }
 

@@ -13,8 +13,8 @@ import (
 )
 
 // NewServerHandler returns all routes of a standalone index server: the IndexService, metrics and health checks.
-// The server is ready once it has a segment, unless a query has met a corrupt page.
-func NewServerHandler(reader *index.Reader, metrics *prometheus.Registry) http.Handler {
+// The server is ready once it has a segment, unless a query has met a corrupt page or one of readinessChecks fails.
+func NewServerHandler(reader *index.Reader, metrics *prometheus.Registry, readinessChecks ...func() error) http.Handler {
 	metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "bcr_index_head_height", Help: "The highest height that the index covers."},
 		func() float64 {
@@ -24,6 +24,9 @@ func NewServerHandler(reader *index.Reader, metrics *prometheus.Registry) http.H
 	monitor := &index.Monitor{Index: reader}
 	mux := httpserver.NewMux(metrics, func() error {
 		_, err := getHeadHeight(reader)
+		for _, checkReady := range readinessChecks {
+			err = errors.Join(err, checkReady())
+		}
 		return errors.Join(err, monitor.CheckIntact(context.Background()))
 	})
 	mux.Handle(NewHandler(reader, monitor, admission.Config{}))

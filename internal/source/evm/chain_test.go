@@ -86,8 +86,8 @@ func TestSyncRejectsBlocksOffFinalizedChain(t *testing.T) {
 	blocks := sourcetest.LoadBlocks(t, runPattern)
 	forked := sourcetest.ForkBlocks(blocks, 1)
 	for expectedError, served := range map[string][]sourcetest.EVMBlock{
-		"expected the finalized hash":    forked,
-		"block 14000012 has parent hash": {blocks[0], forked[1], blocks[2]},
+		"expected the finalized hash":               forked,
+		"fork: the endpoint has finalized the hash": {blocks[0], forked[1], blocks[2]},
 	} {
 		server := sourcetest.NewEndpoint(t, served)
 		server.SetBlock(rpc.FinalizedBlockNumber, blocks[2])

@@ -22,6 +22,7 @@ type Endpoint struct {
 	client                     *http.Client
 	logger                     *slog.Logger
 	requestTimeout, retryDelay time.Duration
+	getTime                    func() time.Time
 	// chainID is the expected id, or 0, until isChainChecked.
 	chainID        uint64
 	isChainChecked bool
@@ -52,7 +53,7 @@ func NewEndpoint(endpointURL string, chainID uint64, logger *slog.Logger) (*Endp
 	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = nil, maxConcurrency
 	endpoint := &Endpoint{
 		url: endpointURL, client: &http.Client{Transport: transport}, logger: logger, chainID: chainID,
-		requestTimeout: defaultRequestTimeout, retryDelay: defaultRetryDelay, limiter: newAdaptiveLimiter(), sizer: newBatchSizer(),
+		requestTimeout: defaultRequestTimeout, retryDelay: defaultRetryDelay, limiter: newAdaptiveLimiter(), sizer: newBatchSizer(), getTime: time.Now,
 	}
 	return endpoint, nil
 }

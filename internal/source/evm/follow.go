@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -39,7 +38,7 @@ func (e *Endpoint) followChain(ctx context.Context, stored storedChain) (blocks 
 		return nil, false, mismatch
 	}
 	for i := range blocks {
-		if err := ledger.CheckNotInFuture(blocks[i].Height, blocks[i].Timestamp, time.Now()); err != nil {
+		if err := ledger.CheckNotInFuture(blocks[i].Height, blocks[i].Timestamp, e.getTime()); err != nil {
 			return blocks[:i], false, err
 		}
 	}

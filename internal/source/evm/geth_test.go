@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/prover"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -71,17 +72,23 @@ func TestLiquidationOnGethIsProvenOnceFinalized(t *testing.T) {
 	backend, url := startGeth(t, common.Address{0xa0}, borrower)
 	backend.Commit()
 	directory := t.TempDir()
-	chain, err := OpenChain(t.Context(), directory, 0, newTestEndpoint(t, url))
+	// The node dates each block a second after its parent, which is in the future for an attestor. So the source has none.
+	endpoint := newTestEndpoint(t, url)
+	endpoint.getTime = func() time.Time { return time.Now().Add(time.Hour) }
+	_, err := source.Init(directory, source.InitOptions{ExternalKeys: sourcetest.NewChain(0).Attestors.PublicKeys})
+	require.NoError(t, err)
+	chain, err := OpenChain(t.Context(), directory, 0, endpoint)
 	require.NoError(t, err)
 	built := sourcetest.Build(t, directory, chain)
-	require.Zero(t, built.GetCheckpoint().Height)
+	require.EqualValues(t, 1, built.Headers.NextHeight())
 
 	const finalizedHeight = initialConcurrency*blocksPerConcurrentRequest + gethEpochLength
 	for range finalizedHeight {
 		backend.Commit()
 	}
 	require.NoError(t, built.Build(t.Context(), sourcetest.IgnoreProgress))
-	checkpoint := built.GetCheckpoint().Checkpoint
+	checkpoint, err := built.Headers.BuildCheckpoint(1, built.Headers.NextHeight()-1)
+	require.NoError(t, err)
 	require.EqualValues(t, finalizedHeight, checkpoint.Height)
 
 	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
