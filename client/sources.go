@@ -46,6 +46,7 @@ type sourceHealth struct {
 }
 
 func (h *sourceHealth) demote(minDuration time.Duration) {
+	h.failureCount.Add(1)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if time.Now().After(h.demotedUntil) { // Concurrent calls that fail together count once.
@@ -70,7 +71,6 @@ func (h *sourceHealth) getRemainingDemotion(now time.Time) time.Duration {
 // ReportWrongAnswer makes the set ask s last, because an answer that CallSources returned has proven wrong.
 func (s Source) ReportWrongAnswer() {
 	if s.health != nil {
-		s.health.failureCount.Add(1)
 		s.health.demote(maxDemotion)
 	}
 }
@@ -167,15 +167,18 @@ func CallSources[Result any](
 		}
 		return result, Source{}, joinFailures(sources, failures)
 	}
-	for _, source := range sources[:winnerIndex] {
-		source.health.failureCount.Add(1)
-		source.health.demote(minDemotion)
+	for i, source := range sources[:winnerIndex] {
+		if failures[i] == nil || apierror.IsRetryable(apierror.From(failures[i])) {
+			source.health.demote(minDemotion)
+		} else {
+			source.ReportWrongAnswer()
+		}
 	}
 	sources[winnerIndex].health.recordSuccess()
 	return results[winnerIndex], sources[winnerIndex], nil
 }
 
-// hedgeCalls returns the first index below count for which call succeeds, or -1 and the failure of each. It starts each
+// hedgeCalls returns the first index below count for which call succeeds, or -1, and the failure of each. It starts each
 // call once an earlier one has failed or hedgeDelay has passed. While it waits for a slow call, it repeats those that
 // failed for a transient reason, so a silent source cannot hide that another one has caught up.
 func hedgeCalls(ctx context.Context, count int, hedgeDelay time.Duration, call func(ctx context.Context, index int) error) (winnerIndex int, failures []error) {
@@ -188,8 +191,7 @@ func hedgeCalls(ctx context.Context, count int, hedgeDelay time.Duration, call f
 	runningCount := 0
 	startCall := func(index int) {
 		runningCount++
-		outcome := &failures[index]
-		calls.Go(func() { *outcome = call(ctx, index); finished <- index })
+		calls.Go(func() { failures[index] = call(ctx, index); finished <- index })
 	}
 	for startedCount := 0; startedCount < count || runningCount > 0; {
 		if startedCount < count {
@@ -199,7 +201,7 @@ func hedgeCalls(ctx context.Context, count int, hedgeDelay time.Duration, call f
 		select {
 		case index := <-finished:
 			if runningCount--; failures[index] == nil {
-				return index, nil
+				return index, failures
 			} else if apierror.IsRetryable(failures[index]) {
 				retryIndexes = append(retryIndexes, index)
 			}

@@ -86,8 +86,8 @@ func TestSyncRejectsBlocksOffFinalizedChain(t *testing.T) {
 	blocks := sourcetest.LoadBlocks(t, runPattern)
 	forked := sourcetest.ForkBlocks(blocks, 1)
 	for expectedError, served := range map[string][]sourcetest.EVMBlock{
-		"expected the finalized hash":               forked,
-		"fork: the endpoint has finalized the hash": {blocks[0], forked[1], blocks[2]},
+		"expected the finalized hash":    forked,
+		"block 14000012 has parent hash": {blocks[0], forked[1], blocks[2]},
 	} {
 		server := sourcetest.NewEndpoint(t, served)
 		server.SetBlock(rpc.FinalizedBlockNumber, blocks[2])
@@ -103,7 +103,7 @@ func TestSyncRejectsEndpointThatContradictsStoredBlocks(t *testing.T) {
 	require.NoError(t, err)
 	for expectedError, served := range map[string][]sourcetest.EVMBlock{
 		"block 14000012: the endpoint lags, with the finalized height 14000010": blocks[:1],
-		"block 14000012 has parent hash":                                        sourcetest.ForkBlocks(blocks, 1),
+		"fork: the endpoint has finalized the hash":                             sourcetest.ForkBlocks(blocks, 1),
 	} {
 		storedCount, err := syncOnce(t, directory, sourcetest.NewEndpoint(t, served).URL)
 		require.ErrorContains(t, err, expectedError)
