@@ -73,3 +73,8 @@ func (headerSource) GetHeaders(_ context.Context, request *bcrv1.GetHeadersReque
 func (headerSource) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
 	return &bcrv1.GetSourceResponse{Checkpoint: getChain().SignCheckpoint(getChain().Head()).ToProto()}, nil
 }
+
+func (headerSource) ConfirmHead(_ context.Context, request *bcrv1.ConfirmHeadRequest) (*bcrv1.ConfirmHeadResponse, error) {
+	challenge, err := ledger.HeadChallengeFromProto(getChain().Source.ID, request)
+	return ledger.HeadConfirmationsToProto(getChain().ConfirmHead(challenge, getChain().Head())), err
+}

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
@@ -28,15 +28,20 @@ type heightRange struct{ From, Through uint64 }
 
 func (r heightRange) countHeights() uint64 { return r.Through - r.From + 1 }
 
-// provider fetches and verifies one range of entries from one source or peer.
+// provider fetches and verifies one range of entries from the sources or from one peer.
 type provider func(context.Context) ([]byte, error)
 
 // fetchEntries prefers the sources for the head, which the peers are fetching at the same moment. For older
 // ranges it prefers the peers, whose entries are smaller and need no hashing.
 func (v *View) fetchEntries(ctx context.Context, heights heightRange) ([]byte, error) {
 	var sources, peers []provider
-	for _, source := range v.store.config.Sources {
-		sources = append(sources, func(ctx context.Context) ([]byte, error) { return v.fetchFromSource(ctx, source, heights) })
+	if len(v.store.config.Sources) > 0 {
+		sources = append(sources, func(ctx context.Context) ([]byte, error) {
+			entries, _, err := client.CallSources(ctx, v.store.sources, heights.countHeights(), func(ctx context.Context, source client.Source) ([]byte, error) {
+				return v.fetchFromSource(ctx, source, heights)
+			})
+			return entries, err
+		})
 	}
 	peerIDs := v.store.config.Transport.ListPeers()
 	for _, i := range rand.Perm(len(peerIDs)) {
@@ -59,7 +64,7 @@ func fetchFromAny(ctx context.Context, providers []provider) ([]byte, error) {
 }
 
 // fetchFromSource verifies the headers against the checkpoint, because a source is untrusted.
-func (v *View) fetchFromSource(ctx context.Context, source bcrv1connect.SourceServiceClient, heights heightRange) ([]byte, error) {
+func (v *View) fetchFromSource(ctx context.Context, source client.Source, heights heightRange) ([]byte, error) {
 	response, err := source.GetHeaders(ctx, &bcrv1.GetHeadersRequest{
 		FromHeight: heights.From, ThroughHeight: heights.Through, CheckpointHeight: v.Checkpoint.Height,
 	})

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -43,6 +44,7 @@ type Config struct {
 // Store is one replica's header table. It is safe for concurrent use.
 type Store struct {
 	config         Config
+	sources        *client.SourceSet
 	table          *table
 	fetchedHeaders *prometheus.CounterVec
 	failureLog     rate.Sometimes
@@ -68,6 +70,7 @@ func Open(config Config) (*Store, error) {
 	factory := promauto.With(config.Metrics)
 	store := &Store{
 		config:     config,
+		sources:    client.NewSourceSet(config.Sources...),
 		table:      opened,
 		failureLog: rate.Sometimes{Interval: failureLogInterval},
 		progressed: make(chan struct{}),

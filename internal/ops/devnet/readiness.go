@@ -17,8 +17,8 @@ const (
 	probeTimeout = 2 * time.Second
 )
 
-// WaitUntilReady waits until every replica answers linearizable reads, has a committed checkpoint, and holds
-// the headers up to it. It fails at once if CheckServersRunning does.
+// WaitUntilReady waits until every replica answers linearizable reads, has a committed checkpoint with the headers
+// up to it, and has a confirmed head. It fails at once if CheckServersRunning does.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	if err := c.waitForSources(ctx, c.SourceURLs...); err != nil {
 		return err
@@ -65,6 +65,8 @@ func (c *Cluster) waitForReplica(ctx context.Context, replica *Replica) error {
 			return errors.New("no checkpoint is committed")
 		case c.Genesis.Source.FirstHeight+status.GetHeaderCount() <= checkpoint.GetHeight():
 			return fmt.Errorf("%d headers do not reach height %d", status.GetHeaderCount(), checkpoint.GetHeight())
+		case status.GetSourceUnconfirmed():
+			return errors.New("the attestors have not confirmed the head")
 		default:
 			return nil
 		}

@@ -164,6 +164,14 @@ func (c *Chain) SignCheckpoint(height uint64) ledger.SignedCheckpoint {
 	return signed
 }
 
+// ConfirmHead returns each attestor's confirmation that its finalized head is at height.
+func (c *Chain) ConfirmHead(challenge ledger.HeadChallenge, height uint64) (confirmations []ledger.HeadConfirmation) {
+	for _, key := range c.Keys {
+		confirmations = append(confirmations, challenge.Sign(key, height, c.Header(height).Hash()))
+	}
+	return confirmations
+}
+
 // ProveEvent proves the event at position under the checkpoint at checkpointHeight.
 func (c *Chain) ProveEvent(position ledger.Position, checkpointHeight uint64) *ledger.EventProof {
 	return &mustSucceed(c.Source.ProveEvents(c, c.getBlock(position.Height), []uint32{position.LogIndex}, checkpointHeight))[0]

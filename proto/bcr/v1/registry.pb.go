@@ -3976,9 +3976,11 @@ type GetReplicaStatusResponse struct {
 	// Sealed bodies that this replica has yet to copy.
 	MissingBodyCount uint64 `protobuf:"varint,12,opt,name=missing_body_count,json=missingBodyCount,proto3" json:"missing_body_count,omitempty"`
 	// The replica's release, as `bcr --version` prints it.
-	Version       string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
+	// The threshold of attestors has confirmed no head to this replica in the last 30 s, so no current verdict is clean.
+	SourceUnconfirmed bool `protobuf:"varint,20,opt,name=source_unconfirmed,json=sourceUnconfirmed,proto3" json:"source_unconfirmed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetReplicaStatusResponse) Reset() {
@@ -4100,6 +4102,13 @@ func (x *GetReplicaStatusResponse) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *GetReplicaStatusResponse) GetSourceUnconfirmed() bool {
+	if x != nil {
+		return x.SourceUnconfirmed
+	}
+	return false
 }
 
 // ReplicaReport is one replica's status, or the reason why it gave none.
@@ -4889,7 +4898,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12/\n" +
 	"\achanges\x18\x03 \x03(\v2\x15.bcr.v1.VerdictChangeR\achanges\x12#\n" +
 	"\rpending_count\x18\x04 \x01(\rR\fpendingCount\"\x19\n" +
-	"\x17GetReplicaStatusRequest\"\xc0\x03\n" +
+	"\x17GetReplicaStatusRequest\"\xef\x03\n" +
 	"\x18GetReplicaStatusResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
@@ -4905,7 +4914,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	" \x01(\x04R\aclockMs\x12!\n" +
 	"\fheader_count\x18\v \x01(\x04R\vheaderCount\x12,\n" +
 	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\x12\x18\n" +
-	"\aversion\x18\r \x01(\tR\aversion\"\xbf\x01\n" +
+	"\aversion\x18\r \x01(\tR\aversion\x12-\n" +
+	"\x12source_unconfirmed\x18\x14 \x01(\bR\x11sourceUnconfirmed\"\xbf\x01\n" +
 	"\rReplicaReport\x12\x1d\n" +
 	"\n" +
 	"client_url\x18\x01 \x01(\tR\tclientUrl\x128\n" +
