@@ -61,7 +61,7 @@ func (h requiredHead) isConfirmed(swept frontier) bool {
 
 // isInFuture reports whether the block at end is dated too far after the lender's clock to count as recent.
 func (p *Policy) isInFuture(end frontier) bool {
-	return p.maxHeadTimestamp != 0 && end.last != nil && end.last.ThroughTimestamp > p.maxHeadTimestamp
+	return p.MaxLag != 0 && p.maxHeadTimestamp != 0 && end.last != nil && end.last.ThroughTimestamp > p.maxHeadTimestamp
 }
 
 // RecordHead records the head of view, which reflects a linearizable read that began at beganAt.
