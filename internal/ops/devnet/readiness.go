@@ -18,7 +18,7 @@ const (
 )
 
 // WaitUntilReady waits until every replica answers linearizable reads, has a committed checkpoint with the headers
-// up to it, and has a confirmed head. It fails at once if CheckServersRunning does.
+// up to it, and, if keepers make verdicts current, has a confirmed head. It fails at once if CheckServersRunning does.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	if err := c.waitForSources(ctx, c.SourceURLs...); err != nil {
 		return err
@@ -65,7 +65,7 @@ func (c *Cluster) waitForReplica(ctx context.Context, replica *Replica) error {
 			return errors.New("no checkpoint is committed")
 		case c.Genesis.Source.FirstHeight+status.GetHeaderCount() <= checkpoint.GetHeight():
 			return fmt.Errorf("%d headers do not reach height %d", status.GetHeaderCount(), checkpoint.GetHeight())
-		case status.GetSourceUnconfirmed():
+		case status.GetSourceUnconfirmed() && c.config.KeeperCount > 0:
 			return errors.New("the attestors have not confirmed the head")
 		default:
 			return nil
