@@ -30,15 +30,13 @@ func describeBody(record *registrypb.Claim) Body {
 
 // GetBody returns the body of the claim with sequence.
 func (v *View) GetBody(sequence Sequence) (Body, error) {
-	loader := v.newClaimLoader()
-	defer loader.closeCursors()
-	record, err := loader.loadRecord(sequence)
+	record, err := v.getRecord(sequence)
 	if err != nil {
 		return Body{}, err
 	}
 	body := describeBody(record)
 	if body.MemberCount > 0 && !body.External {
-		body.Inline, err = v.getBytes(inlineBodyTable.makeKey(uint64(sequence)))
+		body.Inline, err = v.getLoggedValue(inlineBodyTable, sequence)
 	}
 	return body, err
 }
@@ -58,8 +56,6 @@ func (v *View) ListExternalBodies(afterSequence Sequence) (bodies []Body, lastSe
 // HasRevokedCheckpoint reports whether an unfreeze has revoked the checkpoint under which the members of the claim
 // with sequence were verified.
 func (v *View) HasRevokedCheckpoint(sequence Sequence) (bool, error) {
-	loader := v.newClaimLoader()
-	defer loader.closeCursors()
-	record, err := loader.loadRecord(sequence)
+	record, err := v.getRecord(sequence)
 	return err == nil && v.settings.hasRevokedCheckpoint(record), err
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -92,6 +91,9 @@ func addSaturating[T ~uint64](value T, increment uint64) T {
 type claimLoader struct {
 	*reader
 	records, settlements, windowStarts, seriesClaims tableCursor
+	// readRecords is the result of the last read of the claim log, which began at firstReadSequence.
+	readRecords       [][]byte
+	firstReadSequence Sequence
 	// lastCheckpoint is that of the last claim described; consecutive claims mostly share it.
 	lastCheckpoint *bcrv1.Checkpoint
 }
@@ -113,16 +115,44 @@ func (l *claimLoader) closeCursors() {
 	l.seriesClaims.closeIterator()
 }
 
+// readEncodedRecord reads further ahead for as long as the sequences are consecutive.
+func (l *claimLoader) readEncodedRecord(sequence Sequence) ([]byte, error) {
+	if sequence > 0 && sequence <= l.database.baseSequence {
+		return l.records.getBytes(uint64(sequence))
+	}
+	if offset, readCount := sequence-l.firstReadSequence, len(l.readRecords); offset >= Sequence(readCount) {
+		maxCount := 1
+		if offset == Sequence(readCount) {
+			maxCount = min(2*readCount+1, maxValuesPerRead)
+		}
+		records, err := l.readLoggedValues(claimTable, sequence, maxCount)
+		if err != nil {
+			return nil, err
+		}
+		l.readRecords, l.firstReadSequence = records, sequence
+	}
+	return l.readRecords[sequence-l.firstReadSequence], nil
+}
+
+// decodeRecord replaces the content of record with the claim with sequence.
+func (l *claimLoader) decodeRecord(sequence Sequence, record *registrypb.Claim) error {
+	encoded, err := l.readEncodedRecord(sequence)
+	if *record = (registrypb.Claim{}); err == nil && (len(encoded) == 0 || record.UnmarshalVTUnsafe(encoded) != nil) {
+		return l.database.recordCorruption("claim %d is missing or malformed", sequence)
+	}
+	return err
+}
+
 func (l *claimLoader) loadRecord(sequence Sequence) (*registrypb.Claim, error) {
-	if sequence == 0 || sequence > l.counters.LastSequence {
-		return nil, l.newRefusal(apierror.NotFound, "no claim has sequence %d; the claim count is %d", sequence, l.counters.LastSequence)
-	}
 	record := new(registrypb.Claim)
-	found, err := l.records.getMessage(uint64(sequence), record)
-	if err == nil && !found {
-		err = l.database.recordCorruption("claim %d is missing", sequence)
-	}
-	return record, err
+	return record, l.decodeRecord(sequence, record)
+}
+
+// getRecord is loadRecord for a single claim.
+func (r *reader) getRecord(sequence Sequence) (*registrypb.Claim, error) {
+	loader := r.newClaimLoader()
+	defer loader.closeCursors()
+	return loader.loadRecord(sequence)
 }
 
 func (l *claimLoader) loadClaim(sequence Sequence) (storedClaim, error) {
@@ -156,21 +186,19 @@ func (l *claimLoader) loadDeadline(stored storedClaim) (ClockReading, error) {
 
 // scanRecords calls visit for up to maxCount claims from fromSequence. record is valid only during the call.
 func (r *reader) scanRecords(fromSequence Sequence, maxCount int, visit func(sequence Sequence, record *registrypb.Claim)) error {
-	if fromSequence > r.counters.LastSequence || maxCount <= 0 {
-		return nil
-	}
+	loader := r.newClaimLoader()
+	defer loader.closeCursors()
 	var record registrypb.Claim
-	return r.scanRange(claimTable.makeKey(uint64(fromSequence)), claimTable.makeUpperBound(), func(key, value []byte) (bool, error) {
-		if err := r.decodeValue(key, value, &record); err != nil {
-			return false, err
+	for sequence := max(fromSequence, 1); sequence <= r.counters.LastSequence && maxCount > 0; sequence, maxCount = sequence+1, maxCount-1 {
+		if err := loader.decodeRecord(sequence, &record); err != nil {
+			return err
 		}
-		visit(Sequence(readNumber(key[1:], 0)), &record)
-		maxCount--
-		return maxCount > 0, nil
-	})
+		visit(sequence, &record)
+	}
+	return nil
 }
 
 // GetPositions returns the member positions of the claim with sequence.
 func (r *reader) GetPositions(sequence Sequence) (claim.Positions, error) {
-	return r.getBytes(positionsTable.makeKey(uint64(sequence)))
+	return r.getLoggedValue(positionsTable, sequence)
 }

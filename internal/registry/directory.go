@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// formatVersion is the version of the keys, the values and the snapshot stream. Each state of
-	// oldestFormatVersion is also a valid one of formatVersion, but its release would misread the newer one.
-	formatVersion       = 2
+	// formatVersion is the version of the keys, the values and the snapshot stream. Each state of an
+	// earlier version is also a valid one of formatVersion, but its release would misread the newer one.
+	formatVersion       = 3
 	oldestFormatVersion = 1
 
 	generationPrefix  = "generation-"
@@ -71,21 +71,24 @@ func (d stateDirectory) readCurrent() (uint64, error) {
 	return generation, nil
 }
 
-// upgradeFormat renames the current generation if it has oldestFormatVersion. The marker moves first, so that after a
+// upgradeFormat renames the current generation if it has an earlier format version. The marker moves first, so that after a
 // crash the earlier release refuses the state, and this one repeats the rename.
 func (d stateDirectory) upgradeFormat(current uint64) error {
-	oldPath := d.fs.PathJoin(d.path, fmt.Sprintf(generationFormat, current, oldestFormatVersion))
-	_, err := d.fs.Stat(oldPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	for version := oldestFormatVersion; version < formatVersion; version++ {
+		oldPath := d.fs.PathJoin(d.path, fmt.Sprintf(generationFormat, current, version))
+		_, err := d.fs.Stat(oldPath)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err == nil {
+			err = d.moveMarker(currentMarkerName, formatGeneration(current))
+		}
+		if err != nil {
+			return err
+		}
+		return d.fs.Rename(oldPath, d.getGenerationPath(current))
 	}
-	if err == nil {
-		err = d.moveMarker(currentMarkerName, formatGeneration(current))
-	}
-	if err != nil {
-		return err
-	}
-	return d.fs.Rename(oldPath, d.getGenerationPath(current))
+	return nil
 }
 
 // readMarker returns the value of the marker with name, or "" if there is none.

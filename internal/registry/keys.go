@@ -7,7 +7,8 @@ import (
 )
 
 // table is the first byte of a key. Numbers in keys are big-endian uint64 values, so a table that is keyed by
-// sequence or commit index grows only at its end and is rarely rewritten by compactions.
+// sequence or commit index grows only at its end and is rarely rewritten by compactions. The keys of
+// loggedTables appear in snapshots and in the state hash, but their values are stored outside Pebble.
 type table byte
 
 const (
@@ -32,7 +33,7 @@ const (
 	rotationTable    table = 'r' // attestor epoch -> Rotation
 	settlementTable  table = 's' // last sequence, first sequence unless it is the last -> Settlement
 	windowStartTable table = 't' // last sequence whose window a tick started -> start clock
-	outcomeTable     table = 'v' // claim or transfer id -> Outcome
+	outcomeTable     table = 'v' // id -> Outcome, except for the claims that rules version 3 seals
 	walletTable      table = 'w' // address, walletSection, ...
 )
 
@@ -43,7 +44,7 @@ type walletSection byte
 const (
 	matchSection walletSection = iota + 1 // see makeMatchKey
 	spanSection                           // see makeSpanKey
-	claimSection                          // sequence -> ()
+	claimSection                          // sequence -> (), for the claims that rules versions 0 to 2 sealed
 	openSection                           // spans of the open claims that rules versions 0 and 1 sealed
 )
 

@@ -41,14 +41,21 @@ func (q ClaimQuery) matchesClaim(stored storedClaim) bool {
 		(q.Status == 0 || stored.getStatus() == q.Status)
 }
 
-// indexAddresses lists a new claim under its account and its subject. Usually they are one address, and one key.
-func (t *transaction) indexAddresses(sealed storedClaim) {
-	var buffer [walletHeaderSize + numberSize]byte
-	account := getAccount(sealed.record)
-	t.putBytes(claimSection.appendKey(buffer[:0], account, uint64(sealed.sequence)), nil)
-	if subject := getSubject(sealed.record); subject != nil && *subject != account {
-		t.putBytes(claimSection.appendKey(buffer[:0], *subject, uint64(sealed.sequence)), nil)
+// scanCandidates calls visit, in the order of query, for each claim of candidates that query may select.
+func (v *View) scanCandidates(query ClaimQuery, candidates sequenceRange, visit func(Sequence) (bool, error)) error {
+	if address := cmp.Or(query.Subject, query.Account); address != nil {
+		return v.scanAddressClaims(*address, candidates, query.NewestFirst, visit)
 	}
+	for offset := range candidates.last + 1 - candidates.first {
+		sequence := candidates.first + offset
+		if query.NewestFirst {
+			sequence = candidates.last - offset
+		}
+		if proceed, err := visit(sequence); !proceed || err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ListClaims returns one page of the claims that query selects.
@@ -64,23 +71,17 @@ func (v *View) ListClaims(query ClaimQuery) (*bcrv1.ListClaimsResponse, error) {
 	if query.Status == statusOpen {
 		first = max(first, v.OldestOpenSequence())
 	}
-	first = min(first, last+1)
-	// The keys of both ranges end in a sequence.
-	lower, upper := claimTable.makeKey(uint64(first)), claimTable.makeKey(uint64(last+1))
-	if address := cmp.Or(query.Subject, query.Account); address != nil {
-		lower, upper = claimSection.appendKey(nil, *address, uint64(first)), claimSection.appendKey(nil, *address, uint64(last+1))
-	}
+	first = min(max(first, 1), last+1)
 	loader := v.newClaimLoader()
 	defer loader.closeCursors()
 	response := &bcrv1.ListClaimsResponse{CommitIndex: uint64(v.CommitIndex())}
 	scannedCount := 0
-	err := v.scanInOrder(lower, upper, query.NewestFirst, func(key, _ []byte) (bool, error) {
-		sequence := readNumber(key[len(key)-numberSize:], 0)
+	err := v.scanCandidates(query, sequenceRange{first, last}, func(sequence Sequence) (bool, error) {
 		if scannedCount++; scannedCount > maxListScanCount || len(response.Claims) == pageSize {
-			response.NextSequence = sequence
+			response.NextSequence = uint64(sequence)
 			return false, nil
 		}
-		stored, err := loader.loadClaim(Sequence(sequence))
+		stored, err := loader.loadClaim(sequence)
 		if err != nil || !query.matchesClaim(stored) {
 			return true, err
 		}

@@ -42,10 +42,15 @@ func (v *View) HashState(ctx context.Context) (common.Hash, error) {
 	digest := sha256.New()
 	var pair []byte
 	// appliedTable is left out: at a pin, it depends on how the entries were batched.
-	err := v.scanRange(appliedTable.makeUpperBound(), nil, func(key, value []byte) (bool, error) {
+	err := v.scanState(appliedTable.makeUpperBound(), func(key, value []byte) error {
 		pair = protowire.AppendBytes(protowire.AppendBytes(pair[:0], key), value)
 		digest.Write(pair)
-		return true, ctx.Err()
+		return ctx.Err()
 	})
+	if err == nil {
+		if err = v.database.index.VerifyFiles(ctx); ctx.Err() == nil {
+			err = v.database.recordFailure(err)
+		}
+	}
 	return common.Hash(digest.Sum(nil)), err
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/wuyan-lending/bcr/internal/registry/appendlog"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
 // A snapshot is snapshotHeader followed by frames, the last of which is empty:
@@ -24,6 +27,7 @@ import (
 //
 // The checksum is cumulative, so it also detects a lost, repeated or reordered frame.
 const (
+	snapshotMagic    = "bcrstate"
 	frameHeaderSize  = 8
 	targetFrameBytes = 256 << 10
 	// maxFrameBytes allows for the largest value, which one command must carry.
@@ -32,13 +36,9 @@ const (
 )
 
 var (
-	snapshotHeader = makeSnapshotHeader(formatVersion)
+	snapshotHeader = binary.BigEndian.AppendUint32([]byte(snapshotMagic), formatVersion)
 	checksumTable  = crc32.MakeTable(crc32.Castagnoli)
 )
-
-func makeSnapshotHeader(version uint32) []byte {
-	return binary.BigEndian.AppendUint32([]byte("bcrstate"), version)
-}
 
 // WriteSnapshot writes the newest state to writer.
 func (s *Store) WriteSnapshot(writer io.Writer) error {
@@ -66,14 +66,14 @@ func (v *View) WriteSnapshot(writer io.Writer) error {
 		frame = frame[:frameHeaderSize]
 		return err
 	}
-	err := v.scanRange(nil, nil, func(key, value []byte) (bool, error) {
+	err := v.scanState(nil, func(key, value []byte) error {
 		if len(frame) >= targetFrameBytes {
 			if err := writeFrame(); err != nil {
-				return false, err
+				return err
 			}
 		}
 		frame = protowire.AppendBytes(protowire.AppendBytes(frame, key), value)
-		return true, nil
+		return nil
 	})
 	if err != nil {
 		return err
@@ -87,8 +87,11 @@ func (v *View) WriteSnapshot(writer io.Writer) error {
 // RestoreSnapshot atomically and durably replaces the state. It reads nothing past the end of the snapshot.
 func (s *Store) RestoreSnapshot(reader io.Reader) error {
 	err := s.createGeneration(func(db *database) error {
-		builder := tableBuilder{database: db}
+		builder := stateBuilder{database: db}
 		if err := errors.Join(readSnapshot(reader, builder.addPair), builder.finishTable()); err != nil {
+			return err
+		}
+		if err := builder.finishLogs(); err != nil {
 			return err
 		}
 		err := db.pebble.Ingest(context.Background(), builder.paths)
@@ -109,8 +112,9 @@ func readSnapshot(reader io.Reader, add func(key, value []byte) error) error {
 	if _, err := io.ReadFull(reader, header); err != nil {
 		return fmt.Errorf("read header: %w", err)
 	}
-	if !bytes.Equal(header, snapshotHeader) && !bytes.Equal(header, makeSnapshotHeader(oldestFormatVersion)) {
-		return fmt.Errorf("header %x is not that of a snapshot with format version %d or %d", header, oldestFormatVersion, formatVersion)
+	version := binary.BigEndian.Uint32(header[len(snapshotMagic):])
+	if !bytes.HasPrefix(header, []byte(snapshotMagic)) || version < oldestFormatVersion || version > formatVersion {
+		return fmt.Errorf("header %x is not that of a snapshot with a format version from %d to %d", header, oldestFormatVersion, formatVersion)
 	}
 	var payload []byte
 	var checksum uint32
@@ -156,21 +160,34 @@ func decodePairs(payload []byte, add func(key, value []byte) error) error {
 	return nil
 }
 
-// tableBuilder writes ascending pairs to table files, which Pebble ingests without compacting them.
-type tableBuilder struct {
+// stateBuilder writes ascending pairs to the claim files and to table files, which Pebble ingests without compacting them.
+type stateBuilder struct {
 	database *database
 	paths    []string
 	// writer is nil between tables.
 	writer     *sstable.Writer
 	tableBytes int
 	lastKey    []byte
+	// counters is that of the snapshot, whose key precedes loggedTables. recordCount counts the claim records so far.
+	counters    counters
+	recordCount Sequence
 }
 
-func (b *tableBuilder) addPair(key, value []byte) error {
+func (b *stateBuilder) addPair(key, value []byte) error {
 	if bytes.Compare(key, b.lastKey) <= 0 {
 		return fmt.Errorf("key %x does not follow key %x", key, b.lastKey)
 	}
 	b.lastKey = append(b.lastKey[:0], key...)
+	if log := b.database.logs[table(key[0])]; log != nil {
+		return b.addLoggedPair(log, key, value)
+	}
+	if table(key[0]) == countersTable {
+		if _, err := binary.Decode(value, binary.BigEndian, &b.counters); err != nil {
+			return fmt.Errorf("decode counters: %w", err)
+		}
+		// A crash discards the whole generation, so the index may merge every claim.
+		b.database.index.SetDurableSequence(uint64(b.counters.LastSequence))
+	}
 	if b.writer == nil {
 		options := b.database.options
 		path := options.FS.PathJoin(b.database.directory, fmt.Sprintf("restore-%d", len(b.paths)))
@@ -191,8 +208,36 @@ func (b *tableBuilder) addPair(key, value []byte) error {
 	return b.finishTable()
 }
 
+func (b *stateBuilder) addLoggedPair(log *appendlog.Log, key, value []byte) error {
+	if len(key) != 1+numberSize || Sequence(readNumber(key[1:], 0)) > b.counters.LastSequence {
+		return fmt.Errorf("key %x is not that of one of the %d claims", key, b.counters.LastSequence)
+	}
+	if err := log.Append(readNumber(key[1:], 0), value); err != nil || table(key[0]) != claimTable {
+		return err
+	}
+	var record registrypb.Claim
+	if err := record.UnmarshalVTUnsafe(value); err != nil {
+		return fmt.Errorf("value of key %x: %w", key, err)
+	}
+	b.recordCount++
+	return b.database.indexClaim(b.recordCount, &record)
+}
+
+// finishLogs extends each log to the last claim, and syncs it.
+func (b *stateBuilder) finishLogs() error {
+	if b.recordCount != b.counters.LastSequence {
+		return fmt.Errorf("snapshot has %d claim records, expected %d", b.recordCount, b.counters.LastSequence)
+	}
+	for _, log := range b.database.logs {
+		if err := log.PadThrough(uint64(b.recordCount)); err != nil {
+			return err
+		}
+	}
+	return b.database.syncLogs()
+}
+
 // finishTable syncs and closes the current table, if there is one.
-func (b *tableBuilder) finishTable() error {
+func (b *stateBuilder) finishTable() error {
 	writer := b.writer
 	if b.writer, b.tableBytes = nil, 0; writer == nil {
 		return nil

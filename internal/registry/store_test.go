@@ -24,7 +24,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
 
-const firstGeneration = "/data/state/generation-1-format-2"
+const firstGeneration = "/data/state/generation-1-format-3"
 
 // newPopulatedRegistry returns a registry with claims in three statuses.
 func newPopulatedRegistry(t registrytest.TB, edits ...func(*registry.Config)) *registrytest.Registry {
@@ -241,8 +241,8 @@ func TestOpenRefusesAnotherRegistryOrFormatAndKeepsTheFiles(t *testing.T) {
 		_, err := registry.Open(config)
 		require.Equal(t, apierror.WrongRegistry, apierror.ReasonOf(err))
 
-		marker := "/data/state/marker.current.000001.generation-1-format-2"
-		newerMarker := strings.TrimSuffix(marker, "2") + "3"
+		marker := "/data/state/marker.current.000001.generation-1-format-3"
+		newerMarker := strings.TrimSuffix(marker, "3") + "4"
 		require.NoError(t, config.FS.Rename(marker, newerMarker))
 		_, err = registry.Open(state.Config)
 		require.ErrorContains(t, err, "format version")

@@ -1,0 +1,121 @@
+package appendlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wuyan-lending/bcr/internal/base/failstop"
+)
+
+// writesPerBuffer is the number of background writes in which a bufferedFile empties its whole buffer.
+const writesPerBuffer = 8
+
+// bufferedFile is an append-only file whose newest bytes are in a ring buffer. Background goroutines write the buffer, so
+// an append waits for the disk only if the buffer is full, and a read of recent bytes needs no system call.
+type bufferedFile struct {
+	file vfs.File
+
+	// mutex guards the next three fields. The bytes from bufferStart to size are in buffer, each at its offset modulo the
+	// length of buffer. Those from writtenSize on are not overwritten, so writeBuffer reads them without the lock.
+	mutex             sync.RWMutex
+	buffer            []byte
+	bufferStart, size int64
+
+	// writeMutex serializes writes to file, and guards writeErr, which is permanent.
+	writeMutex  sync.Mutex
+	writeErr    error
+	writtenSize atomic.Int64
+	writers     sync.WaitGroup
+}
+
+// setSize makes size the offset of the next append. It must precede every append and every concurrent call.
+func (f *bufferedFile) setSize(size int64) {
+	f.bufferStart, f.size = size, size
+	f.writtenSize.Store(size)
+}
+
+// getBufferAt returns the buffer from the byte with offset to the point at which it wraps.
+func (f *bufferedFile) getBufferAt(offset int64) []byte {
+	return f.buffer[offset%int64(len(f.buffer)):]
+}
+
+// appendBytes may be called by one goroutine only.
+func (f *bufferedFile) appendBytes(content []byte) error {
+	capacity := int64(len(f.buffer))
+	writeSize := capacity / writesPerBuffer
+	for chunk := range slices.Chunk(content, int(writeSize)) {
+		start, end := f.size, f.size+int64(len(chunk))
+		if end-f.writtenSize.Load() > capacity {
+			if err := f.writeBuffer(); err != nil {
+				return err
+			}
+		}
+		f.mutex.Lock()
+		copy(f.buffer, chunk[copy(f.getBufferAt(start), chunk):])
+		f.bufferStart, f.size = max(f.bufferStart, end-capacity), end
+		f.mutex.Unlock()
+		if start/writeSize != end/writeSize {
+			f.writers.Go(func() { _ = f.writeBuffer() }) // The next sync returns the error.
+		}
+	}
+	return nil
+}
+
+// writeBuffer writes every byte that was appended before the call.
+func (f *bufferedFile) writeBuffer() error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	for start, end := f.writtenSize.Load(), f.getSize(); start < end && f.writeErr == nil; {
+		chunk := f.getBufferAt(start)
+		chunk = chunk[:min(int64(len(chunk)), end-start)]
+		if _, f.writeErr = f.file.WriteAt(chunk, start); f.writeErr == nil {
+			start = f.writtenSize.Add(int64(len(chunk)))
+		}
+	}
+	return f.writeErr
+}
+
+func (f *bufferedFile) syncFile() error {
+	if err := f.writeBuffer(); err != nil {
+		return err
+	}
+	return f.file.SyncData()
+}
+
+func (f *bufferedFile) getSize() int64 {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.size
+}
+
+// readBytes returns a copy of the size bytes at offset. A range outside the file is corruption.
+func (f *bufferedFile) readBytes(offset, size int64) ([]byte, error) {
+	content := make([]byte, size)
+	f.mutex.RLock()
+	isInFile, unbufferedSize := offset >= 0 && offset <= f.size-size, min(max(f.bufferStart-offset, 0), size)
+	if buffered := content[unbufferedSize:]; isInFile {
+		copy(buffered[copy(buffered, f.getBufferAt(offset+unbufferedSize)):], f.buffer)
+	}
+	f.mutex.RUnlock()
+	var err error
+	if isInFile && unbufferedSize > 0 {
+		_, err = f.file.ReadAt(content[:unbufferedSize], offset)
+	}
+	if !isInFile || errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%w: the %d bytes at offset %d are outside the file", failstop.ErrCorrupt, size, offset)
+	}
+	return content, err
+}
+
+func (f *bufferedFile) closeFile() error {
+	if f.writers.Wait(); f.file == nil {
+		return nil
+	}
+	return f.file.Close()
+}

@@ -1,0 +1,173 @@
+// Package appendlog stores values that are written once, in order, and read by their sequence.
+//
+// A log is two files. PATH.values holds the values without separators, and PATH.offsets holds one entry for each sequence:
+//
+//	offset of the value (uint64), size of the value (uint32), checksum (uint32)
+//
+// The checksum is the CRC-32C of the offset, the size and the value, and starts from the sequence.
+//
+// The files do not say where the log ends. The owner stores the last sequence elsewhere, and calls Sync before that becomes
+// durable. Whatever a crash leaves after that sequence is never read, and later appends overwrite it.
+package appendlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wuyan-lending/bcr/internal/base/failstop"
+)
+
+const (
+	sizeOffset, checksumOffset, entrySize = 8, 12, 16
+	// maxValueBytes bounds what a corrupt entry can make a read allocate.
+	maxValueBytes = 32 << 20
+	// targetReadBytes is the size after which ReadValues adds no further value.
+	targetReadBytes = 1 << 20
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Config configures a Log.
+type Config struct {
+	FS vfs.FS
+	// Path is that of the files without their extensions. The caller syncs their directory.
+	Path string
+	// The log holds the sequences after BaseSequence and through LastSequence. BaseSequence never changes.
+	BaseSequence, LastSequence uint64
+	// BufferBytes is the size of the newest values that stay in memory.
+	BufferBytes int
+}
+
+// Log is an open log. One goroutine calls Append, and the other methods are safe for concurrent use. An error that wraps
+// failstop.ErrCorrupt means that a file is damaged. After any error the log must be closed.
+type Log struct {
+	path            string
+	baseSequence    uint64
+	values, offsets bufferedFile
+
+	// The goroutine that appends owns these.
+	lastSequence uint64
+	entry        [entrySize]byte
+}
+
+// Open opens or creates a log. It reads only the last value.
+func Open(config Config) (*Log, error) {
+	const minBufferBytes = 4096
+	l := &Log{path: config.Path, baseSequence: config.BaseSequence, lastSequence: config.LastSequence}
+	l.values.buffer, l.offsets.buffer = make([]byte, max(config.BufferBytes, minBufferBytes)), make([]byte, max(config.BufferBytes/8, minBufferBytes))
+	if err := l.openFiles(config.FS); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+func (l *Log) openFiles(fs vfs.FS) (err error) {
+	if l.values.file, err = fs.OpenReadWrite(l.path+".values", vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	if l.offsets.file, err = fs.OpenReadWrite(l.path+".offsets", vfs.WriteCategoryUnspecified); err != nil || l.lastSequence == l.baseSequence {
+		return err
+	}
+	l.offsets.setSize(l.locateEntry(l.lastSequence + 1))
+	l.values.setSize(math.MaxInt64) // Only the last entry, once verified, gives the size.
+	if _, err := l.ReadValues(l.lastSequence, 1); err != nil {
+		return err
+	}
+	entry, err := l.offsets.readBytes(l.locateEntry(l.lastSequence), entrySize)
+	if err == nil {
+		l.values.setSize(decodeOffset(entry) + decodeSize(entry))
+	}
+	return err
+}
+
+func (l *Log) locateEntry(sequence uint64) int64 { return int64(sequence-l.baseSequence-1) * entrySize }
+
+func decodeOffset(entry []byte) int64 { return int64(binary.BigEndian.Uint64(entry)) }
+
+func decodeSize(entry []byte) int64 { return int64(binary.BigEndian.Uint32(entry[sizeOffset:])) }
+
+func computeChecksum(sequence uint64, entry, value []byte) uint32 {
+	return crc32.Update(crc32.Update(uint32(sequence), checksumTable, entry[:checksumOffset]), checksumTable, value)
+}
+
+// Append copies value to the end of the log. Sequences that it skips get an empty value.
+func (l *Log) Append(sequence uint64, value []byte) error {
+	if sequence <= l.lastSequence || len(value) > maxValueBytes {
+		return fmt.Errorf("%s: cannot append %d bytes with sequence %d after sequence %d", l.path, len(value), sequence, l.lastSequence)
+	}
+	if err := l.PadThrough(sequence - 1); err != nil {
+		return err
+	}
+	return l.appendNext(value)
+}
+
+// PadThrough appends empty values until the log holds sequence.
+func (l *Log) PadThrough(sequence uint64) (err error) {
+	for err == nil && l.lastSequence < sequence {
+		err = l.appendNext(nil)
+	}
+	return err
+}
+
+func (l *Log) appendNext(value []byte) error {
+	l.lastSequence++
+	entry := l.entry[:]
+	binary.BigEndian.PutUint64(entry, uint64(l.values.size))
+	binary.BigEndian.PutUint32(entry[sizeOffset:], uint32(len(value)))
+	binary.BigEndian.PutUint32(entry[checksumOffset:], computeChecksum(l.lastSequence, entry, value))
+	if err := l.values.appendBytes(value); err != nil {
+		return err
+	}
+	return l.offsets.appendBytes(entry)
+}
+
+// ReadValues returns from 1 to maxCount consecutive values from firstSequence on. The log must hold all maxCount of them.
+func (l *Log) ReadValues(firstSequence uint64, maxCount int) ([][]byte, error) {
+	values, err := l.readValues(firstSequence, maxCount)
+	if err != nil {
+		return nil, fmt.Errorf("read %s from sequence %d: %w", l.path, firstSequence, err)
+	}
+	return values, nil
+}
+
+func (l *Log) readValues(firstSequence uint64, maxCount int) ([][]byte, error) {
+	entries, err := l.offsets.readBytes(l.locateEntry(firstSequence), int64(maxCount)*entrySize)
+	if err != nil {
+		return nil, err
+	}
+	count, totalSize := 0, int64(0)
+	for ; count < maxCount && totalSize < targetReadBytes; count++ {
+		totalSize += decodeSize(entries[count*entrySize:])
+	}
+	if totalSize > targetReadBytes+maxValueBytes {
+		return nil, fmt.Errorf("%w: %d values have %d bytes", failstop.ErrCorrupt, count, totalSize)
+	}
+	content, err := l.values.readBytes(decodeOffset(entries), totalSize)
+	if err != nil {
+		return nil, err
+	}
+	values := make([][]byte, count)
+	for i := range values {
+		entry, sequence := entries[i*entrySize:], firstSequence+uint64(i)
+		size := decodeSize(entry)
+		values[i], content = content[:size:size], content[size:]
+		if computeChecksum(sequence, entry, values[i]) != binary.BigEndian.Uint32(entry[checksumOffset:]) {
+			return nil, fmt.Errorf("%w: sequence %d has a wrong checksum", failstop.ErrCorrupt, sequence)
+		}
+	}
+	return values, nil
+}
+
+// Sync makes durable every Append that returned before the call.
+func (l *Log) Sync() error { return errors.Join(l.values.syncFile(), l.offsets.syncFile()) }
+
+// GetSizeBytes returns the size of both files.
+func (l *Log) GetSizeBytes() uint64 { return uint64(l.values.getSize() + l.offsets.getSize()) }
+
+// Close closes the files without syncing them.
+func (l *Log) Close() error { return errors.Join(l.values.closeFile(), l.offsets.closeFile()) }
