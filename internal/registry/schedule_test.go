@@ -79,7 +79,7 @@ func TestMassExpiryIsSpreadOverTicks(t *testing.T) {
 }
 
 func TestFinalizationKeepsUpWithSeals(t *testing.T) {
-	const sealsPerTick = 400
+	const sealsPerTick = 4000
 	state := newRegistry(t)
 	for range 3 {
 		sealEmptyClaims(state, sealsPerTick)

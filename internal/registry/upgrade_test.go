@@ -81,7 +81,11 @@ func TestDecisionsDoNotDependOnTheIndexOfTheUpgrade(t *testing.T) {
 			released.RulesVersion, upgraded.RulesVersion = 1, 1
 			for i, batch := range slices.Collect(slices.Chunk(original.Log, len(original.Log)/8)) {
 				if uint64(i) == seed {
-					upgraded.Restart(func() { upgraded.RulesVersion = statemachine.RulesVersion })
+					upgraded.Restart(func() { upgraded.RulesVersion = 2 })
+				}
+				// Version 3 settles more claims in a tick, so both states must reach it at the same entry.
+				if uint64(i) == seed+3 {
+					released.RulesVersion, upgraded.RulesVersion = statemachine.RulesVersion, statemachine.RulesVersion
 				}
 				released.ReplayEntries(batch)
 				upgraded.ReplayEntries(batch)
