@@ -6,36 +6,46 @@ import (
 	"time"
 )
 
-const (
-	// minBalancedCount attempts in progress keep one replica busy, so further calls start at the others.
-	minBalancedCount = 128
-	// failurePenalty is how long after a failed attempt a replica gets none of those calls.
-	failurePenalty = 10 * time.Second
-)
+// failurePenalty is how long calls avoid a replica after it has failed. It then gets one call for each failurePenalty
+// until it answers.
+const failurePenalty = 2 * time.Second
 
-// balancer spreads the calls of a busy client over the replicas. It is safe for concurrent use.
+// balancer selects the replica of each attempt. It is safe for concurrent use.
 type balancer struct {
 	mutex    sync.Mutex
 	replicas []replicaLoad
 }
 
 type replicaLoad struct {
-	attemptCount    int
-	lastFailureTime time.Time
+	attemptCount int
+	// avoidedUntil is zero unless the replica has failed since its last answer.
+	avoidedUntil time.Time
 }
 
-// selectReplica returns the first replica from currentIndex on that is not busy, or else the least busy one.
-func (b *balancer) selectReplica(currentIndex int64) (selectedIndex int64) {
+// selectReplica returns a replica whose element of isExcluded is false or missing, and an avoided one only if there is no
+// other. If balancesLoad, it is the one with the fewest attempts in flight. Ties go to the first from firstIndex on.
+func (b *balancer) selectReplica(firstIndex int64, isExcluded []bool, balancesLoad bool) (selectedIndex int64, isAvoided bool) {
+	const avoidedCost = math.MaxInt32 / 2
+	now := time.Now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	minCount := math.MaxInt
-	for offset := 0; offset < len(b.replicas) && minCount >= minBalancedCount; offset++ {
-		index := (currentIndex + int64(offset)) % int64(len(b.replicas))
-		if load := b.replicas[index]; load.attemptCount < minCount && (offset == 0 || time.Since(load.lastFailureTime) > failurePenalty) {
-			selectedIndex, minCount = index, load.attemptCount
+	minCost := math.MaxInt
+	for offset := range int64(len(b.replicas)) {
+		index, cost := (firstIndex+offset)%int64(len(b.replicas)), 0
+		if balancesLoad {
+			cost = b.replicas[index].attemptCount
+		}
+		if now.Before(b.replicas[index].avoidedUntil) {
+			cost += avoidedCost
+		}
+		if cost < minCost && (isExcluded == nil || !isExcluded[index]) {
+			selectedIndex, minCost = index, cost
 		}
 	}
-	return selectedIndex
+	if selected := &b.replicas[selectedIndex]; !selected.avoidedUntil.IsZero() && minCost < avoidedCost {
+		selected.avoidedUntil = now.Add(failurePenalty)
+	}
+	return selectedIndex, minCost >= avoidedCost
 }
 
 func (b *balancer) startAttempt(index int64) {
@@ -44,14 +54,16 @@ func (b *balancer) startAttempt(index int64) {
 	b.replicas[index].attemptCount++
 }
 
-func (b *balancer) finishAttempt(index int64) {
+func (b *balancer) finishAttempt(index int64, hasSucceeded bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.replicas[index].attemptCount--
+	if b.replicas[index].attemptCount--; hasSucceeded {
+		b.replicas[index].avoidedUntil = time.Time{}
+	}
 }
 
 func (b *balancer) recordFailure(index int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.replicas[index].lastFailureTime = time.Now()
+	b.replicas[index].avoidedUntil = time.Now().Add(failurePenalty)
 }

@@ -2,23 +2,41 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyABusyClientUsesOtherHealthyReplicas(t *testing.T) {
-	load := balancer{replicas: make([]replicaLoad, 4)}
-	load.recordFailure(2)
-	attemptCounts := make([]int, 4)
-	startAttempts := func(count int) {
-		for range count {
-			index := load.selectReplica(1)
-			load.startAttempt(index)
-			attemptCounts[index]++
-		}
+// startAttempts returns how many of count balanced attempts each replica gets.
+func (b *balancer) startAttempts(count int) []int {
+	attemptCounts := make([]int, len(b.replicas))
+	for range count {
+		index, _ := b.selectReplica(1, nil, true)
+		b.startAttempt(index)
+		attemptCounts[index]++
 	}
-	startAttempts(minBalancedCount + 1)
-	require.Equal(t, []int{0, minBalancedCount, 0, 1}, attemptCounts)
-	startAttempts(900 - minBalancedCount - 1)
-	require.Equal(t, []int{300, 300, 0, 300}, attemptCounts)
+	return attemptCounts
+}
+
+func TestCallsGoToTheReplicaWithTheFewestAttemptsInFlight(t *testing.T) {
+	load := balancer{replicas: make([]replicaLoad, 3)}
+	require.Equal(t, []int{0, 1, 0}, load.startAttempts(1))
+	require.Equal(t, []int{10, 9, 10}, load.startAttempts(29))
+	for range 5 {
+		load.finishAttempt(2, true)
+	}
+	require.Equal(t, []int{0, 0, 5}, load.startAttempts(5))
+}
+
+func TestFailedReplicaGetsOneCallForEachPenaltyUntilItAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		load := balancer{replicas: make([]replicaLoad, 3)}
+		load.recordFailure(2)
+		require.Equal(t, []int{10, 10, 0}, load.startAttempts(20))
+		time.Sleep(failurePenalty)
+		require.Equal(t, []int{10, 10, 1}, load.startAttempts(21))
+		load.finishAttempt(2, true)
+		require.Equal(t, []int{0, 0, 20}, load.startAttempts(20))
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,8 +35,8 @@ const (
 
 // Config configures a Client.
 type Config struct {
-	// ReplicaURLs are tried in order, from a random one. The client stays with a replica until it fails, but
-	// spreads the claims and verdicts of over 128 concurrent calls over the others.
+	// ReplicaURLs are tried in order, from a random one. Sequential calls stay with a replica until it fails, or is silent
+	// for 500 ms while another answers. Concurrent claims and verdicts go to the replica with the fewest calls in flight.
 	ReplicaURLs []string
 	// StartsAtFirstReplica starts with ReplicaURLs[0] instead and spreads nothing, for a caller that lists its nearest
 	// replica first.
@@ -83,7 +84,12 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	probeClient, err := newHTTPClient(config.CACertificate, config.DialContext)
+	if err != nil {
+		return nil, err
+	}
 	replicas := &replicaSet{
+		silence:    silenceDetector{httpClient: probeClient, startTime: time.Now(), heardAt: make([]atomic.Int64, len(config.ReplicaURLs))},
 		httpClient: httpClient, load: balancer{replicas: make([]replicaLoad, len(config.ReplicaURLs))}, resendSlots: semaphore.NewWeighted(maxResentClaims),
 	}
 	if !config.StartsAtFirstReplica {
@@ -118,6 +124,7 @@ func (c *Client) NewAdmin(token string) bcrv1connect.AdminServiceClient {
 // Close closes the idle connections.
 func (c *Client) Close() {
 	c.replicas.httpClient.CloseIdleConnections()
+	c.replicas.silence.httpClient.CloseIdleConnections()
 }
 
 // GetAttemptURL returns the URL of the replica that an attempt goes to. ctx must be the context that one of

@@ -9,12 +9,14 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
@@ -44,6 +46,7 @@ type replicaSet struct {
 	credentials  *credential.Issuer
 	currentIndex atomic.Int64
 	load         balancer
+	silence      silenceDetector
 	resendSlots  *semaphore.Weighted
 	sealedCount  atomic.Uint64
 }
@@ -71,7 +74,12 @@ func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
 		response.Body.Close()
 		return nil, proxyRefusal(response.StatusCode)
 	}
-	response.Body = upload.WatchResponse(response.Body, func() { upload.ExtendTimeout(request.Context(), 0) })
+	index := int64(slices.Index(s.urls, target))
+	s.silence.recordData(index)
+	response.Body = upload.WatchResponse(response.Body, func() {
+		s.silence.recordData(index)
+		upload.ExtendTimeout(request.Context(), 0)
+	})
 	return response, nil
 }
 
@@ -111,18 +119,27 @@ func isProxyRefusal(response *http.Response) bool {
 	}
 }
 
-// failover is one call's round-robin iteration over the replicas.
+// failover is one call's iteration over the replicas, in rounds that try each replica once.
 type failover struct {
 	replicas     *replicaSet
 	index        int64
-	failureCount int
-	backoff      wait.Backoff
+	balancesLoad bool
+	// waitsForTimeout disables cancelOnSilence.
+	waitsForTimeout bool
+	failureCount    int
+	// hasFailed marks the replicas of the current round. It is nil before the first failure.
+	hasFailed []bool
+	// isAvoided reports that the replica at index has failed recently, like all that remain in this round.
+	isAvoided bool
+	backoff   wait.Backoff
 }
 
-func (s *replicaSet) startFailover(ctx context.Context) failover {
-	started := failover{replicas: s, index: s.currentIndex.Load(), backoff: wait.Backoff{Min: minBackoff, Max: maxBackoff}}
+func (s *replicaSet) startFailover(ctx context.Context, balancesLoad bool) failover {
+	started := failover{replicas: s, balancesLoad: balancesLoad, backoff: wait.Backoff{Min: minBackoff, Max: maxBackoff}}
 	if index, ok := ctx.Value(firstReplicaKey{}).(int); ok && index >= 0 && index < len(s.urls) {
 		started.index = int64(index)
+	} else {
+		started.index, started.isAvoided = s.load.selectReplica(s.currentIndex.Load(), nil, balancesLoad)
 	}
 	return started
 }
@@ -136,17 +153,18 @@ func (f *failover) bindContext(ctx context.Context) context.Context {
 // selectNextReplica moves to the next replica, after a backoff if every replica has failed once more. It returns
 // false if ctx has ended.
 func (f *failover) selectNextReplica(ctx context.Context) bool {
-	replicaCount := len(f.replicas.urls)
-	nextIndex := (f.index + 1) % int64(replicaCount)
-	if !errors.Is(ctx.Err(), context.Canceled) {
-		f.replicas.currentIndex.CompareAndSwap(f.index, nextIndex)
-	}
-	f.index = nextIndex
+	replicaCount, failedIndex := len(f.replicas.urls), f.index
 	if f.failureCount++; f.failureCount == 1 {
+		f.hasFailed = make([]bool, replicaCount)
 		f.backoff.Reset()
 	}
-	if f.failureCount%replicaCount == 0 {
-		return f.backoff.Sleep(ctx) == nil
+	if f.hasFailed[failedIndex] = true; f.failureCount%replicaCount == 0 {
+		clear(f.hasFailed)
+		_ = f.backoff.Sleep(ctx) // The result reports the end of ctx.
+	}
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		f.index, f.isAvoided = f.replicas.load.selectReplica(failedIndex+1, f.hasFailed, f.balancesLoad)
+		f.replicas.currentIndex.CompareAndSwap(failedIndex, f.index)
 	}
 	return ctx.Err() == nil
 }
@@ -166,25 +184,20 @@ func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-func (r retrier) startFailover(ctx context.Context, procedure string) failover {
-	started := r.replicas.startFailover(ctx)
-	if r.balancesLoad && responseFactories[procedure] != nil && ctx.Value(firstReplicaKey{}) == nil {
-		started.index = r.replicas.load.selectReplica(started.index)
-	}
-	return started
-}
-
 func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest) (connect.AnyResponse, error) {
 	isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
 	isClaim := request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
-	target, attemptTimeout, retryDeadline := r.startFailover(ctx, request.Spec().Procedure), r.attemptTimeout, time.Now().Add(r.retryTimeout)
+	target := r.replicas.startFailover(ctx, r.balancesLoad && responseFactories[request.Spec().Procedure] != nil)
+	// An upload can delay a probe on its link, and an operator's command is too expensive to repeat.
+	target.waitsForTimeout = r.attemptTimeout == adminAttemptTimeout || isClaim && proto.Size(request.Any().(proto.Message)) > upload.LargeBytes
+	attemptTimeout, retryDeadline := r.attemptTimeout, time.Now().Add(r.retryTimeout)
 	overloadBackoff := wait.Backoff{Min: minOverloadBackoff, Max: maxOverloadBackoff}
 	mayBeApplied, wasOverloaded, isEveryURLMisconfigured := false, false, true
 	for {
-		attemptCtx := upload.WithRetryTime(target.bindContext(ctx), time.Until(retryDeadline))
-		r.replicas.load.startAttempt(target.index)
-		response, wasSent, err := sendAttempt(attemptCtx, next, request, attemptTimeout)
-		r.replicas.load.finishAttempt(target.index)
+		response, wasSent, err := target.sendAttempt(upload.WithRetryTime(ctx, time.Until(retryDeadline)), next, request, attemptTimeout)
+		if err == nil && hasUnconfirmedVerdict(response) {
+			return target.findConfirmedResponse(ctx, response, next, request, attemptTimeout), nil
+		}
 		if err == nil {
 			if isClaim {
 				r.replicas.sealedCount.Add(1)
@@ -205,7 +218,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 			wasOverloaded = true
 		}
 		isRetryable := apierror.IsRetryable(failure)
-		if (isRetryable && failure.Reason != apierror.Overloaded) || isMisconfiguration(err) {
+		if (isReplicaFailure(failure.Reason) && connect.CodeOf(err) != connect.CodeCanceled) || isMisconfiguration(err) {
 			r.replicas.load.recordFailure(target.index)
 		}
 		if isMisconfiguration(err) {
@@ -220,11 +233,17 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 }
 
 // sendAttempt makes one attempt. wasSent is false if the attempt never had a connection.
-func sendAttempt(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest, timeout time.Duration) (response connect.AnyResponse, wasSent bool, err error) {
+func (f *failover) sendAttempt(
+	ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest, timeout time.Duration,
+) (response connect.AnyResponse, wasSent bool, err error) {
+	ctx, stopMonitoring := f.cancelOnSilence(f.bindContext(ctx), probeDelay)
+	defer stopMonitoring()
 	ctx, cancel := upload.WithTimeout(ctx, timeout)
 	defer cancel()
 	var wasConnected atomic.Bool
+	f.replicas.load.startAttempt(f.index)
 	response, err = next(traceConnection(ctx, &wasConnected), request)
+	f.replicas.load.finishAttempt(f.index, err == nil)
 	return response, wasConnected.Load(), err
 }
 
@@ -237,6 +256,11 @@ func traceConnection(ctx context.Context, wasConnected *atomic.Bool) context.Con
 		upload.ExtendTimeout(ctx, 0) // After a long wait for the connection, an early timeout would close it.
 	}}
 	return httptrace.WithClientTrace(context.WithValue(ctx, wasConnectedKey{}, wasConnected), trace)
+}
+
+// isReplicaFailure reports whether the replica that ended an attempt with reason would probably fail the next one too.
+func isReplicaFailure(reason apierror.Reason) bool {
+	return reason == apierror.Unavailable || reason == apierror.NoQuorum || reason == apierror.Recovering || reason == apierror.StorageFailure
 }
 
 // isMisconfiguration reports whether err shows a wrong URL, proxy setting or certificate authority, which no retry overcomes.

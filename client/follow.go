@@ -16,6 +16,8 @@ import (
 const (
 	decisionsIdleTimeout = 5 * time.Second
 	sweepIdleTimeout     = time.Second
+	// minStreamProbeDelay exceeds the heartbeat interval of the sweep and verdict streams.
+	minStreamProbeDelay = 400 * time.Millisecond
 )
 
 // errStreamComplete ends followStream without an error.
@@ -54,15 +56,18 @@ type openStreamFunc[Request, Response any] func(context.Context, *Request) (*con
 
 // followStream reopens a stream on the next replica after each failure. handle must advance request.
 func followStream[Request, Response any](ctx context.Context, client *Client, open openStreamFunc[Request, Response], request *Request, idleTimeout time.Duration, handle func(*Response) error) error {
-	target := client.replicas.startFailover(ctx)
+	target := client.replicas.startFailover(ctx, false)
 	lastResponseTime := time.Now()
 	for {
 		var handleErr error
-		streamErr := readStream(target.bindContext(ctx), open, request, idleTimeout, func(response *Response) bool {
+		streamCtx, cancelStream := target.cancelOnSilence(target.bindContext(ctx), max(idleTimeout/4, minStreamProbeDelay))
+		streamErr := readStream(streamCtx, open, request, idleTimeout, func(response *Response) bool {
+			client.replicas.silence.recordData(target.index)
 			handleErr = handle(response)
 			lastResponseTime, target.failureCount = time.Now(), 0
 			return handleErr == nil
 		})
+		cancelStream()
 		if errors.Is(handleErr, errStreamComplete) {
 			return nil
 		}

@@ -37,7 +37,7 @@ func (c *Client) FollowVerdicts(ctx context.Context, request *bcrv1.StreamVerdic
 		return c.StreamVerdicts(ctx, shard)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	replicaIndex := int(c.replicas.startFailover(ctx).index)
+	replicaIndex := int(c.replicas.startFailover(ctx, false).index)
 	for _, shard := range shards {
 		ctx := WithFirstReplica(ctx, replicaIndex%len(c.replicas.urls))
 		if !c.config.StartsAtFirstReplica {

@@ -69,7 +69,7 @@ export class Client {
 
   /**
    * Reports the changes of the verdicts on any number of wallets until options.signal aborts, and resumes on another replica
-   * after a failure. It rejects if the request is invalid or onChange fails.
+   * after a failure. It rejects if the request is invalid, if onChange fails, or if no replica has answered for retryTimeoutMs.
    */
   followVerdicts(wallets: readonly string[], policy: Policy, options: FollowOptions): Promise<void> {
     return followVerdicts(this.#transport, wallets, policy, options);

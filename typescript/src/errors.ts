@@ -8,21 +8,18 @@ export class RegistryError extends Error {
   readonly retryable: boolean;
   /** The refusal is stored under the request's id, so every attempt gets it. */
   readonly stored: boolean;
+  /** No attempt of the same signed request has taken effect, or ever will. */
+  readonly isConclusive: boolean;
 
   constructor(
     readonly reason: Reason,
     message: string,
-    { retryable = false, stored = false } = {},
+    { retryable = false, stored = false, conclusive = false } = {},
   ) {
     super(message);
     this.retryable = retryable;
     this.stored = stored;
-  }
-
-  /** No attempt of the same signed request has taken effect, or ever will. */
-  get isConclusive(): boolean {
-    const isPermanent = this.reason >= Reason.INVALID_ARGUMENT && this.reason <= Reason.EXPIRED;
-    return this.stored || (isPermanent && this.reason !== Reason.WRONG_EPOCH);
+    this.isConclusive = conclusive || stored;
   }
 }
 

@@ -1,59 +1,71 @@
 import type { DescMessage, DescMethodStreaming, DescMethodUnary, MessageInitShape } from "@bufbuild/protobuf";
 import { MethodOptions_IdempotencyLevel } from "@bufbuild/protobuf/wkt";
-import { Code, ConnectError, type Transport } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-web";
+import { Code, ConnectError, type Transport, type UnaryResponse } from "@connectrpc/connect";
 import { convertError, getWriteOutcome, RegistryError } from "./errors.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
+import { type Verdict, VerdictReason } from "./generated/bcr/v1/verdict_pb.js";
+import { probeDelayMs, recordAnswer, recordFailure, type Server, ServerSet, sleep } from "./servers.js";
 
-const maxBackoffMs = 500;
+const maxBackoffMs = 200;
 const timeoutGrowthFactor = 1.5;
 const maxStreamTimeoutMs = 60_000;
+/** Exceeds the heartbeat interval of a stream. */
+const streamProbeDelayMs = 750;
 /** About 1 Mbit/s. */
 const minUploadBytesPerMs = 128;
 
 export interface FailoverOptions {
   /** Bounds a call's first attempt, and grows by half after each timeout. Uploading members adds to it. Default 3 s. */
   attemptTimeoutMs?: number;
-  /** The time after which a call that has tried every URL starts no further attempt. Default 15 s. */
+  /** The time after which a call that has tried every URL, or a stream without a response, starts no further attempt. Default 15 s. */
   retryTimeoutMs?: number;
   fetch?: typeof fetch;
 }
 
-/** A Connect transport that stays with one of several servers until it fails, and resends unary calls to the next. */
+/** A Connect transport that spreads concurrent calls over several servers, and resends a unary call to another after a failure. */
 export class FailoverTransport implements Transport {
-  readonly #servers: { url: string; transport: Transport }[];
+  readonly #servers: ServerSet;
   readonly #attemptTimeoutMs: number;
   readonly #retryTimeoutMs: number;
-  #currentIndex: number;
 
   constructor(urls: readonly string[], { attemptTimeoutMs = 3000, retryTimeoutMs = 15_000, fetch }: FailoverOptions) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url))) {
       throw new RegistryError(Reason.INVALID_ARGUMENT, `expected one or more http or https URLs, got ${JSON.stringify(urls)}`);
     }
-    this.#servers = urls.map((url) => ({
-      url,
-      transport: createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch }),
-    }));
+    this.#servers = new ServerSet(urls, fetch);
     this.#attemptTimeoutMs = attemptTimeoutMs;
     this.#retryTimeoutMs = retryTimeoutMs;
-    this.#currentIndex = Math.floor(Math.random() * urls.length);
   }
 
   get currentUrl(): string {
-    return this.#servers[this.#currentIndex].url;
+    return this.#servers.current.url;
   }
 
-  /** Yields the server of each attempt, round-robin, with a backoff after each round. */
-  async *#iterateServers(signal?: AbortSignal) {
-    const serverCount = this.#servers.length;
-    for (let index = this.#currentIndex, attemptCount = 1; ; attemptCount++) {
+  /** Yields the attempts of one call, in rounds that try each server once, with a backoff after each round. */
+  async *#iterateAttempts(silenceMs: number, signal?: AbortSignal) {
+    const triedServers = new Set<Server>();
+    for (;;) {
       signal?.throwIfAborted();
-      yield { ...this.#servers[index], hasTriedAll: attemptCount >= serverCount };
-      const nextIndex = (index + 1) % serverCount;
-      if (this.#currentIndex === index) this.#currentIndex = nextIndex;
-      index = nextIndex;
-      if (attemptCount % serverCount === 0) await sleepForBackoff();
+      const { server, isAvoided } = this.#servers.selectServer(triedServers);
+      const endsRound = triedServers.add(server).size === this.#servers.size;
+      const attempt = new AbortController();
+      const abortAttempt = () => attempt.abort();
+      const stopMonitoring = this.#servers.abortOnSilence(server, attempt, silenceMs);
+      signal?.addEventListener("abort", abortAttempt);
+      server.attemptCount++;
+      try {
+        yield { server, attempt, isAvoided, endsRound, triedServers };
+      } finally {
+        server.attemptCount--;
+        signal?.removeEventListener("abort", abortAttempt);
+        stopMonitoring();
+        abortAttempt();
+      }
+      if (triedServers.size === this.#servers.size) {
+        triedServers.clear();
+        await sleepForBackoff();
+      }
     }
   }
 
@@ -69,24 +81,35 @@ export class FailoverTransport implements Transport {
     const callDeadline = performance.now() + (callTimeoutMs || Infinity);
     const retryDeadline = performance.now() + this.#retryTimeoutMs;
     const { provenMembers } = input as { provenMembers?: Uint8Array };
-    let timeoutMs = this.#attemptTimeoutMs + (provenMembers?.length ?? 0) / minUploadBytesPerMs;
+    const uploadMs = (provenMembers?.length ?? 0) / minUploadBytesPerMs;
+    let timeoutMs = this.#attemptTimeoutMs + uploadMs;
     let mayBeApplied = false;
     let lastFailure!: RegistryError;
-    for await (const { url, transport, hasTriedAll } of this.#iterateServers(signal)) {
-      const startTime = performance.now();
+    let hasTriedAll = false;
+    // Only its own replica may be cut off from the attestors, so the rest of the round looks for a better response.
+    let unconfirmed: UnaryResponse<Input, Output> | undefined;
+    for await (const { server, attempt, isAvoided, endsRound } of this.#iterateAttempts(probeDelayMs + uploadMs, signal)) {
+      if (unconfirmed && isAvoided) break;
+      hasTriedAll ||= endsRound;
       try {
-        const attemptTimeoutMs = Math.max(Math.ceil(Math.min(timeoutMs, callDeadline - startTime)), 1);
-        return await transport.unary(method, signal, attemptTimeoutMs, header, input);
+        const attemptTimeoutMs = Math.max(Math.ceil(Math.min(timeoutMs, callDeadline - performance.now())), 1);
+        const response = await server.transport.unary(method, attempt.signal, attemptTimeoutMs, header, input);
+        recordAnswer(server);
+        if (!hasUnconfirmedVerdict(response.message)) return response;
+        unconfirmed = response;
       } catch (error) {
         signal?.throwIfAborted();
-        const { failure, isRefusal } = convertError(error, url);
+        const { failure, isRefusal } = convertError(error, server.url);
         lastFailure = failure;
         mayBeApplied ||= isWrite && !isRefusal;
+        if (!failure.retryable) break;
+        if (failure.reason !== Reason.OVERLOADED) recordFailure(server);
         if (ConnectError.from(error).code === Code.DeadlineExceeded) timeoutMs *= timeoutGrowthFactor;
       }
       const now = performance.now();
-      if (!lastFailure.retryable || now >= callDeadline || (hasTriedAll && now >= retryDeadline)) break;
+      if ((unconfirmed && endsRound) || now >= callDeadline || (hasTriedAll && now >= retryDeadline)) break;
     }
+    if (unconfirmed) return unconfirmed;
     throw mayBeApplied ? getWriteOutcome(lastFailure) : lastFailure;
   }
 
@@ -98,50 +121,58 @@ export class FailoverTransport implements Transport {
     header: HeadersInit | undefined,
     input: AsyncIterable<MessageInitShape<Input>>,
   ) {
-    return this.#servers[this.#currentIndex].transport.stream(method, signal, timeoutMs, header, input);
+    return this.#servers.current.transport.stream(method, signal, timeoutMs, header, input);
   }
 
   /**
    * Yields the messages of an endless stream with heartbeats. If it ends, fails or is silent for the attempt timeout,
-   * openStream is called again for the next server.
+   * openStream is called again for the next server. It throws once no server has responded for the retry timeout.
    */
   async *followStream<Response>(
     openStream: (transport: Transport, signal: AbortSignal) => AsyncIterable<Response>,
     { signal, onRetry }: RetryOptions,
   ): AsyncGenerator<Response> {
     let timeoutMs = this.#attemptTimeoutMs;
-    for await (const { url, transport } of this.#iterateServers(signal)) {
-      const attempt = new AbortController();
-      const abortAttempt = () => attempt.abort();
+    let lastResponseTime = performance.now();
+    for await (const { server, attempt, triedServers } of this.#iterateAttempts(streamProbeDelayMs, signal)) {
       const expireAttempt = () => {
         attempt.abort(new Error(`the stream was silent for ${Math.round(timeoutMs)} ms`));
-        timeoutMs = Math.min(timeoutMs * timeoutGrowthFactor, maxStreamTimeoutMs);
+        if (triedServers.size === this.#servers.size) timeoutMs = Math.min(timeoutMs * timeoutGrowthFactor, maxStreamTimeoutMs);
       };
-      signal?.addEventListener("abort", abortAttempt);
       let timer = setTimeout(expireAttempt, timeoutMs);
       try {
-        for await (const response of openStream(transport, attempt.signal)) {
+        for await (const response of openStream(server.transport, attempt.signal)) {
           clearTimeout(timer);
+          recordAnswer(server);
           yield response;
+          triedServers.clear();
+          triedServers.add(server);
           timeoutMs = this.#attemptTimeoutMs;
+          lastResponseTime = performance.now();
           timer = setTimeout(expireAttempt, timeoutMs);
         }
         throw new Error("the stream ended");
       } catch (error) {
         signal?.throwIfAborted();
-        const { failure } = convertError(error, url);
-        if (!failure.retryable) throw failure;
+        const { failure } = convertError(error, server.url);
+        const hasExpired = performance.now() - lastResponseTime >= this.#retryTimeoutMs;
+        if (!failure.retryable || hasExpired) throw failure;
         onRetry?.(failure);
       } finally {
         clearTimeout(timer);
-        signal?.removeEventListener("abort", abortAttempt);
-        abortAttempt();
       }
     }
   }
 }
 
-/** The options of an operation that retries through an outage of any length. */
+function hasUnconfirmedVerdict(response: object): boolean {
+  const { verdict, verdicts = [verdict] } = response as { verdict?: Verdict; verdicts?: (Verdict | undefined)[] };
+  return verdicts.some(
+    (element) => element?.reason === VerdictReason.SOURCE_UNCONFIRMED || element?.reason === VerdictReason.HEAD_UNCONFIRMED,
+  );
+}
+
+/** The options of an operation that retries after a failure. */
 export interface RetryOptions {
   signal?: AbortSignal;
   /** Receives each failure that is followed by another attempt. */
@@ -167,5 +198,5 @@ export async function sendUntilKnown<Response>(
 }
 
 function sleepForBackoff(): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, (maxBackoffMs * (1 + Math.random())) / 2));
+  return sleep((maxBackoffMs * (1 + Math.random())) / 2);
 }

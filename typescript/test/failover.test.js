@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, toBinary } from "@bufbuild/protobuf";
-import { Client, ErrorDetailSchema, Reason } from "@wuyan-lending/bcr";
+import { Client, ErrorDetailSchema, GetVerdictResponseSchema, Reason, VerdictReason } from "@wuyan-lending/bcr";
 
 const sendSuccess = () => new Response(new Uint8Array(), { headers: { "Content-Type": "application/proto" } });
 const resetConnection = () => Promise.reject(new TypeError("connection reset"));
@@ -16,7 +16,8 @@ function createRefusal(detail) {
 /** Returns a client whose nth attempt gets the nth of answers, without any network access. */
 function createScriptedClient(...answers) {
   const hosts = [];
-  const fetch = async (url, request) => answers[hosts.push(new URL(url).host) - 1](request);
+  const fetch = async (url, request) =>
+    url.endsWith("/readyz") ? sendSuccess() : answers[hosts.push(new URL(url).host) - 1](request);
   const replicaUrls = ["http://a.invalid", "http://b.invalid", "http://c.invalid"];
   return { registry: new Client({ replicaUrls, fetch, attemptTimeoutMs: 500, retryTimeoutMs: 0 }).registry, hosts };
 }
@@ -38,7 +39,13 @@ for (const [name, expected, ...answers] of [
   ["an overdraft", "INSUFFICIENT_FUNDS", overdraft],
   ["a lost attempt and an overdraft", "OUTCOME_UNKNOWN", resetConnection, overdraft],
   ["a lost attempt and a new epoch", "OUTCOME_UNKNOWN", resetConnection, createRefusal({ reason: Reason.WRONG_EPOCH })],
-  ["a lost attempt and expiry", "EXPIRED", resetConnection, createRefusal({ reason: Reason.EXPIRED })],
+  [
+    "a lost attempt and a settled claim",
+    "CLAIM_SETTLED",
+    resetConnection,
+    createRefusal({ reason: Reason.CLAIM_SETTLED, conclusive: true }),
+  ],
+  ["a lost attempt and expiry", "EXPIRED", resetConnection, createRefusal({ reason: Reason.EXPIRED, conclusive: true })],
   [
     "a lost attempt and a stored refusal",
     "BOND_OUT_OF_RANGE",
@@ -57,4 +64,43 @@ test("an aborted call makes no further attempt", async () => {
   const { registry, hosts } = createScriptedClient(withholdResponse);
   await assert.rejects(registry.getRegistry({}, { signal: AbortSignal.timeout(1) }), { name: "TimeoutError" });
   assert.equal(hosts.length, 1);
+});
+
+const sevenUrls = Array.from("abcdefg", (name) => `http://${name}.invalid`);
+
+test("concurrent calls go to the replicas with the fewest calls in flight", async () => {
+  const { registry, hosts } = createScriptedClient(...Array(6).fill(() => sleep(10).then(sendSuccess)));
+  await Promise.all(Array.from({ length: 6 }, () => registry.getRegistry({})));
+  assert.deepEqual(hosts.map((host) => host[0]).sort(), [..."aabbcc"]);
+});
+
+test("a call skips every silent replica without a timeout", async () => {
+  const calledUrls = [];
+  const fetch = async (url, request) => {
+    if (!url.endsWith("/readyz")) calledUrls.push(url);
+    return url.startsWith(workingUrl) ? sendSuccess() : withholdResponse(request);
+  };
+  const client = new Client({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 3_600_000 });
+  const workingUrl = sevenUrls.at(sevenUrls.indexOf(client.currentUrl) - 1);
+  await client.registry.getRegistry({});
+  assert.equal(calledUrls.length, 2);
+});
+
+test("an unconfirmed verdict is read from the other replicas", async () => {
+  const sendVerdict = (reason) => () =>
+    new Response(toBinary(GetVerdictResponseSchema, create(GetVerdictResponseSchema, { verdict: { reason } })), sendSuccess());
+  for (const lastReason of [VerdictReason.UNSPECIFIED, VerdictReason.SOURCE_UNCONFIRMED]) {
+    const { registry } = createScriptedClient(
+      sendVerdict(VerdictReason.SOURCE_UNCONFIRMED),
+      resetConnection,
+      sendVerdict(lastReason),
+    );
+    assert.equal((await registry.getVerdict({})).verdict.reason, lastReason);
+  }
+});
+
+test("followVerdicts fails once no replica has answered for the retry timeout", async () => {
+  const client = new Client({ replicaUrls: sevenUrls, fetch: resetConnection, retryTimeoutMs: 300 });
+  const following = client.followVerdicts([`0x${"1".repeat(40)}`], { nowTimestamp: 0n }, { onChange() {} });
+  await assert.rejects(following, { reason: Reason.UNAVAILABLE });
 });

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"path"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+)
+
+// Together these take about as long as an election. The measurements are in journal/client-failover.md.
+const (
+	// probeDelay is the silence after which a replica is probed, and the further silence after which the others are.
+	probeDelay = 150 * time.Millisecond
+	// probeTimeout is the time that a replica has to answer after the first of the others has.
+	probeTimeout = 200 * time.Millisecond
+)
+
+var errSilent = errors.New("the replica is silent while others answer")
+
+// silenceDetector tells a paused or unreachable replica from one that is working on a slow request, long before the
+// attempt times out. Unlike a hedged request, a probe adds no work to a cluster that is overloaded.
+type silenceDetector struct {
+	// httpClient has its own connections, so that a probe never waits behind calls.
+	httpClient *http.Client
+	startTime  time.Time
+	// heardAt holds the time of each replica's last data, as a duration since startTime.
+	heardAt []atomic.Int64
+	checks  singleflight.Group
+}
+
+func (d *silenceDetector) recordData(index int64) {
+	d.heardAt[index].Store(int64(time.Since(d.startTime)))
+}
+
+func (d *silenceDetector) isHeardSince(index int64, cutoff time.Time) bool {
+	return time.Duration(d.heardAt[index].Load()) >= cutoff.Sub(d.startTime)
+}
+
+// cancelOnSilence returns a copy of ctx that ends with errSilent if the current replica sends nothing for delay and then
+// fails a probe.
+func (f *failover) cancelOnSilence(ctx context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
+	replicas, index := f.replicas, f.index
+	if len(replicas.urls) == 1 || f.waitsForTimeout {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(delay, func() {
+		for replicas.silence.isHeardSince(index, time.Now().Add(-delay)) || !replicas.isSilent(index) {
+			if wait.Sleep(ctx, probeDelay) != nil {
+				return
+			}
+		}
+		cancel(errSilent)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// isSilent shares one call of probeReplicas among all attempts that wait for the replica at index.
+func (s *replicaSet) isSilent(index int64) bool {
+	result, _, _ := s.silence.checks.Do(strconv.FormatInt(index, 10), func() (any, error) { return s.probeReplicas(index), nil })
+	return result.(bool)
+}
+
+// probeReplicas reports whether the replica at suspectIndex is silent while another answers. It then records a failure of
+// every silent replica, so that a call does not wait for several of them in turn.
+func (s *replicaSet) probeReplicas(suspectIndex int64) (isSilent bool) {
+	startTime, answers := time.Now(), make(chan struct{}, len(s.urls))
+	waitForAnswer := func(timeout time.Duration) bool {
+		select {
+		case <-answers:
+			return true
+		case <-time.After(timeout):
+			return false
+		}
+	}
+	go s.sendProbe(suspectIndex, answers)
+	if waitForAnswer(probeDelay) || s.silence.isHeardSince(suspectIndex, startTime) {
+		return false
+	}
+	for index := range int64(len(s.urls)) {
+		if index != suspectIndex {
+			go s.sendProbe(index, answers)
+		}
+	}
+	if !waitForAnswer(dialTimeout) {
+		return false
+	}
+	time.Sleep(probeTimeout)
+	if s.silence.isHeardSince(suspectIndex, startTime) {
+		return false
+	}
+	for index := range int64(len(s.urls)) {
+		if !s.silence.isHeardSince(index, startTime) {
+			s.load.recordFailure(index)
+		}
+	}
+	return true
+}
+
+// sendProbe sends to answers if the replica at index responds, with any status.
+func (s *replicaSet) sendProbe(index int64, answers chan<- struct{}) {
+	const maxBodyBytes = 4 << 10
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel()
+	request := &http.Request{Method: http.MethodGet, URL: s.urls[index].JoinPath("readyz"), Header: http.Header{}}
+	request.URL.Path = path.Join("/", request.URL.Path)
+	response, err := s.silence.httpClient.Do(request.WithContext(ctx))
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	s.silence.recordData(index)
+	answers <- struct{}{}
+	_, _ = io.CopyN(io.Discard, response.Body, maxBodyBytes) // Reading to the end keeps the connection.
+}

@@ -1,0 +1,75 @@
+package client_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/client"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// startSilentReplicas returns the URLs of servers that never answer, and the number of their requests other than probes.
+func startSilentReplicas(t *testing.T, count int) (urls []string, callCount *atomic.Int64) {
+	callCount = new(atomic.Int64)
+	for range count {
+		urls = append(urls, startServer(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/readyz" {
+				callCount.Add(1)
+			}
+			<-t.Context().Done()
+		})))
+	}
+	return urls, callCount
+}
+
+func TestCallSkipsEverySilentReplicaWithoutATimeout(t *testing.T) {
+	t.Parallel()
+	urls, silentCallCount := startSilentReplicas(t, 3)
+	registry := newClient(t, client.Config{ReplicaURLs: append(urls, startReplica(t, &fakeReplica{})), AttemptTimeout: time.Hour})
+	_, err := registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{Wallet: "0x01"})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, silentCallCount.Load())
+}
+
+func TestSlowCallStaysWithAReplicaThatAnswersProbes(t *testing.T) {
+	t.Parallel()
+	probes := make(chan struct{}, 100)
+	slowURL := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/readyz" {
+			probes <- struct{}{}
+			return
+		}
+		for range 4 {
+			<-probes
+		}
+		writer.Header().Set("Content-Type", "application/proto")
+	}))
+	otherURLs, otherCallCount := startSilentReplicas(t, 1)
+	registry := newClient(t, client.Config{ReplicaURLs: append([]string{slowURL}, otherURLs...), AttemptTimeout: time.Hour})
+	_, err := registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
+	require.NoError(t, err)
+	require.Zero(t, otherCallCount.Load())
+}
+
+func TestUnconfirmedVerdictIsReadFromTheOtherReplicas(t *testing.T) {
+	startReplica := func(reason bcrv1.VerdictReason) string {
+		body, err := proto.Marshal(&bcrv1.GetVerdictResponse{Verdict: &bcrv1.Verdict{Reason: reason}})
+		require.NoError(t, err)
+		return startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "application/proto")
+			_, _ = writer.Write(body)
+		}))
+	}
+	const unconfirmed, confirmed = bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED, bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED
+	for _, lastReason := range []bcrv1.VerdictReason{confirmed, unconfirmed} {
+		urls := []string{startReplica(unconfirmed), startServer(t, http.NotFoundHandler()), startReplica(lastReason)}
+		response, err := newClient(t, client.Config{ReplicaURLs: urls}).GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
+		require.NoError(t, err)
+		require.Equal(t, lastReason, response.GetVerdict().GetReason())
+	}
+}

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func isUnconfirmed(verdict *bcrv1.Verdict) bool {
+	reason := verdict.GetReason()
+	return reason == bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED || reason == bcrv1.VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED
+}
+
+// hasUnconfirmedVerdict reports whether response has a verdict that its replica could not confirm with the attestors or a quorum.
+func hasUnconfirmedVerdict(response connect.AnyResponse) bool {
+	switch message := response.Any().(type) {
+	case interface{ GetVerdict() *bcrv1.Verdict }:
+		return isUnconfirmed(message.GetVerdict())
+	case interface{ GetVerdicts() []*bcrv1.Verdict }:
+		return slices.ContainsFunc(message.GetVerdicts(), isUnconfirmed)
+	default:
+		return false
+	}
+}
+
+// findConfirmedResponse repeats a call once on each other working replica, because only the one that sent unconfirmed
+// may be cut off. It returns unconfirmed if none has a better response.
+func (f *failover) findConfirmedResponse(
+	ctx context.Context, unconfirmed connect.AnyResponse, next connect.UnaryFunc, request connect.AnyRequest, timeout time.Duration,
+) connect.AnyResponse {
+	for (f.failureCount+1)%len(f.replicas.urls) != 0 && f.selectNextReplica(ctx) && !f.isAvoided {
+		if response, _, err := f.sendAttempt(ctx, next, request, timeout); err == nil && !hasUnconfirmedVerdict(response) {
+			return response
+		}
+	}
+	return unconfirmed
+}

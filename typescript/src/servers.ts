@@ -1,0 +1,118 @@
+import type { Transport } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-web";
+
+/** How long calls avoid a server after it has failed. It then gets one call for each such period until it answers. */
+const failurePenaltyMs = 2000;
+/** The silence after which a server is probed, and the further silence after which the others are. */
+export const probeDelayMs = 150;
+/** The time that a server has to answer a probe after the first of the others has. */
+const probeTimeoutMs = 200;
+const maxProbeDurationMs = 3000;
+
+/** The times are values of performance.now. */
+export interface Server {
+  readonly url: string;
+  readonly transport: Transport;
+  attemptCount: number;
+  /** 0 unless the server has failed since its last answer. */
+  avoidedUntil: number;
+  heardAt: number;
+  /** The probe in progress, which all waiting attempts share. It resolves to true if the server is silent. */
+  probe?: Promise<boolean>;
+}
+
+/** Selects the server of each attempt, and tells a silent server from one that is working on a slow request. */
+export class ServerSet {
+  readonly #servers: Server[];
+  readonly #fetch: typeof fetch;
+  /** The server that wins a tie, so that sequential calls stay with it. */
+  current: Server;
+
+  constructor(urls: readonly string[], customFetch?: typeof fetch) {
+    this.#fetch = (input, init) => (customFetch ?? fetch)(input, init);
+    this.#servers = urls.map((url) => ({
+      url,
+      transport: createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: customFetch }),
+      attemptCount: 0,
+      avoidedUntil: 0,
+      heardAt: -Infinity,
+    }));
+    this.current = this.#servers[Math.floor(Math.random() * urls.length)];
+  }
+
+  get size(): number {
+    return this.#servers.length;
+  }
+
+  /** Returns the server outside excluded with the fewest attempts in flight, and an avoided one only if there is no other. */
+  selectServer(excluded: ReadonlySet<Server>): { server: Server; isAvoided: boolean } {
+    const now = performance.now();
+    const firstIndex = this.#servers.indexOf(this.current);
+    const candidates = [...this.#servers.slice(firstIndex), ...this.#servers.slice(0, firstIndex)].filter(
+      (candidate) => !excluded.has(candidate),
+    );
+    const working = candidates.filter((candidate) => candidate.avoidedUntil <= now);
+    const isAvoided = working.length === 0;
+    const server = (isAvoided ? candidates : working).reduce((best, next) =>
+      next.attemptCount < best.attemptCount ? next : best,
+    );
+    if (server.avoidedUntil > 0 && !isAvoided) recordFailure(server);
+    if (excluded.has(this.current) || this.current.avoidedUntil > now) this.current = server;
+    return { server, isAvoided };
+  }
+
+  /** Aborts attempt if server sends nothing for delayMs and then fails a probe. The result stops the monitoring. */
+  abortOnSilence(server: Server, attempt: AbortController, delayMs: number): () => void {
+    let isStopped = this.size === 1;
+    const checkServer = async () => {
+      if (!isStopped && performance.now() - server.heardAt >= delayMs) {
+        server.probe ??= this.#probeServers(server).finally(() => {
+          server.probe = undefined;
+        });
+        if ((await server.probe) && !isStopped) attempt.abort(new Error("it is silent while others answer"));
+      }
+      if (!isStopped) timer = setTimeout(checkServer, probeDelayMs);
+    };
+    let timer = setTimeout(checkServer, delayMs + 1);
+    return () => {
+      isStopped = true;
+      clearTimeout(timer);
+    };
+  }
+
+  /** If suspect is silent while another answers, this records a failure of every silent server, so that no call tries them in turn. */
+  async #probeServers(suspect: Server): Promise<boolean> {
+    const startTime = performance.now();
+    const isSilent = (server: Server) => server.heardAt < startTime;
+    this.#sendProbe(suspect).catch(() => {});
+    await sleep(probeDelayMs);
+    if (!isSilent(suspect)) return false;
+    try {
+      await Promise.any(this.#servers.filter((server) => server !== suspect).map((server) => this.#sendProbe(server)));
+    } catch {
+      return false;
+    }
+    await sleep(probeTimeoutMs);
+    if (isSilent(suspect)) this.#servers.filter(isSilent).forEach(recordFailure);
+    return isSilent(suspect);
+  }
+
+  async #sendProbe(server: Server): Promise<void> {
+    const signal = AbortSignal.timeout(maxProbeDurationMs);
+    await this.#fetch(`${server.url.replace(/\/$/, "")}/readyz`, { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+    server.heardAt = performance.now();
+  }
+}
+
+export function recordAnswer(server: Server): void {
+  server.heardAt = performance.now();
+  server.avoidedUntil = 0;
+}
+
+export function recordFailure(server: Server): void {
+  server.avoidedUntil = performance.now() + failurePenaltyMs;
+}
+
+export function sleep(durationMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
