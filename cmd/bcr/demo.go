@@ -13,7 +13,7 @@ func init() { registerCommand(newDemoCommand) }
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "Show an honest and a false claim on a temporary cluster whose leader is killed",
+		Short: "Show an honest and a false claim on a temporary cluster that loses a whole host",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			binary, err := os.Executable()

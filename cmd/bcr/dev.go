@@ -14,6 +14,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
 )
 
 func init() { registerCommand(newDevCommand) }
@@ -21,7 +22,7 @@ func init() { registerCommand(newDevCommand) }
 const devSeriesTimeout = 20 * time.Second
 
 const devInstructions = `
-source:     %[1]s
+sources:    %[7]s
 replicas:   %[2]s
 logs:       %[3]s
 funded key: %[4]s (%[5]s)
@@ -45,16 +46,15 @@ func newDevCommand() *cobra.Command {
 	var extraEventsPath string
 	command := &cobra.Command{
 		Use:   "dev",
-		Short: "Run a source, replicas, watchers and keepers as separate processes on loopback",
-		Long: `Run a source, replicas, watchers and keepers as separate processes on loopback.
+		Short: "Run five hosts, each with every role, as separate processes on loopback",
+		Long: `Run five hosts, each with every role, as separate processes on loopback.
 
-The data is kept across restarts. The replica count, ports and sweep threshold are fixed by the first run.`,
+A host has an attestor, a source, a replica, an index server, a keeper and a watcher, and each threshold is a majority.
+With --source-dir, a JSON-RPC endpoint or a preset other than small, the chain is stored once: a single source holds every attestor key.
+
+The data is kept across restarts. The hosts, ports and sweep threshold are fixed by the first run.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config.DesignatedCount = min(config.WatcherCount, max(provision.DefaultWatcherCount, config.SweepThreshold))
-			if !command.Flags().Changed("sweep-threshold") {
-				config.SweepThreshold = min(config.SweepThreshold, config.DesignatedCount)
-			}
 			if extraEventsPath != "" {
 				config.SourceArgs = append(config.SourceArgs, "--extra-events", extraEventsPath)
 			}
@@ -63,10 +63,10 @@ The data is kept across restarts. The replica count, ports and sweep threshold a
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "data-dir", ".bcr", "`directory` for keys, data and logs")
-	flags.IntVar(&config.ReplicaCount, "replicas", 0, "number of replicas (default 5)")
-	flags.IntVar(&config.WatcherCount, "watchers", provision.DefaultWatcherCount, "number of watcher processes")
-	flags.IntVar(&config.KeeperCount, "keepers", provision.DefaultKeeperCount, "number of keeper processes")
-	flags.IntVar(&config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final")
+	flags.IntVar(&config.ReplicaCount, "replicas", 0, "number of hosts, each with one replica (default 5)")
+	flags.IntVar(&config.WatcherCount, "watchers", 0, "number of watcher processes (default: one for each host, or 3 with a single source)")
+	flags.IntVar(&config.KeeperCount, "keepers", 0, "number of keeper processes (default: one for each host, or 2 with a single source)")
+	flags.IntVar(&config.SweepThreshold, "sweep-threshold", 0, "designated watchers that must pass a claim before it is final (default: a majority)")
 	flags.IntVar(&config.PreferredBasePort, "base-port", 7400, "first of 200 consecutive `port`s; another range is used if one is taken")
 	flags.StringVar(&config.Preset, "preset", "", "simulated chain: small (default), medium or full")
 	flags.StringVar(&config.SourceDirectory, "source-dir", "", "existing source `directory` to serve, such as one from bcr source import")
@@ -82,13 +82,15 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
 		return err
 	}
-	config.SourceDirectory = cmp.Or(config.SourceDirectory, filepath.Join(config.Directory, "source"))
-	if err := describeEVMSource(command.Context(), config.SourceDirectory, config.SourceArgs); err != nil {
+	layout := provision.Layout(config.Directory)
+	sourceDirectory := cmp.Or(config.SourceDirectory, layout.SourceDirectory())
+	if err := describeEVMSource(command.Context(), sourceDirectory, config.SourceArgs); err != nil {
 		return err
 	}
-	if err := cmp.Or(addChainIDToGenesis(provision.Layout(config.Directory), config.SourceDirectory), addSignersToGenesis(provision.Layout(config.Directory))); err != nil {
+	if err := cmp.Or(addChainIDToGenesis(layout, sourceDirectory), addSignersToGenesis(layout)); err != nil {
 		return err
 	}
+	applyDevDefaults(command, &config)
 	fmt.Fprintln(command.OutOrStdout(), "Starting a cluster in", config.Directory)
 	cluster, err := devnet.Start(command.Context(), config)
 	if err != nil {
@@ -107,6 +109,28 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 	return nil
 }
 
+// applyDevDefaults chooses between hosts and a single source, and sets the counts that the command line leaves open.
+func applyDevDefaults(command *cobra.Command, config *devnet.Config) {
+	layout := provision.Layout(config.Directory)
+	_, sourceErr := os.Stat(layout.SourceDirectory())
+	isNewSmallChain := sourceErr != nil && cmp.Or(config.Preset, simulated.DefaultPreset) == simulated.DefaultPreset
+	config.HasHosts = layout.HasHosts() || isNewSmallChain && config.SourceDirectory == ""
+	watcherCount, keeperCount := provision.DefaultWatcherCount, provision.DefaultKeeperCount
+	if config.HasHosts {
+		watcherCount = cmp.Or(layout.CountHosts(), config.ReplicaCount, provision.DefaultReplicaCount)
+		keeperCount = watcherCount
+	}
+	setDefault := func(flagName string, field *int, value int) {
+		if !command.Flags().Changed(flagName) {
+			*field = value
+		}
+	}
+	setDefault("watchers", &config.WatcherCount, watcherCount)
+	setDefault("keepers", &config.KeeperCount, keeperCount)
+	config.DesignatedCount = min(config.WatcherCount, max(watcherCount, config.SweepThreshold))
+	setDefault("sweep-threshold", &config.SweepThreshold, provision.CountMajority(config.DesignatedCount))
+}
+
 func printDevInstructions(output io.Writer, cluster *devnet.Cluster) error {
 	keyPath := cluster.Layout.FundedKeyPath()
 	account, err := provision.EnsureAccountKey(keyPath)
@@ -114,6 +138,6 @@ func printDevInstructions(output io.Writer, cluster *devnet.Cluster) error {
 		return err
 	}
 	_, err = fmt.Fprintf(output, devInstructions, cluster.SourceURL, strings.Join(cluster.ListClientURLs(), " "),
-		cluster.LogDirectory(), keyPath, account, cluster.Layout.GenesisPath())
+		cluster.LogDirectory(), keyPath, account, cluster.Layout.GenesisPath(), strings.Join(cluster.SourceURLs, " "))
 	return err
 }

@@ -110,7 +110,7 @@ func TestKilledDevLeavesNoProcess(t *testing.T) {
 	}
 	directory := t.TempDir()
 	dev, _ := startDev(t, directory)
-	require.Equal(t, 8, countProcesses(directory))
+	require.Equal(t, 17, countProcesses(directory), "bcr dev, one watcher, and the five other daemons of 3 hosts")
 	require.NoError(t, dev.Process.Kill())
 	require.Error(t, dev.Wait())
 	require.Eventually(t, func() bool { return countProcesses(directory) == 0 }, 20*time.Second, 50*time.Millisecond)

@@ -52,7 +52,9 @@ class Cluster {
     const liquidations = Array.from({ length: 30 }, (_, index) => ({ height: 700 + index }));
     writeLiquidations(this.#eventsPath, oftenLiquidatedWallet, liquidations);
     appendFileSync(this.#eventsPath, readFileSync(extraEventsPath));
-    const chainArguments = ["--extra-events", this.#eventsPath, "--source-arg=--blocks=1000"];
+    // A source directory selects a single source, which the tests restart to add events.
+    const sourceArgument = `--source-dir=${join(this.dataDirectory, "source")}`;
+    const chainArguments = [sourceArgument, "--extra-events", this.#eventsPath, "--source-arg=--blocks=1000"];
     this.#spawnChild(
       ["dev", "--data-dir", this.dataDirectory, "--base-port=0", ...chainArguments, ...devArguments],
       "pipe",

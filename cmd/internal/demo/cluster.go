@@ -11,11 +11,15 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 )
 
-const liquidationHeight = 12_345
+const (
+	hostCount         = 5
+	liquidationHeight = 12_345
+)
 
 var (
 	cleanWallet      = common.HexToAddress("0x1111111111111111111111111111111111111111")
@@ -56,10 +60,12 @@ func startCluster(ctx context.Context, binary, directory string) (*devnet.Cluste
 	return devnet.Start(ctx, devnet.Config{
 		Binary:          binary,
 		Directory:       filepath.Join(directory, "cluster"),
-		WatcherCount:    3,
-		KeeperCount:     2,
-		DesignatedCount: 3,
-		SweepThreshold:  2,
+		HasHosts:        true,
+		ReplicaCount:    hostCount,
+		WatcherCount:    hostCount,
+		KeeperCount:     hostCount,
+		DesignatedCount: hostCount,
+		SweepThreshold:  provision.CountMajority(hostCount),
 		SourceArgs:      []string{"--extra-events", eventsPath},
 	})
 }

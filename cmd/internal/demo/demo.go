@@ -53,13 +53,13 @@ func Run(ctx context.Context, binary string, output io.Writer) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 
 	d := &demo{output: output, startTime: time.Now(), claimIDs: map[common.Address]string{}}
-	d.printf("Starting a source, 5 replicas, 3 watchers and 2 keepers as separate processes.")
+	d.printf("Starting %d hosts, each with an attestor, a source, a replica, an index, a keeper and a watcher.", hostCount)
 	if d.cluster, err = startCluster(ctx, binary, directory); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.cluster.Close()) }()
 	for _, step := range []func(context.Context) error{
-		d.connectClients, d.sealClaims, d.killLeader, d.checkFalseClaim, d.checkTruncatedClaim, d.checkCompleteClaim,
+		d.connectClients, d.sealClaims, d.killLeaderHost, d.checkFalseClaim, d.checkTruncatedClaim, d.checkCompleteClaim,
 		d.checkLaterLiquidation, d.checkLargeClaim, d.checkSupply,
 	} {
 		if err := step(ctx); err != nil {
@@ -141,13 +141,14 @@ func (d *demo) sealClaim(ctx context.Context, wallet common.Address, filter *cla
 	return seals[0], nil
 }
 
-func (d *demo) killLeader(ctx context.Context) error {
+func (d *demo) killLeaderHost(ctx context.Context) error {
 	leader, err := d.cluster.FindLeader(ctx)
 	if err != nil {
 		return err
 	}
-	leader.Kill()
-	d.printf("Killed the leader, replica %d.", leader.ID)
+	host := d.cluster.Hosts[leader.ID-1]
+	host.Kill()
+	d.printf("Killed all %d processes of host %d, whose replica was the leader. It stays down.", len(host.ListProcesses()), host.ID)
 	if leader, err = d.cluster.FindLeader(ctx); err != nil {
 		return err
 	}

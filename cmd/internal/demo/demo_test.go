@@ -19,7 +19,7 @@ func TestDemoRunsOutsideTheCheckoutAndLeavesNoFile(t *testing.T) {
 
 	require.NoError(t, err, "%s", output)
 	for _, expected := range []string{
-		"Killed the leader", "500 to watcher", "500 burned", "height 12345", "bond of 1000 is returned", "CLEAN from height 0",
+		"Killed all 6 processes of host", "whose replica was the leader", "500 to watcher", "500 burned", "height 12345", "bond of 1000 is returned", "CLEAN from height 0",
 		"UNKNOWN: heights 12345 to", "now EVENTS_FOUND", "10000 members", "supply is unchanged",
 	} {
 		require.Contains(t, string(output), expected)
