@@ -27,12 +27,17 @@ type EventProof struct {
 // ProveEvents proves the events of block at logIndexes under the checkpoint at checkpointHeight. The proofs
 // share one HeaderPath, and no memory with block.
 func (s Source) ProveEvents(log tlog.HashReader, block *Block, logIndexes []uint32, checkpointHeight uint64) ([]EventProof, error) {
+	var tree merkle.Tree
+	block.BuildTree(&tree)
+	return s.ProveEventsInTree(log, block, &tree, logIndexes, checkpointHeight)
+}
+
+// ProveEventsInTree is ProveEvents for a caller that keeps the result of block.BuildTree.
+func (s Source) ProveEventsInTree(log tlog.HashReader, block *Block, tree *merkle.Tree, logIndexes []uint32, checkpointHeight uint64) ([]EventProof, error) {
 	headerPath, err := s.ProveHeader(log, block.Height, checkpointHeight)
 	if err != nil {
 		return nil, err
 	}
-	var tree merkle.Tree
-	block.BuildTree(&tree)
 	header, eventCount := block.buildHeader(s.ID, tree.Root()), uint32(len(block.Events))
 	proofs := make([]EventProof, len(logIndexes))
 	for i, logIndex := range logIndexes {

@@ -38,12 +38,11 @@ func (p *Prover) ProveEvents(scope claim.Scope, checkpointHeight uint64, exclude
 	if err := p.checkProvable(&scope, checkpointHeight); err != nil {
 		return nil, err
 	}
-	block := p.takeBlock()
-	defer p.blockPool.Put(block)
-	if err := p.Blocks.ReadBlock(scope.FromHeight, block); err != nil {
+	block, err := p.hashedBlocks.loadBlock(p.Blocks, scope.FromHeight)
+	if err != nil {
 		return nil, err
 	}
-	return p.Headers.Source().ProveEvents(p.Headers, block, selectLastMatches(&scope, block, excludedLogIndexes), checkpointHeight)
+	return p.Headers.Source().ProveEventsInTree(p.Headers, &block.Block, &block.tree, selectLastMatches(&scope, &block.Block, excludedLogIndexes), checkpointHeight)
 }
 
 func (p *Prover) checkProvable(scope *claim.Scope, checkpointHeight uint64) error {

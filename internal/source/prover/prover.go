@@ -36,17 +36,9 @@ type Prover struct {
 
 	// largeClaimMutex is held by the one large claim that is starting its tasks.
 	largeClaimMutex sync.Mutex
-	// blockPool holds *ledger.Block values whose buffers Blocks can reuse.
-	blockPool sync.Pool
+	hashedBlocks    blockCache
 	// claimBuilders and taskBuilders hold *memberproof.Builder values, of the sizes that a claim and a task need.
 	claimBuilders, taskBuilders sync.Pool
-}
-
-func (p *Prover) takeBlock() *ledger.Block {
-	if block, ok := p.blockPool.Get().(*ledger.Block); ok {
-		return block
-	}
-	return new(ledger.Block)
 }
 
 // CompleteClaim finds and proves the events in the scope of statement, and sets its MemberCount and
