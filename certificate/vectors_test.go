@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"encoding/json"
 	"flag"
+	"math"
 	"math/big"
 	"os"
 	"slices"
@@ -30,6 +31,7 @@ var shouldUpdate = flag.Bool("update", false, "rewrite "+vectorsPath)
 var errorsByName = map[string]error{
 	"": nil, "WrongRegistry": ErrRegistry, "OldEpoch": ErrEpoch, "WrongPolicy": ErrPolicy, "UntrustedSignerSet": ErrSignerSet,
 	"InvalidSignatures": ErrSignatures, "WrongWallet": ErrWallet, "InvalidProof": ErrProof, "NotClean": ErrNotClean, "Expired": ErrExpired,
+	"FromFuture": ErrFromFuture,
 }
 
 type vector struct {
@@ -149,6 +151,9 @@ var vectorCases = []struct {
 	{"valid after signer changes", "", (*vectorBuilder).addTwoSuccessions},
 	{"valid from a later trusted set", "", func(b *vectorBuilder) { b.addTwoSuccessions(); b.trusted = b.Successions[0].NextSet }},
 	{"expired", "Expired", func(b *vectorBuilder) { b.required.NowTimestamp = sweptTimestamp + 3601 }},
+	{"valid at the maximum clock skew", "", func(b *vectorBuilder) { b.required.NowTimestamp = sweptTimestamp - 60 }},
+	{"from the future", "FromFuture", func(b *vectorBuilder) { b.required.NowTimestamp = sweptTimestamp - 61 }},
+	{"dated at the largest timestamp", "FromFuture", func(b *vectorBuilder) { b.Verdict.SweptTimestamp = math.MaxUint64; b.signStatement() }},
 	{"events found", "NotClean", func(b *vectorBuilder) {
 		b.Verdict = &Verdict{Wallet: b.Verdict.Wallet, Kind: bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND}
 		b.signStatement()

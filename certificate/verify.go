@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -26,6 +27,8 @@ var (
 	// ErrNotClean means that the certificate is authentic and its verdict is not CLEAN. The age of such a verdict is not checked.
 	ErrNotClean = errors.New("certified verdict is not CLEAN")
 	ErrExpired  = errors.New("certificate has expired")
+	// ErrFromFuture means that the swept block is dated over 60 s after Requirements.Now, so its age proves nothing.
+	ErrFromFuture = errors.New("certificate is from the future")
 )
 
 // Requirements is what the consumer of a certificate trusts and accepts. Never take a value from the certificate itself.
@@ -59,7 +62,7 @@ func (c *Certificate) Verify(required Requirements, wallet common.Address) error
 }
 
 // VerifyBook returns nil only if verdicts are exactly the book that c certifies under required, and no CLEAN one has
-// expired. The caller reads the kind of each.
+// expired or is from the future. The caller reads the kind of each.
 func (c *Certificate) VerifyBook(required Requirements, verdicts []Verdict) error {
 	if err := c.verifyStatement(required); err != nil {
 		return err
@@ -100,10 +103,15 @@ func (r Requirements) checkAge(verdicts ...Verdict) error {
 		r.Now = time.Now()
 	}
 	minTimestamp := uint64(max(r.Now.Add(-maxAge).Unix(), 0))
+	maxTimestamp := ledger.GetMaxTimestamp(uint64(max(r.Now.Unix(), 0)))
 	for _, verdict := range verdicts {
-		if verdict.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN && verdict.SweptTimestamp < minTimestamp {
+		switch {
+		case verdict.Kind != bcrv1.VerdictKind_VERDICT_KIND_CLEAN:
+		case verdict.SweptTimestamp < minTimestamp:
 			return fmt.Errorf("%w: the swept block of %s is from %s, more than %s before %s", ErrExpired, verdict.Wallet,
 				time.Unix(int64(verdict.SweptTimestamp), 0).UTC().Format(time.RFC3339), maxAge, r.Now.UTC().Format(time.RFC3339))
+		case verdict.SweptTimestamp > maxTimestamp:
+			return fmt.Errorf("%w: the swept block of %s has the timestamp %d, expected at most %d", ErrFromFuture, verdict.Wallet, verdict.SweptTimestamp, maxTimestamp)
 		}
 	}
 	return nil

@@ -46,6 +46,8 @@ abstract contract CertificateVerifier is Ownable {
     }
 
     uint8 private constant CLEAN = 1;
+    /// @dev How far the swept block may be dated after the current one.
+    uint256 private constant MAX_CLOCK_SKEW_SECONDS = 60;
     bytes32 private constant DOMAIN_SEPARATOR =
         keccak256(abi.encode(keccak256("EIP712Domain(string name,string version)"), keccak256("bcr"), keccak256("1")));
     bytes32 private constant SIGNER_SET_TYPEHASH = keccak256("SignerSet(uint64 sequence,address[] signers)");
@@ -80,6 +82,7 @@ abstract contract CertificateVerifier is Ownable {
     error InvalidProof();
     error NotClean();
     error Expired();
+    error FromFuture();
 
     constructor(Requirements memory requirements) Ownable(msg.sender) {
         REGISTRY_ID = requirements.registryId;
@@ -124,6 +127,7 @@ abstract contract CertificateVerifier is Ownable {
         }
         require(verdict.kind == CLEAN, NotClean());
         require(block.timestamp <= uint256(verdict.sweptTimestamp) + MAX_AGE_SECONDS, Expired());
+        require(verdict.sweptTimestamp <= block.timestamp + MAX_CLOCK_SKEW_SECONDS, FromFuture());
     }
 
     function _setSigners(SignerSet memory signerSet) private {

@@ -24,6 +24,8 @@ import { type Policy, VerdictKind } from "./generated/bcr/v1/verdict_pb.js";
 import { defaultMaxAgeMs, defaultMaxHeadAgeMs, defaultMaxLagMs, getUnixTime, hashFilter } from "./policy.js";
 
 const defaultMaxAgeSeconds = 3600n;
+/** How far the swept block may be dated after the clock. */
+const maxClockSkewSeconds = 60n;
 /** Half of the order of secp256k1. */
 const maxSignatureS = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0n;
 const leafParameters = parseAbiParameters("address, uint8, uint64, uint64, uint64");
@@ -56,7 +58,8 @@ export type CertificateErrorCode =
   | "WrongWallet"
   | "InvalidProof"
   | "NotClean"
-  | "Expired";
+  | "Expired"
+  | "FromFuture";
 
 export class CertificateError extends Error {
   override readonly name = "CertificateError";
@@ -121,6 +124,9 @@ export async function verifyCertificate(certificate: Certificate, required: Requ
   const maxAgeSeconds = required.maxAgeSeconds || defaultMaxAgeSeconds;
   if (ageSeconds > maxAgeSeconds) {
     throw new CertificateError("Expired", `the swept block is ${ageSeconds} s old; maxAgeSeconds is ${maxAgeSeconds}`);
+  }
+  if (-ageSeconds > maxClockSkewSeconds) {
+    throw new CertificateError("FromFuture", `the swept block is dated ${-ageSeconds} s after the clock`);
   }
   return verdict;
 }
