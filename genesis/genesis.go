@@ -34,6 +34,8 @@ type Genesis struct {
 	// Series holds each filter itself, so the initial state does not depend on a release's built-in policies.
 	Series             []claim.SeriesDefinition `json:"series,omitempty"`
 	DesignatedAccounts claim.DesignatedAccounts `json:"designated_accounts,omitzero"`
+	// Unfreezes is no part of the initial state. `bcr cluster unfreeze` adds to it for offline verifiers, and replicas ignore it.
+	Unfreezes []Unfreeze `json:"unfreezes,omitempty"`
 }
 
 // Replica identifies one member of the cluster.

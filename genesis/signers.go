@@ -20,7 +20,10 @@ func (s Signers) BuildSet(sequence uint64) certificate.SignerSet {
 
 // BuildRequirements returns the default requirements for this registry's certificates under policy.
 func (g *Genesis) BuildRequirements(policy certificate.Policy) certificate.Requirements {
-	return certificate.Requirements{RegistryID: g.RegistryID, ChainID: g.Source.ChainID, SignerSet: g.Signers.BuildSet(0), PolicyHash: policy.Hash()}
+	return certificate.Requirements{
+		RegistryID: g.RegistryID, ChainID: g.Source.ChainID, SignerSet: g.Signers.BuildSet(0), PolicyHash: policy.Hash(),
+		MinAttestorEpoch: g.getUnfreezeEpoch(),
+	}
 }
 
 func (g *Genesis) validateSigners() error {

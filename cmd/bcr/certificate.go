@@ -40,7 +40,7 @@ func bindTrustFlags(command *cobra.Command) *trustFlags {
 	f.bindRequirement(command)
 	command.Flags().DurationVar(&f.maxCertificateAge, "max-certificate-age", certificate.DefaultMaxAge, "the swept block of a CLEAN verdict must be at most this `duration` old")
 	command.Flags().Uint64Var(&f.minRegistryEpoch, "min-registry-epoch", 0, "refuse a registry `epoch` below this; raise it after a restore")
-	command.Flags().Uint64Var(&f.minAttestorEpoch, "min-attestor-epoch", 0, "refuse an attestor `epoch` below this; raise it after an unfreeze")
+	command.Flags().Uint64Var(&f.minAttestorEpoch, "min-attestor-epoch", 0, "refuse an attestor `epoch` below this (default: that of the last unfreeze in the genesis file)")
 	return f
 }
 
@@ -65,7 +65,8 @@ func (f *trustFlags) loadRequirements(command *cobra.Command) (required certific
 	}
 	certified, err := policy.ResolveCertified(requirement, lenderPolicy.Filter)
 	required = initial.BuildRequirements(certified)
-	required.MaxAge, required.MinRegistryEpoch, required.MinAttestorEpoch = f.maxCertificateAge, f.minRegistryEpoch, f.minAttestorEpoch
+	required.MaxAge, required.MinRegistryEpoch = f.maxCertificateAge, f.minRegistryEpoch
+	overrideIfSet(command, "min-attestor-epoch", &required.MinAttestorEpoch, f.minAttestorEpoch)
 	return required, err
 }
 

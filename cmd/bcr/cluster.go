@@ -192,22 +192,3 @@ func newSetLimitsCommand(flags *clusterFlags) *cobra.Command {
 	command.MarkFlagsOneRequired("min-bond", "min-window", "max-window")
 	return command
 }
-
-func newUnfreezeCommand(flags *clusterFlags) *cobra.Command {
-	attestors := &bcrv1.AttestorSet{}
-	request := &bcrv1.UnfreezeRequest{Attestors: attestors}
-	command := &cobra.Command{
-		Use:   "unfreeze --last-good-height HEIGHT --epoch EPOCH --threshold COUNT PUBLIC_KEY...",
-		Short: "End a freeze with a new attestor set; claims above the last good height stop counting",
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, publicKeys []string) error {
-			attestors.PublicKeys = publicKeys
-			return callAdmin(command, flags, "The registry is unfrozen", bcrv1connect.AdminServiceClient.Unfreeze, request)
-		},
-	}
-	command.Flags().Uint64Var(&request.LastGoodHeight, "last-good-height", 0, "last `height` at which the attested chain is correct")
-	command.Flags().Uint64Var(&attestors.Epoch, "epoch", 0, "the new attestor `epoch`")
-	command.Flags().Uint32Var(&attestors.Threshold, "threshold", 0, "`count` of the new attestors that must sign a checkpoint")
-	requireFlags(command, "last-good-height", "epoch", "threshold")
-	return command
-}

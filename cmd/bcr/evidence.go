@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/cmd/internal/evidence"
+	"github.com/wuyan-lending/bcr/genesis"
 )
 
 func init() { registerCommand(newEvidenceCommand) }
@@ -47,11 +48,20 @@ func newEvidenceVerifyCommand(flags *clientFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		document := new(genesis.Genesis)
+		if flags.genesisPath != "" {
+			if document, err = flags.loadGenesis(); err != nil {
+				return err
+			}
+		}
+		if document.Source.ID != trusted.Source.ID {
+			document.Unfreezes = nil // --attestors names another source.
+		}
 		bundle, err := readTextInput(command, args[0], evidence.ReadBundle)
 		if err != nil {
 			return err
 		}
-		report, err := evidence.Verify(bundle, trusted.Source, trusted.Attestors)
+		report, err := evidence.Verify(bundle, trusted.Source, trusted.Attestors, document.Unfreezes...)
 		if err != nil {
 			return fmt.Errorf("the evidence is invalid: %w", err)
 		}

@@ -117,7 +117,7 @@ func (v *View) GetCheckpoint(attestorEpoch, height uint64) (*bcrv1.GetCheckpoint
 	if err != nil {
 		return nil, err
 	}
-	response := &bcrv1.GetCheckpointResponse{CommitIndex: uint64(v.CommitIndex()), Checkpoint: signed.ToProto()}
+	response := &bcrv1.GetCheckpointResponse{CommitIndex: uint64(v.CommitIndex()), Checkpoint: signed.ToProto(), Revoked: v.settings.isRevoked(attestorEpoch, height)}
 	err = v.scanRange(rotationTable.makeKey(), rotationTable.makeUpperBound(), func(key, value []byte) (bool, error) {
 		rotation := new(bcrv1.Rotation)
 		response.Rotations = append(response.Rotations, rotation)

@@ -41,7 +41,7 @@ export interface Requirements {
   wallet: string;
   /** Raise it after a restore. */
   minRegistryEpoch?: bigint;
-  /** Raise it after an unfreeze. */
+  /** parseGenesis sets it from the unfreezes in the file. */
   minAttestorEpoch?: bigint;
   /** Bounds the time from the swept block to nowTimestamp. Default 1 hour. */
   maxAgeSeconds?: bigint;

@@ -9,6 +9,8 @@ export interface Genesis {
   chainId: bigint;
   signerSet: SignerSet;
   replicaUrls: string[];
+  /** The attestor epoch that the last unfreeze started, or 0. */
+  minAttestorEpoch?: bigint;
 }
 
 interface GenesisFile {
@@ -16,19 +18,22 @@ interface GenesisFile {
   source?: { chain_id?: string | number };
   signers?: Record<string, string>;
   replicas?: { client_url: string }[];
+  unfreezes?: { attestors: { epoch: string | number } }[];
 }
 
 /** Parses the text of a genesis.json. */
 export function parseGenesis(text: string): Genesis {
-  const { registry_id: registryId, source, signers = {}, replicas }: GenesisFile = JSON.parse(text);
+  const { registry_id: registryId, source, signers = {}, replicas, unfreezes = [] }: GenesisFile = JSON.parse(text);
   if (!registryId || !source || !replicas) {
     throw new RegistryError(Reason.INVALID_ARGUMENT, "a genesis file must have registry_id, source and replicas");
   }
   const addresses = Object.values(signers).map((signer) => signer.toLowerCase());
+  const epochs = unfreezes.map((unfreeze) => BigInt(unfreeze.attestors.epoch));
   return {
     registryId,
     chainId: BigInt(source.chain_id ?? 0),
     signerSet: create(SignerSetSchema, { signers: addresses.sort() }),
     replicaUrls: replicas.map((replica) => replica.client_url),
+    minAttestorEpoch: epochs.reduce((highest, epoch) => (epoch > highest ? epoch : highest), 0n),
   };
 }

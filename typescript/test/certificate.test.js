@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { fromJson } from "@bufbuild/protobuf";
-import { CertificateRequirementsSchema, parseCertificate, VerdictKind, verifyCertificate } from "@wuyan-lending/bcr";
+import { CertificateRequirementsSchema, parseCertificate, parseGenesis, VerdictKind, verifyCertificate } from "@wuyan-lending/bcr";
 
 const vectors = JSON.parse(readFileSync(new URL("../../certificate/testdata/vectors.json", import.meta.url)));
 
@@ -15,3 +15,24 @@ for (const { name, error, requirements, certificate } of vectors) {
     else assert.equal((await verification).kind, VerdictKind.CLEAN);
   });
 }
+
+test("a genesis file with an unfreeze refuses the certificates of earlier attestor epochs", async () => {
+  const { requirements, certificate } = vectors.find((vector) => vector.name === "valid wallet");
+  const verifyAfterUnfreeze = (epoch) => {
+    const file = {
+      registry_id: requirements.registry_id,
+      source: { chain_id: requirements.chain_id },
+      signers: { ...requirements.signer_set.signers },
+      replicas: [],
+      unfreezes: [{ attestors: { epoch } }, { attestors: { epoch: "2" } }],
+    };
+    return verifyCertificate(parseCertificate(JSON.stringify(certificate)), {
+      ...parseGenesis(JSON.stringify(file)),
+      policyHash: requirements.policy_hash,
+      wallet: requirements.wallet,
+      nowTimestamp: BigInt(requirements.now_timestamp),
+    });
+  };
+  await verifyAfterUnfreeze("3");
+  await assert.rejects(verifyAfterUnfreeze("4"), { code: "OldEpoch" });
+});

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/jsonfile"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -43,6 +44,10 @@ func ExportBundle(ctx context.Context, registry bcrv1connect.RegistryServiceClie
 	if err != nil {
 		return nil, err
 	}
+	if checkpoint.GetRevoked() {
+		return nil, apierror.New(apierror.FailedPrecondition,
+			"an unfreeze revoked checkpoint %d, so the evidence against claim %s proves nothing", sealed.GetCheckpoint().GetHeight(), claimID)
+	}
 	absence, err := registry.GetAbsenceProof(ctx, &bcrv1.GetAbsenceProofRequest{ClaimId: claimID, Position: omission.GetEvent().GetPosition()})
 	if err != nil {
 		return nil, err
@@ -75,14 +80,14 @@ func ReadBundle(input io.Reader) (*bcrv1.EvidenceBundle, error) {
 }
 
 // Verify checks that bundle proves its claim false. It trusts only source and attestors, which must be the
-// set of the bundle's checkpoint or an earlier one.
-func Verify(bundle *bcrv1.EvidenceBundle, source ledger.Source, attestors ledger.AttestorSet) (*bcrv1.EvidenceReport, error) {
+// set of the bundle's checkpoint or an earlier one, and the sets that unfreezes installed. It refuses a checkpoint that they revoked.
+func Verify(bundle *bcrv1.EvidenceBundle, source ledger.Source, attestors ledger.AttestorSet, unfreezes ...genesis.Unfreeze) (*bcrv1.EvidenceReport, error) {
 	if bundle.GetFormatVersion() != formatVersion {
 		return nil, apierror.New(apierror.InvalidArgument, "format_version is %d; expected %d", bundle.GetFormatVersion(), formatVersion)
 	}
 	claimID, idErr := hexfield.ParseHash("claim_id", bundle.GetClaimId())
 	statement, claimErr := claim.FromProto(bundle.GetClaim())
-	checkpoint, checkpointErr := verifyCheckpoint(bundle, source, attestors)
+	checkpoint, checkpointErr := verifyCheckpoint(bundle, source, attestors, unfreezes)
 	omission, omissionErr := ledger.EventProofFromProto(bundle.GetOmission())
 	absence, absenceErr := claim.AbsenceProofFromProto(bundle.GetAbsence())
 	if err := cmp.Or(idErr, claimErr, checkpointErr, omissionErr, absenceErr); err != nil {
@@ -104,10 +109,20 @@ func Verify(bundle *bcrv1.EvidenceBundle, source ledger.Source, attestors ledger
 	}, nil
 }
 
-func verifyCheckpoint(bundle *bcrv1.EvidenceBundle, source ledger.Source, attestors ledger.AttestorSet) (ledger.Checkpoint, error) {
+func verifyCheckpoint(bundle *bcrv1.EvidenceBundle, source ledger.Source, attestors ledger.AttestorSet, unfreezes []genesis.Unfreeze) (ledger.Checkpoint, error) {
 	signed, err := ledger.SignedCheckpointFromProto(bundle.GetCheckpoint())
 	if err != nil {
 		return ledger.Checkpoint{}, err
+	}
+	for _, unfreeze := range unfreezes {
+		if unfreeze.Revokes(signed.Checkpoint) {
+			return ledger.Checkpoint{}, apierror.New(apierror.InvalidProof,
+				"the unfreeze to attestor epoch %d revoked checkpoint %d of epoch %d", unfreeze.Attestors.Epoch, signed.Height, signed.AttestorEpoch)
+		}
+		// Starting from this set ignores any rotation that the replaced attestors signed for its epoch.
+		if attestors.Epoch < unfreeze.Attestors.Epoch && unfreeze.Attestors.Epoch <= signed.AttestorEpoch {
+			attestors = unfreeze.Attestors
+		}
 	}
 	for _, message := range bundle.GetRotations() {
 		if epoch := message.GetNext().GetEpoch(); epoch <= attestors.Epoch || epoch > signed.AttestorEpoch {

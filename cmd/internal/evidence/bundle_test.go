@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/cmd/internal/evidence"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -98,4 +99,22 @@ func FuzzVerify(f *testing.F) {
 			require.Equal(t, omittedPosition, ledger.PositionFromProto(report.GetOmittedEvent().GetPosition()))
 		}
 	})
+}
+
+func TestUnfreezeRevokesEvidenceAndReplacesTheAttestors(t *testing.T) {
+	chain, bundle := newBundle(t)
+	signers, err := ledger.AttestorSetFromProto(bundle.GetRotations()[0].GetNext())
+	require.NoError(t, err)
+	others := chain.Attestors
+	others.Epoch = signers.Epoch
+	_, err = evidence.Verify(bundle, chain.Source, chain.Attestors, genesis.Unfreeze{Attestors: others})
+	require.Equal(t, apierror.TooFewAttestors, apierror.ReasonOf(err), "the replaced attestors must not name their successors")
+
+	others.Epoch++
+	_, err = evidence.Verify(bundle, chain.Source, chain.Attestors, genesis.Unfreeze{Attestors: others})
+	require.NoError(t, err, "the checkpoint is at the last good height")
+
+	bundle.Rotations = nil
+	_, err = evidence.Verify(bundle, chain.Source, chain.Attestors, genesis.Unfreeze{Attestors: signers})
+	require.NoError(t, err, "the unfreeze installed the signers")
 }

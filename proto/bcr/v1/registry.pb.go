@@ -1630,7 +1630,9 @@ type GetCheckpointResponse struct {
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	Checkpoint  *SignedCheckpoint      `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Every committed rotation, oldest first.
-	Rotations     []*Rotation `protobuf:"bytes,3,rep,name=rotations,proto3" json:"rotations,omitempty"`
+	Rotations []*Rotation `protobuf:"bytes,3,rep,name=rotations,proto3" json:"rotations,omitempty"`
+	// An unfreeze has revoked the checkpoint, so nothing that is proven against it counts.
+	Revoked       bool `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1684,6 +1686,13 @@ func (x *GetCheckpointResponse) GetRotations() []*Rotation {
 		return x.Rotations
 	}
 	return nil
+}
+
+func (x *GetCheckpointResponse) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 type GetBlockTimesRequest struct {
@@ -4728,13 +4737,14 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14GetCheckpointRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12%\n" +
 	"\x0eattestor_epoch\x18\x02 \x01(\x04R\rattestorEpoch\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"\xa4\x01\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"\xbe\x01\n" +
 	"\x15GetCheckpointResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x128\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x18.bcr.v1.SignedCheckpointR\n" +
 	"checkpoint\x12.\n" +
-	"\trotations\x18\x03 \x03(\v2\x10.bcr.v1.RotationR\trotations\"u\n" +
+	"\trotations\x18\x03 \x03(\v2\x10.bcr.v1.RotationR\trotations\x12\x18\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\"u\n" +
 	"\x14GetBlockTimesRequest\x12\x18\n" +
 	"\aheights\x18\x01 \x03(\x04R\aheights\x12.\n" +
 	"\x10search_timestamp\x18\x02 \x01(\x04H\x00R\x0fsearchTimestamp\x88\x01\x01B\x13\n" +

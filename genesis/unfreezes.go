@@ -1,0 +1,68 @@
+package genesis
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// Unfreeze tells offline verifiers that the operator replaced the attestors, and revoked the checkpoints of all earlier
+// attestor epochs above LastGoodHeight.
+type Unfreeze struct {
+	LastGoodHeight uint64
+	Attestors      ledger.AttestorSet
+}
+
+// unfreezeDocument is the JSON form of an Unfreeze.
+type unfreezeDocument struct {
+	LastGoodHeight uint64 `json:"last_good_height"`
+	// Attestors is a bcrv1.AttestorSet.
+	Attestors json.RawMessage `json:"attestors"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (u Unfreeze) MarshalJSON() ([]byte, error) {
+	attestors, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(u.Attestors.ToProto())
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(unfreezeDocument{u.LastGoodHeight, attestors})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (u *Unfreeze) UnmarshalJSON(content []byte) (err error) {
+	var parsed unfreezeDocument
+	if err := json.Unmarshal(content, &parsed); err != nil {
+		return err
+	}
+	var attestors bcrv1.AttestorSet
+	if err := protojson.Unmarshal(parsed.Attestors, &attestors); err != nil {
+		return fmt.Errorf("unfreezes: attestors: %w", err)
+	}
+	u.LastGoodHeight = parsed.LastGoodHeight
+	u.Attestors, err = ledger.AttestorSetFromProto(&attestors)
+	return err
+}
+
+// Revokes reports whether u revoked checkpoint.
+func (u Unfreeze) Revokes(checkpoint ledger.Checkpoint) bool {
+	return checkpoint.AttestorEpoch < u.Attestors.Epoch && checkpoint.Height > u.LastGoodHeight
+}
+
+// AddUnfreeze adds added to g.Unfreezes, in place of any record of the same attestor epoch.
+func (g *Genesis) AddUnfreeze(added Unfreeze) {
+	g.Unfreezes = append(slices.DeleteFunc(g.Unfreezes, func(earlier Unfreeze) bool { return earlier.Attestors.Epoch == added.Attestors.Epoch }), added)
+}
+
+// getUnfreezeEpoch returns the attestor epoch that the latest unfreeze started, or 0.
+func (g *Genesis) getUnfreezeEpoch() (epoch uint64) {
+	for _, unfreeze := range g.Unfreezes {
+		epoch = max(epoch, unfreeze.Attestors.Epoch)
+	}
+	return epoch
+}
