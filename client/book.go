@@ -18,18 +18,6 @@ const (
 	maxBookSourceCalls = 96
 )
 
-// limitedSource bounds the concurrent calls of PrepareClaim.
-type limitedSource struct {
-	bcrv1connect.SourceServiceClient
-	slots chan struct{}
-}
-
-func (s limitedSource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
-	s.slots <- struct{}{} // The calls that hold the slots end with the same context.
-	defer func() { <-s.slots }()
-	return s.SourceServiceClient.PrepareClaim(ctx, request)
-}
-
 // ClaimBook is ClaimHistory for each of wallets, which must be distinct, through all replicas. It calls report
 // concurrently with each wallet's result, and starts no further wallet once that returns an error.
 //
@@ -38,7 +26,7 @@ func (a *Account) ClaimBook(
 	ctx context.Context, source bcrv1connect.SourceServiceClient, history History, wallets []common.Address,
 	report func(wallet common.Address, seals []*bcrv1.SubmitClaimResponse, err error) error,
 ) error {
-	source = limitedSource{source, make(chan struct{}, maxBookSourceCalls)}
+	source = &SourceSet{sources: AsSourceSet(source).sources, slots: make(chan struct{}, maxBookSourceCalls)}
 	var startedCount atomic.Int64
 	// A failure does not cancel the claims in flight, whose outcome would then be unknown.
 	group, untilFailure := errgroup.WithContext(ctx)

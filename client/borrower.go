@@ -150,25 +150,30 @@ func (a *Account) claimRanges(
 	reviewClaim func(*claim.Claim, claim.ProvenMembers) error, windowMs uint64,
 ) ([]*bcrv1.SubmitClaimResponse, error) {
 	var seals []*bcrv1.SubmitClaimResponse
-	previousMemberCount := uint32(0)
-	for {
+	sources, previousMemberCount := AsSourceSet(source), uint32(0)
+	for refusalCount := 0; ; {
 		statement := claim.Claim{Scope: scope, WindowMs: windowMs}
-		provenMembers, err := a.prepareClaim(ctx, source, &statement)
+		provenMembers, prover, err := a.prepareClaim(ctx, sources, &statement)
 		if err != nil {
 			return seals, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
 		}
 		if len(seals) > 0 && previousMemberCount+statement.MemberCount <= claim.MaxMembers {
 			return seals, fmt.Errorf("the source split the range at height %d without need, which would lock another bond", scope.FromHeight)
 		}
-		previousMemberCount = statement.MemberCount
 		if err := reviewClaim(&statement, provenMembers); err != nil {
 			return seals, err
 		}
 		seal, err := a.SubmitClaim(ctx, statement, provenMembers)
+		if IsProofRefusal(err) {
+			prover.ReportWrongAnswer()
+			if refusalCount++; refusalCount < len(sources.sources) {
+				continue
+			}
+		}
 		if err != nil {
 			return seals, err
 		}
-		seals = append(seals, seal)
+		seals, previousMemberCount = append(seals, seal), statement.MemberCount
 		if statement.ThroughHeight == scope.ThroughHeight {
 			return seals, nil
 		}
@@ -177,26 +182,37 @@ func (a *Account) claimRanges(
 }
 
 // prepareClaim sets the statement's member count and root, and lowers its ThroughHeight if the source splits
-// the range.
-func (a *Account) prepareClaim(ctx context.Context, source bcrv1connect.SourceServiceClient, statement *claim.Claim) (provenMembers []byte, err error) {
+// the range. It also returns the source that proved the members.
+func (a *Account) prepareClaim(ctx context.Context, sources *SourceSet, statement *claim.Claim) (provenMembers []byte, _ Source, _ error) {
 	request := &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
-	response, err := source.PrepareClaim(ctx, request)
+	type preparation struct {
+		claim.Claim
+		provenMembers []byte
+	}
+	prepareWith := func(ctx context.Context, source Source) (preparation, error) {
+		response, err := source.PrepareClaim(ctx, request)
+		if err != nil {
+			return preparation{}, err
+		}
+		prepared, err := claim.FromProto(response.GetClaim())
+		if err != nil {
+			return preparation{}, fmt.Errorf("the source returned an invalid claim: %w", err)
+		}
+		if prepared.ThroughHeight < statement.FromHeight || prepared.ThroughHeight > statement.ThroughHeight {
+			return preparation{}, fmt.Errorf("the source returned through_height %d, outside the requested range", prepared.ThroughHeight)
+		}
+		return preparation{prepared, response.GetProvenMembers()}, nil
+	}
+	prepared, source, err := CallSources(ctx, sources, searchBlockCount, prepareWith)
 	backoff, deadline := wait.Backoff{Min: minBackoff, Max: maxBackoff}, time.Now().Add(a.client.config.RetryTimeout)
 	for apierror.ReasonOf(err) == apierror.Overloaded && time.Now().Before(deadline) && backoff.Sleep(ctx) == nil {
-		response, err = source.PrepareClaim(ctx, request)
+		prepared, source, err = CallSources(ctx, sources, searchBlockCount, prepareWith)
 	}
 	if err != nil {
-		return nil, err
-	}
-	prepared, err := claim.FromProto(response.GetClaim())
-	if err != nil {
-		return nil, fmt.Errorf("the source returned an invalid claim: %w", err)
-	}
-	if prepared.ThroughHeight < statement.FromHeight || prepared.ThroughHeight > statement.ThroughHeight {
-		return nil, fmt.Errorf("the source returned through_height %d, outside the requested range", prepared.ThroughHeight)
+		return nil, source, err
 	}
 	statement.ThroughHeight, statement.MemberCount, statement.MembersRoot = prepared.ThroughHeight, prepared.MemberCount, prepared.MembersRoot
-	return response.GetProvenMembers(), nil
+	return prepared.provenMembers, source, nil
 }
 
 // WaitForSettlement returns the claim once it is no longer open. It waits through outages until ctx ends.

@@ -107,7 +107,11 @@ func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServi
 // SourceSet is a SourceServiceClient over several untrusted sources of one ledger. It prefers the first, uses the next
 // when that one is dead, silent, behind or wrong, and returns to the first within 16 s of its recovery. It is safe for
 // concurrent use.
-type SourceSet struct{ sources []Source }
+type SourceSet struct {
+	sources []Source
+	// slots, unless nil, bounds the concurrent calls. The wait for one does not count against a source.
+	slots chan struct{}
+}
 
 // NewSourceSet returns the set of clients, which are in order of preference.
 func NewSourceSet(clients ...bcrv1connect.SourceServiceClient) *SourceSet {
@@ -150,6 +154,10 @@ func CallSources[Result any](
 ) (result Result, _ Source, _ error) {
 	if len(set.sources) == 0 {
 		return result, Source{}, apierror.New(apierror.Unavailable, "no source is configured")
+	}
+	if set.slots != nil {
+		set.slots <- struct{}{} // The calls that hold the slots end with the same context.
+		defer func() { <-set.slots }()
 	}
 	sources, now := set.ListSources(), time.Now()
 	slices.SortStableFunc(sources, func(a, b Source) int {

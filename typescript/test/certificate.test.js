@@ -2,7 +2,13 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { fromJson } from "@bufbuild/protobuf";
-import { CertificateRequirementsSchema, parseCertificate, parseGenesis, VerdictKind, verifyCertificate } from "@wuyan-lending/bcr";
+import {
+  CertificateRequirementsSchema,
+  parseCertificate,
+  parseGenesis,
+  VerdictKind,
+  verifyCertificate,
+} from "@wuyan-lending/bcr";
 
 const vectors = JSON.parse(readFileSync(new URL("../../certificate/testdata/vectors.json", import.meta.url)));
 

@@ -90,6 +90,45 @@ func TestConflictFreezesRegistryUntilOperatorUnfreezesIt(t *testing.T) {
 	cluster.requireVerdict(bcrv1.VerdictKind_VERDICT_KIND_CLEAN, unliquidatedWallet, forkHeight+1, firstHeightFlag)
 }
 
+func TestOfflineVerifiersRefuseWhatAnUnfreezeRevoked(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startForkedCluster(t), t.TempDir()
+	// sender transfers token in the false block.
+	const sender, token = "0x8b104f98c8cc55f0a90a620e3e4c9ba81735d823", "0x95ad61b0a150d79219dcf64e1e6cc01f0b64c4ce"
+	policyPath, evidencePath, certificatePath := filepath.Join(directory, "policy.yaml"), filepath.Join(directory, "evidence.json"), filepath.Join(directory, "certificate.json")
+	require.NoError(t, os.WriteFile(policyPath, []byte(`clauses: [{contracts: `+token+`, events: "Transfer(address,address,uint256)", slots: topic1}]`), 0o600))
+	falseClaim := cluster.submitClaim(sender, "--policy", policyPath, "--empty")
+	cluster.waitForSettlement(falseClaim, bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED)
+	cluster.waitForSettlement(cluster.submitClaim(liquidatedWallet), bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
+	policyFlags := []string{"--policy", "aave-v2", "--wallet", liquidatedWallet, firstHeightFlag, "--through-height", fmt.Sprint(forkHeight)}
+	verifyEvidence := []string{"evidence", "verify", evidencePath}
+	verifyCertificate := append([]string{"certificate", "verify", certificatePath, "--max-certificate-age", "1000000h"}, policyFlags...)
+	cluster.runCommand("evidence", "export", falseClaim, "--output", evidencePath)
+	cluster.runCommand(append([]string{"verdict", "--certificate", certificatePath}, policyFlags...)...)
+	cluster.runCommand(verifyEvidence...)
+	cluster.runCommand(verifyCertificate...)
+
+	cluster.freezeRegistry()
+	cluster.Watchers[0].Stop()
+	cluster.unfreezeRegistry()
+	require.NoError(t, cluster.Watchers[0].Start())
+	for expectedError, arguments := range map[string][]string{
+		"an unfreeze revoked checkpoint":           {"evidence", "export", falseClaim},
+		"the unfreeze to attestor epoch 2 revoked": verifyEvidence,
+		"old epoch": verifyCertificate,
+	} {
+		command := cluster.newCommand(arguments...)
+		command.Stderr = nil
+		output, err := command.CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), expectedError)
+	}
+	falseClaim = cluster.submitClaim(liquidatedWallet, "--empty")
+	cluster.waitForSettlement(falseClaim, bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED)
+	cluster.runCommand("evidence", "export", falseClaim, "--output", evidencePath, "--force")
+	cluster.runCommand(verifyEvidence...)
+}
+
 func TestWatcherWithIndexOfFalseChainPassesNoFalseClaim(t *testing.T) {
 	t.Parallel()
 	// observationTime exceeds the claim's window and the watcher's interval between watermarks.
