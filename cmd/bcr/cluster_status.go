@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -20,24 +21,30 @@ import (
 const replicaStatusTimeout = 2 * time.Second
 
 func newClusterStatusCommand(flags *clusterFlags) *cobra.Command {
-	return &cobra.Command{
+	var requiresClean bool
+	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show each replica's view of the cluster; exit 1 if none is ready",
+		Short: "Show the replicas and every link from the chain to a verdict; exit 1 if no replica is ready",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			status, err := flags.fetchClusterStatus(command.Context())
 			if err != nil {
 				return err
 			}
-			if err := printResult(command, status, formatReplicas(status)+formatRegistry(status.GetRegistry())); err != nil {
+			if err := printResult(command, status, formatReplicas(status)+formatRegistry(status.GetRegistry())+display.FormatHealth(status.GetHealth())); err != nil {
 				return err
 			}
 			if !slices.ContainsFunc(status.GetReplicas(), func(report *bcrv1.ReplicaReport) bool { return report.GetStatus().GetReady() }) {
 				return exitError{1}
 			}
+			if requiresClean && (status.GetHealth() == nil || status.GetHealth().GetBlockingLink() != "") {
+				return exitError{1}
+			}
 			return nil
 		},
 	}
+	command.Flags().BoolVar(&requiresClean, "require-clean", false, "also exit 1 if a link blocks CLEAN verdicts")
+	return command
 }
 
 // fetchClusterStatus asks the configured replicas, and reports the members that the most advanced one names.
@@ -94,6 +101,8 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterSt
 	defer cancel()
 	// The replica's report says why it cannot be read.
 	status.Registry, _ = newReplicaClient(newest.GetClientUrl()).GetRegistry(readCtx, newStaleRegistryRequest())
+	health, _ := newReplicaClient(newest.GetClientUrl()).GetHealth(readCtx, &bcrv1.GetHealthRequest{})
+	status.Health = health.GetHealth()
 	return status, nil
 }
 

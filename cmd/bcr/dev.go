@@ -15,6 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 func init() { registerCommand(newDevCommand) }
@@ -99,7 +100,13 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 	defer cluster.Close()
 	seriesCtx, cancel := context.WithTimeout(command.Context(), devSeriesTimeout)
 	defer cancel()
-	if err := cluster.WaitForSeries(seriesCtx); err != nil {
+	if err = cluster.WaitForSeries(seriesCtx); err == nil && len(cluster.Keepers) > 0 {
+		// Imported blocks are old, and no waiting changes that.
+		_, err = cluster.WaitForHealth(seriesCtx, func(health *bcrv1.Health) bool {
+			return health.GetBlockingLink() == "" || health.GetBlockingLink() == "chain"
+		})
+	}
+	if err != nil {
 		fmt.Fprintln(command.ErrOrStderr(), "Verdicts are not current yet:", err)
 	}
 	if err := printDevInstructions(command.OutOrStdout(), cluster); err != nil {

@@ -62,6 +62,7 @@ func (f *keeperFlags) runKeeper(ctx context.Context) (err error) {
 		return err
 	}
 	clientConfig.Key, clientConfig.AttemptTimeout = config.Key, keeper.AttemptTimeout
+	config.Heartbeats = clientConfig
 	if config.Registry, err = client.New(clientConfig); err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/rpc/heartbeat"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -47,6 +48,8 @@ type Config struct {
 	// Index is trusted, so the keeper's operator must have built or verified it. If it is nil, the keeper reads every
 	// block that it claims.
 	Index index.Index
+	// Heartbeats names the replicas that get the keeper's readiness. It may be zero.
+	Heartbeats client.Config
 	// Monitoring serves metrics and probes, unless its address is empty.
 	Monitoring httpserver.Config
 	Logger     *slog.Logger
@@ -85,8 +88,14 @@ func Run(ctx context.Context, config Config) error {
 		config.Index = monitor
 	}
 	k := newKeeper(config, registerer)
-	checkReady := func() error { return errors.Join(k.health.checkReady(), monitor.CheckIntact(ctx)) }
+	reporter := &heartbeat.Reporter{
+		Role: bcrv1.DaemonRole_DAEMON_ROLE_KEEPER, Client: config.Heartbeats,
+		Check: func(ctx context.Context, _ uint64) (error, error) {
+			return k.health.checkReady(), monitor.CheckIntact(ctx)
+		},
+	}
 	group, ctx := errgroup.WithContext(ctx)
+	checkReady := func() error { return reporter.CheckReady(ctx) }
 	if config.Monitoring.Address != "" {
 		listener, err := httpserver.Listen(config.Monitoring)
 		if err != nil {
@@ -97,6 +106,7 @@ func Run(ctx context.Context, config Config) error {
 		})
 	}
 	config.Logger.Info("started", "registry_id", config.Genesis.RegistryID, "account", k.account)
+	group.Go(func() error { return reporter.Run(ctx) })
 	k.followSeries(ctx)
 	return group.Wait()
 }

@@ -2,6 +2,7 @@ package watcher_test
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -71,14 +72,14 @@ func TestBitFlipInAPageThatWasReadPassesNoClaim(t *testing.T) {
 				flipBit()
 				f.sealClaim(statusOpen, 4)
 				f.requireOutcome(1)
-				require.ErrorContains(f, watcher.CheckReady(f.Context(), f.started), "does not match its checksum")
+				require.ErrorContains(f, errors.Join(watcher.CheckReady(f.Context(), 0, f.started)), "does not match its checksum")
 				if isServed {
 					require.HTTPError(f, server.ServeHTTP, http.MethodGet, "/readyz", nil)
 				}
 
 				flipBit()
 				f.requireOutcome(2, 2)
-				require.NoError(f, watcher.CheckReady(f.Context(), f.started))
+				require.NoError(f, errors.Join(watcher.CheckReady(f.Context(), 0, f.started)))
 				require.HTTPSuccess(f, server.ServeHTTP, http.MethodGet, "/readyz", nil)
 			})
 		})

@@ -1,6 +1,7 @@
 package watcher
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"fmt"
@@ -18,7 +19,9 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/internal/rpc/heartbeat"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -83,20 +86,44 @@ func RunHost(ctx context.Context, host HostConfig) error {
 		watchers[i] = host.newWatcher(shared, identity, registry)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	reporters := host.newReporters(watchers)
+	checkReady := func() (err error) {
+		for _, reporter := range reporters {
+			err = cmp.Or(err, reporter.CheckReady(ctx))
+		}
+		return err
+	}
 	if host.Monitoring.Address != "" {
 		listener, err := httpserver.Listen(host.Monitoring)
 		if err != nil {
 			return err
 		}
-		mux := httpserver.NewMux(metrics, func() error { return CheckReady(ctx, watchers...) })
+		mux := httpserver.NewMux(metrics, checkReady)
 		group.Go(func() error { return httpserver.Serve(ctx, listener, mux) })
 	}
-	group.Go(func() error { warnUntilReady(ctx, watchers, host.Logger); return nil })
+	for _, reporter := range reporters {
+		group.Go(func() error { return reporter.Run(ctx) })
+	}
+	group.Go(func() error { warnUntilReady(ctx, checkReady, host.Logger); return nil })
 	host.Logger.Info("watching", "registry_id", host.Genesis.RegistryID, "watcher_count", len(host.Identities))
 	for _, hosted := range watchers {
 		group.Go(func() error { return hosted.Run(ctx) })
 	}
 	return group.Wait()
+}
+
+// newReporters returns a Reporter for each key, or a single one if no watcher has a key.
+func (h HostConfig) newReporters(watchers []*Watcher) (reporters []*heartbeat.Reporter) {
+	check := func(ctx context.Context, dueHeight uint64) (error, error) {
+		return CheckReady(ctx, dueHeight, watchers...)
+	}
+	for i, identity := range h.Identities {
+		if identity.Key != nil || reporters == nil && i == len(h.Identities)-1 {
+			h.Client.Key, h.Client.RegistryID = identity.Key, h.Genesis.RegistryID
+			reporters = append(reporters, &heartbeat.Reporter{Role: bcrv1.DaemonRole_DAEMON_ROLE_WATCHER, Client: h.Client, Check: check})
+		}
+	}
+	return reporters
 }
 
 // limitProcessors lowers GOMAXPROCS to one for each watcher and one for each series watermark, unless the environment

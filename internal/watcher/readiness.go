@@ -36,21 +36,21 @@ func (s *feedStatus) checkFlowing() error {
 	return silence
 }
 
-// CheckReady returns an error unless the feeds of all watchers flow, a source and every index answer, and no index
-// has proven faulty. The watchers share their sources and indexes.
-func CheckReady(ctx context.Context, watchers ...*Watcher) error {
+// CheckReady returns a problem unless the feeds of all watchers flow and a source answers, and an indexProblem unless every
+// index covers dueHeight and none has proven faulty. The watchers share their sources and indexes.
+func CheckReady(ctx context.Context, dueHeight uint64, watchers ...*Watcher) (problem, indexProblem error) {
 	var feedErr error
 	for _, checked := range watchers {
 		feedErr = cmp.Or(feedErr, checked.fullFeed.checkFlowing(), checked.seriesFeed.checkFlowing())
 	}
 	shared := watchers[0].Config
-	return errors.Join(feedErr, shared.probeSources(ctx), shared.probeIndexes(ctx), shared.Indexes.CheckTrusted(ctx))
+	return errors.Join(feedErr, shared.probeSources(ctx)), errors.Join(shared.probeIndexes(ctx, dueHeight), shared.Indexes.CheckTrusted(ctx))
 }
 
 // warnUntilReady reveals a wrong URL or directory before a false claim depends on it.
-func warnUntilReady(ctx context.Context, watchers []*Watcher, logger *slog.Logger) {
+func warnUntilReady(ctx context.Context, checkReady func() error, logger *slog.Logger) {
 	for wait.Sleep(ctx, warningInterval) == nil {
-		err := CheckReady(ctx, watchers...)
+		err := checkReady()
 		if err == nil || ctx.Err() != nil {
 			return
 		}
@@ -74,14 +74,15 @@ func (c Config) probeSources(ctx context.Context) (failures error) {
 	return failures
 }
 
-// probeIndexes counts an arbitrary term in the source's first block, on every shard.
-func (c Config) probeIndexes(ctx context.Context) error {
+// probeIndexes counts an arbitrary term in the block at dueHeight or the source's first, on every shard.
+func (c Config) probeIndexes(ctx context.Context, dueHeight uint64) error {
 	filter, err := claim.NewFilter([]claim.Term{{Slot: claim.Topic1}})
 	if err != nil {
 		return err
 	}
 	source, results := c.Genesis.Source, make([]index.CountResult, 1)
-	scopes := []claim.Scope{{SourceID: source.ID, FromHeight: source.FirstHeight, ThroughHeight: source.FirstHeight, Filter: filter}}
+	height := max(dueHeight, source.FirstHeight)
+	scopes := []claim.Scope{{SourceID: source.ID, FromHeight: height, ThroughHeight: height, Filter: filter}}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	for _, probed := range c.Indexes.indexes {

@@ -2,6 +2,7 @@ package watcher_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -23,7 +24,7 @@ func (f *fakeSource) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1
 func (f *fixture) checkReady() error {
 	defer f.startWatcher()()
 	time.Sleep(time.Second)
-	return watcher.CheckReady(f.Context(), f.started)
+	return errors.Join(watcher.CheckReady(f.Context(), 0, f.started))
 }
 
 func TestReadinessNeedsOneSourceOfTheChain(t *testing.T) {
@@ -57,10 +58,10 @@ func TestReadinessNeedsAFlowingFeed(t *testing.T) {
 		f.startWatcher()
 		for range 2 {
 			time.Sleep(4 * time.Second)
-			require.ErrorContains(f, watcher.CheckReady(f.Context(), f.started), "no quorum")
+			require.ErrorContains(f, errors.Join(watcher.CheckReady(f.Context(), 0, f.started)), "no quorum")
 			f.registry.lacksQuorum.Store(false)
 			time.Sleep(time.Second)
-			require.NoError(f, watcher.CheckReady(f.Context(), f.started))
+			require.NoError(f, errors.Join(watcher.CheckReady(f.Context(), 0, f.started)))
 			f.registry.lacksQuorum.Store(true)
 		}
 	})

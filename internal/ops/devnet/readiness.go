@@ -73,6 +73,26 @@ func (c *Cluster) waitForReplica(ctx context.Context, replica *Replica) error {
 	})
 }
 
+// WaitForHealth waits until every running replica's health meets condition, and returns the latest one that it read.
+func (c *Cluster) WaitForHealth(ctx context.Context, condition func(*bcrv1.Health) bool) (health *bcrv1.Health, err error) {
+	err = pollUntilSuccess(ctx, ctx.Err, func(ctx context.Context) error {
+		for _, replica := range c.ListReplicas() {
+			if !replica.IsRunning() {
+				continue
+			}
+			response, err := replica.Client.GetHealth(ctx, &bcrv1.GetHealthRequest{})
+			if err != nil {
+				return err
+			}
+			if health = response.GetHealth(); !condition(health) {
+				return fmt.Errorf("%s reports the blocking link %q", replica.Name, health.GetBlockingLink())
+			}
+		}
+		return nil
+	})
+	return health, err
+}
+
 // CheckServersRunning returns an error with the end of its log if a replica, source, attestor or index server is not running.
 func (c *Cluster) CheckServersRunning() error {
 	for _, replica := range c.ListReplicas() {

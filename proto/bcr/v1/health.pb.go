@@ -499,7 +499,9 @@ type ReportReadinessResponse struct {
 	// The checkpoint of 10 s ago, which an index must cover. Absent if the replica knows none.
 	DueHeight *uint64 `protobuf:"varint,2,opt,name=due_height,json=dueHeight,proto3,oneof" json:"due_height,omitempty"`
 	// The work of the caller's role that is overdue, or empty.
-	OverdueWork   string `protobuf:"bytes,3,opt,name=overdue_work,json=overdueWork,proto3" json:"overdue_work,omitempty"`
+	OverdueWork string `protobuf:"bytes,3,opt,name=overdue_work,json=overdueWork,proto3" json:"overdue_work,omitempty"`
+	// The caller is designated, so its heartbeat was recorded.
+	Recorded      bool `protobuf:"varint,4,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +557,13 @@ func (x *ReportReadinessResponse) GetOverdueWork() string {
 	return ""
 }
 
+func (x *ReportReadinessResponse) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
+	}
+	return false
+}
+
 var File_bcr_v1_health_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_health_proto_rawDesc = "" +
@@ -585,12 +594,13 @@ const file_bcr_v1_health_proto_rawDesc = "" +
 	"\x16ReportReadinessRequest\x12&\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x12.bcr.v1.DaemonRoleR\x04role\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12#\n" +
-	"\rindex_problem\x18\x03 \x01(\tR\findexProblem\"\x92\x01\n" +
+	"\rindex_problem\x18\x03 \x01(\tR\findexProblem\"\xae\x01\n" +
 	"\x17ReportReadinessResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\"\n" +
 	"\n" +
 	"due_height\x18\x02 \x01(\x04H\x00R\tdueHeight\x88\x01\x01\x12!\n" +
-	"\foverdue_work\x18\x03 \x01(\tR\voverdueWorkB\r\n" +
+	"\foverdue_work\x18\x03 \x01(\tR\voverdueWork\x12\x1a\n" +
+	"\brecorded\x18\x04 \x01(\bR\brecordedB\r\n" +
 	"\v_due_height*j\n" +
 	"\tLinkState\x12\x1a\n" +
 	"\x16LINK_STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
