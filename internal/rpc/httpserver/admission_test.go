@@ -190,7 +190,7 @@ func TestUnreadScrapesAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		metrics := prometheus.NewRegistry()
 		metrics.MustRegister(prometheus.NewGauge(prometheus.GaugeOpts{Name: "example"}))
-		mux := httpserver.NewMux(metrics, nil)
+		mux := httpserver.NewMux(metrics, func() error { return nil })
 		activeCount := startRequests(func() { mux.ServeHTTP(newStalledClient(), httptest.NewRequest(http.MethodGet, "/metrics", nil)) })
 		require.EqualValues(t, 32, activeCount.Load())
 		requireEviction(t, activeCount)
