@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -9,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -24,24 +26,26 @@ type sharedOutcome struct {
 
 // Refute implements RegistryService.
 func (s *Server) Refute(ctx context.Context, request *bcrv1.RefuteRequest) (*bcrv1.RefuteResponse, error) {
-	claimID, proof, err := parseOmission(request.GetClaimId(), request.GetProof())
-	if err != nil {
+	claimID, claimErr := hexfield.ParseHash("claim_id", request.GetClaimId())
+	payee, payeeErr := hexfield.ParseAddress("payee", request.GetPayee())
+	getSharedRefusal := func() error {
+		if outcome, ok := s.outcomes.Peek(claimID); ok && outcome.winner != payee {
+			return outcome.refusal
+		}
+		return nil
+	}
+	if err := cmp.Or(claimErr, payeeErr, getSharedRefusal()); err != nil {
 		return nil, err
 	}
-	payee, err := hexfield.ParseAddress("payee", request.GetPayee())
+	proof, err := ledger.EventProofFromProto(request.GetProof())
 	if err != nil {
 		return nil, err
 	}
 	result, err := s.submitUnbonded(ctx, unbondedWrite{
-		priority: replica.PriorityRefutation,
-		key:      claimID,
-		command:  registry.EncodeRefutation(claimID, payee, &proof),
-		getSharedRefusal: func() error {
-			if outcome, ok := s.outcomes.Peek(claimID); ok && outcome.winner != payee {
-				return outcome.refusal
-			}
-			return nil
-		},
+		priority:         replica.PriorityRefutation,
+		key:              claimID,
+		command:          registry.EncodeRefutation(claimID, payee, &proof),
+		getSharedRefusal: getSharedRefusal,
 		shareOutcome: func(err error) {
 			if (err == nil || apierror.ReasonOf(err) == apierror.ClaimSettled) && !s.outcomes.Contains(claimID) {
 				s.shareSettlement(claimID)

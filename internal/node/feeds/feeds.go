@@ -36,7 +36,7 @@ func New(config Config) *Feeds {
 		config: config, throttle: newSealThrottle(),
 		fullFeed: newSweepFeed(config.State, false), seriesFeed: newSweepFeed(config.State, true),
 	}
-	feeds.fullFeed.getVoterIndex = config.GetVoterIndex
+	feeds.fullFeed.getVoterIndex, feeds.fullFeed.recordRefutation = config.GetVoterIndex, feeds.throttle.recordRefutation
 	return feeds
 }
 

@@ -91,6 +91,8 @@ type sweepFeed struct {
 	isSeries bool
 	// getVoterIndex is Config.GetVoterIndex, or nil for a feed that assigns every claim.
 	getVoterIndex func() (index, voterCount int)
+	// recordRefutation is called for each new batch with a refutation.
+	recordRefutation func()
 	// The goroutine in publishBatches is the only writer of latest, and owns announcedIndex: the commit index through
 	// which refutations have been published.
 	latest         atomic.Pointer[sweepBatch]
@@ -180,7 +182,9 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 		return batch, view.Superseded(), err
 	}
 	batch.refutedSequences, err = view.ListRefutedSequences(f.announcedIndex, view.CommitIndex())
-	f.announcedIndex = view.CommitIndex()
+	if f.announcedIndex = view.CommitIndex(); len(batch.refutedSequences) > 0 {
+		f.recordRefutation()
+	}
 	return batch, view.Superseded(), err
 }
 

@@ -79,7 +79,8 @@ var claims = &limits{
 }
 
 var table = []*limits{claims, {
-	name: "refutations", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: 64 * kib, workers: refutationWorkers,
+	// One host can have 30 claims refuted from 280 connections at once.
+	name: "refutations", capacityBytes: 256 * mib, overheadBytes: 16 * kib, maxRequestBytes: 64 * kib, workers: refutationWorkers,
 	procedures: []string{api.RegistryServiceRefuteProcedure},
 }, {
 	name: "reads", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers,

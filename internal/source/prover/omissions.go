@@ -23,12 +23,12 @@ func (p *Prover) FindOmissions(ctx context.Context, scope claim.Scope, checkpoin
 		return nil, err
 	}
 	scope.FromHeight, scope.ThroughHeight = height, height
-	return p.ProveEvents(scope, checkpointHeight, index.ListLogIndexes(positions, height))
+	return p.ProveEvents(scope, checkpointHeight, index.ListLogIndexes(positions, height), false)
 }
 
 // ProveEvents proves the last match of each term in the only block of scope, latest first. It ignores the
-// events at excludedLogIndexes, which must be ascending.
-func (p *Prover) ProveEvents(scope claim.Scope, checkpointHeight uint64, excludedLogIndexes []uint32) ([]ledger.EventProof, error) {
+// events at excludedLogIndexes, which must be ascending. With isLatestOnly it proves only the first.
+func (p *Prover) ProveEvents(scope claim.Scope, checkpointHeight uint64, excludedLogIndexes []uint32, isLatestOnly bool) ([]ledger.EventProof, error) {
 	if scope.FromHeight != scope.ThroughHeight {
 		return nil, apierror.New(apierror.InvalidArgument, "scope has heights %d through %d; expected one height", scope.FromHeight, scope.ThroughHeight)
 	}
@@ -42,18 +42,18 @@ func (p *Prover) ProveEvents(scope claim.Scope, checkpointHeight uint64, exclude
 	if err != nil {
 		return nil, err
 	}
-	return p.Headers.Source().ProveEventsInTree(p.Headers, &block.Block, &block.tree, selectLastMatches(&scope, &block.Block, excludedLogIndexes), checkpointHeight)
+	return p.Headers.Source().ProveEventsInTree(p.Headers, &block.Block, &block.tree, selectLastMatches(&scope, &block.Block, excludedLogIndexes, isLatestOnly), checkpointHeight)
 }
 
 func (p *Prover) checkProvable(scope *claim.Scope, checkpointHeight uint64) error {
 	return cmp.Or(scope.CheckAttested(p.Headers.Source(), checkpointHeight), p.Headers.CheckCovered(checkpointHeight))
 }
 
-func selectLastMatches(scope *claim.Scope, block *ledger.Block, excludedLogIndexes []uint32) []uint32 {
+func selectLastMatches(scope *claim.Scope, block *ledger.Block, excludedLogIndexes []uint32, isLatestOnly bool) []uint32 {
 	var logIndexes []uint32
 	var termIndexes []int
 	isTermMatched := make([]bool, len(scope.Filter.Terms()))
-	for i := len(block.Events) - 1; i >= 0; i-- {
+	for i := len(block.Events) - 1; i >= 0 && (!isLatestOnly || len(logIndexes) == 0); i-- {
 		if _, isExcluded := slices.BinarySearch(excludedLogIndexes, uint32(i)); isExcluded {
 			continue
 		}

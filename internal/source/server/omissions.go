@@ -12,7 +12,7 @@ import (
 
 func (s *service) ProveEvents(_ context.Context, request *bcrv1.ProveEventsRequest) (*bcrv1.ProveEventsResponse, error) {
 	proofs, err := s.proveCoalesced(request, func(scope claim.Scope) ([]ledger.EventProof, error) {
-		return s.prover.ProveEvents(scope, request.GetCheckpointHeight(), request.GetExcludedLogIndexes())
+		return s.prover.ProveEvents(scope, request.GetCheckpointHeight(), request.GetExcludedLogIndexes(), request.GetLatestOnly())
 	})
 	return &bcrv1.ProveEventsResponse{Proofs: proofs}, err
 }

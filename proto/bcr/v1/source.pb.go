@@ -481,8 +481,10 @@ type ProveEventsRequest struct {
 	CheckpointHeight uint64 `protobuf:"varint,2,opt,name=checkpoint_height,json=checkpointHeight,proto3" json:"checkpoint_height,omitempty"`
 	// Events to leave out, in ascending order.
 	ExcludedLogIndexes []uint32 `protobuf:"varint,3,rep,packed,name=excluded_log_indexes,json=excludedLogIndexes,proto3" json:"excluded_log_indexes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Asks for the first proof only, which is all that a refutation needs.
+	LatestOnly    bool `protobuf:"varint,4,opt,name=latest_only,json=latestOnly,proto3" json:"latest_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProveEventsRequest) Reset() {
@@ -534,6 +536,13 @@ func (x *ProveEventsRequest) GetExcludedLogIndexes() []uint32 {
 		return x.ExcludedLogIndexes
 	}
 	return nil
+}
+
+func (x *ProveEventsRequest) GetLatestOnly() bool {
+	if x != nil {
+		return x.LatestOnly
+	}
+	return false
 }
 
 type ProveEventsResponse struct {
@@ -784,11 +793,13 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12%\n" +
 	"\x0eproven_members\x18\x03 \x01(\fR\rprovenMembers\x12&\n" +
-	"\x0ftyped_data_json\x18\x04 \x01(\tR\rtypedDataJson\"\x98\x01\n" +
+	"\x0ftyped_data_json\x18\x04 \x01(\tR\rtypedDataJson\"\xb9\x01\n" +
 	"\x12ProveEventsRequest\x12#\n" +
 	"\x05scope\x18\x01 \x01(\v2\r.bcr.v1.ScopeR\x05scope\x12+\n" +
 	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x120\n" +
-	"\x14excluded_log_indexes\x18\x03 \x03(\rR\x12excludedLogIndexes\"A\n" +
+	"\x14excluded_log_indexes\x18\x03 \x03(\rR\x12excludedLogIndexes\x12\x1f\n" +
+	"\vlatest_only\x18\x04 \x01(\bR\n" +
+	"latestOnly\"A\n" +
 	"\x13ProveEventsResponse\x12*\n" +
 	"\x06proofs\x18\x01 \x03(\v2\x12.bcr.v1.EventProofR\x06proofs\"\x86\x01\n" +
 	"\x14FindOmissionsRequest\x12#\n" +
