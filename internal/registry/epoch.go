@@ -81,3 +81,6 @@ func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	s.publishView(newView(s.database, txn.state))
 	return s.database.flushMemTables()
 }
+
+// GetEpoch implements statemachine.StateMachine.
+func (s *Store) GetEpoch() uint64 { return s.latest.Load().settings.epoch }

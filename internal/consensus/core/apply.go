@@ -17,6 +17,7 @@ import (
 type state struct {
 	applied    raftlog.EntryID
 	membership Membership
+	epoch      uint64
 	hasBacklog bool
 	// appliedEntries counts the entries of the last applyRatePeriod.
 	appliedEntries decayingSum
@@ -24,6 +25,8 @@ type state struct {
 	reportedBacklogBytes uint64
 	// isHealthy reports that the replica has accepted refutations ever since it applied the last tick.
 	isHealthy bool
+	// isLagging reports that the replica is too far behind the leader to take client requests.
+	isLagging bool
 
 	isBusy                bool // WorkerState has a job
 	jobStartedAt, retryAt time.Duration
@@ -46,21 +49,21 @@ type appliedEntry struct {
 	result any
 }
 
-// decodedEntry is the content of a log entry. confChange is nil unless the entry changes the membership.
+// decodedEntry is the content of a log entry.
 type decodedEntry struct {
-	payload    *pb.Payload
-	confChange *raftpb.ConfChangeV2
+	payload           *pb.Payload
+	changesMembership bool
 }
 
 // decodeEntry treats malformed data, which no replica writes, as an empty entry, and does so on every replica alike.
 func decodeEntry(entry *raftpb.Entry) decodedEntry {
 	decoded, data := decodedEntry{payload: &pb.Payload{}}, entry.GetData()
 	if entry.GetType() == raftpb.EntryConfChangeV2 {
-		decoded.confChange = &raftpb.ConfChangeV2{}
-		if proto.Unmarshal(data, decoded.confChange) != nil {
+		confChange := &raftpb.ConfChangeV2{}
+		if proto.Unmarshal(data, confChange) != nil {
 			return decodedEntry{}
 		}
-		data = decoded.confChange.GetContext()
+		data, decoded.changesMembership = confChange.GetContext(), true
 	}
 	if proto.Unmarshal(data, decoded.payload) != nil {
 		return decodedEntry{}
@@ -88,6 +91,7 @@ func (c *Core) loadApplied() error {
 		return err
 	}
 	c.state.generation++
+	c.state.epoch = c.config.StateMachine.GetEpoch()
 	c.state.applied, c.state.membership, c.compaction.durableIndex = applied, membership, applied.Index
 	if applied.Index < c.log.GetBase().Index {
 		c.config.Logger.Error("the state is older than the compacted log and will be copied from a peer",
@@ -162,6 +166,7 @@ func (b *batch) applyEntries(machine statemachine.StateMachine, entries []*raftp
 func (b *batch) addEntry(inputs []statemachine.Entry, entry *raftpb.Entry) []statemachine.Entry {
 	applied := appliedEntry{decodedEntry: decodeEntry(entry), id: raftlog.IdentifyEntry(entry)}
 	b.membership = b.membership.applyEntry(applied.id.Index, applied.decodedEntry)
+	applied.changesMembership = applied.changesMembership && b.membership.Index == applied.id.Index
 	input := statemachine.Entry{
 		Index: statemachine.CommitIndex(applied.id.Index), Term: applied.id.Term, ConfigurationIndex: statemachine.CommitIndex(b.membership.Index), RulesVersion: applied.payload.GetRulesVersion(),
 	}
@@ -201,14 +206,14 @@ func (c *Core) finishApply(work *batch) {
 
 func (c *Core) acknowledgeApply(work *batch, entries []*raftpb.Entry) {
 	for _, entry := range work.entries {
-		if entry.confChange != nil {
-			applied := c.node.ApplyConfChange(entry.confChange)
+		if c.leadership != nil && (entry.changesMembership || entry.payload.GetRejoin() != nil) {
+			c.leadership.isChangePending = false
+		}
+		if entry.changesMembership {
+			applied := c.node.ApplyConfChange(changeFromProto(entry.payload.GetMembershipChange()).toConfChange())
 			c.config.Logger.Info("applied a membership change",
 				"index", entry.id.Index, "voters", applied.GetVoters(), "learners", applied.GetLearners())
 			c.connectToMembers()
-			if c.leadership != nil {
-				c.leadership.isChangePending = false
-			}
 		}
 	}
 	c.stepRaft(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})

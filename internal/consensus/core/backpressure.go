@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
@@ -85,6 +86,18 @@ func (c *Core) canAppendNormalCommands() bool {
 
 func (c *Core) getApplyBacklogBytes() uint64 {
 	return c.log.GetSizeBetween(c.state.applied.Index, c.log.CommitIndex)
+}
+
+// observeLag takes a replica out of service while it is further behind than the leader's window lets a majority be, so
+// that its clients move to another one and its processor is free to catch up.
+func (c *Core) observeLag() {
+	lastIndex, limit := c.log.GetLast().Index, 2*c.config.Limits.UnappliedBytes
+	if c.state.isLagging {
+		limit /= 4
+	}
+	meanEntryBytes := max(c.log.GetSizeAfter(0)/max(lastIndex-c.log.GetBase().Index, 1), raftlog.GetEntrySize(nil))
+	missingCount := max(c.election.leaderCommitIndex, lastIndex) - lastIndex
+	c.state.isLagging = c.getApplyBacklogBytes()+missingCount*meanEntryBytes > limit
 }
 
 // isApplyBacklogFull reports that the replica must stop extending its log, which would otherwise grow without a

@@ -3,6 +3,8 @@ package core
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
@@ -58,6 +60,7 @@ func (c *Core) compactLog() {
 func (c *Core) getRetainedBytes() uint64 {
 	limits := &c.config.Limits
 	retainedBytes := limits.RetainedBytes
+	c.retainLogForRunningFollowers()
 	for _, requested := range c.compaction.retentions {
 		if c.environment.Now() < requested.expiresAt {
 			requestedBytes := c.log.GetSizeAfter(min(requested.afterIndex, c.log.CommitIndex)) + limits.SyncIntervalBytes
@@ -65,6 +68,23 @@ func (c *Core) getRetainedBytes() uint64 {
 		}
 	}
 	return retainedBytes
+}
+
+// retainLogForRunningFollowers keeps the entries that a follower lacks for as long as it answers, since one that is applying
+// a backlog accepts them only later. The leader's own request has the id raft.None.
+func (c *Core) retainLogForRunningFollowers() {
+	delete(c.compaction.retentions, raft.None)
+	if c.leadership == nil {
+		return
+	}
+	now, afterIndex := c.environment.Now(), c.log.CommitIndex
+	for _, member := range c.state.membership.Members {
+		matchIndex, isCurrent := c.getFollowerProgress(member.ID)
+		if heardAt, isHeard := c.quorum.heardAt[member.ID]; !isCurrent && isHeard && now-heardAt < c.getProgressTimeout() {
+			afterIndex = min(afterIndex, matchIndex)
+			c.compaction.retentions[raft.None] = retention{afterIndex, now + retainDuration}
+		}
+	}
 }
 
 func (c *Core) handleRetainLog(from uint64, request *pb.RetainLog) {

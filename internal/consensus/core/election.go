@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
 
 const (
@@ -37,6 +38,8 @@ type election struct {
 	isYielding, hasYielded bool
 	// isBehindLeader reports that the leader's last append ended below its commit index.
 	isBehindLeader bool
+	// leaderCommitIndex is that of the leader's last message.
+	leaderCommitIndex uint64
 }
 
 // HandleDisconnect reports that a peer closed its connection. If that is the leader, its process has probably
@@ -92,7 +95,7 @@ func (c *Core) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(c.random.Int64N(int64(limit)))
 }
 
-func (c *Core) stepPeerMessage(message *raftpb.Message, contactAge time.Duration) {
+func (c *Core) stepPeerMessage(message *raftpb.Message, envelope *pb.Message) {
 	now := c.environment.Now()
 	c.quorum.heardAt[message.GetFrom()] = now
 	if message.GetType() == raftpb.MsgAppResp {
@@ -106,7 +109,8 @@ func (c *Core) stepPeerMessage(message *raftpb.Message, contactAge time.Duration
 	isFromLeader := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat
 	if isFromLeader && message.GetTerm() == c.election.term {
 		c.election.leaderExpiresAt = now + c.config.ElectionTimeout
-		c.quorum.contactAt = max(c.quorum.contactAt, now-contactAge)
+		c.quorum.contactAt = max(c.quorum.contactAt, now-time.Duration(envelope.GetContactAgeMs())*time.Millisecond)
+		c.election.leaderCommitIndex = envelope.GetCommitIndex()
 		if message.GetType() == raftpb.MsgApp {
 			c.election.isBehindLeader = message.GetIndex()+uint64(len(message.GetEntries())) < message.GetCommit()
 		}

@@ -19,6 +19,8 @@ import (
 type leadership struct {
 	queues [queueCount]payloadQueue
 	reads  rounds[remoteRead]
+	// readContext is the highest that Raft has put in a heartbeat.
+	readContext uint64
 	// lastAppendAt is the time of the last batch of normal commands, and pacedUntil the end of its share of the window.
 	lastAppendAt, pacedUntil time.Duration
 	appliedBytes             decayingSum
@@ -129,7 +131,7 @@ func (c *Core) appendProposals() {
 	}
 	if queue := &leader.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && c.canChangeMembership() {
 		entry := c.createChangeEntry(queue.popPayload())
-		entries, leader.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2
+		entries, leader.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2 || decodeEntry(entry).payload.GetRejoin() != nil
 	}
 	if leader.isTickDue {
 		entries = append(entries, c.createTickEntry())

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,6 +12,9 @@ import (
 
 // MaxMemberCount bounds the voters and learners of a cluster.
 const MaxMemberCount = 16
+
+// MaxReplicaID excludes the ids that Raft reserves for its local threads.
+const MaxReplicaID = math.MaxInt64
 
 // Member is a replica of the cluster.
 type Member struct {
@@ -23,7 +27,7 @@ type Member struct {
 
 // Membership is an immutable configuration of the cluster.
 type Membership struct {
-	// Index is that of the entry that made the last change, or 0.
+	// Index is that of the entry that made the last change or recorded the last rejoin, or 0.
 	Index uint64
 	// Members is sorted by ID.
 	Members []Member
@@ -76,12 +80,23 @@ func (m Membership) selectIDs(learner bool) []uint64 {
 	return ids
 }
 
+func (m Membership) allowsChange(change MembershipChange) bool {
+	return change.Member.ID != 0 && change.Member.ID <= MaxReplicaID && len(m.WithChange(change).GetVoters()) > 0
+}
+
 // applyEntry returns the membership after the entry at index.
 func (m Membership) applyEntry(index uint64, entry decodedEntry) Membership {
-	if entry.confChange != nil {
-		next := m.WithChange(changeFromProto(entry.payload.GetMembershipChange()))
+	if entry.changesMembership {
+		change := changeFromProto(entry.payload.GetMembershipChange())
+		if !m.allowsChange(change) {
+			return m
+		}
+		next := m.WithChange(change)
 		next.Index, next.previousVoters = index, m.GetVoters()
 		return next
+	}
+	if entry.payload.GetRejoin() != nil {
+		m.Index = index
 	}
 	if tick := entry.payload.GetTick(); tick != nil && tick.GetConfigurationIndex() == m.Index {
 		m.previousVoters = nil
@@ -96,23 +111,25 @@ func (c *Core) createChangeEntry(payload []byte) *raftpb.Entry {
 	entry := &raftpb.Entry{Data: payload}
 	change := changeFromProto(decodeEntry(entry).payload.GetMembershipChange())
 	voters := c.state.membership.WithChange(change).GetVoters()
-	if change.ExpectedIndex != c.state.membership.Index || change.Member.ID == 0 || len(voters) == 0 {
+	if change.ExpectedIndex != c.state.membership.Index || !c.state.membership.allowsChange(change) {
 		return entry
 	}
 	if _, isCurrent := c.getFollowerProgress(change.Member.ID); !isCurrent && slices.Contains(voters, change.Member.ID) {
 		return entry
 	}
+	confChange := change.toConfChange()
+	confChange.Context = payload
+	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: mustMarshal(confChange)}
+}
+
+func (c MembershipChange) toConfChange() *raftpb.ConfChangeV2 {
 	kind := raftpb.ConfChangeAddNode
-	if change.Remove {
+	if c.Remove {
 		kind = raftpb.ConfChangeRemoveNode
-	} else if change.Member.Learner {
+	} else if c.Member.Learner {
 		kind = raftpb.ConfChangeAddLearnerNode
 	}
-	confChange := &raftpb.ConfChangeV2{
-		Changes: []*raftpb.ConfChangeSingle{{Type: &kind, NodeId: &change.Member.ID}},
-		Context: payload,
-	}
-	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: mustMarshal(confChange)}
+	return &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &kind, NodeId: &c.Member.ID}}}
 }
 
 func (m Membership) toConfState() *raftpb.ConfState {

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	"github.com/wuyan-lending/bcr/internal/consensus/recovery"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
@@ -11,7 +12,7 @@ import (
 
 // handleProbe answers a recovering replica, also while this one recovers, so that a whole cluster can restart.
 func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
-	if c.isUnresponsive() {
+	if c.isUnresponsive() || probe.GetFenceTerm() > raftlog.MaxNumber {
 		return
 	}
 	now := c.environment.Now()
@@ -53,6 +54,7 @@ func (c *Core) describeLog() *pb.ProbeReply {
 	reply := &pb.ProbeReply{
 		Complete:    c.log.Complete,
 		Term:        c.log.Term,
+		Epoch:       c.state.epoch,
 		Last:        c.log.GetLast().ToProto(),
 		CommitIndex: c.log.CommitIndex,
 		Leader:      c.election.role == raft.StateLeader,

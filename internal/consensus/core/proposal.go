@@ -80,6 +80,10 @@ func (c *Core) addProposal(queue pb.Queue, payload *pb.Payload, done func(any, e
 		done(nil, err)
 		return
 	}
+	c.queueProposal(queue, payload, done)
+}
+
+func (c *Core) queueProposal(queue pb.Queue, payload *pb.Payload, done func(any, error)) {
 	all := &c.proposals
 	if limit := c.config.Limits.PendingBytes; all.bytes[queue] >= limit {
 		c.state.isHealthy = c.state.isHealthy && queue != pb.Queue_QUEUE_REFUTATION

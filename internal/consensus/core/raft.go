@@ -2,7 +2,6 @@ package core
 
 import (
 	"log/slog"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -59,7 +58,7 @@ func (c *Core) stopRaft() {
 	c.failRequests(c.getRefusal())
 }
 
-func (c *Core) handleRaftMessage(from uint64, encoded []byte, contactAge time.Duration) {
+func (c *Core) handleRaftMessage(from uint64, envelope *pb.Message) {
 	if c.startup.recovery != nil {
 		c.startup.recovery.AddPeer(from)
 	}
@@ -67,8 +66,8 @@ func (c *Core) handleRaftMessage(from uint64, encoded []byte, contactAge time.Du
 		return
 	}
 	message := &raftpb.Message{}
-	if err := proto.Unmarshal(encoded, message); err != nil || message.GetFrom() != from || message.GetTerm() == 0 {
-		c.config.Logger.Warn("dropped a malformed Raft message", "from", from, "error", err)
+	if err := proto.Unmarshal(envelope.GetRaft(), message); err != nil || message.GetFrom() != from || !c.isValid(message) {
+		c.config.Logger.Warn("dropped a malformed Raft message", "from", from, "type", message.GetType(), "error", err)
 		return
 	}
 	isCurrent := message.GetTerm() >= c.election.term
@@ -94,7 +93,7 @@ func (c *Core) handleRaftMessage(from uint64, encoded []byte, contactAge time.Du
 			return
 		}
 	}
-	c.stepPeerMessage(message, contactAge)
+	c.stepPeerMessage(message, envelope)
 }
 
 // stepRaft passes a message to Raft, which reports an error only for a message that it ignores.
@@ -167,6 +166,10 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 	envelope := &pb.Message{Body: &pb.Message_Raft{Raft: mustMarshal(message)}}
 	if c.leadership != nil {
 		envelope.ContactAgeMs = uint64(c.getContactAge(message.GetTo()).Milliseconds())
+		envelope.CommitIndex = c.log.CommitIndex
+		if readContext, _ := decodeReadContext(message); message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() == c.election.term {
+			c.leadership.readContext = max(c.leadership.readContext, readContext)
+		}
 	}
 	c.sendWithBacklog(message.GetTo(), lane, envelope)
 }

@@ -5,20 +5,23 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/recovery"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
 
 const progressLogInterval = 5 * time.Second
 
 // startup tracks the way from an opened disk to serving clients: recovery, then Raft, then one linearizable read,
 // then the repair of bodies. Every seal that counted on a body write of an earlier run has a term below the fence,
-// so it is applied by the time of that read, or rejected as stale.
+// or a membership index below the replica's Rejoin entry. So it is applied before the repair, or rejected as stale.
 type startup struct {
 	recovery *recovery.Procedure // nil once the log can be trusted
 	// isCatchingUp is true during the first read and the repair of bodies.
 	isCatchingUp, isCopyingBodies bool
 	isRecovered                   bool
-	retryAt                       time.Duration
-	logAt                         time.Duration // of the next progress message
+	// needsRejoinEntry is true from a recovery without a fence until the replica has applied its Rejoin entry.
+	needsRejoinEntry bool
+	retryAt          time.Duration
+	logAt            time.Duration // of the next progress message
 	// fencedAt holds the time of each other replica's last fence.
 	fencedAt map[uint64]time.Duration
 }
@@ -28,6 +31,8 @@ func (c *Core) Vouch() error {
 	switch {
 	case c.startup.recovery == nil:
 		return apierror.New(apierror.FailedPrecondition, "replica %d is not waiting in recovery", c.config.ID)
+	case c.startup.recovery.GetRefusal() != nil:
+		return apierror.New(apierror.FailedPrecondition, "replica %d cannot join: %v", c.config.ID, c.startup.recovery.GetRefusal())
 	case !c.log.Complete:
 		return apierror.New(apierror.FailedPrecondition, "the disk of replica %d is empty or damaged, so it is not current", c.config.ID)
 	case c.state.isBusy:
@@ -62,7 +67,7 @@ func (c *Core) handleStateFailure(err error) {
 
 func (c *Core) advanceStartup() {
 	if procedure := c.startup.recovery; procedure != nil && procedure.IsDone() {
-		c.startup.recovery = nil
+		c.startup.recovery, c.startup.needsRejoinEntry = nil, procedure.HasSkippedFence()
 	}
 	switch {
 	case c.node != nil:
@@ -95,7 +100,7 @@ func (c *Core) reopenState() {
 }
 
 func (c *Core) catchUp() {
-	if c.startup.isRecovered || c.startup.isCatchingUp || c.environment.Now() < c.startup.retryAt {
+	if c.startup.isRecovered || c.startup.isCatchingUp || c.state.isLagging || c.environment.Now() < c.startup.retryAt {
 		return
 	}
 	node := c.node
@@ -109,20 +114,31 @@ func (c *Core) catchUp() {
 			c.startup.isRecovered, c.installation.err = true, nil
 		}
 	}
-	c.startup.isCatchingUp = true
-	c.addRead(func() int { return 0 }, func(_ uint64, err error) {
+	copyBodies := func(_ any, err error) {
 		if err != nil {
 			finish(err)
 			return
 		}
-		c.startup.isCopyingBodies = true
+		c.startup.isCopyingBodies, c.startup.needsRejoinEntry = true, false
 		c.environment.StartJob(WorkerBodies, c.environment.CopyBodies, finish)
+	}
+	c.startup.isCatchingUp = true
+	c.addRead(func() int { return 0 }, func(_ uint64, err error) {
+		if err == nil && c.startup.needsRejoinEntry {
+			c.queueProposal(pb.Queue_QUEUE_MEMBERSHIP, &pb.Payload{Body: &pb.Payload_Rejoin{Rejoin: &pb.Rejoin{}}}, copyBodies)
+			return
+		}
+		copyBodies(nil, err)
 	})
 }
 
 func (c *Core) logStartupProgress(now time.Duration) {
 	if !c.startup.isRecovered && now >= c.startup.logAt {
 		c.startup.logAt = now + progressLogInterval
+		if procedure := c.startup.recovery; procedure != nil && procedure.GetRefusal() != nil {
+			c.config.Logger.Error("the replica cannot join the cluster", "error", procedure.GetRefusal())
+			return
+		}
 		c.config.Logger.Info("still recovering", "reason", c.describeStartup())
 	}
 }

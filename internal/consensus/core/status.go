@@ -88,6 +88,9 @@ func (c *Core) getRefusal() error {
 	case c.node == nil || !c.startup.isRecovered:
 		return apierror.New(apierror.Recovering, "replica %d is recovering: %s", id, c.describeStartup())
 	case hasQuorum && c.getStallDuration() < c.getProgressTimeout():
+		if c.state.isLagging {
+			return apierror.New(apierror.Recovering, "replica %d is catching up on the log", id)
+		}
 		return nil
 	case c.isDiskStalled() || c.isUnresponsive():
 		return apierror.New(apierror.StorageFailure, "the disk of replica %d is stalled", id)

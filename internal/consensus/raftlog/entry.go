@@ -8,6 +8,9 @@ import (
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
 
+// MaxNumber bounds the terms and indexes that a replica accepts from a peer, so that none overflows.
+const MaxNumber = 1 << 62
+
 // EntryID identifies an entry. Two logs that contain the same EntryID are equal up to it.
 type EntryID struct {
 	Term, Index uint64
@@ -31,6 +34,18 @@ func (id EntryID) ToProto() *pb.EntryID {
 // Compare orders the last entries of logs as Raft elections do: by term, then by index.
 func (id EntryID) Compare(other EntryID) int {
 	return cmp.Or(cmp.Compare(id.Term, other.Term), cmp.Compare(id.Index, other.Index))
+}
+
+// CanFollow reports whether a log can hold entries directly after previous.
+func CanFollow(previous EntryID, entries []*raftpb.Entry) bool {
+	for _, entry := range entries {
+		next := IdentifyEntry(entry)
+		if next.Index != previous.Index+1 || next.Term < max(previous.Term, 1) || next.Term > MaxNumber {
+			return false
+		}
+		previous = next
+	}
+	return true
 }
 
 // EntriesToProto returns the wire form of consecutive entries. It shares their data.

@@ -64,8 +64,12 @@ func readSegment(fileSystem vfs.FS, path string) ([]*pb.Record, error) {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(file)
+	info, err := file.Stat()
 	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	if _, err := io.ReadFull(file, data); err != nil {
 		return nil, err
 	}
 	return decodeSegment(data)

@@ -38,7 +38,7 @@ func ServeFetch(log *raftlog.Log, fetch *pb.Fetch, batchBytes uint64) *pb.FetchR
 		reply.Status = pb.FetchStatus_FETCH_STATUS_MISMATCH
 	default:
 		reply.Status = pb.FetchStatus_FETCH_STATUS_COMPLETE
-		entries := log.GetEntries(after.Index, max(after.Index, log.CommitIndex), fetch.GetBatchCount()*batchBytes)
+		entries := log.GetEntries(after.Index, max(after.Index, log.CommitIndex), min(fetch.GetBatchCount(), maxFetchBatchCount)*batchBytes)
 		if after.Index+uint64(len(entries)) < log.CommitIndex {
 			reply.Status = pb.FetchStatus_FETCH_STATUS_PARTIAL
 		} else if fetch.GetIncludeUncommitted() {
@@ -103,7 +103,7 @@ func (p *Procedure) appendFetched(after raftlog.EntryID, reply *pb.FetchReply) {
 		last = raftlog.IdentifyEntry(entries[len(entries)-1])
 	}
 	isComplete := reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_COMPLETE
-	if isComplete && p.phase == phaseCopyingFloor && last.Compare(p.floor) < 0 {
+	if !raftlog.CanFollow(after, entries) || isComplete && p.phase == phaseCopyingFloor && last.Compare(p.floor) < 0 {
 		p.startAttempt() // The source has lost or replaced the floor since it reported it.
 		return
 	}

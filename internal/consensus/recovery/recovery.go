@@ -10,10 +10,16 @@
 //  4. If its log is below the floor, copy the log of the voter that holds it.
 //  5. Take term F with a vote for itself, which covers every vote that it has forgotten.
 //
+// The fence costs an election, so it is skipped if every other voter has an intact log, and one of them leads the
+// highest of their terms, T. A candidate stores its term before it asks for a vote, so no forgotten vote is for a
+// higher term. Every forgotten acknowledgement that can count is of an entry in that leader's log. Its last entry is
+// thus the floor, and T replaces F.
+//
 // A Procedure is deterministic, never blocks and belongs to the goroutine that owns the log.
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,7 +29,11 @@ import (
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
 
-const probeInterval = 50 * time.Millisecond
+const (
+	probeInterval = 50 * time.Millisecond
+	// unanimityTimeout is how long a running cluster's remaining voters have to reply before the replica fences.
+	unanimityTimeout = 300 * time.Millisecond
+)
 
 // Host is the replica that recovers.
 type Host interface {
@@ -51,6 +61,7 @@ const (
 	phaseFencing
 	phaseCopyingFloor
 	phaseDone
+	phaseRefused
 )
 
 // Procedure is one run of the recovery protocol.
@@ -63,6 +74,10 @@ type Procedure struct {
 	newestLog *pb.ProbeReply
 	// peers also holds the replicas that are known only from their own connections.
 	peers []uint64
+	// epoch is the highest that a replica has reported. Replies with a lower one are no witnesses.
+	epoch uint64
+	// refusal is permanent, and is set if the disk belongs to a lower epoch.
+	refusal error
 	attempt
 }
 
@@ -75,20 +90,32 @@ type attempt struct {
 	// probed is frozen when fenceTerm is computed from it.
 	probed, fenced replies
 	fenceTerm      uint64
-	floor          raftlog.EntryID
-	copy           copyState
+	// leaderTerm replaces fenceTerm if the fence is skipped.
+	leaderTerm uint64
+	// unanimityDeadline is 0 until enough voters have replied for a fence.
+	unanimityDeadline time.Duration
+	floor             raftlog.EntryID
+	copy              copyState
 }
 
 // Start begins the recovery of log, which the procedure modifies until IsDone.
 func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
 	procedure := &Procedure{id: id, log: log, host: host, addresses: map[uint64]string{}}
-	procedure.learnMembers(host.DescribeLog())
+	own := host.DescribeLog()
+	procedure.epoch = own.GetEpoch()
+	procedure.learnMembers(own)
 	procedure.startAttempt()
 	return procedure
 }
 
 // IsDone reports whether Raft may start once the log is durable.
 func (p *Procedure) IsDone() bool { return p.phase == phaseDone }
+
+// HasSkippedFence reports whether the procedure, which is done, has joined the term of a running leader.
+func (p *Procedure) HasSkippedFence() bool { return p.leaderTerm != 0 }
+
+// GetRefusal returns why the procedure can never finish with this disk, or nil.
+func (p *Procedure) GetRefusal() error { return p.refusal }
 
 // Describe says what the procedure is doing or waiting for.
 func (p *Procedure) Describe() string { return p.description }
@@ -121,7 +148,7 @@ func (p *Procedure) HandleTimer() {
 
 // HandleProbeReply processes the reply of replica from.
 func (p *Procedure) HandleProbeReply(from uint64, reply *pb.ProbeReply) {
-	if reply.GetProbe().GetNonce() != p.nonce || reply.GetProbe().GetFenceTerm() != p.fenceTerm {
+	if reply.GetProbe().GetNonce() != p.nonce || reply.GetProbe().GetFenceTerm() != p.fenceTerm || p.phase >= phaseDone || !p.checkEpoch(from, reply) {
 		return
 	}
 	p.learnMembers(reply)
@@ -131,6 +158,23 @@ func (p *Procedure) HandleProbeReply(from uint64, reply *pb.ProbeReply) {
 		p.fenced[from] = reply
 	}
 	p.advancePhase()
+}
+
+// checkEpoch reports whether reply is usable. An empty disk has the epoch of genesis, and is compatible with any.
+func (p *Procedure) checkEpoch(from uint64, reply *pb.ProbeReply) bool {
+	switch {
+	case reply.GetEpoch() <= p.epoch:
+		return reply.GetEpoch() == p.epoch || getLast(reply).Index == 0
+	case p.phase == phaseCopyingCommitted || p.phase == phaseCopyingFloor: // Half of the voters have confirmed p.epoch.
+	case p.log.GetLast().Index == 0:
+		p.epoch = reply.GetEpoch()
+		p.startAttempt()
+	default:
+		p.refusal = fmt.Errorf("its data directory is from registry epoch %d, but replica %d was restored from a backup into epoch %d; "+
+			"stop it, move its data directory away and start it again", p.epoch, from, reply.GetEpoch())
+		p.phase, p.description = phaseRefused, p.refusal.Error()
+	}
+	return false
 }
 
 func (p *Procedure) startAttempt() {
@@ -206,6 +250,16 @@ func (p *Procedure) startFence() {
 	if !p.checkCoverage(witnesses, newest) {
 		return
 	}
+	if leaderID := witnesses.findLeader(p.probed.getMaxTerm()); leaderID != 0 {
+		if leader := witnesses[leaderID]; witnesses.includesOtherVoters(leader, p.id) {
+			p.leaderTerm, p.floor = leader.GetTerm(), getLast(leader)
+			p.startCopy(phaseCopyingFloor, leaderID)
+			return
+		}
+		if p.unanimityDeadline = cmp.Or(p.unanimityDeadline, p.host.Now()+unanimityTimeout); p.host.Now() < p.unanimityDeadline {
+			return
+		}
+	}
 	maps.DeleteFunc(witnesses, func(_ uint64, reply *pb.ProbeReply) bool { return reply.GetFenceDeferred() })
 	if !p.checkCoverage(witnesses, newest) {
 		p.description = fmt.Sprintf("waiting until %v have passed since its previous start", MinFenceInterval)
@@ -258,6 +312,6 @@ func (p *Procedure) describeMissingVoters(voters []uint64, count, required int) 
 }
 
 func (p *Procedure) adoptFenceTerm() {
-	p.log.Term = max(p.log.Term, p.fenceTerm)
+	p.log.Term = max(p.log.Term, p.fenceTerm, p.leaderTerm)
 	p.log.Vote, p.log.Complete, p.phase = p.id, true, phaseDone
 }

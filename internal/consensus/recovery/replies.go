@@ -36,6 +36,23 @@ func (r replies) countAmong(ids []uint64) int {
 	return count
 }
 
+// findLeader returns the replica that leads term, or 0.
+func (r replies) findLeader(term uint64) (leaderID uint64) {
+	for id, reply := range r {
+		if reply.GetLeader() && reply.GetTerm() == term && getLast(reply).Term == term {
+			leaderID = max(leaderID, id)
+		}
+	}
+	return leaderID
+}
+
+// includesOtherVoters reports whether every voter that log names has replied, except ownID.
+func (r replies) includesOtherVoters(log *pb.ProbeReply, ownID uint64) bool {
+	return !slices.ContainsFunc(log.GetVoterSets(), func(voters *pb.VoterSet) bool {
+		return slices.ContainsFunc(voters.GetIds(), func(id uint64) bool { return id != ownID && r[id] == nil })
+	})
+}
+
 // findFloorHolder returns the replica with the most up-to-date log, or 0.
 func (r replies) findFloorHolder() uint64 { return r.findMax(compareLogs) }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -14,9 +13,6 @@ import (
 )
 
 const (
-	// maxReplicaID excludes the ids that Raft reserves for its local threads.
-	maxReplicaID = math.MaxInt64
-
 	retryInterval   = 100 * time.Millisecond
 	handoverTimeout = 5 * time.Second
 	resignTimeout   = time.Second
@@ -25,8 +21,8 @@ const (
 // AddMember adds member as a learner, waits until it has the log and every body, and makes it a voter. It may be
 // called on any replica, and repeated after an error. It returns the index of the resulting membership.
 func (r *Replica) AddMember(ctx context.Context, member Member) (commitIndex statemachine.CommitIndex, err error) {
-	if member.ID == 0 || member.ID > maxReplicaID {
-		return 0, apierror.New(apierror.InvalidArgument, "replica id %d is outside the range 1 to %d", member.ID, maxReplicaID)
+	if member.ID == 0 || member.ID > core.MaxReplicaID {
+		return 0, apierror.New(apierror.InvalidArgument, "replica id %d is outside the range 1 to %d", member.ID, core.MaxReplicaID)
 	}
 	initialCount := len(r.config.InitialMembers)
 	return r.reconcileMembership(ctx, func(current Membership) (*core.MembershipChange, error) {

@@ -251,6 +251,7 @@ type Payload struct {
 	//	*Payload_Command
 	//	*Payload_Tick
 	//	*Payload_MembershipChange
+	//	*Payload_Rejoin
 	Body isPayload_Body `protobuf_oneof:"body"`
 	// The version of the state machine's rules under which every replica applies the body.
 	RulesVersion  uint32 `protobuf:"varint,6,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
@@ -336,6 +337,15 @@ func (x *Payload) GetMembershipChange() *MembershipChange {
 	return nil
 }
 
+func (x *Payload) GetRejoin() *Rejoin {
+	if x != nil {
+		if x, ok := x.Body.(*Payload_Rejoin); ok {
+			return x.Rejoin
+		}
+	}
+	return nil
+}
+
 func (x *Payload) GetRulesVersion() uint32 {
 	if x != nil {
 		return x.RulesVersion
@@ -359,11 +369,17 @@ type Payload_MembershipChange struct {
 	MembershipChange *MembershipChange `protobuf:"bytes,5,opt,name=membership_change,json=membershipChange,proto3,oneof"`
 }
 
+type Payload_Rejoin struct {
+	Rejoin *Rejoin `protobuf:"bytes,7,opt,name=rejoin,proto3,oneof"`
+}
+
 func (*Payload_Command) isPayload_Body() {}
 
 func (*Payload_Tick) isPayload_Body() {}
 
 func (*Payload_MembershipChange) isPayload_Body() {}
+
+func (*Payload_Rejoin) isPayload_Body() {}
 
 // Tick advances the challenge clock, and asks each replica for a HealthReport.
 type Tick struct {
@@ -497,6 +513,44 @@ func (x *MembershipChange) GetRemove() bool {
 	return false
 }
 
+// Rejoin gives the membership a new index without changing it. That invalidates every later seal whose body was
+// replicated under the earlier index, and may thus count a copy that the origin has lost.
+type Rejoin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejoin) Reset() {
+	*x = Rejoin{}
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejoin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejoin) ProtoMessage() {}
+
+func (x *Rejoin) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
+func (*Rejoin) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{6}
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -509,7 +563,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[6]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +575,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[6]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +588,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Member) GetId() uint64 {
@@ -579,7 +633,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[7]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +645,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[7]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +658,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -639,7 +693,7 @@ type AppliedMetadata struct {
 
 func (x *AppliedMetadata) Reset() {
 	*x = AppliedMetadata{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +705,7 @@ func (x *AppliedMetadata) String() string {
 func (*AppliedMetadata) ProtoMessage() {}
 
 func (x *AppliedMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +718,7 @@ func (x *AppliedMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedMetadata.ProtoReflect.Descriptor instead.
 func (*AppliedMetadata) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppliedMetadata) GetTerm() uint64 {
@@ -702,14 +756,15 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\x04base\x18\x06 \x01(\v2$.bcr.internal.replication.v1.EntryIDR\x04base\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12<\n" +
-	"\aentries\x18\b \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\"\xa7\x02\n" +
+	"\aentries\x18\b \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\"\xe6\x02\n" +
 	"\aPayload\x12\x1b\n" +
 	"\torigin_id\x18\x01 \x01(\x04R\boriginId\x12\x1f\n" +
 	"\vproposal_id\x18\x02 \x01(\x06R\n" +
 	"proposalId\x12\x1a\n" +
 	"\acommand\x18\x03 \x01(\fH\x00R\acommand\x127\n" +
 	"\x04tick\x18\x04 \x01(\v2!.bcr.internal.replication.v1.TickH\x00R\x04tick\x12\\\n" +
-	"\x11membership_change\x18\x05 \x01(\v2-.bcr.internal.replication.v1.MembershipChangeH\x00R\x10membershipChange\x12#\n" +
+	"\x11membership_change\x18\x05 \x01(\v2-.bcr.internal.replication.v1.MembershipChangeH\x00R\x10membershipChange\x12=\n" +
+	"\x06rejoin\x18\a \x01(\v2#.bcr.internal.replication.v1.RejoinH\x00R\x06rejoin\x12#\n" +
 	"\rrules_version\x18\x06 \x01(\rR\frulesVersionB\x06\n" +
 	"\x04body\"\x96\x01\n" +
 	"\x04Tick\x12\x1a\n" +
@@ -720,7 +775,8 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\x10MembershipChange\x12%\n" +
 	"\x0eexpected_index\x18\x01 \x01(\x04R\rexpectedIndex\x12;\n" +
 	"\x06member\x18\x02 \x01(\v2#.bcr.internal.replication.v1.MemberR\x06member\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\"t\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\"\b\n" +
+	"\x06Rejoin\"t\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +
@@ -750,7 +806,7 @@ func file_bcr_internal_replication_v1_log_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_replication_v1_log_proto_rawDescData
 }
 
-var file_bcr_internal_replication_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_bcr_internal_replication_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_bcr_internal_replication_v1_log_proto_goTypes = []any{
 	(*EntryID)(nil),          // 0: bcr.internal.replication.v1.EntryID
 	(*Entry)(nil),            // 1: bcr.internal.replication.v1.Entry
@@ -758,23 +814,25 @@ var file_bcr_internal_replication_v1_log_proto_goTypes = []any{
 	(*Payload)(nil),          // 3: bcr.internal.replication.v1.Payload
 	(*Tick)(nil),             // 4: bcr.internal.replication.v1.Tick
 	(*MembershipChange)(nil), // 5: bcr.internal.replication.v1.MembershipChange
-	(*Member)(nil),           // 6: bcr.internal.replication.v1.Member
-	(*Membership)(nil),       // 7: bcr.internal.replication.v1.Membership
-	(*AppliedMetadata)(nil),  // 8: bcr.internal.replication.v1.AppliedMetadata
+	(*Rejoin)(nil),           // 6: bcr.internal.replication.v1.Rejoin
+	(*Member)(nil),           // 7: bcr.internal.replication.v1.Member
+	(*Membership)(nil),       // 8: bcr.internal.replication.v1.Membership
+	(*AppliedMetadata)(nil),  // 9: bcr.internal.replication.v1.AppliedMetadata
 }
 var file_bcr_internal_replication_v1_log_proto_depIdxs = []int32{
 	0, // 0: bcr.internal.replication.v1.Record.base:type_name -> bcr.internal.replication.v1.EntryID
 	1, // 1: bcr.internal.replication.v1.Record.entries:type_name -> bcr.internal.replication.v1.Entry
 	4, // 2: bcr.internal.replication.v1.Payload.tick:type_name -> bcr.internal.replication.v1.Tick
 	5, // 3: bcr.internal.replication.v1.Payload.membership_change:type_name -> bcr.internal.replication.v1.MembershipChange
-	6, // 4: bcr.internal.replication.v1.MembershipChange.member:type_name -> bcr.internal.replication.v1.Member
-	6, // 5: bcr.internal.replication.v1.Membership.members:type_name -> bcr.internal.replication.v1.Member
-	7, // 6: bcr.internal.replication.v1.AppliedMetadata.membership:type_name -> bcr.internal.replication.v1.Membership
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 4: bcr.internal.replication.v1.Payload.rejoin:type_name -> bcr.internal.replication.v1.Rejoin
+	7, // 5: bcr.internal.replication.v1.MembershipChange.member:type_name -> bcr.internal.replication.v1.Member
+	7, // 6: bcr.internal.replication.v1.Membership.members:type_name -> bcr.internal.replication.v1.Member
+	8, // 7: bcr.internal.replication.v1.AppliedMetadata.membership:type_name -> bcr.internal.replication.v1.Membership
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_replication_v1_log_proto_init() }
@@ -786,6 +844,7 @@ func file_bcr_internal_replication_v1_log_proto_init() {
 		(*Payload_Command)(nil),
 		(*Payload_Tick)(nil),
 		(*Payload_MembershipChange)(nil),
+		(*Payload_Rejoin)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -793,7 +852,7 @@ func file_bcr_internal_replication_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_replication_v1_log_proto_rawDesc), len(file_bcr_internal_replication_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

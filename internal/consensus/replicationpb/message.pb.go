@@ -160,7 +160,9 @@ type Message struct {
 	ApplyBacklogBytes uint64 `protobuf:"varint,13,opt,name=apply_backlog_bytes,json=applyBacklogBytes,proto3" json:"apply_backlog_bytes,omitempty"`
 	// The time since the leader last committed an entry or last heard the receiver, whichever is longer. It
 	// accompanies a leader's raft.
-	ContactAgeMs  uint64 `protobuf:"varint,14,opt,name=contact_age_ms,json=contactAgeMs,proto3" json:"contact_age_ms,omitempty"`
+	ContactAgeMs uint64 `protobuf:"varint,14,opt,name=contact_age_ms,json=contactAgeMs,proto3" json:"contact_age_ms,omitempty"`
+	// The leader's commit index, which a heartbeat limits to the receiver's log. It accompanies a leader's raft.
+	CommitIndex   uint64 `protobuf:"varint,20,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *Message) GetApplyBacklogBytes() uint64 {
 func (x *Message) GetContactAgeMs() uint64 {
 	if x != nil {
 		return x.ContactAgeMs
+	}
+	return 0
+}
+
+func (x *Message) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
 	}
 	return 0
 }
@@ -1643,7 +1652,7 @@ var File_bcr_internal_replication_v1_message_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\n" +
-	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xa4\n" +
+	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xc7\n" +
 	"\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12@\n" +
@@ -1671,7 +1680,8 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"ping_reply\x18\x12 \x01(\v2&.bcr.internal.replication.v1.PingReplyH\x00R\tpingReply\x12S\n" +
 	"\x0ehandover_offer\x18\x13 \x01(\v2*.bcr.internal.replication.v1.HandoverOfferH\x00R\rhandoverOffer\x12.\n" +
 	"\x13apply_backlog_bytes\x18\r \x01(\x04R\x11applyBacklogBytes\x12$\n" +
-	"\x0econtact_age_ms\x18\x0e \x01(\x04R\fcontactAgeMsB\x06\n" +
+	"\x0econtact_age_ms\x18\x0e \x01(\x04R\fcontactAgeMs\x12!\n" +
+	"\fcommit_index\x18\x14 \x01(\x04R\vcommitIndexB\x06\n" +
 	"\x04body\"\x92\x01\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +

@@ -45,6 +45,8 @@ type Applied struct {
 type StateMachine interface {
 	// GetApplied returns the value that was stored with the current state.
 	GetApplied() Applied
+	// GetEpoch returns a number that increases when the state is restored from a backup, which starts an unrelated log.
+	GetEpoch() uint64
 	// Apply stores the effects of entries together with applied in one atomic write, which need not be durable,
 	// and returns one result per entry. Indexes increase but have gaps, and entries may be empty. An error means
 	// that storage failed; a refused command is a result.

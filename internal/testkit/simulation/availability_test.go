@@ -68,6 +68,11 @@ func TestProposalSurvivesLeaderChange(t *testing.T) {
 	c.requireWrite(followers[0])
 }
 
+// isProbeReplyOf selects the messages without which a restarted replica must fence.
+func isProbeReplyOf(leader *host, sent envelope) bool {
+	return sent.from == leader.id && sent.message.GetProbeReply() != nil
+}
+
 func TestForwardOfEarlierTermIsNotAppended(t *testing.T) {
 	c := startCluster(t, 5)
 	leader, followers := c.getRoles()
@@ -77,7 +82,7 @@ func TestForwardOfEarlierTermIsNotAppended(t *testing.T) {
 		if isDelayed {
 			delayed = append(delayed, sent)
 		}
-		return isDelayed
+		return isDelayed || isProbeReplyOf(leader, sent)
 	}
 	write := c.proposeTransfer(followers[0])
 	followers[1].killProcess()
@@ -100,6 +105,7 @@ func TestCrashLoopBarelyInterruptsWrites(t *testing.T) {
 	c := startCluster(t, 5)
 	leader, followers := c.getRoles()
 	term := leader.getStatus().Term
+	c.intercept = func(sent envelope) bool { return isProbeReplyOf(leader, sent) }
 	c.repeatEvent(func() time.Duration { return 100 * time.Millisecond }, func() bool {
 		followers[0].killProcess()
 		followers[0].startProcess()

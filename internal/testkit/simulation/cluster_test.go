@@ -39,17 +39,18 @@ type cluster struct {
 	scheduler
 	network
 	history
-	t               *testing.T
-	logger          *slog.Logger
-	limits          core.Limits
-	diskLatency     time.Duration
-	applyDelay      time.Duration // added to each Apply
-	entryApplyDelay time.Duration // added for each applied entry
-	readerCount     int           // of each read; with 0, every read goes through the leader
-	forcesBacklog   bool
-	initialMembers  []core.Member
-	hosts           []*host // hosts[i] has id i+1
-	workload        workload
+	t                 *testing.T
+	logger            *slog.Logger
+	limits            core.Limits
+	diskLatency       time.Duration
+	applyDelay        time.Duration // added to each Apply
+	entryApplyDelay   time.Duration // added for each applied entry
+	readerCount       int           // of each read; with 0, every read goes through the leader
+	forcesBacklog     bool
+	ignoresInvariants bool // all but liveness
+	initialMembers    []core.Member
+	hosts             []*host // hosts[i] has id i+1
+	workload          workload
 }
 
 // newCluster returns a LAN cluster of voterCount replicas that have not started.
@@ -142,12 +143,16 @@ func (c *cluster) waitUntilReady(hosts ...*host) {
 func (c *cluster) waitUntil(description string, isDone func() bool) {
 	c.t.Helper()
 	if !c.runUntil(livenessTimeout, isDone) {
+		c.ignoresInvariants = false
 		c.failTest("liveness: timeout while waiting until %s", description)
 	}
 }
 
 func (c *cluster) failTest(format string, arguments ...any) {
 	c.t.Helper()
+	if c.ignoresInvariants {
+		return
+	}
 	var statuses strings.Builder
 	for _, described := range c.hosts {
 		fmt.Fprintf(&statuses, "\nreplica %d: %+v", described.id, described.getStatus())

@@ -160,6 +160,7 @@ func (c *cluster) checkState(view *registry.View, applied statemachine.Applied) 
 func (c *cluster) checkOutcome(command []byte, result any, err error) {
 	index := c.commandIndexes[string(command)]
 	switch {
+	case c.ignoresInvariants:
 	case err == nil:
 		// A repeated refutation is answered with the index of the first one, so the result may be older.
 		if resultIndex := result.(registry.Result).CommitIndex; resultIndex > statemachine.CommitIndex(index) {

@@ -42,6 +42,9 @@ func getWANLatency(link direction) time.Duration {
 }
 
 func (c *cluster) sendEnvelope(sent envelope) {
+	if sent.to == 0 || sent.to > uint64(len(c.hosts)) {
+		return
+	}
 	if c.blocked[sent.direction] || (c.intercept != nil && c.intercept(sent)) || c.drawChance(c.lossProbability) {
 		return
 	}

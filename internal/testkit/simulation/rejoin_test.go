@@ -1,0 +1,103 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+)
+
+func TestRejoinNeedsNoElectionIfEveryVoterAnswers(t *testing.T) {
+	c := startCluster(t, 5)
+	leader, followers := c.getRoles()
+	target, term := followers[0], leader.getStatus().Term
+	for _, replacement := range []disk{target.disk.copySynced(), newDisk()} {
+		index := c.requireWrite(leader)
+		target.restartWithDisk(replacement)
+		c.waitUntilReady(target)
+		require.Equal(t, term, leader.getStatus().Term)
+		require.Greater(t, target.getStatus().Membership.Index, index, "seals that count a lost body must be stale")
+	}
+}
+
+func TestRejoinWithoutElectionRegainsAcknowledgedEntries(t *testing.T) {
+	c := startCluster(t, 5)
+	leader, followers := c.getRoles()
+	target, holder, backup, term := followers[0], followers[1], followers[0].disk.copySynced(), leader.getStatus().Term
+	deliverAppendsTo := func(receiverID uint64) {
+		c.intercept = func(sent envelope) bool {
+			return decodeRaftMessage(t, sent).GetType() == raftpb.MsgApp && sent.to != receiverID
+		}
+	}
+	deliverAppendsTo(target.id)
+	write := c.proposeTransfer(leader)
+	c.runFor(20 * time.Millisecond)
+	deliverAppendsTo(0)
+	target.restartWithDisk(backup)
+	c.waitUntil("the target has recovered", target.hasStartedRaft)
+	deliverAppendsTo(holder.id) // The leader commits with the acknowledgement of the target's earlier run.
+	require.NoError(t, c.waitForAnswer(write))
+	require.Equal(t, term, leader.getStatus().Term)
+
+	index := c.getLastAppliedIndex()
+	leader.cutPower()
+	holder.cutPower()
+	c.healNetwork()
+	c.waitUntilReady(target)
+	require.Greater(t, c.requireWrite(target), index)
+}
+
+func TestLaggingReplicaRefusesRequestsUntilItHasCaughtUp(t *testing.T) {
+	for name, delayReplica := range map[string]func(*cluster, *host){
+		"apply": func(c *cluster, target *host) { target.applyStalledUntil = c.now + 700*time.Millisecond },
+		"log": func(c *cluster, target *host) {
+			c.intercept = func(sent envelope) bool {
+				return sent.to == target.id && decodeRaftMessage(c.t, sent).GetType() == raftpb.MsgApp
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 5)
+			leader, followers := c.getRoles()
+			delayReplica(c, followers[0])
+			for range 30 {
+				c.requireWrite(leader)
+			}
+			c.runFor(200 * time.Millisecond)
+			startTime := c.now
+			require.Equal(t, apierror.Recovering, apierror.ReasonOf(c.waitForAnswer(c.requestRead(followers[0]))))
+			require.Less(t, c.now-startTime, time.Millisecond)
+			c.healNetwork()
+			c.waitUntilReady(followers[0])
+		})
+	}
+}
+
+func TestDiskFromBeforeARestoreIsRefused(t *testing.T) {
+	c := startCluster(t, 5)
+	require.NoError(t, c.hosts[0].process.store.BeginEpoch(7, false))
+	restored := disk{log: newDisk().log, state: c.hosts[0].disk.copySynced().state}
+	restoredIndex := c.hosts[0].process.store.GetApplied().Index
+	c.hosts[0].stopProcess()
+	c.runFor(10 * time.Second)
+	target, wiped, backup := c.hosts[1], c.hosts[2], c.hosts[1].disk.copySynced()
+
+	c.ignoresInvariants = true // The history of the first epoch ends at the backup.
+	for _, replaced := range c.hosts {
+		replaced.restartWithDisk(restored)
+	}
+	c.waitUntilReady(c.hosts...)
+	target.restartWithDisk(backup)
+	wiped.restartWithDisk(newDisk())
+	c.waitUntilReady(c.listHostsExcept(target)...)
+	c.runFor(5 * time.Second)
+	require.ErrorContains(t, target.getStatus().Refusal, "from registry epoch 1")
+	require.ErrorContains(t, c.vouchForHost(target), "into epoch 7")
+	require.EqualValues(t, 7, wiped.process.store.GetEpoch())
+	require.NoError(t, c.waitForAnswer(c.requestRead(wiped)))
+	require.Greater(t, wiped.getStatus().AppliedIndex, restoredIndex+statemachine.CommitIndex(40))
+}
