@@ -1,0 +1,83 @@
+package appendlog_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/base/failstop"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/registry/appendlog"
+)
+
+const baseSequence = 7
+
+func newConfig(fs vfs.FS, valueCount int) appendlog.Config {
+	return appendlog.Config{FS: fs, Path: "/log", BaseSequence: baseSequence, LastSequence: baseSequence + uint64(valueCount)}
+}
+
+func TestLogKeepsItsSyncedPrefixThroughPowerLosses(t *testing.T) {
+	source, fs := rand.NewChaCha8([32]byte{1}), vfs.NewCrashableMem()
+	random := rand.New(source)
+	var expected [][]byte
+	for range 20 {
+		log, err := appendlog.Open(newConfig(fs, len(expected)))
+		require.NoError(t, err)
+		require.NoError(t, filesystem.SyncDirectory(fs.OpenDir, "/"))
+		syncedCount := len(expected)
+		for range 100 {
+			// The largest values exceed the buffer.
+			value := make([]byte, random.IntN([]int{1, 300, 300, 10_000}[random.IntN(4)]))
+			_, _ = source.Read(value)
+			for range random.IntN(3) {
+				expected = append(expected, []byte{})
+			}
+			expected = append(expected, value)
+			require.NoError(t, log.Append(baseSequence+uint64(len(expected)), value))
+			if random.IntN(30) == 0 {
+				require.NoError(t, log.Sync())
+				syncedCount = len(expected)
+			}
+			for _, start := range []int{random.IntN(len(expected)), max(0, len(expected)-10)} {
+				count := min(10, len(expected)-start)
+				values, err := log.ReadValues(baseSequence+1+uint64(start), count)
+				require.NoError(t, err)
+				require.Equal(t, expected[start:start+count], values)
+			}
+		}
+		require.Error(t, log.Append(baseSequence+uint64(len(expected)), nil))
+		fs, expected = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}), expected[:syncedCount]
+		require.NoError(t, log.Close())
+	}
+}
+
+func TestEveryFlippedByteIsReportedAsCorruption(t *testing.T) {
+	fs, values := vfs.NewMem(), []string{"first", "", "third", ""}
+	log, err := appendlog.Open(newConfig(fs, 0))
+	require.NoError(t, err)
+	for i, value := range values {
+		require.NoError(t, log.Append(baseSequence+1+uint64(i), []byte(value)))
+	}
+	require.NoError(t, log.Sync())
+	require.NoError(t, log.Close())
+	for path, size := range map[string]int64{"/log.values": 10, "/log.offsets": 64} {
+		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		content := make([]byte, size)
+		_, err = file.ReadAt(content, 0)
+		require.NoError(t, err)
+		for offset := range size {
+			_, err = file.WriteAt([]byte{content[offset] ^ 0x81}, offset)
+			require.NoError(t, err)
+			if log, err = appendlog.Open(newConfig(fs, len(values))); err == nil {
+				_, err = log.ReadValues(baseSequence+1, len(values))
+				require.NoError(t, log.Close())
+			}
+			require.ErrorIs(t, err, failstop.ErrCorrupt, "offset %d of %s", offset, path)
+			_, err = file.WriteAt(content, 0)
+			require.NoError(t, err)
+		}
+	}
+}

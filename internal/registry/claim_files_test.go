@@ -1,0 +1,149 @@
+package registry_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+)
+
+// recordPowerLosses returns a file system that clones fs before one in interval of its writes, as a power loss would leave it.
+// stopRecording returns those clones.
+func recordPowerLosses(fs *vfs.MemFS, seed uint64, interval int) (_ vfs.FS, stopRecording func() []vfs.FS) {
+	var mutex sync.Mutex
+	var clones []vfs.FS
+	random, isStopped := rand.New(rand.NewPCG(seed, 0)), false
+	stopRecording = func() []vfs.FS {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isStopped = true
+		return clones
+	}
+	return interceptWrites(fs, func() error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !isStopped && random.IntN(interval) == 0 {
+			clones = append(clones, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
+		}
+		return nil
+	}), stopRecording
+}
+
+// requireIndexedClaims checks the lookup of each claim by its id, and the lists of each address, against a scan.
+func requireIndexedClaims(t *testing.T, view *registry.View) {
+	sequencesBySubject := make(map[string][]uint64)
+	for sequence := registry.Sequence(1); sequence <= view.LastSequence(); sequence++ {
+		sealed, err := view.GetClaim(sequence)
+		require.NoError(t, err)
+		result, _, err := view.GetStoredResult(common.HexToHash(sealed.GetClaimId()))
+		require.NoError(t, err)
+		require.Equal(t, registry.Result{Sequence: sequence, CommitIndex: registry.CommitIndex(sealed.GetSealIndex())}, result)
+		subject := sealed.GetClaim().GetScope().GetSubject()
+		sequencesBySubject[subject] = append(sequencesBySubject[subject], uint64(sequence))
+	}
+	for subject, expected := range sequencesBySubject {
+		for _, isNewestFirst := range []bool{false, true} {
+			var actual []uint64
+			query := registry.ClaimQuery{Subject: new(common.HexToAddress(subject)), NewestFirst: isNewestFirst, PageSize: 7}
+			for isFirstPage := true; isFirstPage || query.FromSequence != 0; isFirstPage = false {
+				page, err := view.ListClaims(query)
+				require.NoError(t, err)
+				for _, sealed := range page.GetClaims() {
+					actual = append(actual, sealed.GetSequence())
+				}
+				query.FromSequence = registry.Sequence(page.GetNextSequence())
+			}
+			require.Equal(t, expected, actual)
+			slices.Reverse(expected)
+		}
+	}
+}
+
+func requireNoQuarantine(t *testing.T, fs vfs.FS) {
+	_, err := fs.Stat("/data/state/quarantine")
+	require.Error(t, err, "a power loss is not corruption")
+}
+
+func TestPowerLossAtAnyWriteLeavesTheClaimFilesConsistent(t *testing.T) {
+	// With this cache, Pebble flushes by itself, the buffers of the logs wrap, and the index merges its runs.
+	useSmallCache := func(config *registry.Config) { config.CacheBytes = 512 << 10 }
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			fs, stopRecording := recordPowerLosses(vfs.NewCrashableMem(), seed, 100)
+			original, random := newRegistry(t, useFS(fs), useSmallCache), rand.New(rand.NewPCG(seed, 1))
+			for i := range 20 {
+				original.Append(original.BuildSealEntries(original.NewClaim(0, 9), 1+random.IntN(80), func(statement *claim.Claim) {
+					statement.Subject, statement.MemberCount = new(registrytest.DeriveWallet(random.IntN(20))), random.Uint32N(3)
+				})...)
+				if original.Tick(windowMs / 3); i%8 == 7 {
+					require.NoError(t, original.Store.Sync())
+				}
+			}
+			expected, recoveredCounts := hashState(t, original), make(map[registry.Sequence]bool)
+			for _, crashed := range stopRecording() {
+				recovered := registrytest.New(t, useFS(crashed), useSmallCache)
+				requireNoQuarantine(t, crashed)
+				recoveredCounts[recovered.View().LastSequence()] = true
+				recovered.ReplayEntries(original.Log)
+				require.Equal(t, expected, hashState(t, recovered))
+				requireIndexedClaims(t, recovered.View())
+			}
+			require.Greater(t, len(recoveredCounts), 1)
+		})
+	}
+}
+
+func TestStateOfEachReleaseSurvivesItsUpgradeAndGainsClaims(t *testing.T) {
+	directories, err := filepath.Glob("../node/backup/testdata/v*")
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(directories), 3)
+	for _, directory := range directories {
+		t.Run(filepath.Base(directory), func(t *testing.T) {
+			t.Parallel()
+			document, err := genesis.Load(filepath.Join(directory, "genesis.json"))
+			require.NoError(t, err)
+			useGenesis, released := func(config *registry.Config) { config.Genesis = document }, vfs.NewCrashableMem()
+			_, err = vfs.Clone(vfs.Default, released, filepath.Join(directory, "data"), "/data", vfs.CloneSync)
+			require.NoError(t, err)
+			require.NoError(t, filesystem.SyncDirectory(released.OpenDir, "/"))
+			fs, stopRecording := recordPowerLosses(released, 1, 1)
+			state := registrytest.New(t, useFS(fs), useGenesis)
+			releasedHash := hashState(t, state)
+			require.EqualValues(t, 3, state.View().LastSequence())
+
+			first, err := state.View().GetClaim(1)
+			require.NoError(t, err)
+			template, err := claim.FromProto(first.GetClaim())
+			require.NoError(t, err)
+			state.Append(state.BuildSealEntries(&template, 10, func(statement *claim.Claim) { statement.MemberCount = 2 })...)
+			require.EqualValues(t, 13, state.View().LastSequence())
+			require.NoError(t, state.Store.Sync())
+			for _, crashed := range stopRecording() {
+				require.Contains(t, []common.Hash{releasedHash, hashState(t, state)}, hashState(t, registrytest.New(t, useFS(crashed), useGenesis)))
+			}
+
+			state.Restart(func() {})
+			copied := registrytest.New(t, useGenesis)
+			require.NoError(t, copied.Store.RestoreSnapshot(bytes.NewReader(writeSnapshot(t, state))))
+			for _, replica := range []*registrytest.Registry{state, copied} {
+				replica.AdvanceClock(template.WindowMs)
+				requireIndexedClaims(t, replica.View())
+			}
+			require.Equal(t, hashState(t, state), hashState(t, copied))
+		})
+	}
+}
