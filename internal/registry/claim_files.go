@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// With DefaultCacheBytes, each log buffers 8 MiB, and a table of the index holds 262,144 entries.
+	// From DefaultCacheBytes on, each log buffers 8 MiB, and a table of the index holds 262,144 entries.
 	cacheBytesPerBufferByte, cacheBytesPerIndexEntry = 48, 1536
 	// maxValuesPerRead is the read-ahead of a scan of a log.
 	maxValuesPerRead = 256
@@ -39,7 +39,7 @@ type claimFiles struct {
 
 // openClaimFiles opens the files of the claims through lastSequence. It must precede every write to d.
 func (d *database) openClaimFiles(config Config, lastSequence Sequence) error {
-	files, cacheBytes := &d.claimFiles, cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	files, cacheBytes := &d.claimFiles, min(cmp.Or(config.CacheBytes, DefaultCacheBytes), DefaultCacheBytes)
 	source := &reader{state: state{counters: counters{LastSequence: lastSequence}}, database: d, tables: d.pebble}
 	err := source.scanInOrder(claimTable.makeKey(), claimTable.makeUpperBound(), true, func(key, _ []byte) (bool, error) {
 		files.baseSequence = Sequence(readNumber(key[1:], 0))

@@ -204,7 +204,19 @@ func (r *restoration) restoreBodies(ctx context.Context, stream io.Reader, view 
 		})
 		return ctx.Err()
 	})
-	return errors.Join(writers.Wait(), err, store.Close())
+	if err = errors.Join(writers.Wait(), err); err == nil {
+		err = markBodiesComplete(store, view.LastSequence())
+	}
+	return errors.Join(err, store.Close())
+}
+
+// markBodiesComplete spares the first start a scan of the claims through lastSequence for missing bodies.
+func markBodiesComplete(store *bodystore.Store, lastSequence registry.Sequence) error {
+	cursor, err := store.GetCursor()
+	if cursor.Sequence = uint64(lastSequence); err != nil {
+		return err
+	}
+	return store.SetCursor(cursor)
 }
 
 func (r *restoration) readBody(stream io.Reader) ([]byte, error) {

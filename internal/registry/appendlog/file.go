@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/wuyan-lending/bcr/internal/base/failstop"
 )
 
@@ -19,7 +17,7 @@ const writesPerBuffer = 8
 // bufferedFile is an append-only file whose newest bytes are in a ring buffer. Background goroutines write the buffer, so
 // an append waits for the disk only if the buffer is full, and a read of recent bytes needs no system call.
 type bufferedFile struct {
-	file vfs.File
+	file segmentedFile
 
 	// mutex guards the next three fields. The bytes from bufferStart to size are in buffer, each at its offset modulo the
 	// length of buffer. Those from writtenSize on are not overwritten, so writeBuffer reads them without the lock.
@@ -74,18 +72,24 @@ func (f *bufferedFile) writeBuffer() error {
 	for start, end := f.writtenSize.Load(), f.getSize(); start < end && f.writeErr == nil; {
 		chunk := f.getBufferAt(start)
 		chunk = chunk[:min(int64(len(chunk)), end-start)]
-		if _, f.writeErr = f.file.WriteAt(chunk, start); f.writeErr == nil {
-			start = f.writtenSize.Add(int64(len(chunk)))
+		var size int
+		if size, f.writeErr = f.file.writeAt(chunk, start); f.writeErr == nil {
+			start = f.writtenSize.Add(int64(size))
 		}
 	}
 	return f.writeErr
 }
 
+// syncFile must not be called concurrently with itself.
 func (f *bufferedFile) syncFile() error {
-	if err := f.writeBuffer(); err != nil {
-		return err
+	err := f.writeBuffer()
+	f.writeMutex.Lock()
+	unsynced := f.file.takeUnsyncedSegments()
+	f.writeMutex.Unlock()
+	for _, segment := range unsynced {
+		err = errors.Join(err, segment.SyncData())
 	}
-	return f.file.SyncData()
+	return err
 }
 
 func (f *bufferedFile) getSize() int64 {
@@ -105,7 +109,7 @@ func (f *bufferedFile) readBytes(offset, size int64) ([]byte, error) {
 	f.mutex.RUnlock()
 	var err error
 	if isInFile && unbufferedSize > 0 {
-		_, err = f.file.ReadAt(content[:unbufferedSize], offset)
+		err = f.file.readAt(content[:unbufferedSize], offset)
 	}
 	if !isInFile || errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w: the %d bytes at offset %d are outside the file", failstop.ErrCorrupt, size, offset)
@@ -114,8 +118,6 @@ func (f *bufferedFile) readBytes(offset, size int64) ([]byte, error) {
 }
 
 func (f *bufferedFile) closeFile() error {
-	if f.writers.Wait(); f.file == nil {
-		return nil
-	}
-	return f.file.Close()
+	f.writers.Wait()
+	return f.file.closeSegments()
 }

@@ -1,6 +1,6 @@
 // Package appendlog stores values that are written once, in order, and read by their sequence.
 //
-// A log is two files. PATH.values holds the values without separators, and PATH.offsets holds one entry for each sequence:
+// A log is two files, each stored in segments. PATH.values holds the values without separators, and PATH.offsets holds one entry for each sequence:
 //
 //	offset of the value (uint64), size of the value (uint32), checksum (uint32)
 //
@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,12 +36,14 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // Config configures a Log.
 type Config struct {
 	FS vfs.FS
-	// Path is that of the files without their extensions. The caller syncs their directory.
+	// Path is that of the files without their extensions. After Open, the caller syncs their directory.
 	Path string
 	// The log holds the sequences after BaseSequence and through LastSequence. BaseSequence never changes.
 	BaseSequence, LastSequence uint64
 	// BufferBytes is the size of the newest values that stay in memory.
 	BufferBytes int
+	// SegmentBytes is 0, except in tests.
+	SegmentBytes int64
 }
 
 // Log is an open log. One goroutine calls Append, and the other methods are safe for concurrent use. An error that wraps
@@ -49,6 +52,7 @@ type Log struct {
 	path            string
 	baseSequence    uint64
 	values, offsets bufferedFile
+	syncMutex       sync.Mutex
 
 	// The goroutine that appends owns these.
 	lastSequence uint64
@@ -60,17 +64,15 @@ func Open(config Config) (*Log, error) {
 	const minBufferBytes = 4096
 	l := &Log{path: config.Path, baseSequence: config.BaseSequence, lastSequence: config.LastSequence}
 	l.values.buffer, l.offsets.buffer = make([]byte, max(config.BufferBytes, minBufferBytes)), make([]byte, max(config.BufferBytes/8, minBufferBytes))
-	if err := l.openFiles(config.FS); err != nil {
+	if err := l.openFiles(config); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
 }
 
-func (l *Log) openFiles(fs vfs.FS) (err error) {
-	if l.values.file, err = fs.OpenReadWrite(l.path+".values", vfs.WriteCategoryUnspecified); err != nil {
-		return err
-	}
-	if l.offsets.file, err = fs.OpenReadWrite(l.path+".offsets", vfs.WriteCategoryUnspecified); err != nil || l.lastSequence == l.baseSequence {
+func (l *Log) openFiles(config Config) error {
+	err := errors.Join(l.values.file.openSegments(config, ".values"), l.offsets.file.openSegments(config, ".offsets"))
+	if err != nil || l.lastSequence == l.baseSequence {
 		return err
 	}
 	l.offsets.setSize(l.locateEntry(l.lastSequence + 1))
@@ -79,8 +81,12 @@ func (l *Log) openFiles(fs vfs.FS) (err error) {
 		return err
 	}
 	entry, err := l.offsets.readBytes(l.locateEntry(l.lastSequence), entrySize)
-	if err == nil {
-		l.values.setSize(decodeOffset(entry) + decodeSize(entry))
+	if err != nil {
+		return err
+	}
+	size := decodeOffset(entry) + decodeSize(entry)
+	if l.values.setSize(size); size > 0 {
+		_, err = l.values.readBytes(size-1, 1) // The last value may be empty, and an append must not follow a lost segment.
 	}
 	return err
 }
@@ -164,7 +170,11 @@ func (l *Log) readValues(firstSequence uint64, maxCount int) ([][]byte, error) {
 }
 
 // Sync makes durable every Append that returned before the call.
-func (l *Log) Sync() error { return errors.Join(l.values.syncFile(), l.offsets.syncFile()) }
+func (l *Log) Sync() error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	return errors.Join(l.values.syncFile(), l.offsets.syncFile())
+}
 
 // GetSizeBytes returns the size of both files.
 func (l *Log) GetSizeBytes() uint64 { return uint64(l.values.getSize() + l.offsets.getSize()) }

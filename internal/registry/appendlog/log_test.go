@@ -15,7 +15,7 @@ import (
 const baseSequence = 7
 
 func newConfig(fs vfs.FS, valueCount int) appendlog.Config {
-	return appendlog.Config{FS: fs, Path: "/log", BaseSequence: baseSequence, LastSequence: baseSequence + uint64(valueCount)}
+	return appendlog.Config{FS: fs, Path: "/log", BaseSequence: baseSequence, LastSequence: baseSequence + uint64(valueCount), SegmentBytes: 9001}
 }
 
 func TestLogKeepsItsSyncedPrefixThroughPowerLosses(t *testing.T) {
@@ -62,7 +62,7 @@ func TestEveryFlippedByteIsReportedAsCorruption(t *testing.T) {
 	}
 	require.NoError(t, log.Sync())
 	require.NoError(t, log.Close())
-	for path, size := range map[string]int64{"/log.values": 10, "/log.offsets": 64} {
+	for path, size := range map[string]int64{"/log.values.0": 10, "/log.offsets.0": 64} {
 		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		content := make([]byte, size)

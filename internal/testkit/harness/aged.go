@@ -16,6 +16,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/registry/appendlog"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/aging"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -124,7 +125,14 @@ func provisionTemplate(ctx context.Context, clusterConfig devnet.Config, aged *a
 	return err
 }
 
-// linkDirectory copies source to target, except that it hard-links Pebble's immutable tables.
+// isImmutable reports whether entry is a table of Pebble, a run of the claim index or a full segment of a claim log.
+func isImmutable(entry fs.DirEntry) bool {
+	info, err := entry.Info()
+	extension := filepath.Ext(entry.Name())
+	return extension == ".sst" || extension == ".run" || err == nil && info.Size() == appendlog.SegmentBytes
+}
+
+// linkDirectory copies source to target, except that it hard-links immutable files.
 func linkDirectory(source, target string) error {
 	return fs.WalkDir(os.DirFS(source), ".", func(name string, entry fs.DirEntry, err error) error {
 		sourcePath, targetPath := filepath.Join(source, name), filepath.Join(target, name)
@@ -133,7 +141,7 @@ func linkDirectory(source, target string) error {
 			return err
 		case entry.IsDir():
 			return os.MkdirAll(targetPath, 0o700)
-		case filepath.Ext(name) == ".sst" || filepath.Ext(name) == ".blob":
+		case isImmutable(entry):
 			return vfs.LinkOrCopy(vfs.Default, sourcePath, targetPath)
 		default:
 			return errors.Join(vfs.Copy(vfs.Default, sourcePath, targetPath), os.Chmod(targetPath, 0o600))

@@ -31,8 +31,10 @@ const (
 	// A round is the seals between two ticks.
 	claimsPerRound = 500
 	roundsPerBatch = 16
-	cacheBytes     = 4 << 30
-	agingEpoch     = 1
+	// The claim index merges its files only after a sync.
+	roundsPerSync = 32 * roundsPerBatch
+	cacheBytes    = 4 << 30
+	agingEpoch    = 1
 
 	positionBytesPerMember, bodyBytesPerMember = 3, 25
 	maxInlineBodyBytes                         = 4096
@@ -89,6 +91,11 @@ func (c *Config) sealClaims(ctx context.Context, store *registry.Store) error {
 			return errors.Join(applier.Wait(), err)
 		}
 		applier.Go(func() error { return applyEntries(store, slices.Concat(rounds...)) })
+		if firstRound%roundsPerSync == 0 {
+			if err := store.Sync(); err != nil {
+				return errors.Join(applier.Wait(), err)
+			}
+		}
 	}
 	return applier.Wait()
 }
