@@ -123,7 +123,7 @@ func (r *blockingReader) ReadBlock(height uint64, block *ledger.Block) error {
 	return r.BlockReader.ReadBlock(height, block)
 }
 
-func TestIdenticalConcurrentRequestsShareOneProof(t *testing.T) {
+func TestConcurrentRequestsOnOneBlockReadItOnce(t *testing.T) {
 	fixture := newFixture(t, []ledger.Event{topicMatch, topicMatch})
 	synctest.Test(t, func(t *testing.T) {
 		service := newService(fixture.source)
@@ -140,6 +140,6 @@ func TestIdenticalConcurrentRequestsShareOneProof(t *testing.T) {
 		synctest.Wait()
 		close(reader.released)
 		require.NoError(t, requests.Wait())
-		require.EqualValues(t, len(memberSets), reader.readCount.Load())
+		require.EqualValues(t, 1, reader.readCount.Load())
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
@@ -33,9 +32,6 @@ type service struct {
 	monitor *index.Monitor
 	// reservedProver has the workers of designated accounts.
 	prover, reservedProver *prover.Prover
-
-	// omissionCalls coalesces the identical requests that the watchers send for one false claim.
-	omissionCalls singleflight.Group
 }
 
 // NewHandler serves SourceService, IndexService, the metrics and the probes of a source.
