@@ -71,6 +71,7 @@ abstract contract CertificateVerifier is Ownable {
     uint64 public signerSequence;
     uint64 public minRegistryEpoch;
     uint64 public minAttestorEpoch;
+    SignerSet private _signerSet;
 
     event SignersChanged(SignerSet signerSet);
     event MinEpochsChanged(uint64 registryEpoch, uint64 attestorEpoch);
@@ -113,6 +114,11 @@ abstract contract CertificateVerifier is Ownable {
         emit MinEpochsChanged(registryEpoch, attestorEpoch);
     }
 
+    /// @notice Returns the `currentSet` for applySuccession, which spares callers a search of the logs.
+    function getSignerSet() external view returns (SignerSet memory) {
+        return _signerSet;
+    }
+
     /// @dev Reverts unless `certificate` proves that `wallet` was CLEAN at a block at most MAX_AGE_SECONDS old.
     function _requireClean(Certificate calldata certificate, address wallet) internal view {
         Verdict calldata verdict = certificate.verdict;
@@ -139,6 +145,7 @@ abstract contract CertificateVerifier is Ownable {
         }
         signerSetHash = _hashSignerSet(signerSet);
         signerSequence = signerSet.sequence;
+        _signerSet = signerSet;
         emit SignersChanged(signerSet);
     }
 

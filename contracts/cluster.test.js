@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { StandardMerkleTree } from "@openzeppelin/merkle-tree";
-import { keccak256, parseEther, toHex } from "viem";
+import { createWalletClient, custom, keccak256, parseEther, publicActions, toHex } from "viem";
 import { onceLiquidatedWallet, startCluster } from "../test/web/cluster.js";
 import { borrow, deployLoan, startEvm } from "./evm.js";
 
@@ -28,10 +28,10 @@ function requestCertificate(...verdictFlags) {
     .map((line) => JSON.parse(line));
 }
 
-async function borrowAsWallet(certificate) {
+async function borrowAsWallet(certificate, chainClient = client) {
   const address = certificate.verdict.wallet;
   await client.setBalance({ address, value: parseEther("1") });
-  await borrow(client, loan, certificate, address);
+  await borrow(chainClient, loan, certificate, address);
   assert.ok((await client.getBalance({ address })) > parseEther("1.9"));
 }
 
@@ -46,6 +46,15 @@ before(
 
 test("a clean wallet gets a loan", async () => {
   await borrowAsWallet(requestCertificate("--wallet", wallets[0])[0]);
+});
+
+test("a loan works through an endpoint that limits the range of eth_getLogs", async () => {
+  const request = (call) =>
+    call.method === "eth_getLogs" && !(call.params[0].toBlock - call.params[0].fromBlock <= 500)
+      ? Promise.reject({ code: -32602, message: "exceed maximum block range: 500" })
+      : client.request(call);
+  const limited = createWalletClient({ chain: client.chain, transport: custom({ request }), pollingInterval: 20 });
+  await borrowAsWallet(requestCertificate("--wallet", wallets[2])[0], limited.extend(publicActions));
 });
 
 test("a liquidated wallet gets no loan", async () => {

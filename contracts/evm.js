@@ -94,8 +94,7 @@ export async function callLoan(client, loan, functionName, values, options = {})
 
 /** Sends `loan` the successions of `certificate` that it has not applied. */
 export async function applySuccessions(client, loan, certificate) {
-  const events = await client.getContractEvents({ ...loan, eventName: "SignersChanged", fromBlock: "earliest" });
-  let currentSet = events.at(-1).args.signerSet;
+  let currentSet = await client.readContract({ ...loan, functionName: "getSignerSet" });
   for (const succession of certificate.successions ?? []) {
     const nextSet = succession.next_set ?? succession.nextSet;
     if (BigInt(nextSet.sequence) <= BigInt(currentSet.sequence)) continue;
