@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { getBuiltinPolicy, PrepareClaimResponseSchema } from "@wuyan-lending/bcr";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { ErrorDetailSchema, getBuiltinPolicy, PrepareClaimResponseSchema, Reason } from "@wuyan-lending/bcr";
 import { clickButton, openBorrowerPage, requestReview, submitClaim } from "./borrower-page.js";
 import { saveScreenshot, startBrowser, waitForTextInView } from "./browser.js";
 import { oftenLiquidatedWallet, onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
@@ -38,10 +38,15 @@ test("an empty claim is reviewed before the wallet opens, reaches CLEAN and retu
   await clickButton(page, "Review");
   await waitForTextInView(page, "Sign and submit");
   const review = await page.getByRole("region", { name: "Review" }).innerText();
-  assert.match(review, /Your balance\s+5,000\s+Bond\s+1,000\s+Window\s+1 s;.*Possible loss\s+1,000.*disclose: none/s);
+  assert.match(review, /Your balance\s+5,000 units\s+Bond\s+1,000 units\s+Window\s+1 s;.*Possible loss\s+1,000.*disclose: none/s);
   assert.equal(wallet.promptCount, 0);
   await clickButton(page, "Sign and submit");
-  for (const text of ["Verdict: CLEAN", "Your bond of 1,000 came back.", "5,000 available, 0 locked"])
+  for (const text of [
+    "Verdict: CLEAN",
+    /through block [\d,]+, which is \d+ s old/,
+    "Your bond of 1,000 units came back.",
+    "5,000 units available, 0 units locked",
+  ])
     await waitForTextInView(page, text);
 });
 
@@ -67,6 +72,76 @@ test("a long event list under a policy without a series keeps the warning and th
   for (const text of ["You declined", "Sign and submit"]) await waitForTextInView(page, text);
 });
 
+test("every disclosed event has a date, and a cue says that there are more", async (context) => {
+  const { page } = await openPage(context, { config: { unit: "<b>cents" } });
+  await requestReview(page, { wallet: oftenLiquidatedWallet });
+  for (const text of ["You disclose 30 events. Scroll", "5,000 <b>cents"]) await waitForTextInView(page, text);
+  assert.equal(
+    await page
+      .getByRole("listitem")
+      .filter({ hasText: /^\w{3} \d+, 20\d\d: Aave/ })
+      .count(),
+    30,
+  );
+  assert.ok(await page.getByRole("list").evaluate((list) => list.scrollHeight <= list.clientHeight + 1));
+  await page.getByRole("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
+  await waitForTextInView(page, "in block 729");
+});
+
+test("on a second device the review names the open claim and the proven event", async (context) => {
+  const { page, listClaims } = await openPage(context);
+  await submitClaim(page, { wallet: oftenLiquidatedWallet, policy: "aave-v2", windowMs: "1 h" });
+  await waitForTextInView(page, "Verdict: EVENTS FOUND");
+  cluster.runCommand("claim", "submit", "--wallet", oftenLiquidatedWallet, "--bond=1000", "--through-height=800", "--wait");
+  await page.evaluate("localStorage.clear()");
+  await page.reload();
+  await page.locator("[name=wallet]").fill(oftenLiquidatedWallet);
+  await clickButton(page, "Review");
+  await waitForTextInView(page, new RegExp(`open claim ${listClaims()[0].sequence} .* locks 1,000 units`));
+  await waitForTextInView(page, "Lenders already see EVENTS FOUND");
+  await page.getByText("Further events to disclose: none").waitFor();
+});
+
+test("a reload just after signing, while no replica answers, keeps the signed claim", async (context) => {
+  const { page, wallet, listClaims } = await openPage(context);
+  wallet.approveSignature = () => page.route("**/bcr.v1.RegistryService/*", () => {}).then(() => true);
+  await submitClaim(page);
+  await waitForTextInView(page, "safe to reload");
+  const url = page.url();
+  await page.goto("about:blank");
+  await page.route("**/bcr.v1.RegistryService/*", (route) => route.abort());
+  await page.goto(url);
+  await waitForTextInView(page, "saved in this browser, but is not confirmed. Reload");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.reload();
+  await waitForTextInView(page, "Verdict: CLEAN");
+  assert.deepEqual([wallet.promptCount, listClaims().length], [1, 1]);
+});
+
+test("an outage after signing says that the claim is not confirmed, and ends without a second prompt", async (context) => {
+  const { page, wallet } = await openPage(context);
+  wallet.approveSignature = () => page.route("**/bcr.v1.RegistryService/*", (route) => route.abort()).then(() => true);
+  await submitClaim(page);
+  await waitForTextInView(page, "not confirmed yet. This page keeps trying");
+  await saveScreenshot(page, "borrower outage after signing");
+  await page.unrouteAll();
+  await waitForTextInView(page, "Verdict: CLEAN");
+  assert.equal(wallet.promptCount, 1);
+});
+
+test("an expired prompt says that nothing was submitted, and a second signature works", async (context) => {
+  const { page, listClaims } = await openPage(context);
+  const detail = toBinary(ErrorDetailSchema, create(ErrorDetailSchema, { reason: Reason.EXPIRED, conclusive: true }));
+  const details = [{ type: ErrorDetailSchema.typeName, value: Buffer.from(detail).toString("base64") }];
+  const refusal = { status: 400, json: { code: "failed_precondition", message: "expired", details } };
+  await page.route("**/SubmitClaim", (route) => route.fulfill(refusal), { times: 1 });
+  await submitClaim(page);
+  await waitForTextInView(page, /expired.*was not submitted, and locked no bond.*sign it again/);
+  await clickButton(page, "Sign and submit");
+  await waitForTextInView(page, "Verdict: CLEAN");
+  assert.equal(listClaims().length, 1);
+});
+
 test("a lender's policy sets the filter and the minimum bond and window", async (context) => {
   const policy = {
     ...cluster.runCommand("policy", "show", "aave-v3"),
@@ -76,7 +151,7 @@ test("a lender's policy sets the filter and the minimum bond and window", async 
   };
   const { page, listClaims } = await openPage(context, { config: { policies: [policy] } });
   await requestReview(page);
-  await waitForTextInView(page, /3,000\s+\(raised to the minimum/);
+  await waitForTextInView(page, /3,000 units\s+\(raised to the minimum/);
   await waitForTextInView(page, "<b>strict</b>");
   assert.equal(await page.getByText("will not stay current").count(), 0, "the series has all terms of aave-v3");
   await clickButton(page, "Sign and submit");
@@ -140,7 +215,7 @@ test("two tabs that submit at once lock one bond", async (context) => {
   };
   await clickButton(page, "Sign and submit");
   await waitForTextInView(secondTab, "no second bond was locked");
-  for (const tab of [page, secondTab]) await waitForTextInView(tab, "4,000 available, 1,000 locked");
+  for (const tab of [page, secondTab]) await waitForTextInView(tab, "4,000 units available, 1,000 units locked");
   assert.deepEqual([wallet.promptCount, listClaims().length], [1, 1]);
 });
 
@@ -156,7 +231,7 @@ test("a refuted claim shows the lost bond, and the same omission is then refused
   const { page, wallet } = await openPage(context);
   await interceptSource(page, removeMembers);
   await submitClaim(page, { wallet: onceLiquidatedWallet, windowMs: "1 h" });
-  await waitForTextInView(page, "Your bond of 1,000 was lost: the claim omitted Aave v2 LiquidationCall in block 300.");
+  await waitForTextInView(page, "Your bond of 1,000 units was lost: the claim omitted Aave v2 LiquidationCall in block 300.");
   await clickButton(page, "Review");
   await waitForTextInView(page, /omitted the event at height 300.*already holds/);
   assert.equal(wallet.promptCount, 1);
@@ -165,7 +240,7 @@ test("a refuted claim shows the lost bond, and the same omission is then refused
 test("a bond above the balance cannot be signed until the account is funded", async (context) => {
   const { page, wallet } = await openPage(context);
   await requestReview(page, { bond: "5001" });
-  await waitForTextInView(page, `send 1 to ${wallet.account.address}`);
+  await waitForTextInView(page, `send 1 unit to ${wallet.account.address}`);
   await saveScreenshot(page, "borrower low balance");
   assert.ok(await page.getByRole("button", { name: "Sign and submit" }).isDisabled());
   cluster.runCommand("account", "transfer", "--to", wallet.account.address, "--amount=1");

@@ -45,6 +45,11 @@ export interface RequestStore {
   delete(key: string): unknown;
 }
 
+export interface SubmitOptions extends RetryOptions {
+  /** Called once a signed claim is in the store, which precedes any further network call. */
+  onStored?: () => void;
+}
+
 /** Returns a client of the sources at urls. The default attemptTimeoutMs is 30 s, to prove a long history. */
 export function createSource(urls: readonly string[], options?: FailoverOptions): Source {
   return createClient(SourceService, new FailoverTransport(urls, { attemptTimeoutMs: 30_000, ...options }));
@@ -86,18 +91,29 @@ export class Account {
   }
 
   /** Signs and seals each claim of plan whose range has not been claimed since, after resendStoredClaim. */
-  async submitPlan({ terms, claims }: ClaimPlan, options: RetryOptions = {}): Promise<SubmitClaimResponse[]> {
+  async submitPlan({ terms, claims }: ClaimPlan, options: SubmitOptions = {}): Promise<SubmitClaimResponse[]> {
     const resent = await this.resendStoredClaim(terms.wallet, options);
     const seals = resent ? [resent] : [];
     for (const claim of claims) {
       const state = await this.client.registry.getRegistry({}, options);
       if (!(await this.#isStillNeeded(claim, terms, state))) continue;
       const request = await this.#signClaim(claim, terms, state);
-      // A wallet's prompt can stay open for minutes.
-      if (!(await this.#isStillNeeded(claim, terms, state))) continue;
       const key = this.#getStoreKey(terms.wallet, state);
       await this.store.set(key, toBinary(SubmitClaimRequestSchema, request));
-      seals.push(await this.#sendClaim(key, request, options, false));
+      options.onStored?.();
+      // A wallet's prompt can stay open for minutes.
+      let isNeeded = false;
+      try {
+        isNeeded = await sendUntilKnown(() => this.#isStillNeeded(claim, terms, state), {
+          onRetry: (error) => {
+            options.signal?.throwIfAborted();
+            options.onRetry?.(error);
+          },
+        });
+      } finally {
+        if (!isNeeded) await this.store.delete(key);
+      }
+      if (isNeeded) seals.push(await this.#sendClaim(key, request, options, false));
     }
     return seals;
   }

@@ -13,21 +13,25 @@ import {
   parsePolicy,
   type SealedClaim,
   type Source,
+  type SubmitOptions,
   type Verdict,
 } from "@wuyan-lending/bcr";
-import { del, get, set } from "idb-keyval";
+import { del, get, keys, set } from "idb-keyval";
 import { isAddress } from "viem";
-import { describeError } from "./text";
+import { describeError, submissionTexts } from "./text";
 import { getSigner } from "./wallet";
 
 const pollIntervalMs = 1000;
 const shownClaimCount = 5;
+const maxHeightsPerRequest = 256;
 const defaultPolicyName = "never-liquidated";
 
 /** The content of config.json. */
 export interface Config {
   replicaUrls: string[];
   sourceUrls: string[];
+  /** The name of the unit in which the registry keeps balances. The default is "units". */
+  unit?: string;
   /** Outputs of `bcr policy show --json`. Each replaces the built-in policy of the same name. */
   policies?: Parameters<typeof parsePolicy>[0][];
 }
@@ -42,6 +46,20 @@ export interface Status {
   claims: SealedClaim[];
 }
 
+/** A plan, and what the borrower should know before signing it. */
+export interface Review {
+  plan: ClaimPlan;
+  /** Whether active series cover every term of the policy. */
+  hasSeries: boolean;
+  status: Status;
+  /** The timestamps of the blocks that hold the plan's events, by height. */
+  timestamps: Map<bigint, bigint>;
+}
+
+async function hasStoredClaim(account: string): Promise<boolean> {
+  return (await keys<string>()).some((key) => key.includes(`/${account.toLowerCase()}/`));
+}
+
 export class Session {
   readonly client: Client;
   readonly #source: Source;
@@ -49,15 +67,15 @@ export class Session {
   limits?: Limits;
   account?: Account;
   fields: Fields = { policy: "", wallet: "", bond: "1000", windowMs: "" };
-  plan?: ClaimPlan;
-  /** Whether active series cover every term of the policy of plan. */
-  hasSeries = false;
+  review?: Review;
   status?: Status;
   /** Describes the running action; empty if there is none. */
   activity = "";
   notice = "";
   actionError = "";
   statusError = "";
+  /** The account whose claim the running action submits, if any. */
+  #submitter?: string;
   #polling = new AbortController();
 
   constructor(
@@ -91,13 +109,16 @@ export class Session {
       if (!signer && method === "getAddresses") return;
       if (!signer)
         throw new Error("This browser has no Ethereum wallet. Install one, or open this page in your wallet's browser.");
+      const wasStored = await hasStoredClaim(signer.address);
+      if (wasStored) this.#submitter = signer.address;
       await this.#loadPolicies();
       const account = new Account(this.client, signer, { get, set, delete: del });
       this.account = account;
       this.updateFields({ wallet: signer.address, ...JSON.parse(localStorage.getItem(signer.address) ?? "{}") });
-      await this.#sendExclusively("Checking for a claim that you signed earlier…", () =>
-        account.resendStoredClaim(this.fields.wallet),
+      const seal = await this.#sendExclusively("Checking for a claim that you signed earlier…", (options) =>
+        account.resendStoredClaim(this.fields.wallet, options),
       );
+      if (wasStored && !seal && !(await hasStoredClaim(signer.address))) this.notice = submissionTexts.gone;
     });
   }
 
@@ -134,11 +155,26 @@ export class Session {
         bond: BigInt(bond),
         windowMs: this.windowMs,
       });
-      this.hasSeries = await this.#checkSeriesCoverage(this.policy);
-      if (plan.claims.length > 0) this.plan = plan;
+      const [hasSeries, status, timestamps] = await Promise.all([
+        this.#checkSeriesCoverage(this.policy),
+        this.#readStatus(this.#polling.signal),
+        this.#fetchEventTimestamps(plan),
+      ]);
+      if (plan.claims.length > 0) this.review = { plan, hasSeries, status, timestamps };
       else this.notice = "No new claim is needed now: the history is covered, or your open claim must settle first.";
       scrollTo(0, 0);
     });
+  }
+
+  async #fetchEventTimestamps({ claims }: ClaimPlan): Promise<Map<bigint, bigint>> {
+    const remaining = [...new Set(claims.flatMap(({ members }) => members.events.map(({ position }) => position?.height ?? 0n)))];
+    const timestamps = new Map<bigint, bigint>();
+    while (remaining.length > 0) {
+      const heights = remaining.splice(0, maxHeightsPerRequest);
+      const response = await this.client.registry.getBlockTimes({ heights });
+      for (const [index, height] of heights.entries()) timestamps.set(height, response.timestamps[index]);
+    }
+    return timestamps;
   }
 
   async #checkSeriesCoverage({ filter }: Policy): Promise<boolean> {
@@ -150,29 +186,32 @@ export class Session {
   }
 
   cancelPlan(): void {
-    this.plan = undefined;
+    this.review = undefined;
     this.updateFields({});
   }
 
   submitPlan(account: Account, plan: ClaimPlan): Promise<void> {
     return this.#runAction("Submitting…", async () => {
-      const seals = await this.#sendExclusively(
-        "Sign in your wallet. The page then submits the claim, and it is safe to reload.",
-        () => account.submitPlan(plan),
+      this.#submitter = account.signer.address;
+      const seals = await this.#sendExclusively("Sign in your wallet. The page then submits the claim.", (options) =>
+        account.submitPlan(plan, options),
       );
       if (seals.length === 0) this.notice = "This history was claimed in the meantime, so no second bond was locked.";
-      this.plan = undefined;
+      this.review = undefined;
       this.#restartPolling();
       scrollTo(0, 0);
     });
   }
 
   /** Runs send under a lock that all tabs share. */
-  #sendExclusively<Result>(activity: string, send: () => Promise<Result>): Promise<Result> {
+  #sendExclusively<Result>(activity: string, send: (options: SubmitOptions) => Promise<Result>): Promise<Result> {
     this.#setActivity("Waiting for another tab of this page to finish its claim…");
     return navigator.locks.request("bcr-claim", () => {
       this.#setActivity(activity);
-      return send();
+      return send({
+        onStored: () => this.#setActivity(submissionTexts.sending),
+        onRetry: () => this.#setActivity(submissionTexts.retrying),
+      });
     });
   }
 
@@ -183,7 +222,10 @@ export class Session {
       await action();
     } catch (error) {
       this.actionError = describeError(error);
+      if (this.#submitter)
+        this.actionError += ` ${submissionTexts[(await hasStoredClaim(this.#submitter)) ? "stored" : "dropped"]}`;
     }
+    this.#submitter = undefined;
     this.#setActivity("");
   }
 

@@ -22,10 +22,28 @@ export interface Summary {
 export const missingSeriesWarning =
   "CLEAN will not stay current: no series covers new blocks under this policy. Ask your lender before you sign.";
 
+/** Each says whether a claim was submitted, and what to do. */
+export const submissionTexts = {
+  sending: "Submitting your signed claim. It is saved in this browser, so it is safe to reload.",
+  retrying:
+    "The service is unavailable, so your signed claim is not confirmed yet. This page keeps trying, and it is safe to reload. Do not sign again.",
+  stored: "Your signed claim is saved in this browser, but is not confirmed. Reload to resend it; it locks at most one bond.",
+  dropped: "This claim was not submitted, and locked no bond. To try again, sign it again.",
+  gone: "The claim that you signed earlier is no longer waiting. If it is not listed above, it expired without locking a bond: sign a new one.",
+};
+
 const secondsByUnit = { d: 86_400, h: 3600, min: 60, s: 1 };
 
 export function formatNumber(value: bigint | number = 0): string {
   return value.toLocaleString("en-US");
+}
+
+export function formatAmount(amount: bigint | undefined, unit = amount === 1n ? "unit" : "units"): string {
+  return `${formatNumber(amount)} ${unit}`;
+}
+
+export function formatDate(timestamp = 0n): string {
+  return new Date(Number(timestamp) * 1000).toLocaleDateString("en-US", { dateStyle: "medium" });
 }
 
 export function formatDuration(durationMs: bigint): string {
@@ -58,20 +76,25 @@ const verdictDetails: Partial<Record<VerdictReason, string>> = {
     "The registry is frozen until its operator resolves conflicting chain data. Open claims wait until then.",
 };
 
-export function summarizeVerdict({ kind, reason, event, sweptHeight, finalHeight }: Verdict): Summary {
+export function summarizeVerdict(
+  { kind, reason, event, sweptHeight, sweptTimestamp, finalHeight }: Verdict,
+  policyName: string,
+): Summary {
   if (kind === VerdictKind.CLEAN) {
-    const detail = `Lenders see no event of this policy through block ${formatNumber(sweptHeight ?? finalHeight)}.`;
+    const age = formatDuration(BigInt(Date.now()) - sweptTimestamp * 1000n);
+    const detail = `Lenders see no event of this policy through block ${formatNumber(sweptHeight ?? finalHeight)}, which is ${age} old.`;
     return { title: "CLEAN", detail, className: "success" };
   }
   if (kind === VerdictKind.EVENTS_FOUND) {
-    return { title: "EVENTS FOUND", detail: `Lenders see ${describeEvent(event)}.`, className: "failure" };
+    const className = policyName === "borrows" || policyName === "repayments" ? "success" : "failure";
+    return { title: "EVENTS FOUND", detail: `Lenders see ${describeEvent(event)}.`, className };
   }
   const detail = verdictDetails[reason] ?? "The registry is behind the chain. Only its operator can fix that.";
   return { title: VerdictKind[kind], detail, className: "warning" };
 }
 
-export function summarizeClaim(sealed: SealedClaim, isFrozen: boolean): Summary {
-  const bond = `Your bond of ${formatNumber(sealed.claim?.bond)}`;
+export function summarizeClaim(sealed: SealedClaim, isFrozen: boolean, unit?: string): Summary {
+  const bond = `Your bond of ${formatAmount(sealed.claim?.bond, unit)}`;
   if (sealed.status === ClaimStatus.OPEN) {
     return { title: "PENDING", detail: `${describeWait(sealed, isFrozen)} ${bond} is locked.`, className: "warning" };
   }
@@ -103,9 +126,8 @@ export function describeError(error: unknown): string {
   if (error instanceof UserRejectedRequestError) return "You declined the request in your wallet.";
   if (error instanceof BaseError) return `The wallet failed: ${error.details || error.shortMessage}`;
   if (!(error instanceof RegistryError)) return error instanceof Error ? error.message : String(error);
-  if (error.reason === Reason.OUTCOME_UNKNOWN) {
-    return `Your signed claim is not confirmed. Reload to resend it; it locks at most one bond. (${error.message})`;
-  }
+  if (error.reason === Reason.OUTCOME_UNKNOWN) return `The service gave no answer. (${error.message})`;
+  if (error.reason === Reason.EXPIRED) return "The request expired before it reached the registry.";
   return error.retryable
     ? `The service is unavailable. Your funds are not affected. (${error.message})`
     : `Refused: ${error.message}.`;

@@ -1,9 +1,11 @@
-import { type Account, type ClaimPlan, hashFilter, type SealedClaim } from "@wuyan-lending/bcr";
+import { type Account, ClaimStatus, hashFilter, type SealedClaim } from "@wuyan-lending/bcr";
 import { html, nothing } from "lit-html";
 import { guard } from "lit-html/directives/guard.js";
-import type { Session, Status } from "./session";
+import type { Review, Session, Status } from "./session";
 import {
   describeEvent,
+  formatAmount,
+  formatDate,
   formatDuration,
   formatNumber,
   formatRange,
@@ -24,9 +26,9 @@ export function renderPage(session: Session) {
 }
 
 function renderContent(session: Session) {
-  const { account, plan } = session;
+  const { account, review } = session;
   if (!account) return renderIntroduction(session);
-  return plan ? renderReview(session, account, plan) : [renderStatus(session), renderForm(session, account)];
+  return review ? renderReview(session, account, review) : [renderStatus(session), renderForm(session, account)];
 }
 
 function renderIntroduction(session: Session) {
@@ -44,17 +46,18 @@ function renderStatus(session: Session) {
 }
 
 function renderVerdict(session: Session, { verdict, claims, balance }: Status) {
-  const { title, detail, className } = summarizeVerdict(verdict);
+  const { title, detail, className } = summarizeVerdict(verdict, session.policy.name);
+  const { unit } = session.config;
   return html`
     <h2 aria-live="polite">Verdict: <span class=${className}>${title}</span></h2>
     <p>${detail}</p>
     <small>${session.policy.name}, wallet ${verdict.wallet}</small>
     ${claims.toReversed().map((claim) => renderClaim(session, claim, verdict.frozen))}
-    <article>Your balance: ${formatNumber(balance.available)} available, ${formatNumber(balance.escrowed)} locked.</article>`;
+    <article>Your balance: ${formatAmount(balance.available, unit)} available, ${formatAmount(balance.escrowed, unit)} locked.</article>`;
 }
 
-function renderClaim({ client, policies }: Session, sealed: SealedClaim, isFrozen: boolean) {
-  const { title, detail, className } = summarizeClaim(sealed, isFrozen);
+function renderClaim({ client, policies, config }: Session, sealed: SealedClaim, isFrozen: boolean) {
+  const { title, detail, className } = summarizeClaim(sealed, isFrozen, config.unit);
   const scope = sealed.claim?.scope;
   const filterHash = hashFilter(scope?.filter);
   const policyName = policies.find((policy) => policy.filterHash === filterHash)?.name ?? "Another policy";
@@ -109,45 +112,62 @@ function renderOption(value: string, label: string, isSelected: boolean) {
   return html`<option value=${value} .selected=${isSelected}>${label}</option>`;
 }
 
-function renderReview(session: Session, account: Account, plan: ClaimPlan) {
+function renderReview(session: Session, account: Account, review: Review) {
+  const { plan, hasSeries } = review;
+  const { unit } = session.config;
   const { terms, claims, totalBond } = plan;
   const balance = session.status?.balance.available ?? plan.availableBalance;
+  const eventCount = claims.reduce((sum, { members }) => sum + members.events.length, 0);
   const isBusy = !!session.activity;
   const lacksFunds = balance < totalBond && !isBusy;
   const isRaised = claims.some(({ bond }) => bond > BigInt(session.fields.bond));
-  const fundingAdvice = `Your balance is too low. Ask your lender or the registry's operator to send ${formatNumber(totalBond - balance)} to ${account.signer.address}.`;
+  const fundingAdvice = `Your balance is too low. Ask your lender or the registry's operator to send ${formatAmount(totalBond - balance, unit)} to ${account.signer.address}.`;
   return html`
     <section aria-label="Review">
       <h2>Review before you sign</h2>
       ${lacksFunds ? html`<p class="failure">${fundingAdvice}</p>` : nothing}
-      ${session.hasSeries ? nothing : html`<p class="warning">${missingSeriesWarning}</p>`}
+      ${hasSeries ? nothing : html`<p class="warning">${missingSeriesWarning}</p>`}
+      ${renderExistingState(session.status ?? review.status, unit)}
       <small>${terms.policy.name}, wallet ${terms.wallet}</small>
       <dl>
         <dt>Blocks</dt><dd>${claims.map(({ scope }) => formatRange(scope)).join("; ")}</dd>
-        <dt>Your balance</dt><dd>${formatNumber(balance)}</dd>
+        <dt>Your balance</dt><dd>${formatAmount(balance, unit)}</dd>
         <dt>Bond</dt>
         <dd>
-          ${formatNumber(totalBond)}${claims.length > 1 ? ` in ${claims.length} claims, each with its own signature` : ""}
+          ${formatAmount(totalBond, unit)}${claims.length > 1 ? ` in ${claims.length} claims, each with its own signature` : ""}
           ${isRaised ? html`<span class="warning">(raised to the minimum for this claim)</span>` : nothing}
         </dd>
         <dt>Window</dt><dd>${formatDuration(terms.windowMs)}; the bond is locked at least that long</dd>
-        <dt>Possible loss</dt><dd><b>${formatNumber(totalBond)}</b>, if someone proves an event that is not listed here</dd>
+        <dt>Possible loss</dt><dd><b>${formatAmount(totalBond, unit)}</b>, if someone proves an event that is not listed here</dd>
       </dl>
-      ${guard([plan], () => renderDisclosure(plan))}
+      ${guard([plan], () => renderDisclosure(review))}
       <div class="row actions">
+        ${eventCount > 1 ? html`<small>You disclose ${formatNumber(eventCount)} events. Scroll to read them all.</small>` : nothing}
         <button ?disabled=${isBusy} @click=${() => session.cancelPlan()}>Back</button>
         <button class="primary" ?disabled=${isBusy || lacksFunds} @click=${() => session.submitPlan(account, plan)}>Sign and submit</button>
       </div>
     </section>`;
 }
 
-function renderDisclosure({ claims }: ClaimPlan) {
+function renderExistingState({ verdict, claims }: Status, unit?: string) {
+  const warnings = claims
+    .filter(({ status }) => status === ClaimStatus.OPEN)
+    .map(
+      ({ sequence, claim }) =>
+        `Your open claim ${sequence} on this wallet (blocks ${formatRange(claim?.scope)}) already locks ${formatAmount(claim?.bond, unit)}. Signing locks another bond.`,
+    );
+  if (verdict.event)
+    warnings.push(`Lenders already see EVENTS FOUND: ${describeEvent(verdict.event)}. No claim can make this wallet CLEAN.`);
+  return warnings.map((warning) => html`<p class="warning">${warning}</p>`);
+}
+
+function renderDisclosure({ plan: { claims }, status, timestamps }: Review) {
   const events = claims.flatMap(({ members }) => members.events);
-  const eventList = html`<ul tabindex="0">${events.map((event) => html`<li>${describeEvent(event)}</li>`)}</ul>`;
+  const eventList = html`<ol>${events.map((event) => html`<li>${formatDate(timestamps.get(event.position?.height ?? 0n))}: ${describeEvent(event)}</li>`)}</ol>`;
   return html`
     <article>
-      <h3>Events to disclose: ${events.length > 0 ? formatNumber(events.length) : "none"}</h3>
-      ${events.length > 0 ? html`${eventList}<p class="warning">Lenders will see EVENTS FOUND.</p>` : nothing}
+      <h3>${status.verdict.event && events.length === 0 ? "Further events" : "Events"} to disclose: ${events.length > 0 ? formatNumber(events.length) : "none"}</h3>
+      ${events.length > 0 ? html`<p class="warning">Lenders will see EVENTS FOUND.</p>${eventList}` : nothing}
       <small>The claim is public and permanent, and links your account to the wallet.</small>
     </article>`;
 }
