@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -29,6 +30,8 @@ type verdictFlags struct {
 	certificatePath string
 	shouldFollow    bool
 	cursorPath      string
+	// coveredTime is zero without --covers.
+	coveredTime time.Time
 }
 
 func newVerdictCommand() *cobra.Command {
@@ -44,6 +47,7 @@ A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is C
 With --follow, a book gives a row for each wallet and then for each change of its verdict, until it is interrupted.
 It exits 1 if no replica has answered for 15 s.`,
 		Example: `  bcr verdict --wallet 0x... --policy never-liquidated --min-bond 1000 --max-age 6h
+  bcr verdict --wallet 0x... --covers now --certificate loan.json
   bcr verdict --wallets book.csv --policy lender.yaml --output verdicts.csv
   bcr verdict --wallets book.csv --follow --cursor book.cursor --output changes.jsonl`,
 		Args: cobra.NoArgs,
@@ -58,6 +62,9 @@ It exits 1 if no replica has answered for 15 s.`,
 	command.Flags().StringVar(&flags.certificatePath, "certificate", "", "`file` for the signed verdict or book; see bcr certificate")
 	command.Flags().BoolVar(&flags.shouldFollow, "follow", false, "report each change of the book's verdicts")
 	command.Flags().StringVar(&flags.cursorPath, "cursor", "", "`file` that lets --follow resume: it then reports only what changed, and appends to --output")
+	command.Flags().Func("covers", "wait until a CLEAN verdict covers this `time`: now, or as in 2027-01-09T14:30:00Z", flags.setCoveredTime)
+	command.MarkFlagsMutuallyExclusive("covers", "wallets")
+	command.MarkFlagsMutuallyExclusive("covers", "through-height")
 	command.MarkFlagsMutuallyExclusive("follow", "certificate")
 	cliflag.BindForce(command)
 	command.MarkFlagsOneRequired("wallet", "wallets")
@@ -89,7 +96,8 @@ func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Cl
 	if err != nil {
 		return err
 	}
-	if err := printResult(command, response, display.FormatVerdict(response, lenderPolicy.Name)); err != nil {
+	eventTimestamp := fetchEventTimestamp(command.Context(), registry, response.GetVerdict().GetEvent())
+	if err := printResult(command, response, display.FormatVerdict(response, lenderPolicy.Name, eventTimestamp)); err != nil {
 		return err
 	}
 	return requireClean(response.GetVerdict().GetKind())

@@ -11,7 +11,6 @@ import (
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/cmd/internal/certificatefile"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // checkCertificatePath refuses an unusable --certificate before any verdict is requested.
@@ -25,19 +24,6 @@ func (f *verdictFlags) checkCertificatePath(command *cobra.Command) error {
 		return errors.New("--certificate must name a file of its own")
 	}
 	return cliflag.CheckOutputPath(command, f.certificatePath)
-}
-
-// fetchVerdict returns the verdict on --wallet, and writes --certificate if it is set.
-func (f *verdictFlags) fetchVerdict(command *cobra.Command, registry *client.Client, requirement *bcrv1.Policy) (*bcrv1.GetVerdictResponse, error) {
-	if f.certificatePath == "" {
-		return registry.GetVerdict(command.Context(), &bcrv1.GetVerdictRequest{Wallet: f.wallet, Policy: requirement})
-	}
-	response, err := registry.NewCertificateService().CertifyVerdict(command.Context(), &bcrv1.CertifyVerdictRequest{Wallet: f.wallet, Policy: requirement})
-	if err != nil {
-		return nil, err
-	}
-	err = writeOutput(command, f.certificatePath, func(output io.Writer) error { return certificatefile.Write(output, response.GetCertificate(), nil) })
-	return &bcrv1.GetVerdictResponse{CommitIndex: response.GetCommitIndex(), Verdict: response.GetVerdict()}, err
 }
 
 // certifyBook is underwriter.WriteVerdicts, and writes the certificate of the same verdicts to --certificate.

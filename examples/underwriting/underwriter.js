@@ -2,7 +2,7 @@
 // and the lender gets that wallet's verdict with a verified certificate. test/web/loan.test.js runs it.
 /** @import { Genesis, Policy } from "@wuyan-lending/bcr" */
 /** @import { Hex, PublicClient } from "viem" */
-import { Client, hashPolicy, VerdictKind, verifyCertificate } from "@wuyan-lending/bcr";
+import { Client, hashPolicy, VerdictKind, verifyCertificate, waitUntilCovered } from "@wuyan-lending/bcr";
 import { parseSiweMessage, verifySiweMessage } from "viem/siwe";
 
 const nonceLifetimeMs = 300_000;
@@ -31,11 +31,13 @@ export class Underwriter {
   }
 
   /**
-   * Returns the applicant's verdict and, only if that is CLEAN, the certificate to store with the loan.
+   * Returns the applicant's verdict and, only if that is CLEAN, the certificate to store with the loan. A CLEAN verdict
+   * covers the time of this call, so it takes as long as the chain needs to finalize a block: 15 to 30 minutes.
    * @param {string} message
    * @param {Hex} signature
    */
   async assessApplicant(message, signature) {
+    const applicationTime = new Date();
     const { domain, genesis, policy, chainClient } = this.config;
     const { address: wallet, nonce, chainId } = parseSiweMessage(message);
     if (!this.#unusedNonces.delete(nonce)) throw new Error("the nonce of the sign-in message is unknown, used or expired");
@@ -46,7 +48,7 @@ export class Underwriter {
     ) {
       throw new Error(`expected a sign-in to ${domain} on chain ${genesis.chainId}, signed by ${wallet}`);
     }
-    const { verdict, certificate } = await this.client.certifyVerdict(wallet, policy);
+    const { verdict, certificate } = await waitUntilCovered(applicationTime, () => this.client.certifyVerdict(wallet, policy));
     if (verdict.kind !== VerdictKind.CLEAN) return { verdict };
     await verifyCertificate(certificate, { ...genesis, policyHash: hashPolicy(policy), wallet });
     return { verdict, certificate };

@@ -60,11 +60,13 @@ test("an applicant goes from the browser to a certificate, a loan, and an alert 
   await submitClaim(page);
   await waitForTextInView(page, "Verdict: CLEAN");
 
+  const applicationTimeMs = Date.now();
   const { certificate } = await underwriter.assessApplicant(...(await createSignIn(account)));
   const certificatePath = join(cluster.dataDirectory, "certificate.json");
   writeFileSync(certificatePath, formatCertificate(certificate));
   const report = cluster.runCommand("certificate", "verify", certificatePath, "--wallet", address, ...policyFlags);
   assert.equal(report.verdict.kind, "VERDICT_KIND_CLEAN");
+  assert.ok(report.verdict.swept_timestamp * 1000 > applicationTimeMs, "the certificate covers the application");
 
   const requirements = JSON.parse(cluster.runTextCommand("certificate", "requirements", ...policyFlags));
   const takeLoan = async (proof) =>

@@ -1,6 +1,7 @@
 export * from "./account.js";
 export * from "./certificate.js";
 export * from "./client.js";
+export * from "./covering.js";
 export type { TypedData } from "./eip712.js";
 export { RegistryError } from "./errors.js";
 export type { FailoverOptions, RetryOptions } from "./failover.js";

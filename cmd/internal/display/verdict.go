@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -33,8 +34,8 @@ func FormatVerdictKind(kind bcrv1.VerdictKind) string {
 	return strings.TrimPrefix(bcrv1.VerdictKind_name[int32(kind)], "VERDICT_KIND_")
 }
 
-// FormatVerdict describes a verdict under the named policy.
-func FormatVerdict(response *bcrv1.GetVerdictResponse, policyName string) string {
+// FormatVerdict describes a verdict under the named policy. eventTimestamp is that of its event's block, or 0 if unknown.
+func FormatVerdict(response *bcrv1.GetVerdictResponse, policyName string, eventTimestamp uint64) string {
 	verdict := response.GetVerdict()
 	var rows table
 	rows.addRow("Verdict\t%s", FormatVerdictKind(verdict.GetKind()))
@@ -51,11 +52,17 @@ func FormatVerdict(response *bcrv1.GetVerdictResponse, policyName string) string
 	}
 	if event := verdict.GetEvent(); event != nil {
 		rows.addRow("Event\t%s", FormatEvent(event))
+		if eventTimestamp != 0 {
+			rows.addRow("Event block\t%s", formatTimestampWithAge(eventTimestamp))
+		}
 		rows.addRow("Contract\t%s", event.GetContract())
 		rows.addRow("Claim\t%s", verdict.GetEventClaimId())
 	} else {
 		rows.addRow("Final height\t%s", cmp.Or(FormatOptionalHeight(verdict.FinalHeight), "none"))
 		rows.addRow("Swept height\t%s", cmp.Or(FormatOptionalHeight(verdict.SweptHeight), "none"))
+		if verdict.SweptHeight != nil {
+			rows.addRow("Swept block\t%s; the verdict says nothing about later blocks", formatTimestampWithAge(verdict.GetSweptTimestamp()))
+		}
 		rows.addRow("Required height\t%s", cmp.Or(FormatOptionalHeight(verdict.RequiredHeight), "none: this verdict says nothing about the latest blocks"))
 	}
 	for _, gap := range verdict.GetGaps() {
@@ -68,9 +75,17 @@ func FormatVerdict(response *bcrv1.GetVerdictResponse, policyName string) string
 	return rows.String()
 }
 
+func formatTimestampWithAge(seconds uint64) string {
+	age := max(time.Since(time.Unix(int64(seconds), 0)), 0)
+	if dayCount := int(age.Hours() / 24); dayCount >= 2 {
+		return fmt.Sprintf("%s (%d days old)", formatTimestamp(seconds), dayCount)
+	}
+	return fmt.Sprintf("%s (%s old)", formatTimestamp(seconds), age.Truncate(time.Second))
+}
+
 func (t *table) addCoverage(coverage *bcrv1.Coverage) {
 	t.addRow("Heights\t%s", formatHeights(coverage))
-	t.addRow("Last block\t%s", formatTimestamp(coverage.GetThroughTimestamp()))
+	t.addRow("Last block\t%s", formatTimestampWithAge(coverage.GetThroughTimestamp()))
 	if coverage.GetBondsReturned() {
 		t.addRow("Bonds\treturned; a refutation within the window would have burned at least %d", coverage.GetBurnIfRefuted())
 	} else {
