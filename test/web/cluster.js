@@ -94,6 +94,15 @@ class Cluster {
   /** Runs a bcr command against the cluster and returns its JSON output. */
   runCommand = (...args) => JSON.parse(this.runTextCommand(...args, "--json"));
 
+  /** Runs a command line that begins with bcr, without the cluster's variables. */
+  runAsWritten = (commandLine) =>
+    execFileSync(executablePath, commandLine.split(" ").slice(1), {
+      env: baseVariables,
+      cwd: this.dataDirectory,
+      stdio: "pipe",
+      encoding: "utf8",
+    });
+
   runTextCommand = (...args) => execFileSync(executablePath, args, { env: this.#variables, stdio: "pipe", encoding: "utf8" });
 
   getReplicaName(url) {

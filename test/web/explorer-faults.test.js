@@ -29,6 +29,18 @@ async function waitForOutage(page) {
   assert.equal(await page.getByRole("region", { name: "Verdict" }).count(), 0);
 }
 
+/** Asserts that the last 10 px of the result's bar show a range with the given title. */
+async function checkEndOfResult(page, title) {
+  const track = page.getByRole("group", { name: "Result" }).locator(".track");
+  const titles = await track.evaluate((element) => {
+    element.scrollIntoView({ block: "center" });
+    const { right, top, height } = element.getBoundingClientRect();
+    return [2, 10].map((offset) => document.elementFromPoint(right - offset, top + height / 2).title);
+  });
+  for (const actual of titles) assert.match(actual, title);
+  await saveScreenshot(page, `explorer ${title}`);
+}
+
 function openOverview(page) {
   return page.getByRole("link", { name: "bcr explorer" }).click();
 }
@@ -64,6 +76,7 @@ test("dead keepers are shown as stalled", async (context) => {
   const page = await openCleanVerdict(context);
   await killProcesses(context, "keeper-1", "keeper-2");
   await waitForSection(page, "Verdict", /^UNKNOWN.*recent blocks are not.*Keepers of never-liquidated STALLED/);
+  await checkEndOfResult(page, /^Gap/);
   await openOverview(page);
   await waitForSection(page, "Health", /Source OK.*never-liquidated STALLED/);
 });
@@ -82,6 +95,7 @@ test("dead watchers are shown as stalled", async (context) => {
   const page = await openCleanVerdict(context);
   await killProcesses(context, ...watcherNames.slice(1));
   await waitForSection(page, "Verdict", /^PENDING.*Watchers STALLED 1 of 3/);
+  await checkEndOfResult(page, /^Claimed, not final/);
   await openOverview(page);
   await waitForSection(page, "Designated watchers", /BEHIND.*BEHIND/);
   await waitForTextInView(page, /Watchers STALLED/);

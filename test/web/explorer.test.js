@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { saveScreenshot, startBrowser, waitForTextInView } from "./browser.js";
-import { onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
+import { oftenLiquidatedWallet, onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
 import { claimWallet, makeWallet, openExplorer, searchFor, waitForSection } from "./explorer-page.js";
 
 const [cluster, browser] = await Promise.all([startCluster(), startBrowser()]);
@@ -54,7 +54,7 @@ test("a current series is healthy when other claims fill the scanned page", asyn
 test("a verdict has its meaning, policy, time and next step in view", async (context) => {
   const page = await openPage(context, cleanWallet);
   const texts = [/^CLEAN$/, /no liquidation .* through block .* UTC/, /Next step: Check/, "never-liquidated on chain 1", "As of"];
-  for (const text of [...texts, "Already returned"]) await waitForTextInView(page, text);
+  for (const text of [...texts, /^[\d,]+, \d+ s old$/, "Already returned"]) await waitForTextInView(page, text);
   await waitForSection(page, "What never-liquidated covers", /Ethereum mainnet.*reviewed on 20.*does not cover.*Maker/);
   await waitForBar(page, /Series never-liquidated.* Counts\? Yes/, "Final:");
   assert.doesNotMatch(await page.locator("main").innerText(), /at stake|burn|locked/i);
@@ -102,6 +102,83 @@ test("requirements last across a search, a reload and a new visit", async (conte
   await searchFor(page, cleanWallet);
   await waitForSection(page, "Verdict", expectedVerdict);
   await waitForSection(page, "Claims", "No: bond below your minimum");
+});
+
+/** Opens the verdict on cleanWallet with a minimum bond that its claim lacks. */
+async function openStrictVerdict(context) {
+  const page = await openPage(context, pendingWallet);
+  await waitForSection(page, "Verdict", /^PENDING/);
+  await searchFor(page, cleanWallet);
+  await page.getByText("Your requirements", { exact: true }).click();
+  await page.getByLabel("Minimum bond").fill("5000");
+  await waitForSection(page, "Verdict", /^UNKNOWN.*bond ≥ 5,000/);
+  return page;
+}
+
+test("the lender's requirements survive Back, and follow to another replica", async (context) => {
+  const page = await openStrictVerdict(context);
+  await page.goBack();
+  await waitForSection(page, "Verdict", new RegExp(`${pendingWallet}.*bond ≥ 5,000`));
+  await page.getByRole("link", { name: "bcr explorer" }).click();
+  await page.getByRole("link", { name: /^Replica 2/ }).click();
+  await waitForSection(page, "Registry, as seen by replica 2", "Chain id");
+  await searchFor(page, cleanWallet);
+  await waitForSection(page, "Verdict", /^UNKNOWN.*bond ≥ 5,000/);
+  assert.ok(await page.getByText("instead of yours").isHidden());
+});
+
+for (const query of ["minBond=0&firstHeight=500", "own=firstHeight%3D500"]) {
+  test(`the values of a link with ${query} apply visibly, and to that page only`, async (context) => {
+    const page = await openStrictVerdict(context);
+    await page.goto("about:blank");
+    await page.goto(`${cluster.replicaUrls[0]}/#/wallet/${cleanWallet}?${query}`);
+    for (const text of [/^CLEAN$/, "Minimum bond 0 (yours: 5000), First block 500 (yours: 0)"])
+      await waitForTextInView(page, text);
+    await saveScreenshot(page, "explorer link values");
+    await searchFor(page, pendingWallet);
+    await waitForSection(page, "Verdict", /^UNKNOWN.*bond ≥ 5,000.*from block 0/);
+    await page.goBack();
+    await page.getByRole("button", { name: "Use mine" }).click();
+    assert.equal(await page.getByText(/^CLEAN$/).count(), 0);
+    await waitForSection(page, "Verdict", new RegExp(`^UNKNOWN ${cleanWallet}.*bond ≥ 5,000.*from block 0`));
+  });
+}
+
+test("the suggested commands run as written", async (context) => {
+  const page = await openPage(context, cleanWallet);
+  assert.match(cluster.runAsWritten(await page.getByText(/^bcr verdict/).innerText()), /CLEAN/);
+  cluster.runCommand("certificate", "verify", `${cluster.dataDirectory}/certificate.json`, "--wallet", cleanWallet);
+  claimWallet(cluster, oftenLiquidatedWallet, "--wait");
+  await searchFor(page, oftenLiquidatedWallet);
+  assert.match(cluster.runAsWritten(await page.getByText(/^bcr history/).innerText()), /Events +30/);
+});
+
+test("a proof link marks the wallet's event on its page, and any page can be opened", async (context) => {
+  claimWallet(cluster, oftenLiquidatedWallet, "--wait");
+  const page = await openPage(context);
+  await page.goto(`${cluster.replicaUrls[0]}/#/wallet/${oftenLiquidatedWallet}?firstHeight=729`);
+  await page.getByText("Claim that proves this event").click();
+  await waitForTextInView(page, "The wallet's event: number 30");
+  assert.equal(await page.getByRole("mark").innerText(), "30. Aave v2 LiquidationCall (the wallet's)");
+  await saveScreenshot(page, "explorer proof", { fullPage: true });
+  await page.getByLabel("Page").fill("1");
+  await page.getByRole("button", { name: "Go" }).click();
+  await waitForSection(page, "Listed events (30)", /Contract1\. Aave/);
+});
+
+test("repayments are not drawn as a failure", async (context) => {
+  const page = await openPage(context, twiceLiquidatedWallet);
+  const getColors = () =>
+    Promise.all([
+      page.getByText("EVENTS_FOUND").evaluate((badge) => getComputedStyle(badge).color),
+      page.getByTitle("Proven event").evaluate((bar) => getComputedStyle(bar).backgroundColor),
+    ]);
+  const [failureColor] = await getColors();
+  const json = await (await page.waitForResponse("**/GetVerdict")).json();
+  await page.route("**/GetVerdict", (route) => route.fulfill({ json }));
+  await page.getByRole("combobox").selectOption("repayments");
+  await waitForSection(page, "Verdict", "proven repayment");
+  assert.ok(!(await getColors()).includes(failureColor));
 });
 
 test("a changed policy removes the earlier verdict at once", async (context) => {

@@ -20,9 +20,9 @@ const (
 	// After a decrease, the rate grows by initialGrowth of itself in the first growthDoublingTime, and by twice as much
 	// in each further one. So it stays near a real limit for seconds, and soon leaves a wrong estimate.
 	initialGrowth      = 0.03
-	growthDoublingTime = time.Second
+	growthDoublingTime = 2 * time.Second
 	// pacingDuration is how long pacing lasts without another refusal.
-	pacingDuration = 20 * time.Second
+	pacingDuration = 30 * time.Second
 )
 
 // pacer spaces calls at about the rate that an endpoint accepted before it last reported a rate limit. The zero value
@@ -90,5 +90,5 @@ func (p *pacer) recordRateLimit() {
 	}
 	acceptedRate := float64(callCount) / now.Sub(p.accepted[0].startTime).Seconds()
 	p.baseRate = max(decreaseFactor*min(acceptedRate, p.getRate(now)), minCallRate)
-	p.decreaseTime, p.bucket = now, rate.NewLimiter(rate.Limit(p.baseRate), 2*maxBlocksPerBatch)
+	p.decreaseTime, p.bucket = now, rate.NewLimiter(rate.Limit(p.baseRate), maxBlocksPerBatch)
 }

@@ -8,6 +8,9 @@ const catalog = await (await fetch(new URL("catalog.json", import.meta.url))).js
 /** The built-in policies of the registry's chain. */
 export const { policies } = catalog;
 
+/** The events of the built-in policies that do not count against a wallet. @type {Record<string, string | undefined>} */
+export const activityNames = { borrows: "borrow", repayments: "repayment" };
+
 /** Returns each term as its contract, topic 0 and slot, joined by spaces. @param {Filter} filter */
 export function listTerms({ clauses }) {
   return clauses.flatMap(({ contracts, topic0s, slots }) =>

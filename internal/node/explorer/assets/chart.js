@@ -1,5 +1,6 @@
-/** @import { HeightRange, SealedClaim, Series, Verdict } from "../messages.js" */
+/** @import { HeightRange, SealedClaim, Series } from "../messages.js" */
 /** @import { Evaluation, Use } from "./coverage.js" */
+import { activityNames } from "./catalog.js";
 import { assessClaim, assessRange } from "./coverage.js";
 import { createElement, formatHeights, formatInteger } from "./elements.js";
 import { listSeriesGaps } from "./series.js";
@@ -12,6 +13,7 @@ const legend = {
   EXCLUDED: "Does not count",
   GAP: "Gap",
   EVENT: "Proven event",
+  ACTIVITY: "Proven event",
   TARGET: "Final claims must reach",
   REQUIRED: "Checked claims must reach",
 };
@@ -39,7 +41,7 @@ export function createCoverageChart(axis, evaluation, { claims, allSeries, targe
   });
   /** @type {[string, Bar[]][]} */
   const rows = [
-    ["Result", listVerdictBars(verdict, axis)],
+    ["Result", listVerdictBars(evaluation, axis)],
     ...allSeries.filter(({ tipHeight }) => tipHeight).map((series) => buildSeriesRow(series, evaluation)),
     ["Claims that count", claimBars.filter(({ state }) => state !== "EXCLUDED")],
     ["Claims that do not count", claimBars.filter(({ state }) => state === "EXCLUDED")],
@@ -104,9 +106,10 @@ function buildGapBar({ fromHeight, throughHeight }) {
   return buildBar("GAP", fromHeight, throughHeight);
 }
 
-/** @param {Verdict} verdict @param {Range} axis */
-function listVerdictBars(verdict, axis) {
-  if (verdict.event) return [buildBar("EVENT", verdict.event.position.height, verdict.event.position.height)];
+/** @param {Evaluation} evaluation @param {Range} axis */
+function listVerdictBars({ verdict, requirements }, axis) {
+  const eventState = activityNames[requirements.policy.name] ? "ACTIVITY" : "EVENT";
+  if (verdict.event) return [buildBar(eventState, verdict.event.position.height, verdict.event.position.height)];
   if (verdict.frozen) return [buildGapBar(axis)];
   return [
     ...listStageBars(axis.fromHeight, { ...verdict, tipHeight: verdict.requiredHeight }),

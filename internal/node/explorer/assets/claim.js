@@ -16,7 +16,7 @@ import {
   formatInteger,
   formatTimestamp,
 } from "./elements.js";
-import { createKeyError, getPagingParameter } from "./route.js";
+import { buildRoute, createKeyError, getPagingParameter, getRoute } from "./route.js";
 
 const memberPageSize = 25;
 
@@ -59,9 +59,13 @@ async function fetchClaim(key) {
 export async function renderClaim(key) {
   const sealed = await fetchClaim(key);
   const { scope, authorization, windowMs, memberCount } = sealed.claim;
+  const { parameters } = getRoute();
+  const linked = parameters.has("height") ? await findLinkedMember(sealed) : undefined;
+  const linkedOffset = linked ? linked.index - (linked.index % memberPageSize) : 0;
+  const offset = parameters.has("offset") ? Number(getPagingParameter("offset")) : linkedOffset;
   const [{ timestamps }, members] = await Promise.all([
     fetchBlockTimes([sealed.checkpoint.height]),
-    renderMembers(sealed, Math.min(Number(getPagingParameter("offset")), Math.max(0, memberCount - 1))),
+    renderMembers(sealed, Math.min(offset, Math.max(0, memberCount - 1)), linked?.index),
   ]);
   const statement = createFields({
     Id: createCode(sealed.claimId),
@@ -79,6 +83,7 @@ export async function renderClaim(key) {
   return [
     createElement("h1", {}, `Claim ${sealed.sequence} `, createBadge(state)),
     createElement("p", {}, explanations[state]),
+    ...(linked ? [createSection(`The wallet's event: number ${linked.index + 1}`, createEventFields(linked.member))] : []),
     ...(omittedEvent ? [createSection("Omitted event", createEventFields(omittedEvent))] : []),
     sealed.settlement ? renderSettlement(sealed.settlement) : renderWindow(sealed),
     createSection("Statement", statement),
@@ -117,25 +122,61 @@ function renderSettlement(settlement) {
   );
 }
 
-/** @param {SealedClaim} sealed @param {number} offset */
-async function renderMembers(sealed, offset) {
+/** Searches the members, which are in order of position, for the route's height and log index. @param {SealedClaim} sealed */
+async function findLinkedMember({ claimId, claim }) {
+  const [height, logIndex] = ["height", "log"].map((name) => Number(getPagingParameter(name)));
+  /** @param {ChainEvent} member */
+  const comparePosition = ({ position }) => Number(position.height) - height || position.logIndex - logIndex;
+  for (let low = 0, high = Math.ceil(claim.memberCount / memberPageSize); low < high;) {
+    const middle = (low + high) >> 1;
+    const { members } = await callRegistry("ListMembers", { claimId, offset: middle * memberPageSize, limit: memberPageSize });
+    const index = members.findIndex((member) => comparePosition(member) === 0);
+    if (index >= 0) return { index: middle * memberPageSize + index, member: members[index] };
+    if (comparePosition(members[0]) > 0) high = middle;
+    else low = middle + 1;
+  }
+  return undefined;
+}
+
+/** @param {number} offset @param {number} memberCount */
+function createPageForm(offset, memberCount) {
+  const pageCount = Math.ceil(memberCount / memberPageSize);
+  if (pageCount < 2) return "";
+  const value = String(Math.floor(offset / memberPageSize) + 1);
+  const input = createElement("input", { name: "page", type: "number", min: "1", max: String(pageCount), value, required: "" });
+  return createElement(
+    "form",
+    { "data-key": value },
+    createElement("label", {}, "Page ", input, ` of ${pageCount} `),
+    createElement("button", {}, "Go"),
+  );
+}
+
+/** @param {HTMLFormElement} form A result of createPageForm. */
+export function openMemberPage(form) {
+  location.hash = buildRoute({ offset: String((form.page.valueAsNumber - 1) * memberPageSize) });
+}
+
+/** @param {SealedClaim} sealed @param {number} offset @param {number} [linkedIndex] */
+async function renderMembers(sealed, offset, linkedIndex) {
   const page = await callRegistry("ListMembers", { claimId: sealed.claimId, offset, limit: memberPageSize });
   const rows = page.members.map((member, index) => {
     const { height, txIndex, logIndex } = member.position;
+    const label = `${offset + index + 1}. ${nameEvent(member)}`;
     return [
-      `${offset + index + 1}. ${nameEvent(member)}`,
+      offset + index === linkedIndex ? createElement("mark", {}, `${label} (the wallet's)`) : label,
       ...[height, txIndex, logIndex].map((value) => formatInteger(value)),
       createCode(member.contract),
     ];
   });
-  const route = `/claim/${sealed.sequence}?offset=`;
   return createSection(
     `Listed events (${formatInteger(page.memberCount)})`,
     createTable(["Event", "Block", "Transaction", "Log", "Contract"], rows, "The claim lists no event."),
     createPager({
-      Previous: offset > 0 && route + Math.max(0, offset - memberPageSize),
-      Next: offset + memberPageSize < page.memberCount && route + (offset + memberPageSize),
+      Previous: offset > 0 && buildRoute({ offset: String(Math.max(0, offset - memberPageSize)) }),
+      Next: offset + memberPageSize < page.memberCount && buildRoute({ offset: String(offset + memberPageSize) }),
     }),
+    createPageForm(offset, page.memberCount),
   );
 }
 

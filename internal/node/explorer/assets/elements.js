@@ -65,10 +65,10 @@ export function createPager(routes) {
   return createElement("nav", {}, ...Object.entries(routes).flatMap(([label, route]) => (route ? createLink(route, label) : [])));
 }
 
-/** @param {string} enumValue Such as VERDICT_KIND_CLEAN or OPEN. */
-export function createBadge(enumValue) {
+/** @param {string} enumValue Such as VERDICT_KIND_CLEAN or OPEN. @param {string} [state] Selects another color. */
+export function createBadge(enumValue, state) {
   const name = enumValue.replace(/^(VERDICT_KIND|REPLICA_ROLE)_/, "");
-  return createElement("span", { class: "badge", "data-state": name }, name);
+  return createElement("span", { class: "badge", "data-state": state ?? name }, name);
 }
 
 /** @param {string | number} value */

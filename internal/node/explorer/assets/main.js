@@ -1,10 +1,10 @@
 import { UnavailableError } from "./api.js";
-import { renderClaim } from "./claim.js";
+import { openMemberPage, renderClaim } from "./claim.js";
 import { createElement, createNote } from "./elements.js";
 import { renderOverview } from "./overview.js";
 import { patchChildren } from "./patch.js";
-import { fetchReplicaStatus, renderOutage } from "./replicas.js";
-import { loadRequirements, requirementsForm, saveRequirements } from "./requirements.js";
+import { fetchReplicaStatus, isReferrerReplica, renderOutage } from "./replicas.js";
+import { linkNotice, loadRequirements, receiveRequirements, requirementsForm, saveRequirements } from "./requirements.js";
 import { getRoute } from "./route.js";
 import { renderSeries } from "./series.js";
 import { renderWallet } from "./wallet.js";
@@ -37,7 +37,7 @@ async function renderRoute() {
 async function followRoute() {
   const navigation = ++navigationCount;
   const { page, key } = getRoute();
-  const subject = JSON.stringify([page, key, ...new FormData(requirementsForm)]);
+  const subject = JSON.stringify([page, key, ...new FormData(requirementsForm), linkNotice.differences.value]);
   let savedScrollY = subject === shownSubject ? undefined : history.state?.scrollY;
   if (subject !== shownSubject) main.replaceChildren(createNote("Loading…"));
   shownSubject = subject;
@@ -61,9 +61,14 @@ requirementsForm.addEventListener("input", () => {
   saveRequirements();
   followRoute();
 });
+linkNotice.addEventListener("submit", ({ submitter }) => {
+  saveRequirements(submitter === linkNotice.keep);
+  followRoute();
+});
+main.addEventListener("submit", ({ target }) => openMemberPage(/** @type {HTMLFormElement} */ (target)));
 document.addEventListener("submit", (event) => event.preventDefault());
 // After a reload the content arrives too late for the browser to restore the position.
-document.addEventListener("scrollend", () => history.replaceState({ scrollY }, ""));
+document.addEventListener("scrollend", () => history.replaceState({ ...history.state, scrollY }, ""));
 document.addEventListener("visibilitychange", () => {
   main.classList.add("outdated");
   if (!document.hidden) followRoute();
@@ -73,5 +78,6 @@ window.addEventListener("hashchange", ({ oldURL, newURL }) => {
   loadRequirements();
   followRoute();
 });
+await receiveRequirements(isReferrerReplica);
 loadRequirements();
 followRoute();

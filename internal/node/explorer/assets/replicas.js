@@ -1,6 +1,7 @@
 /** @import { ResponseOf } from "../messages.js" */
 import { callRegistry } from "./api.js";
 import { createBadge, createElement, createList, createSection, createTable, formatInteger } from "./elements.js";
+import { buildTransferRoute } from "./requirements.js";
 
 /** @typedef {ResponseOf<"GetReplicaStatus">["voters"][number]} Member */
 
@@ -18,6 +19,12 @@ export async function fetchReplicaStatus() {
   return status;
 }
 
+/** Reports whether a link on a replica's page led here. */
+export async function isReferrerReplica() {
+  const { voters, learners } = await fetchReplicaStatus().catch(() => ({ voters: [], learners: [] }));
+  return [...voters, ...learners].some(({ clientUrl }) => document.referrer.startsWith(`${new URL(clientUrl).origin}/`));
+}
+
 /** @param {string} detail */
 export function renderOutage(detail) {
   const links = lastStatus.voters.filter(({ id }) => id !== lastStatus.replicaId).map(createReplicaLink);
@@ -33,7 +40,7 @@ export function renderOutage(detail) {
 
 /** @param {Member} member */
 function createReplicaLink({ id, clientUrl }) {
-  return createElement("a", { href: `${clientUrl}/${location.hash}` }, `Replica ${id}: ${clientUrl}`);
+  return createElement("a", { href: `${clientUrl}/#${buildTransferRoute()}` }, `Replica ${id}: ${clientUrl}`);
 }
 
 /** @param {ResponseOf<"GetReplicaStatus">} status */

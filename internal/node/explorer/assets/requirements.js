@@ -1,4 +1,5 @@
-// The lender's policy and minimums. They last across searches and visits, and a wallet's URL repeats them.
+// The lender's policy and minimums. They last across searches and visits, and a wallet's URL repeats them for sharing.
+// The values in a URL that came from elsewhere apply to that page only.
 import { isUint64 } from "./api.js";
 import { policies } from "./catalog.js";
 import { createElement } from "./elements.js";
@@ -8,38 +9,77 @@ import { buildRoute, getRoute } from "./route.js";
 
 const storageKey = "bcr-requirements";
 
+/** The route parameter that takes the lender's own values to another replica. */
+const transferParameter = "own";
+
 /** The defaults are those of `bcr verdict`. @type {Record<string, string>} */
-const fields = {
-  policy: "never-liquidated",
-  minBond: "0",
-  maxAgeHours: "24",
-  minWindowHours: "0",
-  firstHeight: "0",
-  ...Object.fromEntries(new URLSearchParams(localStorage.getItem(storageKey) ?? "")),
-};
+const defaults = { policy: "never-liquidated", minBond: "0", maxAgeHours: "24", minWindowHours: "0", firstHeight: "0" };
+const fieldNames = Object.keys(defaults);
+/** The values that apply to the current page. */
+let fields = defaults;
 
 export const requirementsForm = /** @type {HTMLFormElement} */ (document.querySelector("#requirements"));
 requirementsForm.policy.append(...policies.map(({ name }) => createElement("option", {}, name)));
+export const linkNotice = /** @type {HTMLFormElement} */ (document.querySelector("#link-requirements"));
 
-/** Takes the values in the route's parameters, and shows the form on the pages that it applies to. */
+/** @param {URLSearchParams | FormData} parameters @param {Record<string, string>} fallbacks */
+function readFields(parameters, fallbacks) {
+  return Object.fromEntries(fieldNames.map((name) => [name, String(parameters.get(name) ?? fallbacks[name]).trim()]));
+}
+
+function getOwnFields() {
+  return readFields(new URLSearchParams(localStorage.getItem(storageKey) ?? ""), defaults);
+}
+
+/** @param {Record<string, string>} ownFields */
+function storeOwnFields(ownFields) {
+  localStorage.setItem(storageKey, String(new URLSearchParams(ownFields)));
+}
+
+/** Selects the values for the current route, and shows the form on the pages that it applies to. */
 export function loadRequirements() {
   const { page, parameters } = getRoute();
-  for (const name of Object.keys(fields)) {
-    fields[name] = parameters.get(name) ?? fields[name];
-    requirementsForm[name].value = fields[name];
+  const ownFields = getOwnFields();
+  // After Back, a URL that repeated the lender's own values may be outdated, but it is not another person's link.
+  fields = history.state?.hasOwnRequirements ? ownFields : readFields(parameters, ownFields);
+  const differences = [];
+  for (const name of fieldNames) {
+    const input = requirementsForm[name];
+    if (input.value.trim() !== ownFields[name]) input.value = ownFields[name];
+    if (fields[name] !== ownFields[name])
+      differences.push(`${input.labels[0].firstChild.data}${fields[name]} (yours: ${ownFields[name]})`);
   }
   requirementsForm.hidden = page === "claim" || page === "series" || policies.length === 0;
-  updateWalletUrl();
+  linkNotice.hidden = differences.length === 0;
+  linkNotice.differences.value = differences.join(", ");
+  const url = page === "wallet" ? `#${buildRoute(fields)}` : undefined;
+  history.replaceState({ ...history.state, hasOwnRequirements: linkNotice.hidden }, "", url);
 }
 
-export function saveRequirements() {
-  for (const name of Object.keys(fields)) fields[name] = requirementsForm[name].value.trim();
-  localStorage.setItem(storageKey, String(new URLSearchParams(fields)));
-  updateWalletUrl();
+/** Makes the form's values, or else the link's, the lender's own, and applies them to the current page. */
+export function saveRequirements(shouldKeepLinkValues = false) {
+  storeOwnFields(shouldKeepLinkValues ? fields : readFields(new FormData(requirementsForm), getOwnFields()));
+  history.replaceState({ ...history.state, hasOwnRequirements: true }, "");
+  loadRequirements();
 }
 
-function updateWalletUrl() {
-  if (getRoute().page === "wallet") history.replaceState(history.state, "", `#${buildRoute(fields)}`);
+/** Returns the current route with the lender's own values, for a link to another replica. */
+export function buildTransferRoute() {
+  return buildRoute({ [transferParameter]: String(new URLSearchParams(getOwnFields())) });
+}
+
+/**
+ * Stores the values of buildTransferRoute if the lender followed that link on another replica. From anywhere else, they
+ * are the values of an ordinary link.
+ * @param {() => Promise<boolean>} isReferrerReplica
+ */
+export async function receiveRequirements(isReferrerReplica) {
+  const { parameters } = getRoute();
+  const transferred = parameters.get(transferParameter);
+  if (transferred === null) return;
+  const received = readFields(new URLSearchParams(transferred), defaults);
+  if (await isReferrerReplica()) storeOwnFields(received);
+  history.replaceState(null, "", `#${buildRoute({ ...readFields(parameters, received), [transferParameter]: undefined })}`);
 }
 
 export function parseRequirements() {

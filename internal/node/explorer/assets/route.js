@@ -9,11 +9,14 @@ export function getRoute() {
   return { page, key, parameters: new URLSearchParams(query) };
 }
 
-/** Returns the current route with other values of some parameters. @param {Record<string, string>} changes */
+/** Returns the current route with other values of some parameters. Undefined removes one. @param {Record<string, string | undefined>} changes */
 export function buildRoute(changes) {
   const { page, key, parameters } = getRoute();
-  const query = new URLSearchParams({ ...Object.fromEntries(parameters), ...changes });
-  return `/${page && `${page}/${encodeURIComponent(key)}`}?${query}`;
+  for (const [name, value] of Object.entries(changes)) {
+    if (value === undefined) parameters.delete(name);
+    else parameters.set(name, value);
+  }
+  return `/${page && `${page}/${encodeURIComponent(key)}`}?${parameters}`;
 }
 
 /** Returns a paging parameter, or "0" if it is absent or malformed. @param {string} name */

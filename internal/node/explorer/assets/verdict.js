@@ -1,11 +1,13 @@
 /** @import { Verdict } from "../messages.js" */
 /** @import { Evaluation } from "./coverage.js" */
-import { nameEvent, nameFilter } from "./catalog.js";
+import { activityNames, nameEvent, nameFilter } from "./catalog.js";
 import {
   createBadge,
   createCode,
   createElement,
   createFields,
+  createNote,
+  createSection,
   formatDuration,
   formatHeights,
   formatInteger,
@@ -46,9 +48,6 @@ const explanations = {
   ],
 };
 
-/** The events of the built-in policies that are not about liquidations. @type {Record<string, string>} */
-const activityNames = { borrows: "borrow", repayments: "repayment" };
-
 /** Returns the meaning of a verdict and the lender's next step. @param {Evaluation} evaluation */
 function explainVerdict({ verdict, requirements }) {
   const eventName = activityNames[requirements.policy.name] ?? "liquidation";
@@ -56,13 +55,13 @@ function explainVerdict({ verdict, requirements }) {
     const end = `block ${formatInteger(verdict.sweptHeight)} (${formatTimestamp(verdict.sweptTimestamp)})`;
     return [
       `This wallet had no ${eventName} in the policy's protocols from block ${formatInteger(verdict.coverage?.fromHeight)} through ${end}.`,
-      "Check that the applicant controls the wallet and has used it: an unused address is clean too. Keep a record with `bcr verdict --certificate`.",
+      "Check that the applicant controls the wallet and has used it: an unused address is clean too.",
     ];
   }
   if (verdict.event) {
     return [
       `This wallet has at least one proven ${eventName}. No later claim can undo that.`,
-      "Review the proof and apply your lending rules. For more events, run `bcr history`.",
+      "Review the proof and apply your lending rules.",
     ];
   }
   return explanations[verdict.reason.replace("VERDICT_REASON_", "")];
@@ -79,32 +78,60 @@ function describeBonds({ bondsReturned }) {
   return `${bondsReturned ? "Already returned" : "Locked only for the claims that are still open"}. A bond is not collateral.`;
 }
 
+/** @param {string | undefined} timestamp @param {number} nowTimestamp */
+function describeAge(timestamp, nowTimestamp) {
+  return timestamp ? `${formatDuration(Math.max(0, nowTimestamp - Number(timestamp)) * 1000)} old` : "of unknown age";
+}
+
+/** Shows the commands that ask this replica the same question. @param {Evaluation} evaluation */
+export function renderCommands({ verdict, requirements }) {
+  const { policy, minBond, minWindowMs, maxAgeMs, firstHeight } = requirements;
+  const flags =
+    `--registry ${location.origin} --wallet ${verdict.wallet} --policy ${policy.name} ` +
+    `--min-bond ${minBond} --min-window ${minWindowMs / 1000}s --first-height ${firstHeight}`;
+  const certify = `bcr verdict ${flags} --max-age ${maxAgeMs / 1000}s --covers now --certificate certificate.json`;
+  return createSection(
+    "Commands",
+    createNote(
+      "A verdict says nothing about blocks after its last one, and a chain takes 15 to 30 minutes to finalize a block. " +
+        "This command waits for a verdict that covers the present, and stores it as a signed certificate:",
+    ),
+    createCode(certify),
+    ...(verdict.event ? [createNote("This one lists the wallet's events:"), createCode(`bcr history ${flags}`)] : []),
+    location.protocol === "https:" ? createNote("Add --genesis FILE if the registry has its own certificate authority.") : "",
+  );
+}
+
 /**
  * @param {Evaluation} evaluation
  * @param {{ nowTimestamp: number, eventTimestamp?: string, proofLink?: HTMLElement, warnings: HTMLElement[] }} details
  */
 export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofLink, warnings }) {
-  const { kind, wallet, event, coverage, gaps, gapsTruncated, chainId } = evaluation.verdict;
+  const { kind, wallet, event, coverage, gaps, gapsTruncated, chainId, sweptHeight, sweptTimestamp } = evaluation.verdict;
   const { policy, minBond, minWindowMs, maxAgeMs, firstHeight } = evaluation.requirements;
   const [meaning, nextStep] = explainVerdict(evaluation);
   const minimums = `bond ≥ ${formatInteger(minBond)}, window ≥ ${formatDuration(minWindowMs)}, age ≤ ${formatDuration(maxAgeMs)}`;
   return createElement(
     "section",
     { "aria-label": "Verdict" },
-    createElement("h1", { class: "verdict" }, createBadge(kind), " ", createCode(wallet)),
+    createElement(
+      "h1",
+      { class: "verdict" },
+      createBadge(kind, event && activityNames[policy.name] && "ACTIVITY"),
+      " ",
+      createCode(wallet),
+    ),
     createElement("p", {}, meaning),
     createElement("aside", {}, ...warnings),
-    createElement(
-      "p",
-      {},
-      createElement("b", {}, "Next step: "),
-      ...nextStep.split("`").map((text, index) => (index % 2 ? createCode(text) : text)),
-    ),
+    createElement("p", {}, createElement("b", {}, "Next step: "), nextStep),
     createFields({
-      Event: event && `${nameEvent(event)} in block ${formatInteger(event.position.height)} (${formatTimestamp(eventTimestamp)})`,
+      Event:
+        event &&
+        `${nameEvent(event)} in block ${formatInteger(event.position.height)} (${formatTimestamp(eventTimestamp)}, ${describeAge(eventTimestamp, nowTimestamp)})`,
       Proof: proofLink,
       Missing: gaps.length > 0 ? `${gapsTruncated ? "some of " : ""}blocks ${gaps.map(describeGap).join("\n")}` : undefined,
       Policy: `${policy.name} on chain ${chainId}`,
+      "Last block": sweptHeight && `${formatInteger(sweptHeight)}, ${describeAge(sweptTimestamp, nowTimestamp)}`,
       "As of": formatTimestamp(nowTimestamp),
       Required: `${minimums}, from block ${formatInteger(firstHeight)}`,
       Bonds: coverage && describeBonds(coverage),

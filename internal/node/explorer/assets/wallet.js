@@ -11,7 +11,7 @@ import { createElement, createLink, createList, createNote, createSection } from
 import { fetchHealth, renderCheck } from "./health.js";
 import { parseRequirements } from "./requirements.js";
 import { createKeyError } from "./route.js";
-import { renderVerdict } from "./verdict.js";
+import { renderCommands, renderVerdict } from "./verdict.js";
 
 /** @param {string} wallet */
 export async function renderWallet(wallet) {
@@ -60,6 +60,7 @@ export async function renderWallet(wallet) {
         : "",
     ),
     claimList,
+    renderCommands(evaluation),
     renderPolicy(policy),
   ];
 }
@@ -89,7 +90,11 @@ async function fetchProofLink({ verdict, requirements }) {
   const createRefutationLink = ({ sequence }) => createLink(`/claim/${sequence}`, `Refutation of claim ${sequence}`);
   const exactMatch = falseClaims.find((sealed) => JSON.stringify(getOmittedEvent(sealed)) === JSON.stringify(verdict.event));
   if (exactMatch) return createRefutationLink(exactMatch);
-  const eventLink = createLink(`/claim/${verdict.eventClaimId}`, "Claim that proves this event");
+  const position = verdict.event?.position;
+  const eventLink = createLink(
+    `/claim/${verdict.eventClaimId}?height=${position?.height}&log=${position?.logIndex}`,
+    "Claim that proves this event",
+  );
   if (falseClaims.length === 0) return eventLink;
   return createElement("span", {}, eventLink, "\n", createRefutationLink(falseClaims[0]), ", which omitted another");
 }
