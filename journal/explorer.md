@@ -17,3 +17,17 @@ Wrong at first:
 - A series whose claims were not among the newest 10,000 counted as stalled. The time of its tip is now evidence too.
 - Markers on every row of the chart hid a young series.
 - After TLS was enabled, the membership still had `http` URLs, so every replica looked unavailable.
+
+## Whose requirements apply
+
+A wallet's URL repeats the requirements, and the page used to store whatever a URL held. So Back, or another person's link with
+`firstHeight`, silently replaced the lender's values, and a liquidated wallet could appear `CLEAN`.
+
+| Option | Result |
+|---|---|
+| Keep the values out of the URL | Not built: a shared link would show each reader another verdict |
+| Treat every URL as a foreign link | Not built: Back would apply the lender's own outdated values |
+| Mark the history entries that the page wrote (chosen) | Back applies the current values; any other URL applies to its page, under a notice |
+
+Replicas are different origins, so a link to one carries the lender's values. The receiver stores them only if the referrer is a
+replica; otherwise a copied link would again replace its reader's values.

@@ -20,7 +20,7 @@ test("over TLS a claim becomes final, and its link opens the explorer", async (c
   const protocols = new Set();
   page.context().on("request", (request) => protocols.add(new URL(request.url()).protocol));
   await submitClaim(page, { wallet: twiceLiquidatedWallet });
-  await waitForTextInView(page, "Your bond of 1,000 came back.");
+  await waitForTextInView(page, "Your bond of 1,000 units came back.");
   const [explorer] = await Promise.all([
     page.context().waitForEvent("page"),
     page.getByRole("link", { name: "Details" }).click(),
