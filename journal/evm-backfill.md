@@ -18,8 +18,35 @@ runs with `GOMAXPROCS=8` on a busy machine; docs/performance.md has the current 
 Both receipt forms become consensus bytes, and the logs are decoded from the bytes that were hashed. So no list of types is needed, and a
 type that JSON cannot reproduce still works through raw receipts.
 
-Concurrency follows TCP's rule. A batch that fails for any reason is fetched again block by block, which finds the block at fault and
-shows whether the endpoint refused only the batch size or the raw method.
+Concurrency follows TCP's rule. A batch that fails is fetched again in halves, which finds the block at fault.
 
 Two mistakes, both found by the test that bounds an endpoint's refusals at 120 for 1,200 blocks. The batch size was read once for a range
 of 1,024 blocks (276 refusals). Then a slow batch of 8 could raise the size that a batch of 2 had just lowered (122).
+
+## Endpoints with limits
+
+The batch size first shrank only after an error that did not look transient, and never grew. But public endpoints refuse a large batch
+with HTTP 500, a rate-limit code or a closed connection. Now only success counts: a size that has not succeeded is halved at its first
+failure, without counting as overload, and a single batch of one more block probes upwards, at intervals that double while it is refused.
+
+A concurrency window cannot express a rate below one batch for each round trip, so under a rate limit the backfill alternated between
+bursts and backoff. A pacer now spaces calls at 0.9 of the accepted rate after a refusal, and raises that slowly, then ever faster.
+
+`BenchmarkLimitedEndpoint`, with a mock 50 ms away: blocks/s as the range of three runs, and in brackets the slowest 2 s of any run.
+The runs wait on the mock's timers, and shared a busy machine. The first three rows are the batch size's gain, and the others the pacer's.
+
+| Endpoint | v0.3.0 | Now |
+|---|---|---|
+| At most 3 calls, refused by HTTP 500, -32007 or a closed connection | 46 to 49 | 817 to 824 |
+| The same by -32600 | 506 to 510 | 817 to 824 |
+| Three failures | 317 to 318 | 1,956 to 1,989 |
+| Token bucket for 200 blocks/s | 188 to 189 (140) | 202 to 203 (177), with the initial burst |
+| Token bucket for 25 | 22 to 23 (22) | 25 (22) |
+| 200 in each second | 140 to 144 (38) | 187 to 189 (171) |
+| 25 in each second | Retries exhausted | 22 to 23 (2) |
+| 200 in each second, and a 1 s ban after a refusal | 85 to 99 (3) | 151 to 155 (60) |
+| 25 with that ban | Retries exhausted | 19 (10) at best; retries can still be exhausted, and a source then resumes after 1 s |
+| No limit | 2,032 to 2,038 | 2,063 to 2,069 |
+
+The first pacer (f290e06) doubled its growth every second instead of every two, and allowed a burst of two batches. It reached the limit more
+often, which cost little without a ban (192 for 200 in each second), but gave 132 with one.
