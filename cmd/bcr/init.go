@@ -65,7 +65,7 @@ that host's systemd units, configuration and keys. With --source, you run that s
 	command.PersistentFlags().StringVar((*string)(&layout), "dir", "", "cluster `directory` (required)")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	options.bindFlags(command)
-	command.AddCommand(newInitHostsCommand(&layout), newInitReplicaCommand(&layout), newInitCertificateCommand(&layout))
+	command.AddCommand(newInitHostsCommand(&layout), newInitReplicaCommand(&layout), newInitCertificateCommand(&layout), newInitGatewayCommand(&layout))
 	return command
 }
 
