@@ -41,6 +41,9 @@ type Config struct {
 	// StartsAtFirstReplica starts with ReplicaURLs[0] instead and spreads nothing, for a caller that lists its nearest
 	// replica first.
 	StartsAtFirstReplica bool
+	// GatewayURLs, if any, take the claims, and every other request goes to the replicas. So do the claims while every gateway
+	// fails, and those of a client with a Key.
+	GatewayURLs []string
 	// CACertificate is the cluster's CA in PEM form, from genesis. It may be empty.
 	CACertificate string
 	// AttemptTimeout bounds a call's first attempt, once to connect and once to get the answer. It grows by half after
@@ -72,6 +75,7 @@ type Config struct {
 type Client struct {
 	bcrv1connect.RegistryServiceClient
 	config   Config
+	gateways *gatewaySet
 	replicas *replicaSet
 }
 
@@ -113,6 +117,9 @@ func New(config Config) (*Client, error) {
 	client := &Client{config: config, replicas: replicas}
 	client.RegistryServiceClient = bcrv1connect.NewRegistryServiceClient(replicas, placeholderURL,
 		client.withFailover(config.AttemptTimeout), connect.WithInterceptors(newCoalescer(replicas)))
+	if client.gateways, err = newGatewaySet(config); err != nil {
+		return nil, err
+	}
 	return client, nil
 }
 
@@ -123,6 +130,9 @@ func (c *Client) NewAdmin(token string) bcrv1connect.AdminServiceClient {
 
 // Close closes the idle connections.
 func (c *Client) Close() {
+	if c.gateways != nil {
+		c.gateways.client.Close()
+	}
 	c.replicas.httpClient.CloseIdleConnections()
 	c.replicas.silence.httpClient.CloseIdleConnections()
 }

@@ -26,6 +26,7 @@ func (f *runFlags) bindFlags(command *cobra.Command) {
 	flags.Float64Var(&f.overrides.Rate, "rate", 0, "claims offered each second (default: the workload's)")
 	flags.IntVar(&f.overrides.BorrowerCount, "borrowers", 0, "closed-loop senders, for which --rate is an upper bound; 0 is open-loop (default: the workload's)")
 	flags.IntVar(&f.overrides.ReplicaCount, "replicas", 0, "number of replicas (default: the workload's)")
+	flags.IntVar(&f.overrides.GatewayCount, "gateways", 0, "number of gateways (default: the workload's)")
 	flags.IntVar(&f.overrides.WatcherCount, "watchers", 0, "number of watchers (default: the workload's)")
 	flags.IntVar(&f.overrides.SweepThreshold, "sweep-threshold", 0, "designated watchers that must pass a claim (default: the workload's)")
 	flags.IntVar(&f.overrides.CoresPerReplica, "cores-per-replica", 0, "cores that each replica is pinned to; 0 pins nothing (default: the workload's)")
@@ -57,6 +58,7 @@ func (f *runFlags) loadWorkload(command *cobra.Command, path string) (*workload.
 		"rate":              func() { config.Rate = f.overrides.Rate },
 		"borrowers":         func() { config.BorrowerCount = f.overrides.BorrowerCount },
 		"replicas":          func() { config.ReplicaCount = f.overrides.ReplicaCount },
+		"gateways":          func() { config.GatewayCount = f.overrides.GatewayCount },
 		"watchers":          func() { config.WatcherCount = f.overrides.WatcherCount },
 		"sweep-threshold":   func() { config.SweepThreshold = f.overrides.SweepThreshold },
 		"cores-per-replica": func() { config.CoresPerReplica = f.overrides.CoresPerReplica },

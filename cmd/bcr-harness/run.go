@@ -26,8 +26,8 @@ func newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if running := flags.options.Running; running.GenesisPath == "" && (len(running.ReplicaURLs) > 0 || running.SourceURL != "") {
-				return errors.New("--registry and --source need --genesis and --key")
+			if running := flags.options.Running; running.GenesisPath == "" && (len(running.ReplicaURLs)+len(running.GatewayURLs) > 0 || running.SourceURL != "") {
+				return errors.New("--registry, --gateway and --source need --genesis and --key")
 			}
 			runner, err := harness.New(flags.options)
 			if err != nil {
@@ -48,6 +48,7 @@ func newRunCommand() *cobra.Command {
 	command.Flags().StringVar(&running.GenesisPath, "genesis", "", "genesis `file` of a running cluster")
 	command.Flags().StringVar(&running.KeyPath, "key", "", "key `file` of a funded account of that cluster")
 	command.Flags().StringSliceVar(&running.ReplicaURLs, "registry", nil, "`URLs` of its replicas (default: those in genesis)")
+	command.Flags().StringSliceVar(&running.GatewayURLs, "gateway", nil, "`URLs` of its gateways")
 	command.Flags().StringVar(&running.SourceURL, "source", "", "`URL` of its source, for a workload with refuters")
 	command.Flags().TimeVar(&flags.options.StartTime, "start-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 `time` at which the load starts, for several harnesses on one cluster (default: when prepared)")

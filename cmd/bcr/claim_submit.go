@@ -45,6 +45,7 @@ becomes several claims, each with its own bond. Run the command again to renew t
 		RunE:    flags.withClient(flags.submitClaims),
 	}
 	flags.bindSource(command)
+	flags.bindGateways(command)
 	flags.bindKey(command)
 	flags.bindPolicy(command)
 	command.Flags().StringVar(&flags.wallet, "wallet", "", "`address` that the claims are about (default: the key's)")

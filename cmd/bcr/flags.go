@@ -22,6 +22,7 @@ import (
 type connectionFlags struct {
 	genesisPath  string
 	registryURLs []string
+	gatewayURLs  []string
 	sourceURLs   []string
 }
 
@@ -33,6 +34,10 @@ func (f *connectionFlags) bindFlags(command *cobra.Command) {
 
 func (f *connectionFlags) bindSource(command *cobra.Command) {
 	command.PersistentFlags().StringSliceVar(&f.sourceURLs, "source", getEnvList("BCR_SOURCE"), "source `URLs`, in order of preference (BCR_SOURCE)")
+}
+
+func (f *connectionFlags) bindGateways(command *cobra.Command) {
+	command.Flags().StringSliceVar(&f.gatewayURLs, "gateway", getEnvList("BCR_GATEWAY"), "`URLs` of gateways that take the claims (BCR_GATEWAY)")
 }
 
 func getEnvList(name string) []string {
@@ -51,7 +56,7 @@ func (f *connectionFlags) loadGenesis() (*genesis.Genesis, error) {
 }
 
 func (f *connectionFlags) getClientConfig() (client.Config, error) {
-	config := client.Config{ReplicaURLs: f.registryURLs}
+	config := client.Config{ReplicaURLs: f.registryURLs, GatewayURLs: f.gatewayURLs}
 	for _, url := range f.registryURLs {
 		if _, err := genesis.ParseURL(url); err != nil {
 			return config, fmt.Errorf("--registry (BCR_REGISTRY): %w", err)

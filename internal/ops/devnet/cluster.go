@@ -56,6 +56,8 @@ type Config struct {
 	WatcherCount int
 	// KeeperCount is the number of keeper processes. Their accounts are designated and funded.
 	KeeperCount int
+	// GatewayCount is the number of gateway processes.
+	GatewayCount int
 	// Preset names the simulated chain of a new source directory.
 	Preset string
 	// SourceDirectory defaults to a subdirectory of Directory. Consecutive clusters without hosts may share one.
@@ -83,6 +85,9 @@ type Cluster struct {
 	Hosts    []*Host
 	Watchers []*Process
 	Keepers  []*Process
+	// Gateways[i] listens at GatewayURLs[i].
+	Gateways    []*Process
+	GatewayURLs []string
 
 	config     Config
 	ports      *portBlock
@@ -148,6 +153,9 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 		return err
 	}
 	if err := c.startWatchers(); err != nil {
+		return err
+	}
+	if err := c.startGateways(ctx); err != nil {
 		return err
 	}
 	return c.startKeepers(ctx)
@@ -243,7 +251,7 @@ func (c *Cluster) LogDirectory() string { return filepath.Join(c.config.Director
 
 // ListDaemons returns every process except the replicas, running or not.
 func (c *Cluster) ListDaemons() []*Process {
-	return slices.Concat(c.chainServers, c.Watchers, c.Keepers)
+	return slices.Concat(c.chainServers, c.Watchers, c.Keepers, c.Gateways)
 }
 
 // ListReplicas returns the replicas, running or not, in the order of their first start.

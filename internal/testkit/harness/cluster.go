@@ -24,7 +24,7 @@ import (
 type cluster struct {
 	*load.Cluster
 	genesis                        *genesis.Genesis
-	replicaURLs                    []string
+	replicaURLs, gatewayURLs       []string
 	sourceURL                      string
 	fundedKeyPath, sourceDirectory string
 	funder                         *client.Account
@@ -71,7 +71,7 @@ func (c *cluster) connectClients() error {
 		return err
 	}
 	if c.Cluster, err = load.Connect(c.replicaURLs, c.sourceURL, c.genesis.CACertificate); err == nil {
-		c.funder = client.NewAccount(c.Registry, key)
+		c.funder, err = client.NewAccount(c.Registry, key), c.UseGateways(c.gatewayURLs)
 	}
 	return err
 }
@@ -90,6 +90,7 @@ func (c *cluster) attachRunningCluster(running RunningCluster, config *workload.
 		return err
 	}
 	c.replicaURLs, c.sourceURL, c.fundedKeyPath = running.ReplicaURLs, running.SourceURL, running.KeyPath
+	c.gatewayURLs = running.GatewayURLs
 	if len(c.replicaURLs) == 0 {
 		c.replicaURLs = c.genesis.ListClientURLs()
 	}
@@ -144,11 +145,13 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 			return err
 		}
 	}
+	clusterConfig.GatewayCount = config.GatewayCount
 	if target.local, err = devnet.Start(ctx, clusterConfig); err != nil {
 		return err
 	}
 	target.genesis, target.fundedKeyPath = target.local.Genesis, target.local.Layout.FundedKeyPath()
 	target.replicaURLs, target.sourceURL = target.local.ListClientURLs(), target.local.SourceURL
+	target.gatewayURLs = target.local.GatewayURLs
 	target.watchers.serveLossyIndex(target.sourceURL)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
 )
 
 // summarizeNoQuorumWaits measures how long running replicas without a quorum held write attempts. An attempt of any
@@ -31,6 +32,7 @@ func summarizeNoQuorumWaits(analysis *checker.Analysis, injected []Fault) Latenc
 }
 
 func (f Fault) pausesReplicaOf(call *history.Call) bool {
-	return f.Kind == faults.Pause && slices.Contains(f.ReplicaIDs, uint64(call.ReplicaIndex)+1) &&
-		f.StartMs < toMilliseconds(call.End) && toMilliseconds(call.Start) < f.EndMs
+	isPaused := f.Kind == faults.Pause && slices.Contains(f.ReplicaIDs, uint64(call.ReplicaIndex)+1) ||
+		f.Kind == faults.GatewayPause && call.ReplicaIndex >= load.FirstGatewayIndex
+	return isPaused && f.StartMs < toMilliseconds(call.End) && toMilliseconds(call.Start) < f.EndMs
 }

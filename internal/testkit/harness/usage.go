@@ -54,6 +54,9 @@ func (c *cluster) listServers() []endpoint {
 	for index, url := range c.replicaURLs {
 		servers = append(servers, endpoint{replicaNamePrefix + strconv.Itoa(index+1), url})
 	}
+	for index, url := range c.gatewayURLs {
+		servers = append(servers, endpoint{"gateway-" + strconv.Itoa(index+1), url})
+	}
 	if c.sourceURL != "" {
 		servers = append(servers, endpoint{sourceName, c.sourceURL})
 	}

@@ -127,6 +127,7 @@ func (i *Injector) runSchedule(ctx context.Context, cluster *devnet.Cluster, end
 	}
 	group.Go(func() error { return runSteps(i.config.drawSteps(i.seed), 1) })
 	group.Go(func() error { return runSteps(i.config.getKeeperSchedule().drawSteps(^i.seed), math.MaxUint64) })
+	group.Go(func() error { return i.runGatewayFaults(scheduleCtx, cluster.Gateways) })
 	for index, step := range i.config.Steps {
 		group.Go(func() error { return runSteps(slices.Values([]Step{step}), uint64(2+index)) })
 	}
@@ -181,15 +182,19 @@ func (i *Injector) runFault(ctx context.Context, next *fault) error {
 	next.record = Record{Kind: next.step.Kind, ReplicaIDs: listIDs(next.targets)}
 	err := kind.inject(next, ctx)
 	if !next.record.End.IsZero() {
-		i.mutex.Lock()
-		i.records = append(i.records, next.record)
-		i.mutex.Unlock()
+		i.addRecord(next.record)
 	}
 	if err != nil {
 		return err
 	}
 	slog.Info("fault ended", "kind", next.step.Kind)
 	return checkCluster()
+}
+
+func (i *Injector) addRecord(record Record) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.records = append(i.records, record)
 }
 
 func convertMilliseconds(count int) time.Duration { return time.Duration(count) * time.Millisecond }

@@ -67,6 +67,30 @@ func Connect(replicaURLs []string, sourceURL, caCertificate string) (*Cluster, e
 	return cluster, nil
 }
 
+// FirstGatewayIndex is the history.Call.ReplicaIndex of an attempt on the first gateway.
+const FirstGatewayIndex = 128
+
+// UseGateways sends claims through the gateways at urls: all of them with client_routing, and otherwise every other one.
+func (c *Cluster) UseGateways(urls []string) error {
+	c.config.GatewayURLs = urls
+	for index, url := range urls {
+		parsed, err := genesis.ParseURL(url)
+		if err != nil {
+			return err
+		}
+		c.replicasByURL[parsed.String()] = &replica{index: FirstGatewayIndex + index, url: url}
+	}
+	return nil
+}
+
+// routeClaim is routeRequest for a claim.
+func (d *Driver) routeClaim(sequenceNumber int) int {
+	if len(d.config.GatewayURLs) > 0 && sequenceNumber%2 == 0 {
+		return anyReplica
+	}
+	return d.routeRequest(sequenceNumber)
+}
+
 // Close closes the idle connections.
 func (c *Cluster) Close() {
 	c.Registry.Close()

@@ -55,7 +55,7 @@ func (d *Driver) submitClaim(ctx context.Context, index int, scheduled time.Dura
 		copyCount = 2
 	}
 	RunConcurrently(copyCount, func(copyIndex int) {
-		_, result := sendWithRetries(ctx, d, d.routeRequest(index+copyIndex), scheduled, d.client.SubmitClaim, request, func(_ *bcrv1.SubmitClaimResponse, attempt history.Call) {
+		_, result := sendWithRetries(ctx, d, d.routeClaim(index+copyIndex), scheduled, d.client.SubmitClaim, request, func(_ *bcrv1.SubmitClaimResponse, attempt history.Call) {
 			d.recordSeal(index, request, attempt)
 		})
 		if !result.IsSuccess() || copyIndex > 0 {

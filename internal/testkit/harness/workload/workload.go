@@ -31,6 +31,8 @@ type Workload struct {
 	SweepThreshold      int `json:"sweep_threshold"`
 	// KeeperCount keepers extend the never-liquidated series. With 0 the registry has no series.
 	KeeperCount int `json:"keepers"`
+	// GatewayCount gateways take claims. A running cluster has its own.
+	GatewayCount int `json:"gateways"`
 	// RetainedClaimCount final claims of the workload's mix are in the registry before the run. Their positions and small
 	// bodies are random bytes, and large bodies are omitted.
 	RetainedClaimCount int `json:"retained_claims"`
@@ -168,6 +170,7 @@ func (w *Workload) Validate() error {
 		checkRange("watchers", w.WatcherCount, 0, maxCount),
 		checkRange("watcher_processes", w.WatcherProcessCount, 0, maxCount),
 		checkRange("sweep_threshold", w.SweepThreshold, 0, claim.MaxDesignatedWatchers),
+		checkRange("gateways", w.GatewayCount, 0, 16),
 		checkRange("keepers", w.KeeperCount, 0, 16),
 		checkRange("retained_claims", w.RetainedClaimCount, 0, 1_000_000_000),
 		checkRange("duration", w.Duration.Duration, time.Millisecond, 24*time.Hour),
