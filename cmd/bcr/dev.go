@@ -32,7 +32,7 @@ In another terminal:
 
   export BCR_GENESIS=%[6]q
   export BCR_SOURCE=%[1]s
-  export BCR_KEY=%[4]q
+  export BCR_KEY=%[4]q%[8]s
   bcr cluster status
   bcr series list
   bcr claim submit --wallet %[5]s --policy never-liquidated --wait
@@ -67,6 +67,7 @@ The data is kept across restarts. The hosts, ports and sweep threshold are fixed
 	flags.IntVar(&config.ReplicaCount, "replicas", 0, "number of hosts, each with one replica (default 5)")
 	flags.IntVar(&config.WatcherCount, "watchers", 0, "number of watcher processes (default: one for each host, or 3 with a single source)")
 	flags.IntVar(&config.KeeperCount, "keepers", 0, "number of keeper processes (default: one for each host, or 2 with a single source)")
+	flags.IntVar(&config.GatewayCount, "gateways", 0, "number of gateway processes")
 	flags.IntVar(&config.SweepThreshold, "sweep-threshold", 0, "designated watchers that must pass a claim before it is final (default: a majority)")
 	flags.IntVar(&config.PreferredBasePort, "base-port", 7400, "first of 200 consecutive `port`s; another range is used if one is taken")
 	flags.StringVar(&config.Preset, "preset", "", "simulated chain: small (default), medium or full")
@@ -144,7 +145,11 @@ func printDevInstructions(output io.Writer, cluster *devnet.Cluster) error {
 	if err != nil {
 		return err
 	}
+	gatewayExport := ""
+	if len(cluster.GatewayURLs) > 0 {
+		gatewayExport = "\n  export BCR_GATEWAY=" + strings.Join(cluster.GatewayURLs, ",")
+	}
 	_, err = fmt.Fprintf(output, devInstructions, cluster.SourceURL, strings.Join(cluster.ListClientURLs(), " "),
-		cluster.LogDirectory(), keyPath, account, cluster.Layout.GenesisPath(), strings.Join(cluster.SourceURLs, " "))
+		cluster.LogDirectory(), keyPath, account, cluster.Layout.GenesisPath(), strings.Join(cluster.SourceURLs, " "), gatewayExport)
 	return err
 }
