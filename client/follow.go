@@ -23,6 +23,9 @@ const (
 // errStreamComplete ends followStream without an error.
 var errStreamComplete = errors.New("stream is complete")
 
+// errSwitchReplica makes followStream continue on the next replica.
+var errSwitchReplica = errors.New("another replica may have a better response")
+
 // FollowDecisions passes the decision feed to handle, in order and without repeating a decision, across
 // replica failures. It returns nil once request.ThroughCommitIndex is reached. It returns an error when handle
 // does, when ctx ends, when the cursor is refused, or when no replica has answered for Config.RetryTimeout.
@@ -71,7 +74,9 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 		if errors.Is(handleErr, errStreamComplete) {
 			return nil
 		}
-		if handleErr != nil {
+		if errors.Is(handleErr, errSwitchReplica) {
+			streamErr = handleErr
+		} else if handleErr != nil {
 			return handleErr
 		}
 		failure := convertError(streamErr, target.getURL().Host)

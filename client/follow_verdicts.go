@@ -44,10 +44,10 @@ func (c *Client) FollowVerdicts(ctx context.Context, request *bcrv1.StreamVerdic
 			replicaIndex++
 		}
 		group.Go(func() error {
-			return followStream(ctx, c, openStream, shard, c.config.AttemptTimeout, func(response *bcrv1.StreamVerdictsResponse) error {
+			return followStream(ctx, c, openStream, shard, c.config.AttemptTimeout, avoidUnconfirmed(len(c.replicas.urls), func(response *bcrv1.StreamVerdictsResponse) error {
 				advanceCursors(shard, response)
 				return handle(response)
-			})
+			}))
 		})
 	}
 	return group.Wait()

@@ -1,16 +1,21 @@
 package client_test
 
 import (
+	"context"
+	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/client"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // startSilentReplicas returns the URLs of servers that never answer, and the number of their requests other than probes.
@@ -71,5 +76,34 @@ func TestUnconfirmedVerdictIsReadFromTheOtherReplicas(t *testing.T) {
 		response, err := newClient(t, client.Config{ReplicaURLs: urls}).GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
 		require.NoError(t, err)
 		require.Equal(t, lastReason, response.GetVerdict().GetReason())
+	}
+}
+
+// streamingReplica sends one change, and keeps the stream open.
+type streamingReplica struct {
+	bcrv1connect.UnimplementedRegistryServiceHandler
+	reason bcrv1.VerdictReason
+}
+
+func (r streamingReplica) StreamVerdicts(ctx context.Context, _ *bcrv1.StreamVerdictsRequest, stream *connect.ServerStream[bcrv1.StreamVerdictsResponse]) error {
+	err := stream.Send(&bcrv1.StreamVerdictsResponse{Changes: []*bcrv1.VerdictChange{{Reason: r.reason}}})
+	<-ctx.Done()
+	return err
+}
+
+func TestFollowerReportsAnUnconfirmedVerdictOnlyFromTheLastReplica(t *testing.T) {
+	const unconfirmed = bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED
+	for _, lastReason := range []bcrv1.VerdictReason{0, unconfirmed} {
+		var urls []string
+		for _, reason := range []bcrv1.VerdictReason{unconfirmed, unconfirmed, lastReason} {
+			_, handler := bcrv1connect.NewRegistryServiceHandler(streamingReplica{reason: reason})
+			urls = append(urls, startServer(t, handler))
+		}
+		request := &bcrv1.StreamVerdictsRequest{Wallets: []string{"0x" + strings.Repeat("1", 40)}}
+		err := newClient(t, client.Config{ReplicaURLs: urls}).FollowVerdicts(t.Context(), request, func(response *bcrv1.StreamVerdictsResponse) error {
+			require.Equal(t, lastReason, response.GetChanges()[0].GetReason())
+			return io.EOF
+		})
+		require.ErrorIs(t, err, io.EOF)
 	}
 }

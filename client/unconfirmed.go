@@ -39,3 +39,34 @@ func (f *failover) findConfirmedResponse(
 	}
 	return unconfirmed
 }
+
+// unconfirmedStreamLifetime is how long a follower stays with a replica whose verdicts are unconfirmed.
+const unconfirmedStreamLifetime = 5 * time.Second
+
+// avoidUnconfirmed wraps the handler of a verdict stream. It tries the other replicas before it passes on an unconfirmed
+// verdict, and keeps trying them for as long as that lasts.
+func avoidUnconfirmed(replicaCount int, handle func(*bcrv1.StreamVerdictsResponse) error) func(*bcrv1.StreamVerdictsResponse) error {
+	skippedCount, isReported, switchTime := 0, false, time.Time{}
+	return func(response *bcrv1.StreamVerdictsResponse) error {
+		hasUnconfirmed, hasConfirmed := false, false
+		for _, change := range response.GetChanges() {
+			hasUnconfirmed = hasUnconfirmed || change.GetReason() == bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED
+			hasConfirmed = hasConfirmed || change.GetKind() == bcrv1.VerdictKind_VERDICT_KIND_CLEAN
+		}
+		if hasUnconfirmed && skippedCount < replicaCount-1 {
+			skippedCount, switchTime = skippedCount+1, time.Now()
+			return errSwitchReplica
+		}
+		isReported = hasUnconfirmed || isReported && !hasConfirmed
+		if err := handle(response); err != nil || response.GetPendingCount() > 0 {
+			return err
+		}
+		if !isReported {
+			skippedCount = 0
+		} else if replicaCount > 1 && time.Since(switchTime) >= unconfirmedStreamLifetime {
+			switchTime = time.Now()
+			return errSwitchReplica
+		}
+		return nil
+	}
+}

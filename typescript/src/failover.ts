@@ -38,6 +38,10 @@ export class FailoverTransport implements Transport {
     this.#retryTimeoutMs = retryTimeoutMs;
   }
 
+  get serverCount(): number {
+    return this.#servers.size;
+  }
+
   get currentUrl(): string {
     return this.#servers.current.url;
   }
@@ -131,7 +135,7 @@ export class FailoverTransport implements Transport {
   async *followStream<Response>(
     openStream: (transport: Transport, signal: AbortSignal) => AsyncIterable<Response>,
     { signal, onRetry }: RetryOptions,
-  ): AsyncGenerator<Response> {
+  ): AsyncGenerator<{ response: Response; switchServer(): void }> {
     let timeoutMs = this.#attemptTimeoutMs;
     let lastResponseTime = performance.now();
     for await (const { server, attempt, triedServers } of this.#iterateAttempts(streamProbeDelayMs, signal)) {
@@ -140,18 +144,24 @@ export class FailoverTransport implements Transport {
         if (triedServers.size === this.#servers.size) timeoutMs = Math.min(timeoutMs * timeoutGrowthFactor, maxStreamTimeoutMs);
       };
       let timer = setTimeout(expireAttempt, timeoutMs);
+      const openTime = performance.now();
+      let isSwitching = false;
+      const switchServer = () => {
+        isSwitching = true;
+      };
       try {
         for await (const response of openStream(server.transport, attempt.signal)) {
           clearTimeout(timer);
           recordAnswer(server);
-          yield response;
-          triedServers.clear();
-          triedServers.add(server);
+          yield { response, switchServer };
           timeoutMs = this.#attemptTimeoutMs;
           lastResponseTime = performance.now();
+          if (isSwitching) break;
+          if (performance.now() - openTime > this.#retryTimeoutMs) triedServers.clear();
+          triedServers.add(server);
           timer = setTimeout(expireAttempt, timeoutMs);
         }
-        throw new Error("the stream ended");
+        if (!isSwitching) throw new Error("the stream ended");
       } catch (error) {
         signal?.throwIfAborted();
         const { failure } = convertError(error, server.url);

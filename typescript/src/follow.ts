@@ -3,11 +3,13 @@ import { isAddress } from "viem";
 import { RegistryError } from "./errors.js";
 import type { FailoverTransport, RetryOptions } from "./failover.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
-import { RegistryService, type VerdictChange } from "./generated/bcr/v1/registry_pb.js";
-import type { Policy } from "./generated/bcr/v1/verdict_pb.js";
+import { RegistryService, type StreamVerdictsResponse, type VerdictChange } from "./generated/bcr/v1/registry_pb.js";
+import { type Policy, VerdictKind, VerdictReason } from "./generated/bcr/v1/verdict_pb.js";
 import { getUnixTime } from "./policy.js";
 
 const maxWalletsPerStream = 10_000;
+/** How long a follower stays with a replica whose verdicts are unconfirmed. */
+const unconfirmedStreamLifetimeMs = 5000;
 
 /** From a call of onRetry until the next call of onCurrent, a verdict may be outdated. */
 export interface FollowOptions extends RetryOptions {
@@ -50,7 +52,8 @@ export async function followVerdicts(
       outdatedStreams.add(stream);
       options.onRetry?.(failure);
     };
-    for await (const { changes, pendingCount } of servers.followStream(openStream, { signal: stream.signal, onRetry })) {
+    const responses = servers.followStream(openStream, { signal: stream.signal, onRetry });
+    for await (const { changes, pendingCount } of avoidUnconfirmed(responses, servers.serverCount)) {
       for (const change of changes) {
         await options.onChange(change);
         for (const wallet of change.wallets) cursors.set(wallet, change.cursor);
@@ -72,5 +75,29 @@ export async function followVerdicts(
   } finally {
     signal?.removeEventListener("abort", abortStreams);
     abortStreams();
+  }
+}
+
+/** Tries the other replicas before it yields an unconfirmed verdict, and keeps trying them for as long as that lasts. */
+async function* avoidUnconfirmed(
+  responses: AsyncIterable<{ response: StreamVerdictsResponse; switchServer(): void }>,
+  replicaCount: number,
+): AsyncGenerator<StreamVerdictsResponse> {
+  let skippedCount = 0;
+  let isReported = false;
+  let switchTime = 0;
+  for await (const { response, switchServer } of responses) {
+    const hasUnconfirmed = response.changes.some(({ reason }) => reason === VerdictReason.SOURCE_UNCONFIRMED);
+    if (hasUnconfirmed && skippedCount < replicaCount - 1) {
+      skippedCount++;
+    } else {
+      isReported = hasUnconfirmed || (isReported && !response.changes.some(({ kind }) => kind === VerdictKind.CLEAN));
+      yield response;
+      if (response.pendingCount > 0) continue;
+      if (!isReported) skippedCount = 0;
+      if (!isReported || replicaCount === 1 || performance.now() - switchTime < unconfirmedStreamLifetimeMs) continue;
+    }
+    switchTime = performance.now();
+    switchServer();
   }
 }

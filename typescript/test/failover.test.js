@@ -2,7 +2,14 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, toBinary } from "@bufbuild/protobuf";
-import { Client, ErrorDetailSchema, GetVerdictResponseSchema, Reason, VerdictReason } from "@wuyan-lending/bcr";
+import {
+  Client,
+  ErrorDetailSchema,
+  GetVerdictResponseSchema,
+  Reason,
+  StreamVerdictsResponseSchema,
+  VerdictReason,
+} from "@wuyan-lending/bcr";
 
 const sendSuccess = () => new Response(new Uint8Array(), { headers: { "Content-Type": "application/proto" } });
 const resetConnection = () => Promise.reject(new TypeError("connection reset"));
@@ -103,4 +110,19 @@ test("followVerdicts fails once no replica has answered for the retry timeout", 
   const client = new Client({ replicaUrls: sevenUrls, fetch: resetConnection, retryTimeoutMs: 300 });
   const following = client.followVerdicts([`0x${"1".repeat(40)}`], { nowTimestamp: 0n }, { onChange() {} });
   await assert.rejects(following, { reason: Reason.UNAVAILABLE });
+});
+
+test("followVerdicts reports an unconfirmed verdict only after it has tried every replica", async () => {
+  const urls = new Set();
+  const changes = [{ reason: VerdictReason.SOURCE_UNCONFIRMED }];
+  const message = toBinary(StreamVerdictsResponseSchema, create(StreamVerdictsResponseSchema, { changes }));
+  const fetch = async (url) => {
+    if (!url.endsWith("/readyz")) urls.add(url);
+    return new Response(Uint8Array.of(0, 0, 0, 0, message.length, ...message), {
+      headers: { "Content-Type": "application/connect+proto" },
+    });
+  };
+  const onChange = () => Promise.reject(new Error(`reported after ${urls.size} replicas`));
+  const client = new Client({ replicaUrls: sevenUrls, fetch });
+  await assert.rejects(client.followVerdicts([`0x${"1".repeat(40)}`], { nowTimestamp: 0n }, { onChange }), /after 7 replicas/);
 });
