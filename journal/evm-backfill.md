@@ -45,7 +45,7 @@ The runs wait on the mock's timers, and shared a busy machine. The first three r
 | 200 in each second | 140 to 144 (38) | 187 to 189 (171) |
 | 25 in each second | Retries exhausted | 22 to 23 (2) |
 | 200 in each second, and a 1 s ban after a refusal | 85 to 99 (3) | 151 to 155 (60) |
-| 25 with that ban | Retries exhausted | 19 (10) at best; retries can still be exhausted, and a source then resumes after 1 s |
+| 25 with that ban | Retries exhausted | 17 to 19 (7) in two runs. The third exhausted its retries, after which a source resumes in 1 s. |
 | No limit | 2,032 to 2,038 | 2,063 to 2,069 |
 
 The first pacer (f290e06) doubled its growth every second instead of every two, and allowed a burst of two batches. It reached the limit more
