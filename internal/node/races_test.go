@@ -12,6 +12,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/node"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -39,20 +41,25 @@ func TestOneOf300RefutersIsPaid(t *testing.T) {
 	require.Equal(t, burned, cluster.getSupply().GetBurned())
 }
 
-// The refutations are sent 1 ms apart, across the interval in which the claims' windows close.
+// The refutations are sent 1 ms apart, from 150 ms before the claims' windows close. On injected time, no load on the
+// machine can make one late.
 func TestRefutationsAroundTheClosingTickSettleOnce(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
+	runOnInjectedTime(t, node.Config{}, raceRefutationsWithTheClosingTick)
+}
+
+func raceRefutationsWithTheClosingTick(t *testing.T, cluster *memoryCluster) {
+	const maxTickErrorMs = 60
 	draft := cluster.draftClaim(inlineHistory, omittedPosition)
 	draft.WindowMs = 400
 	var refutedCount atomic.Uint64
 	runConcurrently(250, func(i int) {
-		refuter := cluster.newClientFrom(i)
+		refuter := cluster.newClient(client.Config{ReplicaURLs: cluster.urls[i%len(cluster.urls):][:1], DialContext: cluster.network.DialContext})
 		request, claimID := draft.signRequest()
 		_, err := refuter.SubmitClaim(t.Context(), request)
 		assert.NoError(t, err)
 		remainingMs := draft.WindowMs
-		for ; remainingMs == draft.WindowMs; time.Sleep(2 * pollInterval) {
+		for remainingMs == draft.WindowMs {
+			time.Sleep(2 * pollInterval)
 			open, err := refuter.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: claimID})
 			assert.NoError(t, err)
 			remainingMs = open.GetClaim().GetRemainingWindowMs()
@@ -62,6 +69,10 @@ func TestRefutationsAroundTheClosingTickSettleOnce(t *testing.T) {
 
 		response, err := cluster.client.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: claimID})
 		assert.NoError(t, err)
+		// remainingMs can be one tick old, and a claim settles at the first tick after its deadline.
+		if lateMs := i - 150; lateMs < -maxTickErrorMs || lateMs > maxTickErrorMs {
+			assert.Equal(t, lateMs < 0, refuteErr == nil, "the refutation was %d ms late: %v", lateMs, refuteErr)
+		}
 		if sealed := response.GetClaim(); refuteErr == nil {
 			refutedCount.Add(1)
 			assert.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED, sealed.GetStatus())

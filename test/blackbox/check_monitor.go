@@ -139,7 +139,8 @@ func (c *checker) checkMonitoredBook(op *operation, m *monitor, start time.Durat
 		if reason := wallet.lastChange.GetReason(); reason != reasonEventProven {
 			e := c.evaluatePolicy(wallet.address, m.request.GetPolicy(), m.index)
 			c.expect(ruleStreamVerdict, op,
-				e.allowsReason(reason, required, e.boundSweptEnd()) || reason == reasonHeadUnconfirmed && op.End-start >= defaultMaxLag,
+				e.allowsReason(reason, required, e.boundSweptEnd()) || reason == reasonSourceUnconfirmed ||
+					reason == reasonHeadUnconfirmed && op.End-start >= defaultMaxLag,
 				"%s has %v, with required end %v and swept end %v", wallet.address, reason, required, e.boundSweptEnd())
 		}
 	}

@@ -331,6 +331,15 @@ func TestCompoundRulesDetectEachDefect(t *testing.T) {
 				gap.Ranges[0].FromHeight++
 			}
 		})},
+		{"gaps truncated without need", ruleVerdictGaps, editVerdicts(func(verdict *bcrv1.Verdict) {
+			if len(verdict.GetGaps()) > 0 {
+				var lastHeight uint64
+				for _, gap := range verdict.GetGaps() {
+					lastHeight = max(lastHeight, gap.GetRanges()[len(gap.GetRanges())-1].GetThroughHeight())
+				}
+				verdict.Gaps, verdict.GapsTruncated = []*bcrv1.Gap{{Ranges: []*bcrv1.HeightRange{{ThroughHeight: lastHeight}}}}, true
+			}
+		})},
 		{"sealed claim refused", ruleValidAccepted, refuseResponses[*bcrv1.SubmitClaimResponse](bcrv1.Reason_REASON_INSUFFICIENT_FUNDS, false)},
 		{"unnamed series", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.SeriesIds = nil })},
 		{"overstated final height", ruleVerdictHeights, editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.FinalHeight++ })},

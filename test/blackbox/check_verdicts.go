@@ -15,14 +15,15 @@ const (
 	kindPending     = bcrv1.VerdictKind_VERDICT_KIND_PENDING
 	kindUnknown     = bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
 
-	reasonNone             = bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED
-	reasonEventProven      = bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN
-	reasonHeadUnconfirmed  = bcrv1.VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED
-	reasonHeadTooOld       = bcrv1.VerdictReason_VERDICT_REASON_HEAD_TOO_OLD
-	reasonHistoryUnclaimed = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED
-	reasonTailUnclaimed    = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED
-	reasonHistoryOpen      = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_OPEN
-	reasonTailUnswept      = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNSWEPT
+	reasonNone              = bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED
+	reasonEventProven       = bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN
+	reasonSourceUnconfirmed = bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED
+	reasonHeadUnconfirmed   = bcrv1.VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED
+	reasonHeadTooOld        = bcrv1.VerdictReason_VERDICT_REASON_HEAD_TOO_OLD
+	reasonHistoryUnclaimed  = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED
+	reasonTailUnclaimed     = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED
+	reasonHistoryOpen       = bcrv1.VerdictReason_VERDICT_REASON_HISTORY_OPEN
+	reasonTailUnswept       = bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNSWEPT
 
 	defaultMaxAge     = 24 * time.Hour
 	defaultMaxLag     = 10 * time.Second
@@ -33,7 +34,7 @@ const (
 // kindsByReason lacks the reasons of a freeze and a restore, which no run has.
 var kindsByReason = map[bcrv1.VerdictReason]bcrv1.VerdictKind{
 	reasonNone: kindClean, reasonEventProven: kindEventsFound, reasonHistoryOpen: kindPending, reasonTailUnswept: kindPending,
-	reasonHeadUnconfirmed: kindUnknown, reasonHeadTooOld: kindUnknown, reasonHistoryUnclaimed: kindUnknown, reasonTailUnclaimed: kindUnknown,
+	reasonHeadUnconfirmed: kindUnknown, reasonSourceUnconfirmed: kindUnknown, reasonHeadTooOld: kindUnknown, reasonHistoryUnclaimed: kindUnknown, reasonTailUnclaimed: kindUnknown,
 }
 
 // evaluation is what a policy requires, and the coverage of one wallet at one commit index.
@@ -164,6 +165,8 @@ func (c *checker) checkVerdict(op *operation, wallet string, policy *bcrv1.Polic
 	switch {
 	case reason == reasonEventProven || verdict.GetEvent() != nil || c.isAnyProvenAt(wallet, e.terms, matches, index):
 		isJustified = reason == reasonEventProven && c.isProvenMatch(wallet, matches, verdict, index)
+	case reason == reasonSourceUnconfirmed: // A replica that has just restarted has no confirmation.
+		isJustified = !hasThroughHeight(policy)
 	case reason == reasonHeadUnconfirmed:
 		isJustified = !hasThroughHeight(policy) && (consistency != nil || op.End-op.Start >= getMaxLag(policy))
 	case isHeadTooOld && reason != reasonHistoryUnclaimed && reason != reasonTailUnclaimed:
@@ -265,8 +268,9 @@ func (c *checker) checkVerdictGaps(op *operation, e evaluation, verdict *bcrv1.V
 	var expected []string
 	isEqual := slices.ContainsFunc(append(historyEnds, maxHeight), func(historyEnd uint64) bool {
 		spans := e.listCountedSpans(historyEnd)
-		expected = e.describeGaps(spans, !isSingle || request.GetOmitFullGapTerms())
-		return slices.Equal(actual, expected) || verdict.GetGapsTruncated() && e.isCompletedBy(spans, verdict.GetGaps())
+		omitsFullTerms := !isSingle || request.GetOmitFullGapTerms()
+		expected = e.describeGaps(spans, omitsFullTerms)
+		return slices.Equal(actual, expected) || verdict.GetGapsTruncated() && e.isJustifiedTruncation(spans, actual, omitsFullTerms)
 	})
 	c.expect(ruleVerdictGaps, op, isEqual, "got %.200q for %s, expected %.200q", actual, verdict.GetWallet(), expected)
 }
@@ -282,22 +286,8 @@ func (e *evaluation) listCountedSpans(historyEnd uint64) []span {
 	return spans
 }
 
-// isCompletedBy reports whether spans would cover e.heights if gaps were claimed.
-func (e *evaluation) isCompletedBy(spans []span, gaps []*bcrv1.Gap) bool {
-	for _, gap := range gaps {
-		terms, listed := map[term]bool{}, decodeFilter(encodeFilter(gap.GetTerms()))
-		for _, required := range e.terms {
-			terms[required] = gap.GetTerms() == nil || slices.Contains(listed, required)
-		}
-		for _, heights := range convertRanges(gap.GetRanges()) {
-			spans = append(spans, span{heightRange: heights, terms: terms})
-		}
-	}
-	return len(findGaps(spans, e.heights, e.terms...)) == 0
-}
-
 // describeGaps returns the sorted gaps that spans leave in e.heights.
-func (e *evaluation) describeGaps(spans []span, omitsFullTerms bool) (described []string) {
+func (e *evaluation) describeGaps(spans []span, omitsFullTerms bool) []string {
 	termsByRanges := map[string][]term{}
 	for _, required := range e.terms {
 		if gaps := findGaps(spans, e.heights, required); len(gaps) > 0 {
@@ -305,6 +295,10 @@ func (e *evaluation) describeGaps(spans []span, omitsFullTerms bool) (described 
 			termsByRanges[ranges] = append(termsByRanges[ranges], required)
 		}
 	}
+	return e.formatGaps(termsByRanges, omitsFullTerms)
+}
+
+func (e *evaluation) formatGaps(termsByRanges map[string][]term, omitsFullTerms bool) (described []string) {
 	for ranges, terms := range termsByRanges {
 		if len(terms) == len(e.terms) && omitsFullTerms {
 			terms = nil
