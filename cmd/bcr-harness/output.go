@@ -53,6 +53,8 @@ func printReport(output io.Writer, report *harness.Report) {
 	if book := report.Book; book != nil {
 		printLatency(output, "liquidation", book.LiquidationLatency)
 		fmt.Fprintf(output, "book\t%.2f series claims for a checkpoint, %.2f%% CLEAN on never-liquidated wallets\n", book.SeriesClaimsPerCheckpoint, 100*book.CleanShare)
+		fmt.Fprintf(output, "time with CLEAN\t%.2f%%, longest gap %.0f ms; with a certificate %.2f%%, longest gap %.0f ms\n",
+			100*book.Verdicts.TimeShare, book.Verdicts.LongestGapMs, 100*book.Certificates.TimeShare, book.Certificates.LongestGapMs)
 	}
 	if benchmark := report.VerdictBenchmark; benchmark != nil {
 		fmt.Fprintf(output, "verdict benchmark\t%.0f reads/s, all wallets by batch in %.1f s\n", benchmark.ReadsPerSecond, benchmark.AllWalletsSeconds)

@@ -133,6 +133,9 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 			limitMemory(command, config.MemoryLimitBytes)
 		},
 	}
+	if err := h.configureHosts(target, config, &clusterConfig); err != nil {
+		return err
+	}
 	if config.RetainedClaimCount > 0 {
 		if target.agedCursor, err = h.installAgedCluster(ctx, config, clusterConfig, seed); err != nil {
 			return err

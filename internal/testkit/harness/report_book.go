@@ -25,12 +25,16 @@ type BookReport struct {
 	// counts those reads by reason or error.
 	CleanShare         float64        `json:"clean_share"`
 	CleanWalletResults map[string]int `json:"clean_wallet_results"`
+	Verdicts           Availability   `json:"clean_verdicts"`
+	Certificates       Availability   `json:"clean_certificates"`
 }
 
 func newBookReport(analysis *checker.Analysis, loadDuration time.Duration) *BookReport {
 	report := &BookReport{
 		LiquidationLatency:        measureLiquidationLatency(analysis, loadDuration),
 		SeriesClaimsPerCheckpoint: measureSeriesClaimRatio(analysis),
+		Verdicts:                  measureAvailability(analysis.Lenders, false, loadDuration),
+		Certificates:              measureAvailability(analysis.Lenders, true, loadDuration),
 		CleanWalletResults:        map[string]int{},
 	}
 	const cleanResult = "CLEAN"

@@ -97,12 +97,15 @@ type definition struct {
 	needsReadyCluster bool
 	// targetsKeepers means that the targets are keepers, and that the fault may overlap any fault of the replicas.
 	targetsKeepers bool
+	// needsHosts means that every replica must have a host with every role. Such a kind is drawn only if Config.Kinds names it.
+	needsHosts bool
 }
 
 var (
 	singleTargets = []Target{Any, Leader, Follower}
 	everyTarget   = []Target{Any, Leader, Follower, Two, Minority, Majority, All}
 	keeperTargets = []Target{All, Any}
+	hostTargets   = []Target{Minority, Two, Any, Leader, Follower}
 	wholeCluster  = []Target{All}
 
 	definitions = map[Kind]definition{
@@ -126,6 +129,9 @@ var (
 		EmptyDisk:        {inject: (*fault).eraseDisks, targets: []Target{Two, Any, Leader, Follower}, needsReadyCluster: true},
 		CorruptFiles:     {inject: (*fault).corruptFiles, targets: singleTargets, needsReadyCluster: true},
 
+		HostKill:  {inject: (*fault).killHosts, targets: hostTargets, needsHosts: true},
+		HostPause: {inject: (*fault).pauseHosts, targets: hostTargets, needsHosts: true},
+
 		KeeperKill:     {inject: (*fault).killKeepers, targets: keeperTargets, targetsKeepers: true},
 		KeeperPause:    {inject: (*fault).pauseKeepers, targets: keeperTargets, targetsKeepers: true},
 		KeeperUnfunded: {inject: (*fault).withdrawKeeperFunds, targets: keeperTargets, targetsKeepers: true},
@@ -134,7 +140,7 @@ var (
 	}
 )
 
-// ListKinds returns the kinds that this executable supports, in alphabetical order, except those of ListKeeperKinds.
+// ListKinds returns the kinds that this executable supports, in alphabetical order, except those of keepers and hosts.
 func ListKinds() []Kind { return listSupportedKinds(false) }
 
 // ListKeeperKinds returns the kinds whose targets are keepers, in alphabetical order.
@@ -142,7 +148,7 @@ func ListKeeperKinds() []Kind { return listSupportedKinds(true) }
 
 func listSupportedKinds(targetsKeepers bool) []Kind {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(definitions)), func(kind Kind) bool {
-		return definitions[kind].targetsKeepers != targetsKeepers || (kind == ClockOffset && !faultnode.SupportsClockOffset)
+		return definitions[kind].targetsKeepers != targetsKeepers || definitions[kind].needsHosts || (kind == ClockOffset && !faultnode.SupportsClockOffset)
 	})
 }
 
@@ -192,7 +198,7 @@ func (c Config) validateFields() error {
 	if c.MaxKeeperDurationMs != 0 && c.MaxKeeperDurationMs < c.MinDurationMs {
 		return errors.New("expected max_keeper_duration_ms to be 0 or at least min_duration_ms")
 	}
-	supportedKinds := slices.Concat(ListKinds(), ListKeeperKinds())
+	supportedKinds := slices.Concat(ListKinds(), ListKeeperKinds(), listHostKinds())
 	for _, kind := range c.listUsedKinds() {
 		if !slices.Contains(supportedKinds, kind) {
 			return fmt.Errorf("kind %q is not one of %v (%s needs scripts/build-harness)", kind, supportedKinds, ClockOffset)

@@ -94,10 +94,7 @@ func (i *Injector) Run(ctx context.Context, cluster *devnet.Cluster, duration ti
 
 // healCluster ends the faults that an error interrupted, so that the caller can still read and check the state.
 func healCluster(cluster *devnet.Cluster) (err error) {
-	servers := slices.Clone(cluster.Keepers)
-	if cluster.Source != nil {
-		servers = append(servers, cluster.Source)
-	}
+	servers := cluster.ListDaemons()
 	for _, replica := range cluster.ListReplicas() {
 		err = errors.Join(err, faultnode.WriteConditions(replica.Directory, faultnode.Conditions{}))
 		servers = append(servers, replica.Process)

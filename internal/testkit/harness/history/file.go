@@ -68,6 +68,7 @@ func (h *History) listSections() []section {
 		newSection("verdict_read", &h.VerdictReads),
 		newSection("book_read", &h.BookReads),
 		newSection("probe_read", &h.ProbeReads),
+		newSection("lender", &h.Lenders),
 		newSection("checkpoint", &h.Checkpoints),
 		newSection("liquidation", &h.Liquidations),
 		newSection("decision", &h.Decisions),

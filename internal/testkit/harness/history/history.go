@@ -40,6 +40,7 @@ type History struct {
 	// BookReads are the default verdicts on the wallets of the book. ProbeReads poll one replica for a new liquidation.
 	BookReads  []VerdictRead
 	ProbeReads []VerdictRead
+	Lenders    []Lender
 	// Checkpoints ascend in height and time.
 	Checkpoints []Checkpoint
 
@@ -277,6 +278,15 @@ type VerdictRead struct {
 	FinalEnd    uint64 `json:"final_end,omitzero"`
 	SweptEnd    uint64 `json:"swept_end,omitzero"`
 	RequiredEnd uint64 `json:"required_end,omitzero"`
+}
+
+// Lender is a client that asks throughout the load for the default verdict on a never-liquidated wallet, or for its certificate.
+type Lender struct {
+	// ReplicaIndex is the lender's first choice.
+	ReplicaIndex uint8 `json:"replica_index"`
+	IsCertified  bool  `json:"is_certified,omitzero"`
+	// CleanTimes are the ends of the calls that returned CLEAN, ascending.
+	CleanTimes []time.Duration `json:"clean_times"`
 }
 
 // ClaimClass says what a sealed claim is about.

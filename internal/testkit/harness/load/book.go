@@ -49,10 +49,11 @@ func (d *Driver) readBook(ctx context.Context, sequenceNumber int, scheduled tim
 }
 
 // followCheckpoints records each checkpoint when the first replica has applied it, and probes every replica for each
-// wallet of the book that it liquidates. It returns once stopCtx has ended and the probes have their answers.
+// wallet of the book that it liquidates. It also runs the lenders, and returns once stopCtx has ended and the probes have their answers.
 func (d *Driver) followCheckpoints(ctx, stopCtx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
+	probes.Go(func() { d.runLenders(stopCtx) })
 	RunConcurrently(len(d.replicas), func(index int) {
 		request := &bcrv1.ListSeriesRequest{Consistency: staleConsistency}
 		for stopCtx.Err() == nil {
