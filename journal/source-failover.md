@@ -1,0 +1,26 @@
+# One client for several sources
+
+## Problem
+
+At 4bd7c43, killing the first of two sources ended every `CLEAN`, because `bcr index serve` used only the first URL. So did `claim submit`, `refute` and
+`policy check`. The keeper, the watcher and the header table each had their own failover. The watcher waited 5 s for a silent source, and neither it
+nor the keeper returned to a source that had recovered.
+
+## Design
+
+`client.CallSources` (75813a4) starts the next source when a call fails, or after 250 ms plus 2 ms for each block that the call reads. The caller verifies
+the answer inside the call, so a wrong answer is a failure. A source that loses to a later one is asked last for 1 s, which doubles up to 16 s.
+
+| State of the first two of three sources | First call, on injected time | Next call |
+|---|---|---|
+| Dead, behind or wrong | 0 ms | 0 ms |
+| Silent | 500 ms | 0 ms |
+
+- **Failed calls are repeated while another is outstanding.** With plain hedging, a silent source hides one that was a moment behind until the whole call times out.
+- **An index polls every source for checkpoints**, the first every 20 ms and the others every 200 ms. A source that is behind looks like a quiet chain, so no error would cause a failover.
+- **A source asks an attestor that is behind again every 25 ms.** It used to wait 2 s for the silent ones, settle for a lower height and then pause for 500 ms.
+- Background health probes were rejected without being built. Commands live for less than a probe interval, and a probe does not show that the answers are right.
+
+## Wrong guess
+
+One demotion time for every failure sent a watcher back to a source that withheld proofs after 1 s. A wrong answer now costs the full 16 s at once (b02822f).
