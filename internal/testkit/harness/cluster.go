@@ -149,6 +149,9 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 		}
 	}
 	clusterConfig.GatewayCount = config.GatewayCount
+	if err := target.injector.StartAttestors(target.sourceDirectory); err != nil {
+		return err
+	}
 	if target.local, err = devnet.Start(ctx, clusterConfig); err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ type faultLog struct {
 }
 
 // selectFaults returns the workload's fault schedule. With sweep threshold 0, a false claim rightly becomes final
-// when no watcher can refute it, so the random draws then leave out the faults that disable every watcher.
+// when no watcher can refute it, so the random draws then leave out the faults of the watchers and their source.
 func selectFaults(config *workload.Workload) faults.Config {
 	if config.Faults == nil {
 		return faults.Config{}
@@ -42,7 +42,7 @@ func selectFaults(config *workload.Workload) faults.Config {
 	selected := *config.Faults
 	if config.SweepThreshold == 0 && selected.MeanGapMs > 0 && len(selected.Kinds) == 0 {
 		selected.Kinds = slices.DeleteFunc(faults.ListKinds(), func(kind faults.Kind) bool {
-			return kind == faults.WatchersCutOff || kind == faults.SourceOutage
+			return slices.Contains([]faults.Kind{faults.WatchersCutOff, faults.SourceOutage, faults.AttestorOutage, faults.EndpointOutage}, kind)
 		})
 	}
 	if config.SweepThreshold == 0 && len(selected.KeeperKinds) == 0 { // P6 assumes a sweep quorum.
@@ -120,6 +120,9 @@ func (l faultLog) addTo(recorded *history.History, sweepThreshold int) (reports 
 		}
 		if record.Kind == faults.WatchersCutOff && sweepThreshold > 0 {
 			recorded.SweepOutages = append(recorded.SweepOutages, interval)
+		}
+		if record.ClockAhead {
+			recorded.ClockSkews = append(recorded.ClockSkews, interval)
 		}
 		reports = append(reports, Fault{
 			Kind: record.Kind, ReplicaIDs: record.ReplicaIDs, Detail: record.Detail, QuorumLost: record.QuorumLost,

@@ -57,7 +57,7 @@ func (a *Analysis) Check() Results {
 		{"P3", []func(*Result){a.checkSettlements, a.checkBalances, a.checkUnplannedSettlements}},
 		{"P4", []func(*Result){a.checkProofs, a.checkUnplannedProofs}},
 		{"P5", []func(*Result){a.checkReadFreshness, a.checkStatuses, a.checkWriteOutcomes, a.checkLinearizability}},
-		{"P6", []func(*Result){a.checkCleanVerdicts, a.checkVerdictChanges}},
+		{"P6", []func(*Result){a.checkCleanVerdicts, a.checkConfirmedHeads, a.checkVerdictChanges}},
 		{"sweep", []func(*Result){a.checkSweep, a.checkUnplannedSweep}},
 		{"verdicts", []func(*Result){a.checkVerdicts}},
 		{"run", []func(*Result){a.checkRun}},

@@ -45,6 +45,8 @@ func newBookHistory() *history.History {
 		}
 	}
 	run.Setup.HasBook, run.Setup.OracleHeight = true, 200
+	// Block 102 becomes final 12 s before the run, so the read at 17,999 ms is the last that may lack it.
+	run.Setup.StartTime, run.Setup.GenesisTimeMs, run.Setup.BlockIntervalMs = time.UnixMilli(115_000), 1000, 1000
 	run.Liquidations = []history.Liquidation{{Wallet: wallet, Position: ledger.Position{Height: 102}}}
 	run.Checkpoints = []history.Checkpoint{{Height: 101, Time: 6 * time.Second}, {Height: 102, Time: 8 * time.Second}}
 	run.Decisions = append(run.Decisions,
@@ -70,6 +72,7 @@ func TestEachViolationOnTheBookFailsItsCheck(t *testing.T) {
 		mutate      func(run *recorded)
 	}{
 		{"P6", "clean 10 s after the liquidation", func(run *recorded) { run.BookReads[staleReadIndex].Start += time.Millisecond }},
+		{"P6", "clean 30 s after a later block was final", func(run *recorded) { run.Setup.GenesisTimeMs-- }},
 		{"P6", "clean after a shorter lag", func(run *recorded) { run.BookReads[staleReadIndex].MaxLag = time.Second }},
 		{"P6", "liquidation within the swept heights", func(run *recorded) { run.BookReads[cleanReadIndex].SweptEnd++ }},
 		{"P6", "clean without a tail", func(run *recorded) { run.BookReads[staleReadIndex].SweptEnd-- }},
@@ -113,5 +116,15 @@ func TestRefutationOfASeriesClaimProvesTheWalletsEvent(t *testing.T) {
 	run := newBookHistory()
 	run.Decisions[lastSeriesSealIndex].MemberCount = 0
 	settleLastSeriesClaim(run, history.Decision{Status: statusRefuted, Counterparty: loser, PaidAmount: 1, BurnedAmount: 1, Omission: run.Liquidations[0].Position})
+	require.Empty(t, listFailedChecks(run))
+}
+
+func TestUnclaimedHistoryNeedsAClockThatIsAhead(t *testing.T) {
+	run := newBookHistory()
+	read := run.BookReads[cleanReadIndex]
+	read.Kind, read.VerdictReason, read.UsesReplicaClock = unknown, bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED, true
+	run.BookReads, run.ClockSkews = append(run.BookReads, read), []history.Interval{{End: read.Start - 1}}
+	require.Contains(t, listFailedChecks(run), "verdicts")
+	run.ClockSkews[0].End++
 	require.Empty(t, listFailedChecks(run))
 }

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -52,7 +54,7 @@ func (a *Analysis) checkCurrentVerdict(result *Result, wallet *walletRecord, rea
 		isJustified = read.FinalEnd > read.Policy.FromHeight && read.RequiredEnd > 0 && read.SweptEnd >= read.RequiredEnd
 	case read.Kind == pending:
 		isJustified = isClaimed && !wallet.isCovered(read, read.RequiredEnd, acceptNoClaim)
-	case read.VerdictReason == bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED && read.UsesReplicaClock:
+	case read.VerdictReason == bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED && read.UsesReplicaClock && a.mayHaveClockAhead(read):
 		isJustified = read.Kind == unknown // A replica whose wall clock is ahead has a target above the required height.
 	case read.VerdictReason == bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED || read.VerdictReason == bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED:
 		isJustified = read.Kind == unknown && !isClaimed
@@ -60,4 +62,9 @@ func (a *Analysis) checkCurrentVerdict(result *Result, wallet *walletRecord, rea
 		isJustified = read.Kind == unknown
 	}
 	result.checkCondition(isJustified, "the claims at its commit index do not justify the kind of the verdict %+v", read)
+}
+
+// mayHaveClockAhead reports whether read overlaps a fault that set a replica's wall clock ahead.
+func (a *Analysis) mayHaveClockAhead(read *history.VerdictRead) bool {
+	return slices.ContainsFunc(a.ClockSkews, func(skew history.Interval) bool { return skew.Start <= read.End && read.Start <= skew.End })
 }

@@ -29,6 +29,10 @@ const (
 	MembershipChange Kind = "membership_change"
 	// SourceOutage kills or pauses the source.
 	SourceOutage Kind = "source_outage"
+	// AttestorOutage makes one, a majority or all of the three attestors close their connections, or stay silent.
+	AttestorOutage Kind = "attestor_outage"
+	// EndpointOutage fails the endpoints of a majority or all of the attestors, or holds back the finalized head of one.
+	EndpointOutage Kind = "endpoint_outage"
 	// WatchersCutOff pauses every watcher, with its connections open.
 	WatchersCutOff Kind = "watchers_cut_off"
 	// Partition separates the targets from the other replicas and, if they are a majority, from each other. As with TCP,
@@ -102,11 +106,12 @@ type definition struct {
 }
 
 var (
-	singleTargets = []Target{Any, Leader, Follower}
-	everyTarget   = []Target{Any, Leader, Follower, Two, Minority, Majority, All}
-	keeperTargets = []Target{All, Any}
-	hostTargets   = []Target{Minority, Two, Any, Leader, Follower}
-	wholeCluster  = []Target{All}
+	singleTargets   = []Target{Any, Leader, Follower}
+	everyTarget     = []Target{Any, Leader, Follower, Two, Minority, Majority, All}
+	keeperTargets   = []Target{All, Any}
+	hostTargets     = []Target{Minority, Two, Any, Leader, Follower}
+	attestorTargets = []Target{All, Any, Majority}
+	wholeCluster    = []Target{All}
 
 	definitions = map[Kind]definition{
 		Kill:             {inject: (*fault).killReplicas, targets: everyTarget},
@@ -115,6 +120,8 @@ var (
 		RollingRestart:   {inject: (*fault).restartSequentially, targets: wholeCluster, needsReadyCluster: true},
 		MembershipChange: {inject: (*fault).changeMembership, targets: wholeCluster, needsReadyCluster: true},
 		SourceOutage:     {inject: (*fault).interruptSource, targets: wholeCluster},
+		AttestorOutage:   {inject: (*fault).interruptAttestors, targets: attestorTargets},
+		EndpointOutage:   {inject: (*fault).interruptEndpoints, targets: attestorTargets},
 		WatchersCutOff:   {inject: (*fault).pauseWatchers, targets: wholeCluster},
 		Partition:        {inject: (*fault).partitionBothWays, targets: everyTarget, needsFaultNode: true},
 		OneWayPartition:  {inject: (*fault).partitionOneWay, targets: singleTargets, needsFaultNode: true},
@@ -186,6 +193,8 @@ type Record struct {
 	// The fault is fully in effect from Start to End.
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
+	// ClockAhead means that a replica's wall clock was ahead. Start and End then enclose the whole fault.
+	ClockAhead bool `json:"clock_ahead,omitempty"`
 	// QuorumLost means that no majority could communicate from Start to End.
 	QuorumLost bool   `json:"quorum_lost,omitempty"`
 	Detail     string `json:"detail,omitempty"`

@@ -48,12 +48,16 @@ func TestInvalidConfigIsRejected(t *testing.T) {
 func TestFaultsOnRunningCluster(t *testing.T) {
 	launcher, err := NewInjector(Config{MeanGapMs: 1}, 1, devnettest.BuildHarnessBinary(t))
 	require.NoError(t, err)
-	cluster := devnettest.Start(t, devnet.Config{WatcherCount: 1, SourceArgs: []string{"--blocks=100"}, EditCommand: launcher.EditCommand})
+	sourceDirectory := t.TempDir()
+	require.NoError(t, launcher.StartAttestors(sourceDirectory))
+	t.Cleanup(launcher.Close)
+	cluster := devnettest.Start(t, devnet.Config{SourceDirectory: sourceDirectory, WatcherCount: 1, SourceArgs: []string{"--blocks=100"}, EditCommand: launcher.EditCommand})
 	var seed uint64
 	runStep := func(t *testing.T, step Step) Record {
 		seed++ // Spreads the faults over the replicas.
 		injector, err := NewInjector(Config{Steps: []Step{step}}, seed, "")
 		require.NoError(t, err)
+		injector.attestors = launcher.attestors
 		records, err := injector.Run(t.Context(), cluster, time.Minute)
 		require.NoError(t, err)
 		require.Len(t, records, 1)

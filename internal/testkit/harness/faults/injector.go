@@ -32,6 +32,8 @@ type Injector struct {
 	needsFaultNode bool
 	// sourceProxy is nil unless a fault needs it.
 	sourceProxy *sourceProxy
+	// attestors is empty unless StartAttestors has started any.
+	attestors []*faultyAttestor
 
 	mutex      sync.Mutex
 	conditions map[uint64]faultnode.Conditions // by replica id
@@ -56,8 +58,11 @@ func NewInjector(config Config, seed uint64, harnessBinary string) (*Injector, e
 	return injector, nil
 }
 
-// Close stops the server that the keepers use as their source. Call it after the cluster has stopped.
+// Close stops the attestors, and the server that the keepers use as their source. Call it after the cluster has stopped.
 func (i *Injector) Close() {
+	for _, running := range i.attestors {
+		running.stop()
+	}
 	if i.sourceProxy != nil && i.sourceProxy.server != nil {
 		i.sourceProxy.server.Close()
 	}
@@ -68,6 +73,11 @@ func (i *Injector) Close() {
 func (i *Injector) EditCommand(_ string, command *exec.Cmd) {
 	if i.needsFaultNode && command.Args[1] == "node" {
 		command.Path, command.Args[0] = i.harnessBinary, i.harnessBinary
+	}
+	for _, running := range i.attestors {
+		if command.Args[1] == "source" {
+			command.Args = append(command.Args, "--attestor", running.url)
+		}
 	}
 	if i.sourceProxy != nil && command.Args[1] == "keeper" {
 		sourceURL := &command.Args[slices.Index(command.Args, "--source")+1]

@@ -117,9 +117,11 @@ func (f *fault) pauseWatchers(ctx context.Context) error {
 }
 
 func (f *fault) offsetWallClocks(ctx context.Context) error {
+	defer func(startTime time.Time) { f.record.Start, f.record.End = startTime, time.Now() }(time.Now())
 	return f.holdConditions(ctx, f.targets, func(replica *devnet.Replica, conditions *faultnode.Conditions) {
 		offset := time.Duration(f.random.Int64N(int64(2*maxWallClockOffset))) - maxWallClockOffset
 		conditions.WallClockOffset = offset.Round(time.Second)
+		f.record.ClockAhead = f.record.ClockAhead || offset > 0
 		f.record.Detail += fmt.Sprintf("%s: %s; ", replica.Name, conditions.WallClockOffset)
 	}, func(_ *devnet.Replica, conditions *faultnode.Conditions) { conditions.WallClockOffset = 0 })
 }

@@ -54,6 +54,7 @@ func (h *History) listSections() []section {
 		newSection("failure", &h.Failures),
 		newSection("quorum_outage", &h.QuorumOutages),
 		newSection("sweep_outage", &h.SweepOutages),
+		newSection("clock_skew", &h.ClockSkews),
 		newSection("claim", &h.Claims),
 		newSection("transfer", &h.Transfers),
 		newSection("seal_write", &h.SealWrites),

@@ -50,6 +50,8 @@ type History struct {
 	QuorumOutages []Interval
 	// SweepOutages are intervals throughout which fewer designated watchers than the threshold were running.
 	SweepOutages []Interval
+	// ClockSkews are the intervals outside which no replica's wall clock was set ahead.
+	ClockSkews []Interval
 	// Failures are violations that the run itself detected, such as a replica that exited by itself.
 	Failures []string
 }
@@ -63,6 +65,10 @@ type Setup struct {
 	// Every claim that was sealed through SettledCommitIndex had the time to settle.
 	SettledCommitIndex uint64 `json:"settled_commit_index"`
 	OracleHeight       uint64 `json:"oracle_height"`
+	// The block at a height became final at the Unix time GenesisTimeMs + height*BlockIntervalMs. GenesisTimeMs is 0 if
+	// the harness does not know it.
+	GenesisTimeMs   uint64 `json:"genesis_time_ms,omitzero"`
+	BlockIntervalMs uint64 `json:"block_interval_ms,omitzero"`
 	// Keepers are the accounts of the keeper processes, which must never bond a false claim.
 	Keepers []common.Address `json:"keepers,omitempty"`
 	// HasBook is set if the run reads default verdicts on a book of covered wallets.

@@ -136,6 +136,7 @@ func Start(ctx context.Context, cluster *Cluster, planned *plan.Plan, config *wo
 		Liquidations: planned.Liquidations,
 		Setup: history.Setup{
 			StartTime: time.Now(), WindowMs: uint64(config.Window.Milliseconds()), OracleHeight: planned.OracleHeight, HasBook: config.BookReadRate > 0,
+			GenesisTimeMs: planned.Chain.GenesisTimeMs, BlockIntervalMs: planned.Chain.BlockIntervalMs,
 		},
 	}}
 	if err := driver.createClients(); err != nil {

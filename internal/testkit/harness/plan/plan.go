@@ -17,6 +17,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/oracle"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
@@ -64,6 +65,7 @@ type Plan struct {
 	// Liquidations holds every liquidation through OracleHeight, in ledger order.
 	Liquidations []history.Liquidation
 	OracleHeight uint64
+	Chain        simulated.Config
 	// Book is empty unless the workload reads one.
 	Book Book
 	// EvidenceFlood is zero unless the workload has wide false claims or self-refutations.
@@ -92,7 +94,7 @@ type submission struct {
 
 // New draws, proves and signs the claims and transfers of config.
 func New(ctx context.Context, corpus *Corpus, config *workload.Workload, registry Registry, seed uint64) (*Plan, error) {
-	plan := &Plan{workload: config, corpus: corpus, registry: registry, seed: seed}
+	plan := &Plan{Chain: corpus.chain.Config(), workload: config, corpus: corpus, registry: registry, seed: seed}
 	plan.Liquidations, plan.OracleHeight = corpus.listLiquidations(), corpus.scannedHeight
 	if config.BookReadRate > 0 {
 		plan.Book = corpus.chooseBook(plan.Liquidations)
