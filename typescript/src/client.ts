@@ -3,6 +3,7 @@ import { type CallOptions, createClient, type Client as ServiceClient } from "@c
 import { requireField } from "./errors.js";
 import { type FailoverOptions, FailoverTransport } from "./failover.js";
 import { type FollowOptions, followVerdicts } from "./follow.js";
+import { routeThroughGateways } from "./gateways.js";
 import { type Certificate, CertificateService } from "./generated/bcr/v1/certificate_pb.js";
 import type { SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
 import { type ListClaimsRequestSchema, RegistryService } from "./generated/bcr/v1/registry_pb.js";
@@ -14,6 +15,8 @@ const verdictBatchSize = 2000;
 
 export interface ClientOptions extends FailoverOptions {
   replicaUrls: readonly string[];
+  /** These take the claims. A claim that none of them takes goes to the replicas, like every other request. */
+  gatewayUrls?: readonly string[];
 }
 
 /**
@@ -28,6 +31,9 @@ export class Client {
   constructor(options: ClientOptions) {
     this.#transport = new FailoverTransport(options.replicaUrls, options);
     this.registry = createClient(RegistryService, this.#transport);
+    if (options.gatewayUrls?.length) {
+      this.registry.submitClaim = routeThroughGateways(options.gatewayUrls, options, this.registry.submitClaim);
+    }
     this.certificates = createClient(CertificateService, this.#transport);
   }
 

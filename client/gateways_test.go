@@ -1,0 +1,63 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/apierror/connecterror"
+	"github.com/wuyan-lending/bcr/client"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// claimCounter answers every claim with failure, which may be nil.
+type claimCounter struct {
+	fakeReplica
+	failure    error
+	claimCount atomic.Int64
+}
+
+func (c *claimCounter) SubmitClaim(context.Context, *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
+	c.claimCount.Add(1)
+	if errors.Is(c.failure, http.ErrAbortHandler) {
+		panic(c.failure)
+	}
+	return &bcrv1.SubmitClaimResponse{}, connecterror.Encode(c.failure)
+}
+
+func startClaimCounter(t *testing.T, failure error) (*claimCounter, string) {
+	counter := &claimCounter{failure: failure}
+	_, handler := bcrv1connect.NewRegistryServiceHandler(counter)
+	return counter, startServer(t, handler)
+}
+
+func TestClaimReachesTheReplicasOnlyIfEveryGatewayFails(t *testing.T) {
+	crash, unready, overdraft := http.ErrAbortHandler, newError(apierror.Unavailable), newError(apierror.InsufficientFunds)
+	for name, test := range map[string]struct {
+		firstGateway, secondGateway, replica error
+		expectedReason                       apierror.Reason
+		expectedReplicaCount                 int64
+	}{
+		"one gateway works":       {crash, nil, nil, 0, 0},
+		"a gateway refuses":       {overdraft, nil, nil, apierror.InsufficientFunds, 0},
+		"every gateway fails":     {crash, unready, nil, 0, 1},
+		"refusal after refusals":  {unready, unready, overdraft, apierror.InsufficientFunds, 1},
+		"refusal after one crash": {crash, unready, overdraft, apierror.OutcomeUnknown, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, firstURL := startClaimCounter(t, test.firstGateway)
+			_, secondURL := startClaimCounter(t, test.secondGateway)
+			replica, replicaURL := startClaimCounter(t, test.replica)
+			registry := newClient(t, client.Config{ReplicaURLs: []string{replicaURL}, GatewayURLs: []string{firstURL, secondURL}})
+			_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})
+			require.Equal(t, test.expectedReason, apierror.ReasonOf(err), err)
+			require.Equal(t, test.expectedReplicaCount, replica.claimCount.Load())
+		})
+	}
+}
