@@ -15,12 +15,12 @@ import (
 
 // state tracks the state machine.
 type state struct {
+	core *Core
+
 	applied    raftlog.EntryID
 	membership Membership
 	epoch      uint64
 	hasBacklog bool
-	// appliedEntries counts the entries of the last applyRatePeriod.
-	appliedEntries decayingSum
 	// reportedBacklogBytes is the last Message.ApplyBacklogBytes that was sent.
 	reportedBacklogBytes uint64
 	// isHealthy reports that the replica has accepted refutations ever since it applied the last tick.
@@ -85,24 +85,24 @@ func (c *Config) readApplied() (raftlog.EntryID, Membership, error) {
 }
 
 // loadApplied reads the position of a state that was opened or replaced, and aligns the log with it.
-func (c *Core) loadApplied() error {
-	applied, membership, err := c.config.readApplied()
+func (s *state) loadApplied() error {
+	applied, membership, err := s.core.config.readApplied()
 	if err != nil {
 		return err
 	}
-	c.state.generation++
-	c.state.epoch = c.config.StateMachine.GetEpoch()
-	c.state.applied, c.state.membership, c.compaction.durableIndex = applied, membership, applied.Index
-	if applied.Index < c.log.GetBase().Index {
-		c.config.Logger.Error("the state is older than the compacted log and will be copied from a peer",
-			"applied_index", applied.Index, "compacted_index", c.log.GetBase().Index)
-		c.log.Complete = false
+	s.generation++
+	s.epoch = s.core.config.StateMachine.GetEpoch()
+	s.applied, s.membership, s.core.compaction.durableIndex = applied, membership, applied.Index
+	if applied.Index < s.core.log.GetBase().Index {
+		s.core.config.Logger.Error("the state is older than the compacted log and will be copied from a peer",
+			"applied_index", applied.Index, "compacted_index", s.core.log.GetBase().Index)
+		s.core.log.Complete = false
 	}
-	if !c.log.Contains(c.state.applied) {
-		c.log.Reset(c.state.applied)
+	if !s.core.log.Contains(s.applied) {
+		s.core.log.Reset(s.applied)
 	}
-	c.log.CommitIndex = max(c.log.CommitIndex, applied.Index)
-	c.log.RaiseTerm(applied.Term, c.config.ID)
+	s.core.log.CommitIndex = max(s.core.log.CommitIndex, applied.Index)
+	s.core.log.RaiseTerm(applied.Term, s.core.config.ID)
 	return nil
 }
 
@@ -114,31 +114,31 @@ func (c *Core) connectToMembers() {
 	c.environment.SetPeers(addresses)
 }
 
-func (c *Core) startStateJob(work func() error, done func(error)) {
-	c.state.isBusy, c.state.jobStartedAt = true, c.environment.Now()
-	c.environment.StartJob(WorkerState, work, func(err error) {
-		c.state.isBusy = false
+func (s *state) startJob(work func() error, done func(error)) {
+	s.isBusy, s.jobStartedAt = true, s.core.environment.Now()
+	s.core.environment.StartJob(WorkerState, work, func(err error) {
+		s.isBusy = false
 		done(err)
 	})
 }
 
 // applyCommitted takes the entries from the log rather than from Raft's MsgStorageApply, which would wait for this
 // replica's own fsync although a majority has them. If a crash leaves the state ahead, loadApplied aligns the log.
-func (c *Core) applyCommitted() {
-	if c.node == nil || c.state.isBusy || c.disk.err != nil || c.state.applied.Index == c.log.CommitIndex {
+func (s *state) applyCommitted() {
+	if s.core.node == nil || s.isBusy || s.core.disk.err != nil || s.applied.Index == s.core.log.CommitIndex {
 		return
 	}
-	entries := c.log.GetEntries(c.state.applied.Index, c.log.CommitIndex, c.config.Limits.BatchBytes)
-	work := &batch{membership: c.state.membership}
-	c.startStateJob(func() error { return work.applyEntries(c.config.StateMachine, entries) }, func(err error) {
+	entries := s.core.log.GetEntries(s.applied.Index, s.core.log.CommitIndex, s.core.config.Limits.BatchBytes)
+	work := &batch{membership: s.membership}
+	s.startJob(func() error { return work.applyEntries(s.core.config.StateMachine, entries) }, func(err error) {
 		if err != nil {
-			c.handleStateFailure(err)
+			s.handleFailure(err)
 			return
 		}
-		c.finishApply(work)
+		s.finishApply(work)
 		// Raft starts only while no job runs, so a node that exists now is the one that committed the entries.
-		if c.node != nil {
-			c.acknowledgeApply(work, entries)
+		if s.core.node != nil {
+			s.core.acknowledgeApply(work, entries)
 		}
 	})
 }
@@ -182,26 +182,26 @@ func (b *batch) addEntry(inputs []statemachine.Entry, entry *raftpb.Entry) []sta
 	return inputs
 }
 
-func (c *Core) finishApply(work *batch) {
-	previous := c.state.applied
-	c.state.applied, c.state.hasBacklog = work.entries[len(work.entries)-1].id, work.hasBacklog
-	c.state.membership = work.membership
-	c.state.appliedEntries.addValue(c.environment.Now(), float64(len(work.entries)))
+func (s *state) finishApply(work *batch) {
+	previous := s.applied
+	s.applied, s.hasBacklog = work.entries[len(work.entries)-1].id, work.hasBacklog
+	s.membership = work.membership
+	s.core.pacer.appliedEntries.addValue(s.core.environment.Now(), float64(len(work.entries)))
 	for _, entry := range work.entries {
-		if entry.payload.GetOriginId() == c.config.ID {
-			c.resolveProposal(c.proposals.byID[entry.payload.GetProposalId()], entry.result, nil)
+		if entry.payload.GetOriginId() == s.core.config.ID {
+			s.core.proposals.resolveProposal(s.core.proposals.byID[entry.payload.GetProposalId()], entry.result, nil)
 		}
 	}
-	if c.state.applied.Term != previous.Term {
-		c.requeueLostProposals()
+	if s.applied.Term != previous.Term {
+		s.core.proposals.requeueLostProposals()
 	}
 	for _, entry := range work.entries {
 		if tick := entry.payload.GetTick(); tick != nil {
-			c.reportHealth(entry.id.Term, tick)
+			s.core.reportHealth(entry.id.Term, tick)
 		}
 	}
-	c.releaseBackpressure(c.log.GetSizeBetween(previous.Index, c.state.applied.Index))
-	c.releaseReads()
+	s.core.releaseBackpressure(s.core.log.GetSizeBetween(previous.Index, s.applied.Index))
+	s.core.reads.releaseReads()
 }
 
 func (c *Core) acknowledgeApply(work *batch, entries []*raftpb.Entry) {

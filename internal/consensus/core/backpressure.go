@@ -31,79 +31,79 @@ func (s *decayingSum) addValue(now time.Duration, value float64) {
 
 // getWindowBytes returns how much log may be unapplied: as much as the leader has recently applied in one period of
 // leadership.appliedBytes. That bounds the delay of a tick or a refutation in time, whatever a byte costs to apply.
-func (c *Core) getWindowBytes() uint64 {
-	return max(uint64(c.leadership.appliedBytes.getSum(c.environment.Now())), c.config.Limits.ApplyBacklogBytes)
+func (l *leadership) getWindowBytes() uint64 {
+	return max(uint64(l.appliedBytes.getSum(l.core.environment.Now())), l.core.config.Limits.ApplyBacklogBytes)
 }
 
 // getNextAppendTime returns when the next batch of normal commands is due. While commits are slow, the window is
 // spread over its period: appended at once, it would also commit at once, and Apply would alternate between idling
 // and lagging.
-func (c *Core) getNextAppendTime() time.Duration {
-	earliest := c.leadership.lastAppendAt + appendInterval
-	if c.leadership.queues[pb.Queue_QUEUE_NORMAL].bytes < c.getMaxAppendBytes() { // A full batch cannot grow.
-		earliest = c.leadership.lastAppendAt + c.scaleInterval(appendInterval)
+func (l *leadership) getNextAppendTime() time.Duration {
+	earliest := l.lastAppendAt + appendInterval
+	if l.queues[pb.Queue_QUEUE_NORMAL].bytes < l.getMaxAppendBytes() { // A full batch cannot grow.
+		earliest = l.lastAppendAt + l.core.pacer.scaleInterval(appendInterval)
 	}
-	if c.log.GetSizeAfter(c.log.CommitIndex) < c.config.Limits.ApplyBacklogBytes {
+	if l.core.log.GetSizeAfter(l.core.log.CommitIndex) < l.core.config.Limits.ApplyBacklogBytes {
 		return earliest
 	}
-	return max(earliest, c.leadership.pacedUntil)
+	return max(earliest, l.pacedUntil)
 }
 
-func (c *Core) getMaxAppendBytes() uint64 { return c.config.Limits.ApplyBacklogBytes / 2 }
+func (l *leadership) getMaxAppendBytes() uint64 { return l.core.config.Limits.ApplyBacklogBytes / 2 }
 
-func (c *Core) recordAppend(batchBytes uint64) {
-	leader, now := c.leadership, c.environment.Now()
-	startAt := min(max(leader.pacedUntil, now-appendInterval), now) // A slightly late timer must not lower the rate.
-	windowShare := min(float64(batchBytes)/float64(c.getWindowBytes()), 1)
-	leader.lastAppendAt = now
-	leader.pacedUntil = startAt + time.Duration(float64(leader.appliedBytes.period)*windowShare/pacingGain)
+func (l *leadership) recordAppend(batchBytes uint64) {
+	now := l.core.environment.Now()
+	startAt := min(max(l.pacedUntil, now-appendInterval), now) // A slightly late timer must not lower the rate.
+	windowShare := min(float64(batchBytes)/float64(l.getWindowBytes()), 1)
+	l.lastAppendAt = now
+	l.pacedUntil = startAt + time.Duration(float64(l.appliedBytes.period)*windowShare/pacingGain)
 }
 
 // getMaxBacklogBytes allows for one batch in Apply and for another that waits, so that Apply does not idle.
-func (c *Core) getMaxBacklogBytes() uint64 { return 2 * c.config.Limits.ApplyBacklogBytes }
+func (l *leadership) getMaxBacklogBytes() uint64 { return 2 * l.core.config.Limits.ApplyBacklogBytes }
 
 // canAppendNormalCommands keeps a backlog in the leader's queue, where a refutation can pass it, rather than in the
 // log. The fastest majority sets the rate, so a stalled disk blocks no write, even if it is the leader's.
-func (c *Core) canAppendNormalCommands() bool {
-	windowBytes, commitIndex := min(c.getWindowBytes(), c.config.Limits.UnappliedBytes), c.log.CommitIndex
-	uncommittedBytes := c.log.GetSizeAfter(commitIndex)
+func (l *leadership) canAppendNormalCommands() bool {
+	windowBytes, commitIndex := min(l.getWindowBytes(), l.core.config.Limits.UnappliedBytes), l.core.log.CommitIndex
+	uncommittedBytes := l.core.log.GetSizeAfter(commitIndex)
 	voterCount, readyCount := 0, 0
-	c.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+	l.core.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
 		if kind == raft.ProgressTypeLearner {
 			return
 		}
-		backlogBytes := c.getApplyBacklogBytes()
-		if id != c.config.ID {
-			backlogBytes = c.leadership.getFollower(id).applyBacklogBytes + c.log.GetSizeBetween(min(progress.Match, commitIndex), commitIndex)
+		backlogBytes := l.core.state.getApplyBacklogBytes()
+		if id != l.core.config.ID {
+			backlogBytes = l.getFollower(id).applyBacklogBytes + l.core.log.GetSizeBetween(min(progress.Match, commitIndex), commitIndex)
 		}
 		voterCount++
-		if backlogBytes < c.getMaxBacklogBytes() && backlogBytes+uncommittedBytes < windowBytes {
+		if backlogBytes < l.getMaxBacklogBytes() && backlogBytes+uncommittedBytes < windowBytes {
 			readyCount++
 		}
 	})
 	return readyCount > voterCount/2
 }
 
-func (c *Core) getApplyBacklogBytes() uint64 {
-	return c.log.GetSizeBetween(c.state.applied.Index, c.log.CommitIndex)
+func (s *state) getApplyBacklogBytes() uint64 {
+	return s.core.log.GetSizeBetween(s.applied.Index, s.core.log.CommitIndex)
 }
 
 // observeLag takes a replica out of service while it is further behind than the leader's window lets a majority be, so
 // that its clients move to another one and its processor is free to catch up.
-func (c *Core) observeLag() {
-	lastIndex, limit := c.log.GetLast().Index, 2*c.config.Limits.UnappliedBytes
-	if c.state.isLagging {
+func (s *state) observeLag() {
+	lastIndex, limit := s.core.log.GetLast().Index, 2*s.core.config.Limits.UnappliedBytes
+	if s.isLagging {
 		limit /= 4
 	}
-	meanEntryBytes := max(c.log.GetSizeAfter(0)/max(lastIndex-c.log.GetBase().Index, 1), raftlog.GetEntrySize(nil))
-	missingCount := max(c.election.leaderCommitIndex, lastIndex) - lastIndex
-	c.state.isLagging = c.getApplyBacklogBytes()+missingCount*meanEntryBytes > limit
+	meanEntryBytes := max(s.core.log.GetSizeAfter(0)/max(lastIndex-s.core.log.GetBase().Index, 1), raftlog.GetEntrySize(nil))
+	missingCount := max(s.core.election.leaderCommitIndex, lastIndex) - lastIndex
+	s.isLagging = s.getApplyBacklogBytes()+missingCount*meanEntryBytes > limit
 }
 
 // isApplyBacklogFull reports that the replica must stop extending its log, which would otherwise grow without a
 // bound while a faster majority commits. It leaves space for the appends that were in flight at the leader's own limit.
-func (c *Core) isApplyBacklogFull() bool {
-	return c.getApplyBacklogBytes() > c.config.Limits.RetainedBytes+maxInflightBatches*c.config.Limits.BatchBytes
+func (s *state) isApplyBacklogFull() bool {
+	return s.getApplyBacklogBytes() > s.core.config.Limits.RetainedBytes+maxInflightBatches*s.core.config.Limits.BatchBytes
 }
 
 // isFollowerBacklogFull reports that the leader must send no append to followerID. Raft would resend each one that the
@@ -114,7 +114,7 @@ func (c *Core) isFollowerBacklogFull(followerID uint64) bool {
 
 // sendWithBacklog sends message with the size of this replica's apply backlog.
 func (c *Core) sendWithBacklog(to uint64, lane lanes.Lane, message *pb.Message) {
-	c.state.reportedBacklogBytes = c.getApplyBacklogBytes()
+	c.state.reportedBacklogBytes = c.state.getApplyBacklogBytes()
 	message.ApplyBacklogBytes = c.state.reportedBacklogBytes
 	c.sendMessage(to, lane, message)
 }

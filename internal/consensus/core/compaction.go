@@ -20,6 +20,8 @@ const (
 
 // compaction tracks which part of the log is still needed.
 type compaction struct {
+	core *Core
+
 	// durableIndex is the applied index that survives a crash. The log is never compacted above it.
 	durableIndex uint64
 	isSyncing    bool
@@ -34,36 +36,36 @@ type retention struct {
 }
 
 // compactLog makes the state durable after every SyncIntervalBytes of applied entries, and then discards old ones.
-func (c *Core) compactLog() {
-	if c.node == nil || c.compaction.isSyncing {
+func (c *compaction) compactLog() {
+	if c.core.node == nil || c.isSyncing {
 		return
 	}
-	index, generation := c.state.applied.Index, c.state.generation
-	if c.log.GetSizeBetween(c.compaction.durableIndex, index) < c.config.Limits.SyncIntervalBytes {
+	index, generation := c.core.state.applied.Index, c.core.state.generation
+	if c.core.log.GetSizeBetween(c.durableIndex, index) < c.core.config.Limits.SyncIntervalBytes {
 		return
 	}
-	c.compaction.isSyncing = true
-	c.environment.StartJob(WorkerSync, c.config.StateMachine.Sync, func(err error) {
-		c.compaction.isSyncing = false
+	c.isSyncing = true
+	c.core.environment.StartJob(WorkerSync, c.core.config.StateMachine.Sync, func(err error) {
+		c.isSyncing = false
 		switch {
-		case c.node == nil || generation != c.state.generation:
+		case c.core.node == nil || generation != c.core.state.generation:
 		case err != nil:
-			c.handleStateFailure(err)
+			c.core.state.handleFailure(err)
 		default:
-			c.compaction.durableIndex = index
-			c.log.CompactEntries(index, c.getRetainedBytes())
+			c.durableIndex = index
+			c.core.log.CompactEntries(index, c.getRetainedBytes())
 		}
 	})
 }
 
 // getRetainedBytes adds SyncIntervalBytes to each request, because a replica restarts at its last stored commit index.
-func (c *Core) getRetainedBytes() uint64 {
-	limits := &c.config.Limits
+func (c *compaction) getRetainedBytes() uint64 {
+	limits := &c.core.config.Limits
 	retainedBytes := limits.RetainedBytes
 	c.retainLogForRunningFollowers()
-	for _, requested := range c.compaction.retentions {
-		if c.environment.Now() < requested.expiresAt {
-			requestedBytes := c.log.GetSizeAfter(min(requested.afterIndex, c.log.CommitIndex)) + limits.SyncIntervalBytes
+	for _, requested := range c.retentions {
+		if c.core.environment.Now() < requested.expiresAt {
+			requestedBytes := c.core.log.GetSizeAfter(min(requested.afterIndex, c.core.log.CommitIndex)) + limits.SyncIntervalBytes
 			retainedBytes = max(retainedBytes, min(requestedBytes, limits.MaxRetainedBytes))
 		}
 	}
@@ -72,36 +74,36 @@ func (c *Core) getRetainedBytes() uint64 {
 
 // retainLogForRunningFollowers keeps the entries that a follower lacks for as long as it answers, since one that is applying
 // a backlog accepts them only later. The leader's own request has the id raft.None.
-func (c *Core) retainLogForRunningFollowers() {
-	delete(c.compaction.retentions, raft.None)
-	if c.leadership == nil {
+func (c *compaction) retainLogForRunningFollowers() {
+	delete(c.retentions, raft.None)
+	if c.core.leadership == nil {
 		return
 	}
-	now, afterIndex := c.environment.Now(), c.log.CommitIndex
-	for _, member := range c.state.membership.Members {
-		matchIndex, isCurrent := c.getFollowerProgress(member.ID)
-		if heardAt, isHeard := c.quorum.heardAt[member.ID]; !isCurrent && isHeard && now-heardAt < c.getProgressTimeout() {
+	now, afterIndex := c.core.environment.Now(), c.core.log.CommitIndex
+	for _, member := range c.core.state.membership.Members {
+		matchIndex, isCurrent := c.core.leadership.getFollowerProgress(member.ID)
+		if heardAt, isHeard := c.core.quorum.heardAt[member.ID]; !isCurrent && isHeard && now-heardAt < c.core.getProgressTimeout() {
 			afterIndex = min(afterIndex, matchIndex)
-			c.compaction.retentions[raft.None] = retention{afterIndex, now + retainDuration}
+			c.retentions[raft.None] = retention{afterIndex, now + retainDuration}
 		}
 	}
 }
 
-func (c *Core) handleRetainLog(from uint64, request *pb.RetainLog) {
-	c.compaction.retentions[from] = retention{request.GetAfterIndex(), c.environment.Now() + retainDuration}
+func (c *compaction) handleRetainLog(from uint64, request *pb.RetainLog) {
+	c.retentions[from] = retention{request.GetAfterIndex(), c.core.environment.Now() + retainDuration}
 }
 
 // observeFollowerLag reports whether this replica leads followers that fell behind within maxRetainedLag, and the
 // lowest commit index at which one did.
-func (c *Core) observeFollowerLag(now time.Duration) (afterIndex uint64, hasRecentLag bool) {
-	if c.leadership == nil {
+func (c *compaction) observeFollowerLag(now time.Duration) (afterIndex uint64, hasRecentLag bool) {
+	if c.core.leadership == nil {
 		return 0, false
 	}
-	afterIndex = c.log.CommitIndex
-	for _, member := range c.state.membership.Members {
-		follower := c.leadership.getFollower(member.ID)
-		if _, isCurrent := c.getFollowerProgress(member.ID); isCurrent || member.ID == c.config.ID || follower.retention == (retention{}) {
-			follower.retention = retention{c.log.CommitIndex, now + maxRetainedLag}
+	afterIndex = c.core.log.CommitIndex
+	for _, member := range c.core.state.membership.Members {
+		follower := c.core.leadership.getFollower(member.ID)
+		if _, isCurrent := c.core.leadership.getFollowerProgress(member.ID); isCurrent || member.ID == c.core.config.ID || follower.retention == (retention{}) {
+			follower.retention = retention{c.core.log.CommitIndex, now + maxRetainedLag}
 		} else if now < follower.retention.expiresAt {
 			afterIndex, hasRecentLag = min(afterIndex, follower.retention.afterIndex), true
 		}
@@ -111,20 +113,20 @@ func (c *Core) observeFollowerLag(now time.Duration) (afterIndex uint64, hasRece
 
 // requestLogRetention keeps the replicas from compacting the entries that the snapshot in transit still lacks, or
 // those that a follower has just missed. A recovering replica may copy them from any voter.
-func (c *Core) requestLogRetention(now time.Duration) {
+func (c *compaction) requestLogRetention(now time.Duration) {
 	afterIndex, isNeeded := c.observeFollowerLag(now)
-	if snapshot := c.installation.snapshot; snapshot != nil {
+	if snapshot := c.core.installation.snapshot; snapshot != nil {
 		afterIndex, isNeeded = snapshot.GetReceivedIndex(), true
 	}
-	if !isNeeded || now < c.compaction.nextRequestAt {
+	if !isNeeded || now < c.nextRequestAt {
 		return
 	}
-	c.compaction.nextRequestAt = now + retainRequestInterval
-	peers := c.state.membership.GetVoters()
-	if c.startup.recovery != nil {
-		peers = c.startup.recovery.ListPeers()
+	c.nextRequestAt = now + retainRequestInterval
+	peers := c.core.state.membership.GetVoters()
+	if c.core.startup.recovery != nil {
+		peers = c.core.startup.recovery.ListPeers()
 	}
 	for _, peer := range peers {
-		c.sendMessage(peer, lanes.Raft, &pb.Message{Body: &pb.Message_RetainLog{RetainLog: &pb.RetainLog{AfterIndex: afterIndex}}})
+		c.core.sendMessage(peer, lanes.Raft, &pb.Message{Body: &pb.Message_RetainLog{RetainLog: &pb.RetainLog{AfterIndex: afterIndex}}})
 	}
 }

@@ -13,6 +13,11 @@ const retryInterval = 250 * time.Millisecond
 // disk tracks the writing of the log. One record is written at a time, and everything that changes meanwhile forms
 // the next one.
 type disk struct {
+	config *Config
+	log    *raftlog.Log
+	// handleLongWrite runs after a write that took unresponsiveTimeout or longer.
+	handleLongWrite func()
+
 	writer *raftlog.Writer // used only by the job of WorkerLog
 	// record has been taken from the log and is not durable yet. It is retried until it is.
 	record           *pb.Record
@@ -24,59 +29,58 @@ type disk struct {
 }
 
 // runAfterSync calls callback once the present content of the log is durable. Callbacks run in order.
-func (c *Core) runAfterSync(callback func()) {
+func (d *disk) runAfterSync(callback func()) {
 	switch {
-	case c.log.HasChanges():
-		c.disk.afterNextRecord = append(c.disk.afterNextRecord, callback)
-	case c.disk.record != nil:
-		c.disk.afterRecord = append(c.disk.afterRecord, callback)
+	case d.log.HasChanges():
+		d.afterNextRecord = append(d.afterNextRecord, callback)
+	case d.record != nil:
+		d.afterRecord = append(d.afterRecord, callback)
 	default:
 		callback()
 	}
 }
 
-func (c *Core) isLogDurable() bool { return c.disk.record == nil && !c.log.HasChanges() }
+func (d *disk) isDurable() bool { return d.record == nil && !d.log.HasChanges() }
 
-func (c *Core) isDiskStalled() bool {
-	return c.disk.err != nil || c.getWriteDuration() >= c.config.ElectionTimeout
+func (d *disk) isStalled() bool {
+	return d.err != nil || d.getWriteDuration() >= d.config.ElectionTimeout
 }
 
-func (c *Core) getWriteDuration() time.Duration {
-	if c.disk.record == nil {
+func (d *disk) getWriteDuration() time.Duration {
+	if d.record == nil {
 		return 0
 	}
-	return c.environment.Now() - c.disk.takenAt
+	return d.config.Environment.Now() - d.takenAt
 }
 
-func (c *Core) writeLog() {
-	disk, now := &c.disk, c.environment.Now()
-	if disk.isWriting || now < disk.retryAt || c.isLogDurable() {
+func (d *disk) writeLog() {
+	now := d.config.Environment.Now()
+	if d.isWriting || now < d.retryAt || d.isDurable() {
 		return
 	}
-	if disk.record == nil {
-		disk.record, disk.takenAt = c.log.TakeRecord(), now
-		disk.afterRecord, disk.afterNextRecord = disk.afterNextRecord, nil
+	if d.record == nil {
+		d.record, d.takenAt = d.log.TakeRecord(), now
+		d.afterRecord, d.afterNextRecord = d.afterNextRecord, nil
 	}
-	disk.isWriting = true
-	writer, record := disk.writer, disk.record
-	c.environment.StartJob(WorkerLog, func() error { return writer.Write(record) }, c.finishWrite)
+	d.isWriting = true
+	writer, record := d.writer, d.record
+	d.config.Environment.StartJob(WorkerLog, func() error { return writer.Write(record) }, d.finishWrite)
 }
 
-func (c *Core) finishWrite(err error) {
-	disk := &c.disk
-	if err != nil && disk.err == nil {
-		c.config.Logger.Error("refusing requests until the Raft log can be written", "error", err)
+func (d *disk) finishWrite(err error) {
+	if err != nil && d.err == nil {
+		d.config.Logger.Error("refusing requests until the Raft log can be written", "error", err)
 	}
-	disk.isWriting, disk.err = false, err
+	d.isWriting, d.err = false, err
 	if err != nil {
-		disk.retryAt = c.environment.Now() + retryInterval
+		d.retryAt = d.config.Environment.Now() + retryInterval
 		return
 	}
-	if c.getWriteDuration() >= unresponsiveTimeout {
-		c.startup.isRecovered = false // The replica has ignored the leader, so it catches up as after a start.
+	if d.getWriteDuration() >= unresponsiveTimeout {
+		d.handleLongWrite()
 	}
-	callbacks := disk.afterRecord
-	disk.record, disk.afterRecord = nil, nil
+	callbacks := d.afterRecord
+	d.record, d.afterRecord = nil, nil
 	for _, callback := range callbacks {
 		callback()
 	}

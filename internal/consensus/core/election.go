@@ -74,7 +74,7 @@ func (c *Core) forgetLeader() {
 
 func (c *Core) startCampaign() {
 	c.postponeCampaign()
-	if c.isDiskStalled() || c.isUnresponsive() {
+	if c.disk.isStalled() || c.isUnresponsive() {
 		return
 	}
 	c.election.isYielding = false
@@ -185,6 +185,7 @@ func (c *Core) observeRole() {
 	c.config.Logger.Info("found the leader", "leader", status.Lead, "term", status.GetTerm())
 	if status.RaftState == raft.StateLeader {
 		c.leadership = &leadership{
+			core:         c,
 			followers:    map[uint64]*follower{},
 			appliedBytes: decayingSum{period: c.config.ElectionTimeout / 2},
 			firstReplyAt: now + (now - c.election.termStartedAt),

@@ -26,7 +26,7 @@ func (c *Core) startHandover(id uint64) {
 	}
 	var successor, successorIndex uint64
 	for _, voter := range c.state.membership.GetVoters() {
-		if matchIndex, isCurrent := c.getFollowerProgress(voter); isCurrent && (id == AnyVoter || id == voter) && matchIndex > successorIndex {
+		if matchIndex, isCurrent := c.leadership.getFollowerProgress(voter); isCurrent && (id == AnyVoter || id == voter) && matchIndex > successorIndex {
 			successor, successorIndex = voter, matchIndex
 		}
 	}
@@ -44,6 +44,6 @@ func (c *Core) isHandingOver() bool {
 func (c *Core) shouldResign() bool {
 	// If the followers have committed what this disk is still writing, theirs are faster. When all disks stall
 	// together, an election would only add to the outage.
-	isSlowest := c.isDiskStalled() && c.log.CommitIndex > c.disk.record.GetLastIndex()
-	return isSlowest || c.disk.err != nil || c.isApplyStalled() || c.isApplyBacklogFull()
+	isSlowest := c.disk.isStalled() && c.log.CommitIndex > c.disk.record.GetLastIndex()
+	return isSlowest || c.disk.err != nil || c.state.isApplyStalled() || c.state.isApplyBacklogFull()
 }

@@ -17,20 +17,19 @@ const maxEarlyTickCount = 8
 
 // isEarlyTickDue reports whether to propose a tick for the state machine's backlog. Such ticks are small but slow to
 // apply, so none is added while one waits for Apply: they would accumulate ahead of refutations.
-func (c *Core) isEarlyTickDue() bool {
-	ticks := c.leadership.unappliedTicks
-	return c.state.hasBacklog && (len(ticks) == 0 || (ticks[0] > c.log.CommitIndex && len(ticks) < maxEarlyTickCount))
+func (l *leadership) isEarlyTickDue() bool {
+	ticks := l.unappliedTicks
+	return l.core.state.hasBacklog && (len(ticks) == 0 || (ticks[0] > l.core.log.CommitIndex && len(ticks) < maxEarlyTickCount))
 }
 
-func (c *Core) createTickEntry() *raftpb.Entry {
-	leader := c.leadership
-	leader.isTickDue, leader.lastTickAt = false, c.environment.Now()
-	sequence, tick := leader.meter.CreateTick(leader.lastTickAt)
+func (l *leadership) createTickEntry() *raftpb.Entry {
+	l.isTickDue, l.lastTickAt = false, l.core.environment.Now()
+	sequence, tick := l.meter.CreateTick(l.lastTickAt)
 	return &raftpb.Entry{Data: mustMarshal(&pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_Tick{Tick: &pb.Tick{
 		Sequence:           sequence,
 		CreditMs:           tick.CreditMs,
 		StartDelayMs:       tick.StartDelayMs,
-		ConfigurationIndex: c.state.membership.Index,
+		ConfigurationIndex: l.core.state.membership.Index,
 	}}})}
 }
 
@@ -52,7 +51,7 @@ func (c *Core) reportHealth(term uint64, tick *pb.Tick) {
 	wasHealthy := c.state.isHealthy
 	c.state.isHealthy = c.isAcceptingRefutations()
 	if wasHealthy && c.state.isHealthy && term == c.election.term {
-		c.forwardQueue(pb.Queue_QUEUE_REFUTATION, lanes.Refutation)
+		c.proposals.forwardQueue(pb.Queue_QUEUE_REFUTATION, lanes.Refutation)
 		report := &pb.HealthReport{Term: term, TickSequence: tick.GetSequence()}
 		c.sendMessage(c.election.leaderID, lanes.Refutation, &pb.Message{Body: &pb.Message_HealthReport{HealthReport: report}})
 	}

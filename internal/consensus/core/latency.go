@@ -56,63 +56,63 @@ type pingRound struct {
 }
 
 // monitorLatency runs when the leader appends the tick at tickIndex.
-func (c *Core) monitorLatency(tickIndex uint64) {
-	monitor, now := &c.leadership.latency, c.environment.Now()
+func (l *leadership) monitorLatency(tickIndex uint64) {
+	monitor, now := &l.latency, l.core.environment.Now()
 	if now-monitor.sampledAt < clock.TickInterval-TimerInterval {
 		return
 	}
-	isCommitted := c.log.CommitIndex >= monitor.tickIndex
+	isCommitted := l.core.log.CommitIndex >= monitor.tickIndex
 	monitor.tickIndex, monitor.sampledAt = tickIndex, now
 	if isCommitted {
-		c.resetLatencyMonitor()
+		l.resetLatencyMonitor()
 		return
 	}
 	current := &monitor.measurement
-	current.maxUncommittedBytes = max(current.maxUncommittedBytes, c.log.GetSizeAfter(c.log.CommitIndex))
+	current.maxUncommittedBytes = max(current.maxUncommittedBytes, l.core.log.GetSizeAfter(l.core.log.CommitIndex))
 	if current.roundCount > 0 {
 		elapsed := now - current.startedAt
 		if elapsed < min(offerInterval*time.Duration(monitor.offerCount+1), maxOfferInterval) {
 			return
 		}
-		c.offerHandover(elapsed/time.Duration(current.roundCount), current.maxUncommittedBytes)
+		l.offerHandover(elapsed/time.Duration(current.roundCount), current.maxUncommittedBytes)
 	}
 	*current = measurement{startedAt: now}
-	c.measureRoundTrip()
+	l.measureRoundTrip()
 }
 
-func (c *Core) resetLatencyMonitor() {
-	c.leadership.latency.measurement, c.leadership.latency.offerCount, c.pingRound = measurement{}, 0, pingRound{}
+func (l *leadership) resetLatencyMonitor() {
+	l.latency.measurement, l.latency.offerCount, l.core.pingRound = measurement{}, 0, pingRound{}
 }
 
-func (c *Core) measureRoundTrip() {
-	c.leadership.latency.measurement.roundCount++
-	c.startPingRound(0, func(roundTrip time.Duration) {
+func (l *leadership) measureRoundTrip() {
+	l.latency.measurement.roundCount++
+	l.core.startPingRound(0, func(roundTrip time.Duration) {
 		if roundTrip < slowRoundTrip {
-			c.resetLatencyMonitor()
+			l.resetLatencyMonitor()
 			return
 		}
-		c.measureRoundTrip()
+		l.measureRoundTrip()
 	})
 }
 
 // offerHandover tries the running followers round-robin. The longest log comes first, because it gets every vote.
-func (c *Core) offerHandover(roundTrip time.Duration, uncommittedBytes uint64) {
-	candidates := slices.DeleteFunc(c.listOtherFollowers(), func(id uint64) bool {
-		return c.environment.Now()-c.quorum.heardAt[id] > c.getProgressTimeout()
+func (l *leadership) offerHandover(roundTrip time.Duration, uncommittedBytes uint64) {
+	candidates := slices.DeleteFunc(l.core.listOtherFollowers(), func(id uint64) bool {
+		return l.core.environment.Now()-l.core.quorum.heardAt[id] > l.core.getProgressTimeout()
 	})
 	if len(candidates) == 0 {
 		return
 	}
-	monitor := &c.leadership.latency
+	monitor := &l.latency
 	successor := candidates[monitor.offerCount%len(candidates)]
 	if monitor.offerCount == 0 {
-		progress := c.node.Status().Progress
+		progress := l.core.node.Status().Progress
 		successor = slices.MaxFunc(candidates, func(left, right uint64) int { return cmp.Compare(progress[left].Match, progress[right].Match) })
 	}
 	monitor.offerCount++
-	c.sendMessage(successor, lanes.Raft, &pb.Message{Body: &pb.Message_HandoverOffer{HandoverOffer: &pb.HandoverOffer{
-		Term:         c.election.term,
-		PayloadBytes: min(uncommittedBytes, c.config.Limits.UnappliedBytes) * uint64(len(candidates)),
+	l.core.sendMessage(successor, lanes.Raft, &pb.Message{Body: &pb.Message_HandoverOffer{HandoverOffer: &pb.HandoverOffer{
+		Term:         l.core.election.term,
+		PayloadBytes: min(uncommittedBytes, l.core.config.Limits.UnappliedBytes) * uint64(len(candidates)),
 		TimeoutMs:    uint64(roundTrip.Milliseconds() / 2),
 	}}})
 }
@@ -127,7 +127,7 @@ func (c *Core) handleHandoverOffer(from uint64, offer *pb.HandoverOffer) {
 	}
 	c.startPingRound(offer.GetPayloadBytes(), func(roundTrip time.Duration) {
 		timeout := time.Duration(offer.GetTimeoutMs()) * time.Millisecond
-		if roundTrip > timeout || !c.startup.isRecovered || c.isDiskStalled() || c.shouldResign() {
+		if roundTrip > timeout || !c.startup.isRecovered || c.disk.isStalled() || c.shouldResign() {
 			return
 		}
 		c.config.Logger.Warn("replacing a slow leader", "leader", from, "leader_round_trip", 2*timeout, "round_trip", roundTrip)

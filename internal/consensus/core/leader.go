@@ -17,6 +17,8 @@ import (
 // leadership is the state of one term as the leader. Queued proposals are dropped with it: their origins propose
 // them again once they apply an entry of a later term.
 type leadership struct {
+	core *Core
+
 	queues [queueCount]payloadQueue
 	reads  rounds[remoteRead]
 	// readContext is the highest that Raft has put in a heartbeat.
@@ -73,33 +75,32 @@ func (q *payloadQueue) popPayload() []byte {
 
 // getFollowerProgress returns the last index that another replica acknowledged, and whether that is recent and near
 // the end of the log.
-func (c *Core) getFollowerProgress(followerID uint64) (matchIndex uint64, isCurrent bool) {
-	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == followerID && id != c.config.ID {
+func (l *leadership) getFollowerProgress(followerID uint64) (matchIndex uint64, isCurrent bool) {
+	l.core.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == followerID && id != l.core.config.ID {
 			matchIndex = progress.Match
 		}
 	})
-	isRecent := c.environment.Now()-c.leadership.getFollower(followerID).acknowledgedAt < c.config.ElectionTimeout
-	return matchIndex, matchIndex > 0 && isRecent && c.log.GetSizeAfter(matchIndex) <= 2*c.config.Limits.UnappliedBytes
+	isRecent := l.core.environment.Now()-l.getFollower(followerID).acknowledgedAt < l.core.config.ElectionTimeout
+	return matchIndex, matchIndex > 0 && isRecent && l.core.log.GetSizeAfter(matchIndex) <= 2*l.core.config.Limits.UnappliedBytes
 }
 
-func (c *Core) handleLeaderTimer(now time.Duration) {
-	leader := c.leadership
-	leader.unappliedTicks = slices.DeleteFunc(leader.unappliedTicks, func(index uint64) bool { return index <= c.state.applied.Index })
-	if now-leader.lastTickAt >= clock.TickInterval-TimerInterval/2 || c.isEarlyTickDue() {
-		leader.isTickDue = true
+func (l *leadership) handleTimer(now time.Duration) {
+	l.unappliedTicks = slices.DeleteFunc(l.unappliedTicks, func(index uint64) bool { return index <= l.core.state.applied.Index })
+	if now-l.lastTickAt >= clock.TickInterval-TimerInterval/2 || l.isEarlyTickDue() {
+		l.isTickDue = true
 	}
-	if c.shouldResign() {
-		c.startHandover(AnyVoter)
+	if l.core.shouldResign() {
+		l.core.startHandover(AnyVoter)
 	}
-	if now >= leader.heartbeatAt {
-		leader.heartbeatAt = now + c.getHeartbeatInterval() - TimerInterval/2
-		if now < leader.firstReplyAt {
-			c.stepRaft(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+	if now >= l.heartbeatAt {
+		l.heartbeatAt = now + l.core.getHeartbeatInterval() - TimerInterval/2
+		if now < l.firstReplyAt {
+			l.core.stepRaft(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 			return
 		}
-		c.node.Tick()
-		c.observeRole()
+		l.core.node.Tick()
+		l.core.observeRole()
 	}
 }
 
@@ -117,55 +118,53 @@ func (c *Core) handleForward(from uint64, forward *pb.Forward) {
 }
 
 // appendProposals moves queued proposals to the log. Refutations precede the tick that could close their window.
-func (c *Core) appendProposals() {
-	if c.isHandingOver() {
+func (l *leadership) appendProposals() {
+	if l.core.isHandingOver() {
 		return // Raft would drop them.
 	}
-	leader := c.leadership
 	var entries []*raftpb.Entry
 	// Under load, a refutation waits for the next batch of normal commands, but never for their backpressure.
-	if queue := &leader.queues[pb.Queue_QUEUE_REFUTATION]; queue.bytes > 0 && (leader.isTickDue || c.isDue(leader.lastAppendAt+c.scaleInterval(appendInterval))) {
+	if queue := &l.queues[pb.Queue_QUEUE_REFUTATION]; queue.bytes > 0 && (l.isTickDue || l.core.pacer.isDue(l.lastAppendAt+l.core.pacer.scaleInterval(appendInterval))) {
 		for queue.bytes > 0 {
 			entries = append(entries, &raftpb.Entry{Data: queue.popPayload()})
 		}
 	}
-	if queue := &leader.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && c.canChangeMembership() {
-		entry := c.createChangeEntry(queue.popPayload())
-		entries, leader.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2 || decodeEntry(entry).payload.GetRejoin() != nil
+	if queue := &l.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && l.canChangeMembership() {
+		entry := l.createChangeEntry(queue.popPayload())
+		entries, l.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2 || decodeEntry(entry).payload.GetRejoin() != nil
 	}
-	if leader.isTickDue {
-		entries = append(entries, c.createTickEntry())
-		tickIndex := c.log.GetLast().Index + uint64(len(entries))
-		leader.unappliedTicks = append(leader.unappliedTicks, tickIndex)
-		c.monitorLatency(tickIndex)
+	if l.isTickDue {
+		entries = append(entries, l.createTickEntry())
+		tickIndex := l.core.log.GetLast().Index + uint64(len(entries))
+		l.unappliedTicks = append(l.unappliedTicks, tickIndex)
+		l.monitorLatency(tickIndex)
 	}
-	entries = append(entries, c.takeNormalCommands(len(entries) > 0)...)
+	entries = append(entries, l.takeNormalCommands(len(entries) > 0)...)
 	if len(entries) > 0 {
-		c.stepRaft(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.ID, Entries: entries})
+		l.core.stepRaft(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.core.config.ID, Entries: entries})
 	}
 }
 
 // takeNormalCommands returns the next batch of normal commands, if one is due. A batch that shares the append of
 // other entries costs no fsync, so it may be early by one appendInterval.
-func (c *Core) takeNormalCommands(sharesAppend bool) (entries []*raftpb.Entry) {
-	leader := c.leadership
-	queue, dueAt := &leader.queues[pb.Queue_QUEUE_NORMAL], c.getNextAppendTime()
+func (l *leadership) takeNormalCommands(sharesAppend bool) (entries []*raftpb.Entry) {
+	queue, dueAt := &l.queues[pb.Queue_QUEUE_NORMAL], l.getNextAppendTime()
 	if sharesAppend {
-		dueAt -= c.scaleInterval(appendInterval)
+		dueAt -= l.core.pacer.scaleInterval(appendInterval)
 	}
-	if queue.bytes == 0 || !c.isDue(dueAt) || !c.canAppendNormalCommands() {
+	if queue.bytes == 0 || !l.core.pacer.isDue(dueAt) || !l.canAppendNormalCommands() {
 		return nil
 	}
 	initialBytes := queue.bytes
-	for queue.bytes > 0 && initialBytes-queue.bytes < c.getMaxAppendBytes() {
+	for queue.bytes > 0 && initialBytes-queue.bytes < l.getMaxAppendBytes() {
 		entries = append(entries, &raftpb.Entry{Data: queue.popPayload()})
 	}
-	c.recordAppend(initialBytes - queue.bytes)
+	l.recordAppend(initialBytes - queue.bytes)
 	return entries
 }
 
 // canChangeMembership implies Raft's own condition, under which it would replace the change by an empty entry.
-func (c *Core) canChangeMembership() bool {
-	return c.state.applied.Term == c.election.term && !c.leadership.isChangePending &&
-		len(c.state.membership.previousVoters) == 0
+func (l *leadership) canChangeMembership() bool {
+	return l.core.state.applied.Term == l.core.election.term && !l.isChangePending &&
+		len(l.core.state.membership.previousVoters) == 0
 }

@@ -107,14 +107,14 @@ func (m Membership) applyEntry(index uint64, entry decodedEntry) Membership {
 // createChangeEntry returns the entry for a proposed change. A stale change, or the promotion of a learner that has
 // not caught up, becomes a normal entry, which only answers its origin. Every configuration entry of a log thus takes
 // effect once it commits.
-func (c *Core) createChangeEntry(payload []byte) *raftpb.Entry {
+func (l *leadership) createChangeEntry(payload []byte) *raftpb.Entry {
 	entry := &raftpb.Entry{Data: payload}
 	change := changeFromProto(decodeEntry(entry).payload.GetMembershipChange())
-	voters := c.state.membership.WithChange(change).GetVoters()
-	if change.ExpectedIndex != c.state.membership.Index || !c.state.membership.allowsChange(change) {
+	voters := l.core.state.membership.WithChange(change).GetVoters()
+	if change.ExpectedIndex != l.core.state.membership.Index || !l.core.state.membership.allowsChange(change) {
 		return entry
 	}
-	if _, isCurrent := c.getFollowerProgress(change.Member.ID); !isCurrent && slices.Contains(voters, change.Member.ID) {
+	if _, isCurrent := l.getFollowerProgress(change.Member.ID); !isCurrent && slices.Contains(voters, change.Member.ID) {
 		return entry
 	}
 	confChange := change.toConfChange()

@@ -24,9 +24,19 @@ const (
 	applyRatePeriod          = 500 * time.Millisecond
 )
 
+// pacer decides when batches are due.
+type pacer struct {
+	config *Config
+	// appliedEntries counts the entries of the last applyRatePeriod.
+	appliedEntries decayingSum
+	flushDelay     time.Duration // the result of the current Flush
+	// lastAcknowledgement is the last one sent, until a repetition of it has been dropped.
+	lastAcknowledgement acknowledgement
+}
+
 // scaleInterval returns the value of interval at the current load.
-func (c *Core) scaleInterval(interval time.Duration) time.Duration {
-	rate := c.state.appliedEntries.getSum(c.environment.Now()) / applyRatePeriod.Seconds()
+func (p *pacer) scaleInterval(interval time.Duration) time.Duration {
+	rate := p.appliedEntries.getSum(p.config.Environment.Now()) / applyRatePeriod.Seconds()
 	busyShare := min(max(rate-minBusyRate, 0)/(maxBusyRate-minBusyRate), 1)
 	return interval + time.Duration(float64(interval)*busyShare*(maxIntervalScale-1))
 }
@@ -54,7 +64,7 @@ func (c *Core) suppressMessage(message *raftpb.Message) bool {
 		return c.leadership != nil &&
 			(c.isFollowerBacklogFull(message.GetTo()) || c.leadership.getFollower(message.GetTo()).suppressAppend(c.environment.Now(), message))
 	case raftpb.MsgAppResp:
-		return !message.GetReject() && c.suppressAcknowledgement(acknowledgement{term: message.GetTerm(), index: message.GetIndex()})
+		return !message.GetReject() && c.pacer.suppressAcknowledgement(acknowledgement{term: message.GetTerm(), index: message.GetIndex()})
 	case raftpb.MsgHeartbeat:
 		// Ticks serve as heartbeats for as long as the follower acknowledges them. A context marks a read round.
 		return c.leadership != nil && len(message.GetContext()) == 0 &&
@@ -76,10 +86,10 @@ func (f *follower) suppressAppend(now time.Duration, message *raftpb.Message) bo
 
 // suppressAcknowledgement drops the first repetition, which usually answers an append that only announced a commit.
 // A leader that has missed the original asks again.
-func (c *Core) suppressAcknowledgement(next acknowledgement) bool {
-	isRepeated := next == c.lastAcknowledgement
-	if c.lastAcknowledgement = next; isRepeated {
-		c.lastAcknowledgement = acknowledgement{}
+func (p *pacer) suppressAcknowledgement(next acknowledgement) bool {
+	isRepeated := next == p.lastAcknowledgement
+	if p.lastAcknowledgement = next; isRepeated {
+		p.lastAcknowledgement = acknowledgement{}
 	}
 	return isRepeated
 }
@@ -88,10 +98,10 @@ func (c *Core) suppressAcknowledgement(next acknowledgement) bool {
 const never time.Duration = math.MaxInt64
 
 // isDue reports whether dueAt has been reached. If not, the current Flush asks for another at that time.
-func (c *Core) isDue(dueAt time.Duration) bool {
-	delay := dueAt - c.environment.Now()
-	if delay > 0 && delay < steadyTimerInterval && (c.flushDelay == 0 || delay < c.flushDelay) {
-		c.flushDelay = delay
+func (p *pacer) isDue(dueAt time.Duration) bool {
+	delay := dueAt - p.config.Environment.Now()
+	if delay > 0 && delay < steadyTimerInterval && (p.flushDelay == 0 || delay < p.flushDelay) {
+		p.flushDelay = delay
 	}
 	return delay <= 0
 }

@@ -30,7 +30,7 @@ func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 	reply.Probe = probe
 	// A fence interrupts no write in a cluster that makes no progress, which may need the prober for its quorum.
 	reply.FenceDeferred = hasFenced && now-fencedAt < recovery.MinFenceInterval && c.getRefusal() == nil
-	c.runAfterSync(func() {
+	c.disk.runAfterSync(func() {
 		c.sendMessage(from, lanes.Raft, &pb.Message{Body: &pb.Message_ProbeReply{ProbeReply: reply}})
 	})
 }
@@ -40,8 +40,8 @@ func (c *Core) handleFetch(from uint64, fetch *pb.Fetch) {
 	c.sendMessage(from, lanes.Log, &pb.Message{Body: &pb.Message_FetchReply{FetchReply: reply}})
 }
 
-func (c *Core) handleRecoveryReply(from uint64, message *pb.Message) {
-	switch procedure := c.startup.recovery; {
+func (s *startup) handleRecoveryReply(from uint64, message *pb.Message) {
+	switch procedure := s.recovery; {
 	case procedure == nil:
 	case message.GetProbeReply() != nil:
 		procedure.HandleProbeReply(from, message.GetProbeReply())
@@ -104,5 +104,5 @@ func (h recoveryHost) SendFetch(to uint64, fetch *pb.Fetch) {
 }
 
 func (h recoveryHost) InstallSnapshot(source uint64, done func(error)) {
-	h.core.installSnapshot(source, done)
+	h.core.installation.installSnapshot(source, done)
 }

@@ -48,6 +48,8 @@ type forward struct {
 }
 
 type proposals struct {
+	core *Core
+
 	byID map[uint64]*proposal
 	// ordered is in order of creation. It and unsent may still hold resolved proposals.
 	ordered       []*proposal
@@ -65,129 +67,126 @@ func (c *Core) ProposeCommand(priority Priority, command []byte, done func(resul
 	if priority == PriorityRefutation {
 		queue = pb.Queue_QUEUE_REFUTATION
 	}
-	c.addProposal(queue, &pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_Command{Command: command}}, done)
+	c.proposals.addProposal(queue, &pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_Command{Command: command}}, done)
 }
 
 // ChangeMembership is like ProposeCommand. A nil error means that the entry was applied; Status shows whether the change
 // took effect.
 func (c *Core) ChangeMembership(change MembershipChange, done func(error)) {
 	payload := &pb.Payload{Body: &pb.Payload_MembershipChange{MembershipChange: change.toProto()}}
-	c.addProposal(pb.Queue_QUEUE_MEMBERSHIP, payload, func(_ any, err error) { done(err) })
+	c.proposals.addProposal(pb.Queue_QUEUE_MEMBERSHIP, payload, func(_ any, err error) { done(err) })
 }
 
-func (c *Core) addProposal(queue pb.Queue, payload *pb.Payload, done func(any, error)) {
-	if err := c.getRefusal(); err != nil {
+func (p *proposals) addProposal(queue pb.Queue, payload *pb.Payload, done func(any, error)) {
+	if err := p.core.getRefusal(); err != nil {
 		done(nil, err)
 		return
 	}
-	c.queueProposal(queue, payload, done)
+	p.queueProposal(queue, payload, done)
 }
 
-func (c *Core) queueProposal(queue pb.Queue, payload *pb.Payload, done func(any, error)) {
-	all := &c.proposals
-	if limit := c.config.Limits.PendingBytes; all.bytes[queue] >= limit {
-		c.state.isHealthy = c.state.isHealthy && queue != pb.Queue_QUEUE_REFUTATION
-		done(nil, apierror.New(apierror.Overloaded, "replica %d has reached its limit of %d bytes of pending writes", c.config.ID, limit))
+func (p *proposals) queueProposal(queue pb.Queue, payload *pb.Payload, done func(any, error)) {
+	if limit := p.core.config.Limits.PendingBytes; p.bytes[queue] >= limit {
+		p.core.state.isHealthy = p.core.state.isHealthy && queue != pb.Queue_QUEUE_REFUTATION
+		done(nil, apierror.New(apierror.Overloaded, "replica %d has reached its limit of %d bytes of pending writes", p.core.config.ID, limit))
 		return
 	}
-	payload.OriginId, payload.ProposalId = c.config.ID, c.createID()
-	added := &proposal{id: payload.GetProposalId(), queue: queue, payload: mustMarshal(payload), createdAt: c.environment.Now(), done: done}
-	all.byID[added.id] = added
-	all.ordered, all.unsent[queue] = append(all.ordered, added), append(all.unsent[queue], added)
-	all.bytes[queue] += raftlog.GetEntrySize(added.payload)
+	payload.OriginId, payload.ProposalId = p.core.config.ID, p.core.createID()
+	added := &proposal{id: payload.GetProposalId(), queue: queue, payload: mustMarshal(payload), createdAt: p.core.environment.Now(), done: done}
+	p.byID[added.id] = added
+	p.ordered, p.unsent[queue] = append(p.ordered, added), append(p.unsent[queue], added)
+	p.bytes[queue] += raftlog.GetEntrySize(added.payload)
 }
 
-func (c *Core) forwardProposals() {
-	if c.election.leaderID == raft.None {
+func (p *proposals) forwardProposals() {
+	if p.core.election.leaderID == raft.None {
 		return
 	}
-	c.forwardQueue(pb.Queue_QUEUE_REFUTATION, lanes.Refutation)
-	c.forwardQueue(pb.Queue_QUEUE_MEMBERSHIP, lanes.Raft)
-	isLocal := c.leadership != nil
-	if len(c.proposals.unsent[pb.Queue_QUEUE_NORMAL]) > 0 && (isLocal || c.isDue(c.proposals.nextForwardAt)) {
-		c.proposals.nextForwardAt = c.environment.Now() + c.scaleInterval(forwardInterval)
-		c.forwardQueue(pb.Queue_QUEUE_NORMAL, lanes.Forward)
+	p.forwardQueue(pb.Queue_QUEUE_REFUTATION, lanes.Refutation)
+	p.forwardQueue(pb.Queue_QUEUE_MEMBERSHIP, lanes.Raft)
+	isLocal := p.core.leadership != nil
+	if len(p.unsent[pb.Queue_QUEUE_NORMAL]) > 0 && (isLocal || p.core.pacer.isDue(p.nextForwardAt)) {
+		p.nextForwardAt = p.core.environment.Now() + p.core.pacer.scaleInterval(forwardInterval)
+		p.forwardQueue(pb.Queue_QUEUE_NORMAL, lanes.Forward)
 	}
 }
 
-func (c *Core) forwardQueue(queue pb.Queue, lane lanes.Lane) {
-	unsent := slices.DeleteFunc(c.proposals.unsent[queue], (*proposal).isResolved)
-	c.proposals.unsent[queue] = nil
+func (p *proposals) forwardQueue(queue pb.Queue, lane lanes.Lane) {
+	unsent := slices.DeleteFunc(p.unsent[queue], (*proposal).isResolved)
+	p.unsent[queue] = nil
 	if len(unsent) == 0 {
 		return
 	}
-	sent := &forward{id: c.createID(), term: c.election.term, sentAt: c.environment.Now(), proposals: unsent}
+	sent := &forward{id: p.core.createID(), term: p.core.election.term, sentAt: p.core.environment.Now(), proposals: unsent}
 	message := &pb.Forward{Term: sent.term, Queue: queue, ForwardId: sent.id, Payloads: make([][]byte, len(unsent))}
 	for i, pending := range unsent {
 		pending.forward, message.Payloads[i] = sent, pending.payload
 	}
-	c.proposals.unconfirmed = append(c.proposals.unconfirmed, sent)
-	c.sendMessage(c.election.leaderID, lane, &pb.Message{Body: &pb.Message_Forward{Forward: message}})
+	p.unconfirmed = append(p.unconfirmed, sent)
+	p.core.sendMessage(p.core.election.leaderID, lane, &pb.Message{Body: &pb.Message_Forward{Forward: message}})
 }
 
-func (c *Core) handleForwardReceipt(receipt *pb.ForwardReceipt) {
-	c.proposals.unconfirmed = slices.DeleteFunc(c.proposals.unconfirmed, func(sent *forward) bool {
+func (p *proposals) handleForwardReceipt(receipt *pb.ForwardReceipt) {
+	p.unconfirmed = slices.DeleteFunc(p.unconfirmed, func(sent *forward) bool {
 		return sent.id == receipt.GetForwardId()
 	})
 }
 
 // requeueLostProposals runs after the applied term has increased.
-func (c *Core) requeueLostProposals() {
-	all := &c.proposals
-	isLost := func(sent *forward) bool { return sent != nil && sent.term < c.state.applied.Term }
-	all.unconfirmed = slices.DeleteFunc(all.unconfirmed, isLost)
-	for _, pending := range all.ordered {
+func (p *proposals) requeueLostProposals() {
+	isLost := func(sent *forward) bool { return sent != nil && sent.term < p.core.state.applied.Term }
+	p.unconfirmed = slices.DeleteFunc(p.unconfirmed, isLost)
+	for _, pending := range p.ordered {
 		if isLost(pending.forward) {
 			pending.forward = nil
-			all.unsent[pending.queue] = append(all.unsent[pending.queue], pending)
+			p.unsent[pending.queue] = append(p.unsent[pending.queue], pending)
 		}
 	}
 }
 
 // expireProposals handles what getRefusal cannot see: a lost forward, and a queue that moves too slowly.
-func (c *Core) expireProposals(now time.Duration) {
-	all := &c.proposals
-	for len(all.unconfirmed) > 0 && now-all.unconfirmed[0].sentAt >= c.getProgressTimeout() {
-		err := apierror.New(apierror.NoQuorum, "replica %d got no receipt from the leader", c.config.ID)
-		for _, pending := range all.unconfirmed[0].proposals {
-			c.failProposal(pending, err)
+func (p *proposals) expireProposals(now time.Duration) {
+	for len(p.unconfirmed) > 0 && now-p.unconfirmed[0].sentAt >= p.core.getProgressTimeout() {
+		err := apierror.New(apierror.NoQuorum, "replica %d got no receipt from the leader", p.core.config.ID)
+		for _, pending := range p.unconfirmed[0].proposals {
+			p.failProposal(pending, err)
 		}
-		all.unconfirmed = all.unconfirmed[1:]
+		p.unconfirmed = p.unconfirmed[1:]
 	}
-	for _, pending := range all.ordered {
+	for _, pending := range p.ordered {
 		if now-pending.createdAt < requestTimeout {
 			break
 		}
-		c.failProposal(pending, c.createTimeoutError())
+		p.failProposal(pending, p.core.createTimeoutError())
 	}
-	all.ordered = slices.DeleteFunc(all.ordered, (*proposal).isResolved)
+	p.ordered = slices.DeleteFunc(p.ordered, (*proposal).isResolved)
 }
 
-func (c *Core) failProposals(cause error) {
-	for _, pending := range c.proposals.ordered {
-		c.failProposal(pending, cause)
+func (p *proposals) failProposals(cause error) {
+	for _, pending := range p.ordered {
+		p.failProposal(pending, cause)
 	}
 }
 
-func (c *Core) failProposal(pending *proposal, cause error) {
+func (p *proposals) failProposal(pending *proposal, cause error) {
 	if pending.isResolved() {
 		return
 	}
-	c.state.isHealthy = c.state.isHealthy && pending.queue != pb.Queue_QUEUE_REFUTATION
+	p.core.state.isHealthy = p.core.state.isHealthy && pending.queue != pb.Queue_QUEUE_REFUTATION
 	if pending.forward != nil {
 		cause = apierror.New(apierror.OutcomeUnknown, "the write was sent to a leader and may still commit: %v", cause)
 	}
-	c.resolveProposal(pending, nil, cause)
+	p.resolveProposal(pending, nil, cause)
 }
 
 // resolveProposal ignores nil, which stands for a proposal that has failed before it was applied.
-func (c *Core) resolveProposal(pending *proposal, result any, err error) {
+func (p *proposals) resolveProposal(pending *proposal, result any, err error) {
 	if pending == nil {
 		return
 	}
 	done := pending.done
-	delete(c.proposals.byID, pending.id)
-	c.proposals.bytes[pending.queue] -= raftlog.GetEntrySize(pending.payload)
+	delete(p.byID, pending.id)
+	p.bytes[pending.queue] -= raftlog.GetEntrySize(pending.payload)
 	pending.payload, pending.forward, pending.done = nil, nil, nil
 	done(result, err)
 }

@@ -74,11 +74,11 @@ func (c *Core) handleRaftMessage(from uint64, envelope *pb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgSnap:
 		if isCurrent {
-			c.handleSnapshotNotice(from, message.GetSnapshot().GetMetadata())
+			c.installation.handleSnapshotNotice(from, message.GetSnapshot().GetMetadata())
 		}
 		return
 	case raftpb.MsgApp:
-		if c.isApplyBacklogFull() {
+		if c.state.isApplyBacklogFull() {
 			return
 		}
 	case raftpb.MsgHeartbeat:
@@ -112,7 +112,7 @@ func (c *Core) processReady(ready raft.Ready) {
 			c.log.Append(message.GetEntries())
 			if message.Term != nil {
 				c.log.Term, c.log.Vote = message.GetTerm(), message.GetVote()
-				c.advanceCommitIndex(message.GetCommit())
+				c.quorum.advanceCommitIndex(message.GetCommit())
 			}
 			c.deliverAfterSync(message.GetResponses())
 		case raftpb.MsgStorageApply: // applyCommitted reads the log instead.
@@ -134,7 +134,7 @@ func (c *Core) deliverAfterSync(messages []*raftpb.Message) {
 		return
 	}
 	node := c.node
-	c.runAfterSync(func() {
+	c.disk.runAfterSync(func() {
 		if c.node != node {
 			return
 		}
@@ -165,7 +165,7 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 	}
 	envelope := &pb.Message{Body: &pb.Message_Raft{Raft: mustMarshal(message)}}
 	if c.leadership != nil {
-		envelope.ContactAgeMs = uint64(c.getContactAge(message.GetTo()).Milliseconds())
+		envelope.ContactAgeMs = uint64(c.quorum.getContactAge(message.GetTo()).Milliseconds())
 		envelope.CommitIndex = c.log.CommitIndex
 		if readContext, _ := decodeReadContext(message); message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() == c.election.term {
 			c.leadership.readContext = max(c.leadership.readContext, readContext)

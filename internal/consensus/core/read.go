@@ -18,6 +18,8 @@ const unknownIndex = math.MaxUint64
 // reads holds this replica's linearizable reads. They are batched twice: each replica asks the leader once for all
 // of its readers, and the leader confirms its leadership once for all replicas.
 type reads struct {
+	core *Core
+
 	pending []*read // in order of creation, and therefore of index
 	rounds  rounds[*read]
 	poll    termPoll
@@ -43,28 +45,28 @@ func (c *Core) Read(started func() (readerCount int), done func(appliedIndex uin
 		done(0, err)
 		return
 	}
-	c.addRead(started, done)
+	c.reads.addRead(started, done)
 }
 
-func (c *Core) addRead(started func() int, done func(uint64, error)) {
-	added := &read{createdAt: c.environment.Now(), index: unknownIndex, started: started, done: done}
-	c.reads.pending = append(c.reads.pending, added)
-	c.reads.rounds.addReader(added)
+func (r *reads) addRead(started func() int, done func(uint64, error)) {
+	added := &read{createdAt: r.core.environment.Now(), index: unknownIndex, started: started, done: done}
+	r.pending = append(r.pending, added)
+	r.rounds.addReader(added)
 }
 
-func (c *Core) requestReadIndex() {
+func (r *reads) requestReadIndex() {
 	// Only a busy replica paces its own rounds, whose readers then wait for Apply anyway.
-	earliest := c.reads.rounds.lastSentAt + c.scaleInterval(appendInterval) - appendInterval
-	if c.election.leaderID == raft.None || !c.isDue(max(c.reads.rounds.getNextRoundTime(), earliest)) {
+	earliest := r.rounds.lastSentAt + r.core.pacer.scaleInterval(appendInterval) - appendInterval
+	if r.core.election.leaderID == raft.None || !r.core.pacer.isDue(max(r.rounds.getNextRoundTime(), earliest)) {
 		return
 	}
-	for _, unsent := range c.reads.rounds.unsent {
-		c.reads.poll.addCredit(unsent.started(), c.environment.Now()-c.reads.rounds.lastSentAt)
+	for _, unsent := range r.rounds.unsent {
+		r.poll.addCredit(unsent.started(), r.core.environment.Now()-r.rounds.lastSentAt)
 	}
-	request := &pb.ReadRequest{RoundId: c.createID()}
-	c.reads.rounds.startRound(c.environment.Now(), request.GetRoundId())
-	if !c.startPoll(request.GetRoundId()) {
-		c.sendMessage(c.election.leaderID, lanes.Raft, &pb.Message{Body: &pb.Message_ReadRequest{ReadRequest: request}})
+	request := &pb.ReadRequest{RoundId: r.core.createID()}
+	r.rounds.startRound(r.core.environment.Now(), request.GetRoundId())
+	if !r.startPoll(request.GetRoundId()) {
+		r.core.sendMessage(r.core.election.leaderID, lanes.Raft, &pb.Message{Body: &pb.Message_ReadRequest{ReadRequest: request}})
 	}
 }
 
@@ -76,13 +78,13 @@ func (c *Core) handleReadRequest(from uint64, request *pb.ReadRequest) {
 
 // confirmReads starts a ReadIndex round, but not before the leader has committed an entry of its own term. Raft
 // would hold the request until then, even beyond the end of the term.
-func (c *Core) confirmReads() {
-	rounds := &c.leadership.reads
-	committed, _ := c.log.GetEntryID(c.log.CommitIndex)
-	if committed.Term == c.election.term && c.isDue(max(rounds.getNextRoundTime(), rounds.lastSentAt+readIndexInterval)) {
-		id := c.createID()
-		rounds.startRound(c.environment.Now(), id)
-		c.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, id))
+func (l *leadership) confirmReads() {
+	rounds := &l.reads
+	committed, _ := l.core.log.GetEntryID(l.core.log.CommitIndex)
+	if committed.Term == l.core.election.term && l.core.pacer.isDue(max(rounds.getNextRoundTime(), rounds.lastSentAt+readIndexInterval)) {
+		id := l.core.createID()
+		rounds.startRound(l.core.environment.Now(), id)
+		l.core.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, id))
 	}
 }
 
@@ -96,42 +98,42 @@ func (c *Core) handleConfirmedRead(confirmed raft.ReadState) {
 	}
 }
 
-func (c *Core) handleReadReply(reply *pb.ReadReply) {
-	for _, answered := range c.reads.rounds.finishRound(reply.GetRoundId()) {
+func (r *reads) handleReadReply(reply *pb.ReadReply) {
+	for _, answered := range r.rounds.finishRound(reply.GetRoundId()) {
 		answered.index = reply.GetIndex()
 	}
-	c.requestReadIndex() // Otherwise the next round would be sent only after the released readers had run.
-	c.releaseReads()
+	r.requestReadIndex() // Otherwise the next round would be sent only after the released readers had run.
+	r.releaseReads()
 }
 
-func (c *Core) releaseReads() {
-	c.finishReads(func(pending *read) bool { return pending.index <= c.state.applied.Index }, nil)
+func (r *reads) releaseReads() {
+	r.finishReads(func(pending *read) bool { return pending.index <= r.core.state.applied.Index }, nil)
 }
 
-func (c *Core) expireReads(now time.Duration) {
-	if c.reads.rounds.hasUnansweredRound(now - c.getProgressTimeout()) {
-		c.failReads(c.createNoQuorumError())
+func (r *reads) expireReads(now time.Duration) {
+	if r.rounds.hasUnansweredRound(now - r.core.getProgressTimeout()) {
+		r.failReads(r.core.quorum.createNoQuorumError())
 	}
 	isExpired := func(pending *read) bool { return now-pending.createdAt >= requestTimeout }
-	if len(c.reads.pending) > 0 && isExpired(c.reads.pending[0]) {
-		c.finishReads(isExpired, c.createTimeoutError())
+	if len(r.pending) > 0 && isExpired(r.pending[0]) {
+		r.finishReads(isExpired, r.core.createTimeoutError())
 	}
 }
 
-func (c *Core) failReads(cause error) {
-	c.reads.rounds = rounds[*read]{}
-	c.finishReads(func(*read) bool { return true }, cause)
+func (r *reads) failReads(cause error) {
+	r.rounds = rounds[*read]{}
+	r.finishReads(func(*read) bool { return true }, cause)
 }
 
 // finishReads answers the longest prefix of the pending reads for which isFinished holds.
-func (c *Core) finishReads(isFinished func(*read) bool, err error) {
-	pending := c.reads.pending
+func (r *reads) finishReads(isFinished func(*read) bool, err error) {
+	pending := r.pending
 	count := slices.IndexFunc(pending, func(candidate *read) bool { return !isFinished(candidate) })
 	if count < 0 {
 		count = len(pending)
 	}
-	c.reads.pending = pending[count:]
+	r.pending = pending[count:]
 	for _, finished := range pending[:count] {
-		finished.done(c.state.applied.Index, err)
+		finished.done(r.core.state.applied.Index, err)
 	}
 }

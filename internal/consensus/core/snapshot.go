@@ -27,6 +27,8 @@ var errReplayFailed = errors.New("apply the entries that follow the snapshot")
 
 // installation tracks the replacement of the state by a snapshot.
 type installation struct {
+	core *Core
+
 	snapshot Snapshot // nil unless one is in transit
 	// err is the failure of the last attempt, until an attempt succeeds or the replica recovers without one.
 	err error
@@ -55,55 +57,55 @@ func (c *Core) ReadCommitted(afterIndex uint64) *pb.LogChunk {
 
 // handleSnapshotNotice reacts to a leader that has compacted its log through base. The message never reaches Raft:
 // the replica stops Raft and pulls a snapshot, exactly as in recovery.
-func (c *Core) handleSnapshotNotice(leaderID uint64, base *raftpb.SnapshotMetadata) {
+func (i *installation) handleSnapshotNotice(leaderID uint64, base *raftpb.SnapshotMetadata) {
 	id := raftlog.EntryID{Term: base.GetTerm(), Index: base.GetIndex()}
-	if id.Index <= c.log.CommitIndex || c.log.Contains(id) || c.state.isBusy || c.environment.Now() < c.state.retryAt {
+	if id.Index <= i.core.log.CommitIndex || i.core.log.Contains(id) || i.core.state.isBusy || i.core.environment.Now() < i.core.state.retryAt {
 		return // The leader repeats the notice for as long as it is needed.
 	}
-	c.installSnapshot(leaderID, func(error) { c.state.retryAt = c.environment.Now() + retryInterval })
-	c.startup.isRecovered = false
-	c.stopRaft()
+	i.installSnapshot(leaderID, func(error) { i.core.state.retryAt = i.core.environment.Now() + retryInterval })
+	i.core.startup.isRecovered = false
+	i.core.stopRaft()
 }
 
-func (c *Core) installSnapshot(source uint64, done func(error)) {
+func (i *installation) installSnapshot(source uint64, done func(error)) {
 	finish := func(err error) {
-		if err != nil && (c.installation.err == nil || c.installation.snapshot != nil) { // logStartupProgress repeats a refusal.
-			c.config.Logger.Warn("could not install a snapshot", "source", source, "error", err)
+		if err != nil && (i.err == nil || i.snapshot != nil) { // logProgress repeats a refusal.
+			i.core.config.Logger.Warn("could not install a snapshot", "source", source, "error", err)
 		}
-		c.installation = installation{err: err}
+		i.snapshot, i.err = nil, err
 		done(err)
 	}
 	var snapshot Snapshot
-	minIndex := c.log.CommitIndex + 1
-	c.startStateJob(func() (err error) {
-		snapshot, err = c.environment.OpenSnapshot(source, minIndex)
+	minIndex := i.core.log.CommitIndex + 1
+	i.core.state.startJob(func() (err error) {
+		snapshot, err = i.core.environment.OpenSnapshot(source, minIndex)
 		return err
 	}, func(err error) {
 		if err != nil {
 			finish(err)
 			return
 		}
-		c.config.Logger.Info("copying a snapshot", "source", source, "commit_index", c.log.CommitIndex)
-		c.startRestore(snapshot, finish)
+		i.core.config.Logger.Info("copying a snapshot", "source", source, "commit_index", i.core.log.CommitIndex)
+		i.startRestore(snapshot, finish)
 	})
 }
 
-func (c *Core) startRestore(snapshot Snapshot, done func(error)) {
-	c.installation.snapshot = snapshot
-	c.startStateJob(func() error {
+func (i *installation) startRestore(snapshot Snapshot, done func(error)) {
+	i.snapshot = snapshot
+	i.core.state.startJob(func() error {
 		defer snapshot.Close()
-		if err := c.config.StateMachine.RestoreSnapshot(snapshot); err != nil {
+		if err := i.core.config.StateMachine.RestoreSnapshot(snapshot); err != nil {
 			return err
 		}
-		if err := c.config.replayLog(snapshot); err != nil {
+		if err := i.core.config.replayLog(snapshot); err != nil {
 			return fmt.Errorf("%w: %w", errReplayFailed, err)
 		}
 		return nil
 	}, func(err error) {
 		if err == nil {
-			err = c.loadApplied()
+			err = i.core.state.loadApplied()
 		} else if errors.Is(err, errReplayFailed) {
-			c.handleStateFailure(err)
+			i.core.state.handleFailure(err)
 		}
 		done(err)
 	})

@@ -14,6 +14,8 @@ const progressLogInterval = 5 * time.Second
 // then the repair of bodies. Every seal that counted on a body write of an earlier run has a term below the fence,
 // or a membership index below the replica's Rejoin entry. So it is applied before the repair, or rejected as stale.
 type startup struct {
+	core *Core
+
 	recovery *recovery.Procedure // nil once the log can be trusted
 	// isCatchingUp is true during the first read and the repair of bodies.
 	isCatchingUp, isCopyingBodies bool
@@ -43,9 +45,9 @@ func (c *Core) Vouch() error {
 	return nil
 }
 
-func (c *Core) startRecovery() {
-	c.startup.isRecovered, c.startup.logAt = false, c.environment.Now()+progressLogInterval
-	c.startup.recovery = recovery.Start(c.config.ID, c.log, recoveryHost{Environment: c.environment, core: c})
+func (s *startup) startRecovery() {
+	s.isRecovered, s.logAt = false, s.core.environment.Now()+progressLogInterval
+	s.recovery = recovery.Start(s.core.config.ID, s.core.log, recoveryHost{Environment: s.core.environment, core: s.core})
 }
 
 // handleLostEntries reacts to a leader that counts entries which the log lacks. That is possible only after a
@@ -56,62 +58,62 @@ func (c *Core) handleLostEntries() {
 	c.stopRaft()
 }
 
-func (c *Core) handleStateFailure(err error) {
-	if c.state.err == nil {
-		c.config.Logger.Error("refusing requests until the state can be stored", "error", err)
+func (s *state) handleFailure(err error) {
+	if s.err == nil {
+		s.core.config.Logger.Error("refusing requests until the state can be stored", "error", err)
 	}
-	c.state.err, c.state.retryAt = err, c.environment.Now()+retryInterval
-	c.startup.isRecovered = false
-	c.stopRaft()
+	s.err, s.retryAt = err, s.core.environment.Now()+retryInterval
+	s.core.startup.isRecovered = false
+	s.core.stopRaft()
 }
 
-func (c *Core) advanceStartup() {
-	if procedure := c.startup.recovery; procedure != nil && procedure.IsDone() {
-		c.startup.recovery, c.startup.needsRejoinEntry = nil, procedure.HasSkippedFence()
+func (s *startup) advanceStartup() {
+	if procedure := s.recovery; procedure != nil && procedure.IsDone() {
+		s.recovery, s.needsRejoinEntry = nil, procedure.HasSkippedFence()
 	}
 	switch {
-	case c.node != nil:
-		c.catchUp()
-	case c.state.isBusy || c.startup.recovery != nil:
-	case c.state.err != nil:
-		c.reopenState()
-	case !c.log.Complete:
-		c.startRecovery()
-	case c.isLogDurable():
-		c.startRaft()
-		c.catchUp()
+	case s.core.node != nil:
+		s.catchUp()
+	case s.core.state.isBusy || s.recovery != nil:
+	case s.core.state.err != nil:
+		s.core.state.reopenState()
+	case !s.core.log.Complete:
+		s.startRecovery()
+	case s.core.disk.isDurable():
+		s.core.startRaft()
+		s.catchUp()
 	}
 }
 
-func (c *Core) reopenState() {
-	if c.environment.Now() < c.state.retryAt {
+func (s *state) reopenState() {
+	if s.core.environment.Now() < s.retryAt {
 		return
 	}
-	c.startStateJob(c.config.StateMachine.Reopen, func(err error) {
+	s.startJob(s.core.config.StateMachine.Reopen, func(err error) {
 		if err == nil {
-			err = c.loadApplied()
+			err = s.loadApplied()
 		}
 		if err != nil {
-			c.handleStateFailure(err)
+			s.handleFailure(err)
 			return
 		}
-		c.state.err = nil
+		s.err = nil
 	})
 }
 
-func (c *Core) catchUp() {
-	if c.startup.isRecovered || c.startup.isCatchingUp || c.state.isLagging || c.environment.Now() < c.startup.retryAt {
+func (s *startup) catchUp() {
+	if s.isRecovered || s.isCatchingUp || s.core.state.isLagging || s.core.environment.Now() < s.retryAt {
 		return
 	}
-	node := c.node
+	node := s.core.node
 	finish := func(err error) {
-		c.startup.isCatchingUp, c.startup.isCopyingBodies = false, false
+		s.isCatchingUp, s.isCopyingBodies = false, false
 		if err != nil {
-			c.config.Logger.Warn("the replica has not caught up yet", "error", err)
-			c.startup.retryAt = c.environment.Now() + retryInterval
-		} else if node == c.node {
-			c.config.Logger.Info("recovered", "applied_index", c.state.applied.Index, "term", c.log.Term)
-			c.startup.isRecovered, c.installation.err = true, nil
+			s.core.config.Logger.Warn("the replica has not caught up yet", "error", err)
+			s.retryAt = s.core.environment.Now() + retryInterval
+		} else if node == s.core.node {
+			s.core.config.Logger.Info("recovered", "applied_index", s.core.state.applied.Index, "term", s.core.log.Term)
+			s.isRecovered, s.core.installation.err = true, nil
 		}
 	}
 	copyBodies := func(_ any, err error) {
@@ -119,43 +121,43 @@ func (c *Core) catchUp() {
 			finish(err)
 			return
 		}
-		c.startup.isCopyingBodies, c.startup.needsRejoinEntry = true, false
-		c.environment.StartJob(WorkerBodies, c.environment.CopyBodies, finish)
+		s.isCopyingBodies, s.needsRejoinEntry = true, false
+		s.core.environment.StartJob(WorkerBodies, s.core.environment.CopyBodies, finish)
 	}
-	c.startup.isCatchingUp = true
-	c.addRead(func() int { return 0 }, func(_ uint64, err error) {
-		if err == nil && c.startup.needsRejoinEntry {
-			c.queueProposal(pb.Queue_QUEUE_MEMBERSHIP, &pb.Payload{Body: &pb.Payload_Rejoin{Rejoin: &pb.Rejoin{}}}, copyBodies)
+	s.isCatchingUp = true
+	s.core.reads.addRead(func() int { return 0 }, func(_ uint64, err error) {
+		if err == nil && s.needsRejoinEntry {
+			s.core.proposals.queueProposal(pb.Queue_QUEUE_MEMBERSHIP, &pb.Payload{Body: &pb.Payload_Rejoin{Rejoin: &pb.Rejoin{}}}, copyBodies)
 			return
 		}
 		copyBodies(nil, err)
 	})
 }
 
-func (c *Core) logStartupProgress(now time.Duration) {
-	if !c.startup.isRecovered && now >= c.startup.logAt {
-		c.startup.logAt = now + progressLogInterval
-		if procedure := c.startup.recovery; procedure != nil && procedure.GetRefusal() != nil {
-			c.config.Logger.Error("the replica cannot join the cluster", "error", procedure.GetRefusal())
+func (s *startup) logProgress(now time.Duration) {
+	if !s.isRecovered && now >= s.logAt {
+		s.logAt = now + progressLogInterval
+		if procedure := s.recovery; procedure != nil && procedure.GetRefusal() != nil {
+			s.core.config.Logger.Error("the replica cannot join the cluster", "error", procedure.GetRefusal())
 			return
 		}
-		c.config.Logger.Info("still recovering", "reason", c.describeStartup())
+		s.core.config.Logger.Info("still recovering", "reason", s.describeStartup())
 	}
 }
 
-func (c *Core) describeStartup() string {
-	return c.describeStartupStep() + c.installation.describeProgress()
+func (s *startup) describeStartup() string {
+	return s.describeStartupStep() + s.core.installation.describeProgress()
 }
 
-func (c *Core) describeStartupStep() string {
+func (s *startup) describeStartupStep() string {
 	switch {
-	case c.startup.recovery != nil:
-		return c.startup.recovery.Describe()
-	case c.installation.snapshot != nil || c.installation.err != nil:
+	case s.recovery != nil:
+		return s.recovery.Describe()
+	case s.core.installation.snapshot != nil || s.core.installation.err != nil:
 		return "copying a snapshot from the leader"
-	case c.node == nil:
+	case s.core.node == nil:
 		return "writing its log"
-	case c.startup.isCopyingBodies:
+	case s.isCopyingBodies:
 		return "copying missing bodies"
 	default:
 		return "waiting for a leader and applying the log"

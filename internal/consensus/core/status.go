@@ -79,40 +79,40 @@ func (c *Core) getRole() bcrv1.ReplicaRole {
 
 // getRefusal returns why the replica takes no request, or nil.
 func (c *Core) getRefusal() error {
-	id, hasQuorum := c.config.ID, c.environment.Now() < c.getQuorumDeadline()
+	id, hasQuorum := c.config.ID, c.environment.Now() < c.quorum.getDeadline()
 	switch {
 	case c.disk.err != nil:
 		return apierror.New(apierror.StorageFailure, "replica %d cannot %v", id, c.disk.err)
 	case c.state.err != nil:
 		return apierror.New(apierror.StorageFailure, "replica %d cannot store its state: %v", id, c.state.err)
 	case c.node == nil || !c.startup.isRecovered:
-		return apierror.New(apierror.Recovering, "replica %d is recovering: %s", id, c.describeStartup())
+		return apierror.New(apierror.Recovering, "replica %d is recovering: %s", id, c.startup.describeStartup())
 	case hasQuorum && c.getStallDuration() < c.getProgressTimeout():
 		if c.state.isLagging {
 			return apierror.New(apierror.Recovering, "replica %d is catching up on the log", id)
 		}
 		return nil
-	case c.isDiskStalled() || c.isUnresponsive():
+	case c.disk.isStalled() || c.isUnresponsive():
 		return apierror.New(apierror.StorageFailure, "the disk of replica %d is stalled", id)
 	case hasQuorum:
 		return apierror.New(apierror.Overloaded, "replica %d is behind in applying the log", id)
 	default:
-		return c.createNoQuorumError()
+		return c.quorum.createNoQuorumError()
 	}
 }
 
-func (c *Core) getApplyDuration() time.Duration {
-	if !c.state.isBusy {
+func (s *state) getApplyDuration() time.Duration {
+	if !s.isBusy {
 		return 0
 	}
-	return c.environment.Now() - c.state.jobStartedAt
+	return s.core.environment.Now() - s.jobStartedAt
 }
 
-func (c *Core) isApplyStalled() bool { return c.getApplyDuration() >= applyStallTimeout }
+func (s *state) isApplyStalled() bool { return s.getApplyDuration() >= applyStallTimeout }
 
 // getStallDuration returns how long the current log write or Apply has taken, whichever is longer.
 func (c *Core) getStallDuration() time.Duration {
-	return max(c.getWriteDuration(), c.getApplyDuration())
+	return max(c.disk.getWriteDuration(), c.state.getApplyDuration())
 }
 
 func (c *Core) isUnresponsive() bool { return c.getStallDuration() >= unresponsiveTimeout }
@@ -129,11 +129,11 @@ func (c *Core) expireRequests(now time.Duration) {
 			c.failRequests(err)
 		}
 	}
-	c.expireProposals(now)
-	c.expireReads(now)
+	c.proposals.expireProposals(now)
+	c.reads.expireReads(now)
 }
 
 func (c *Core) failRequests(cause error) {
-	c.failProposals(cause)
-	c.failReads(cause)
+	c.proposals.failProposals(cause)
+	c.reads.failReads(cause)
 }

@@ -45,8 +45,8 @@ func (p *termPoll) addCredit(readerCount int, sinceLastRound time.Duration) {
 }
 
 // startPoll polls for the round that has just started, unless it has too few readers or an earlier round is unanswered.
-func (c *Core) startPoll(roundID uint64) (hasStarted bool) {
-	poll, rounds := &c.reads.poll, &c.reads.rounds
+func (r *reads) startPoll(roundID uint64) (hasStarted bool) {
+	poll, rounds := &r.poll, &r.rounds
 	if poll.credit < ReadersPerPoll || len(rounds.sent) > 1 {
 		return false
 	}
@@ -57,22 +57,22 @@ func (c *Core) startPoll(roundID uint64) (hasStarted bool) {
 	poll.roundID, poll.replies = roundID, map[uint64]*pb.TermReply{}
 	rounds.resendAt = rounds.lastSentAt + maxBatchDelay
 	request := &pb.Message{Body: &pb.Message_TermRequest{TermRequest: &pb.TermRequest{RoundId: roundID}}}
-	for _, id := range c.choosePolledVoters() {
-		c.sendMessage(id, lanes.Raft, request)
+	for _, id := range r.choosePolledVoters() {
+		r.core.sendMessage(id, lanes.Raft, request)
 	}
 	return true
 }
 
 // choosePolledVoters returns one more than a majority, so that a poll does not wait for the slowest. They include
 // the leader and, if it votes, this replica.
-func (c *Core) choosePolledVoters() []uint64 {
-	voters := c.state.membership.GetVoters()
-	chosen := []uint64{c.election.leaderID}
-	if c.config.ID != c.election.leaderID && slices.Contains(voters, c.config.ID) {
-		chosen = append(chosen, c.config.ID)
+func (r *reads) choosePolledVoters() []uint64 {
+	voters := r.core.state.membership.GetVoters()
+	chosen := []uint64{r.core.election.leaderID}
+	if r.core.config.ID != r.core.election.leaderID && slices.Contains(voters, r.core.config.ID) {
+		chosen = append(chosen, r.core.config.ID)
 	}
 	for i := range uint64(len(voters)) {
-		id := voters[(c.config.ID+c.reads.poll.missCount+i)%uint64(len(voters))]
+		id := voters[(r.core.config.ID+r.poll.missCount+i)%uint64(len(voters))]
 		if len(chosen) <= len(voters)/2+1 && !slices.Contains(chosen, id) {
 			chosen = append(chosen, id)
 		}
@@ -93,15 +93,15 @@ func (c *Core) handleTermRequest(from uint64, request *pb.TermRequest) {
 	c.sendMessage(from, lanes.Raft, &pb.Message{Body: &pb.Message_TermReply{TermReply: reply}})
 }
 
-func (c *Core) handleTermReply(from uint64, reply *pb.TermReply) {
-	poll := &c.reads.poll
+func (r *reads) handleTermReply(from uint64, reply *pb.TermReply) {
+	poll := &r.poll
 	if poll.replies == nil || reply.GetRoundId() != poll.roundID {
 		return
 	}
 	poll.replies[from] = reply
 	if index := poll.findConfirmedIndex(); index != 0 {
 		poll.replies = nil
-		c.handleReadReply(&pb.ReadReply{RoundId: poll.roundID, Index: index})
+		r.handleReadReply(&pb.ReadReply{RoundId: poll.roundID, Index: index})
 	}
 }
 
