@@ -1,6 +1,51 @@
-# Prometheus alert rules for replicas (job "bcr-node"), watchers (job "bcr-watcher"), keepers (job "bcr-keeper") and sources.
-# docs/monitoring.md says how to respond.
+# Prometheus alert rules for the jobs of the prometheus.yml that bcr init writes. With its intervals, each alert of the
+# bcr-links group fires within a minute of the failure. docs/monitoring.md says how to respond.
 groups:
+  # Every replica reports each link. A replica that is cut off sees failures everywhere, so these rules take the best view.
+  - name: bcr-links
+    rules:
+      - alert: BcrCleanBlocked
+        expr: max by (job, link) (bcr_link_blocking) == 1 and on (job) min by (job) (sum by (job, instance) (bcr_link_blocking)) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "CLEAN is blocked by the {{ $labels.link }}. bcr cluster status names the failed processes."
+      - alert: BcrLinkDegraded
+        expr: min by (job, link) (bcr_link_failed_members) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} of the {{ $labels.link }} do not work."
+      - alert: BcrLinkWithoutSpare
+        expr: max by (job, link) (bcr_link_spare_members) == 0 and min by (job, link) (bcr_link_failed_members) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.link }} survive no further failure."
+      - alert: BcrHeadOld
+        expr: min by (job) (bcr_head_age_seconds) > 1800
+        labels: {severity: warning}
+        annotations:
+          summary: The attested head is over 30 minutes old. At 1 hour, no verdict is CLEAN.
+      - alert: BcrNoReplicaAnswers
+        expr: absent(bcr_link_blocking)
+        for: 20s
+        labels: {severity: critical}
+        annotations:
+          summary: No replica answers.
+      - alert: BcrDaemonDown
+        expr: up{job=~"bcr-(attestor|source|index|gateway)"} == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} on {{ $labels.instance }} does not answer."
+      - alert: BcrDaemonNotReady
+        expr: bcr_ready == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} on {{ $labels.instance }} makes no progress. Its /readyz says why."
+
   - name: bcr-registry
     rules:
       - alert: BcrClockStopped
@@ -142,8 +187,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Series {{ $labels.series }} is not swept through the checkpoint, so no verdict under it is CLEAN."
-      - alert: BcrSeriesSkippedBlock
-        expr: max by (series) (delta(bcr_keeper_skipped_blocks[1d])) > 0
-        labels: {severity: critical}
+      - alert: BcrPolicyUpgradeOutstanding
+        expr: max by (job) (bcr_policy_upgrade_outstanding) == 1
+        labels: {severity: warning}
         annotations:
-          summary: "Series {{ $labels.series }} skipped a block, for which each wallet needs its own claim."
+          summary: This release has a newer version of the built-in policies than the registry uses. Run bcr policy upgrade.

@@ -1,5 +1,6 @@
 # Run with: promtool test rules deploy/alerts_test.yml
 rule_files: [alerts.yml]
+evaluation_interval: 5s
 tests:
   - name: a healthy cluster raises no alert
     interval: 1m
@@ -8,6 +9,8 @@ tests:
       - {series: 'up{job="bcr-watcher"}', values: "1x40"}
       - {series: bcr_clock_seconds, values: "0+59x40"}
       - {series: bcr_frozen, values: "0x40"}
+      - {series: bcr_link_blocking, values: "0x40"}
+      - {series: bcr_head_age_seconds, values: "1150x40"}
       - {series: bcr_checkpoint_height, values: "0x12 32x12 64x12 96x12"}
       - {series: bcr_sweep_lag_claims, values: "5x40"}
       - {series: bcr_claims_sealed_total, values: "0+35x40"}
@@ -28,7 +31,7 @@ tests:
       - {series: bcr_keeper_gap_blocks, values: "0x39 1"}
       - {series: bcr_keeper_unswept_blocks, values: "0x39 32"}
       - {series: bcr_keeper_swept_height, values: "0x12 32x12 64x14"}
-      - {series: bcr_keeper_skipped_blocks, values: "1x40"}
+      - {series: bcr_policy_upgrade_outstanding, values: "0x40"}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m, exp_samples: []}
 
@@ -59,9 +62,51 @@ tests:
       - {series: bcr_keeper_gap_blocks, values: "1x40"}
       - {series: bcr_keeper_unswept_blocks, values: "32x40"}
       - {series: bcr_keeper_swept_height, values: "64x40"}
-      - {series: bcr_keeper_skipped_blocks, values: "0x20 1x19"}
+      - {series: bcr_policy_upgrade_outstanding, values: "0x20 1x19"}
       - {series: 'bcr_source_unlisted_event_timestamp_seconds{contract="0xaa"}', values: "60x40"}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 23}]
+        exp_samples: [{labels: '{}', value: 24}]
+
+  # The failure is at 0 s. The checkpoint's takes the longest to detect, 31 s, so the scrape at 40 s is the first to show it.
+  - name: each failed link raises its alert within a minute
+    interval: 10s
+    input_series:
+      - {series: 'bcr_link_blocking{job="chain", link="chain"}', values: "0x3 1x5"}
+      - {series: 'bcr_link_blocking{job="attestors", link="attestors"}', values: "0x3 1x5"}
+      - {series: 'bcr_link_blocking{job="sources", link="sources"}', values: "0x3 1x5"}
+      - {series: 'bcr_link_blocking{job="checkpoint", link="checkpoint"}', values: "0x3 1x5"}
+      - {series: 'bcr_link_blocking{job="replicas", link="replicas"}', values: "0x3 1x5"}
+      - {series: 'bcr_link_blocking{job="keepers", link="keepers"}', values: "0x3 1x5"}
+      - {series: 'bcr_link_blocking{job="indexes", link="indexes"}', values: "0x3 1x5"}
+      - {series: 'bcr_link_blocking{job="watchers", link="watchers"}', values: "0x3 1x5"}
+      - {series: 'bcr_link_failed_members{link="watchers"}', values: "0 0 2x5"}
+      - {series: 'bcr_link_spare_members{link="watchers"}', values: "2 2 0x5"}
+      - {series: bcr_head_age_seconds, values: "1800+10x6"}
+      - {series: 'up{job="bcr-source"}', values: "1 0x6"}
+      - {series: 'bcr_ready{job="bcr-attestor"}', values: "1 1 0x5"}
+      - {series: bcr_keeper_ready, values: "1x6"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 55s
+        exp_samples:
+          - {labels: '{alertname="BcrCleanBlocked"}', value: 8}
+          - {labels: '{alertname="BcrLinkDegraded"}', value: 1}
+          - {labels: '{alertname="BcrLinkWithoutSpare"}', value: 1}
+          - {labels: '{alertname="BcrHeadOld"}', value: 1}
+          - {labels: '{alertname="BcrDaemonDown"}', value: 1}
+          - {labels: '{alertname="BcrDaemonNotReady"}', value: 1}
+
+  - name: the view of a replica that is cut off raises no alert of a link
+    interval: 10s
+    input_series:
+      - {series: 'bcr_link_blocking{instance="a", link="sources"}', values: "1x12"}
+      - {series: 'bcr_link_blocking{instance="b", link="sources"}', values: "0x12"}
+      - {series: 'bcr_link_failed_members{instance="a", link="sources"}', values: "5x12"}
+      - {series: 'bcr_link_failed_members{instance="b", link="sources"}', values: "0x12"}
+      - {series: 'bcr_head_age_seconds{instance="a"}', values: "4000x12"}
+      - {series: 'bcr_head_age_seconds{instance="b"}', values: "900x12"}
+      - {series: bcr_keeper_ready, values: "1x12"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 2m, exp_samples: []}

@@ -72,33 +72,32 @@ test("a replica without a quorum gives no verdict, also after a reload", async (
   await waitForSection(page, "Replicas", /UNAVAILABLE.*UNAVAILABLE/);
 });
 
-test("dead keepers are shown as stalled", async (context) => {
+test("dead keepers are shown as failed", async (context) => {
   const page = await openCleanVerdict(context);
   await killProcesses(context, "keeper-1", "keeper-2");
-  await waitForSection(page, "Verdict", /^UNKNOWN.*recent blocks are not.*Keepers of never-liquidated STALLED/);
+  await waitForSection(page, "Verdict", /^UNKNOWN.*recent blocks are not.*Keepers FAILED/);
   await checkEndOfResult(page, /^Gap/);
   await openOverview(page);
-  await waitForSection(page, "Health", /Source OK.*never-liquidated STALLED/);
+  await waitForSection(page, "Health", /blocked by the keepers.*Sources OK.*Keepers FAILED.*never-liquidated/);
 });
 
-test("a dead source is shown as stalled, also beside a CLEAN verdict", async (context) => {
+test("a dead source is shown as failed, also beside a CLEAN verdict", async (context) => {
   const page = await openCleanVerdict(context);
   await killProcesses(context, "source");
-  // If the keepers did not get the last block, the page cannot tell a dead source from dead keepers.
-  await waitForTextInView(page, /Source (STALLED|UNCONFIRMED).* old/);
+  await waitForTextInView(page, /Sources FAILED 0 of 1/);
   await saveScreenshot(page, "explorer dead source");
   await openOverview(page);
-  await page.getByRole("region", { name: "Health" }).filter({ hasNotText: /OK/ }).waitFor();
+  await waitForSection(page, "Health", /blocked by the sources.*Attestors FAILED.*Sources FAILED.*no answer/);
 });
 
-test("dead watchers are shown as stalled", async (context) => {
+test("dead watchers are shown as failed", async (context) => {
   const page = await openCleanVerdict(context);
   await killProcesses(context, ...watcherNames.slice(1));
-  await waitForSection(page, "Verdict", /^PENDING.*Watchers STALLED 1 of 3/);
+  await waitForSection(page, "Verdict", /^PENDING.*Watchers FAILED 1 of 3/);
   await checkEndOfResult(page, /^Claimed, not final/);
   await openOverview(page);
-  await waitForSection(page, "Designated watchers", /BEHIND.*BEHIND/);
-  await waitForTextInView(page, /Watchers STALLED/);
+  await waitForSection(page, "Health", /Watchers FAILED.*no heartbeat.*no heartbeat/);
+  await waitForTextInView(page, /blocked by the watchers/);
 });
 
 test("a final claim with late evidence is disproved everywhere", async (context) => {

@@ -27,7 +27,7 @@ async function listSequences(page) {
 
 test("the overview shows health, series and replicas, and the wallets' claims newest first", async (context) => {
   const page = await openPage(context, undefined, desktop);
-  await waitForSection(page, "Health", /Source OK.*never-liquidated OK.*Watchers OK 3 of 3/);
+  await waitForSection(page, "Health", /Sources OK.*Keepers OK.*Watchers OK 3 of 3/);
   await waitForSection(page, "Replicas", /((LEADER|FOLLOWER).*){5}/);
   await waitForSection(page, "Claims", /(\d\d:\d\d:\d\d UTC.*){7}/);
   const sequences = await listSequences(page);
@@ -48,7 +48,7 @@ test("a current series is healthy when other claims fill the scanned page", asyn
     route.request().postDataJSON().seriesId ? route.fulfill({ json: { claims: [], nextSequence: "1" } }) : route.continue(),
   );
   await page.reload();
-  await waitForSection(page, "Health", /Source OK.*never-liquidated OK/);
+  await waitForSection(page, "Health", /Sources OK.*Keepers OK/);
 });
 
 test("a verdict has its meaning, policy, time and next step in view", async (context) => {

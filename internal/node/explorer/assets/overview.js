@@ -1,14 +1,14 @@
 /** @import { ResponseOf } from "../messages.js" */
 import { renderClaimList } from "./claim-list.js";
-import { createElement, createFields, createNote, createSection, formatDuration, formatInteger } from "./elements.js";
-import { fetchHealth, renderCheck } from "./health.js";
+import { createElement, createFields, createNote, createSection, createTable, formatDuration, formatInteger } from "./elements.js";
+import { fetchHealth, renderHealth } from "./health.js";
 import { renderOutage, renderReplicas } from "./replicas.js";
 import { renderSeriesList } from "./series.js";
 
 /** @param {ResponseOf<"GetReplicaStatus">} status */
 export async function renderOverview(status) {
   if (!status.ready) return [renderOutage(status.detail), await renderReplicas(status)];
-  const [{ registry, seriesList, watchers, checks }, claimList, replicas] = await Promise.all([
+  const [{ registry, seriesList, health }, claimList, replicas] = await Promise.all([
     fetchHealth(),
     renderClaimList({ excludeSeries: true }),
     renderReplicas(status),
@@ -25,14 +25,16 @@ export async function renderOverview(status) {
       "Search for a wallet to get its verdict. Verdicts rest on claims: lists of all of a wallet's liquidations, " +
         "each backed by a bond that is lost if someone proves an omission in time.",
     ),
-    createSection(
-      "Health",
-      ...checks.map(renderCheck),
-      createNote("The source delivers the chain's blocks, keepers claim each new block, and watchers check every claim."),
-    ),
+    renderHealth(health),
     claimList,
     renderSeriesList(seriesList.series),
-    createSection("Designated watchers", ...(watchers.length > 0 ? watchers.map(renderCheck) : [createNote("None.")])),
+    createSection(
+      "Designated watchers",
+      createTable(
+        ["Watcher", "Swept through commit index"],
+        registry.designatedWatchers.map(({ watcher, commitIndex }) => [createElement("code", {}, watcher), formatInteger(commitIndex)]),
+      ),
+    ),
     replicas,
     createSection(`Registry, as seen by replica ${status.replicaId}`, createFields(figures)),
   ];

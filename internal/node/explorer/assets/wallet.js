@@ -8,7 +8,7 @@ import { getOmittedEvent } from "./claim.js";
 import { renderClaimList, statusConditions } from "./claim-list.js";
 import { assessClaim } from "./coverage.js";
 import { createElement, createLink, createList, createNote, createSection } from "./elements.js";
-import { fetchHealth, renderCheck } from "./health.js";
+import { fetchHealth, renderBlockingLink } from "./health.js";
 import { parseRequirements } from "./requirements.js";
 import { createKeyError } from "./route.js";
 import { renderCommands, renderVerdict } from "./verdict.js";
@@ -19,7 +19,7 @@ export async function renderWallet(wallet) {
   const requirements = parseRequirements();
   const { policy, ...limits } = requirements;
   const nowTimestamp = Math.floor(Date.now() / 1000);
-  const [{ verdict }, { registry, seriesList, checks }] = await Promise.all([
+  const [{ verdict }, { registry, seriesList, health }] = await Promise.all([
     callRegistry("GetVerdict", {
       wallet,
       policy: {
@@ -48,7 +48,7 @@ export async function renderWallet(wallet) {
   const fromHeight = Math.min(Math.max(Number(limits.firstHeight), Number(registry.source?.firstHeight)), ...gapHeights);
   const axis = { fromHeight, throughHeight: Math.max(fromHeight, Number(registry.checkpoint?.height ?? 0)) };
   const targetHeight = Number(foundHeight) > fromHeight && !verdict.event ? Number(foundHeight) : undefined;
-  const warnings = checks.filter(({ state }) => !verdict.event && state !== "OK" && state !== "IDLE").map(renderCheck);
+  const warnings = verdict.event ? [] : renderBlockingLink(health);
   return [
     renderVerdict(evaluation, { nowTimestamp, eventTimestamp: timestamps.get(eventHeight), proofLink, warnings }),
     createSection(
