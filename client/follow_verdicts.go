@@ -29,6 +29,15 @@ func (c *Client) FollowVerdicts(ctx context.Context, request *bcrv1.StreamVerdic
 	if err != nil {
 		return err
 	}
+	return c.followShards(ctx, request, shards, func(*bcrv1.StreamVerdictsRequest) verdictHandler { return handle })
+}
+
+type verdictHandler = func(*bcrv1.StreamVerdictsResponse) error
+
+// followShards follows each of the shards of request with a handler of its own.
+func (c *Client) followShards(
+	ctx context.Context, request *bcrv1.StreamVerdictsRequest, shards []*bcrv1.StreamVerdictsRequest, newHandler func(shard *bcrv1.StreamVerdictsRequest) verdictHandler,
+) error {
 	startTime := time.Now()
 	openStream := func(ctx context.Context, shard *bcrv1.StreamVerdictsRequest) (*connect.ServerStreamForClient[bcrv1.StreamVerdictsResponse], error) {
 		if shard.Policy = proto.CloneOf(request.GetPolicy()); shard.GetPolicy().GetNowTimestamp() != 0 {
@@ -43,6 +52,7 @@ func (c *Client) FollowVerdicts(ctx context.Context, request *bcrv1.StreamVerdic
 		if !c.config.StartsAtFirstReplica {
 			replicaIndex++
 		}
+		handle := newHandler(shard)
 		group.Go(func() error {
 			return followStream(ctx, c, openStream, shard, c.config.AttemptTimeout, avoidUnconfirmed(len(c.replicas.urls), func(response *bcrv1.StreamVerdictsResponse) error {
 				advanceCursors(shard, response)

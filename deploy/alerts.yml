@@ -187,8 +187,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Series {{ $labels.series }} is not swept through the checkpoint, so no verdict under it is CLEAN."
-      - alert: BcrPolicyUpgradeOutstanding
-        expr: max by (job) (bcr_policy_upgrade_outstanding) == 1
-        labels: {severity: warning}
+      - alert: BcrSeriesSkippedBlock
+        expr: max by (series) (delta(bcr_keeper_skipped_blocks[1d])) > 0
+        labels: {severity: critical}
         annotations:
-          summary: This release has a newer version of the built-in policies than the registry uses. Run bcr policy upgrade.
+          summary: "Series {{ $labels.series }} skipped a block, for which each wallet needs its own claim."

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -44,6 +45,8 @@ type followedBook struct {
 	verdicts      []string
 	verdictCounts map[string]int
 	eventRowCount int
+	// reportsOutageOnce omits --outage-per-wallet. The rows of an outage then count as line 0.
+	reportsOutageOnce bool
 }
 
 func startFollowedBook(t testing.TB, config devnet.Config, walletCount int) *followedBook {
@@ -71,6 +74,9 @@ func startFollowedBook(t testing.TB, config devnet.Config, walletCount int) *fol
 func (f *followedBook) startCommand() {
 	f.command = exec.CommandContext(f.t.Context(), devnettest.BuildBinary(f.t),
 		"verdict", "--wallets", "book.csv", "--follow", "--cursor", "book.cursor", "--output", "changes.csv")
+	if !f.reportsOutageOnce {
+		f.command.Args = append(f.command.Args, "--outage-per-wallet")
+	}
 	f.command.Dir, f.command.Env, f.command.Stderr = f.directory, devnettest.ListClientVariables(f.Cluster), &f.stderr
 	require.NoError(f.t, f.command.Start())
 }
@@ -143,6 +149,35 @@ func TestFollowMissesNoChangeAcrossFailures(t *testing.T) {
 	require.Error(t, f.command.Wait())
 	require.Equal(t, 1, f.command.ProcessState.ExitCode())
 	require.Contains(t, f.stderr.String(), "the book is not monitored")
+}
+
+func TestFollowReportsAnOutageAndItsEndOnce(t *testing.T) {
+	t.Parallel()
+	const walletCount = 21_000
+	f := startFollowedBook(t, devnet.Config{ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1}, walletCount)
+	f.reportsOutageOnce = true
+	f.startCommand()
+	f.waitForRows("CLEAN", walletCount)
+
+	f.Watchers[0].Kill()
+	f.waitForRows("PENDING", 1)
+	f.liquidateWallet(0)
+	f.waitForRows("EVENTS_FOUND", 1)
+	ctx, cancel := context.WithTimeout(t.Context(), followTimeout)
+	defer cancel()
+	_, err := f.WaitForHealth(ctx, func(health *bcrv1.Health) bool { return health.GetBlockingLink() == "watchers" })
+	require.NoError(t, err)
+
+	require.NoError(t, f.command.Process.Signal(os.Interrupt))
+	require.NoError(t, f.command.Wait())
+	require.NoError(t, f.Watchers[0].Start())
+	f.waitForVerdict(1, bcrv1.VerdictKind_VERDICT_KIND_CLEAN)
+	f.startCommand()
+	f.waitForRows("PENDING", 0)
+	output, err := os.ReadFile(filepath.Join(f.directory, "changes.csv"))
+	require.NoError(t, err)
+	require.Equal(t, 1+walletCount+3, bytes.Count(output, []byte("\n")), "the header, the first verdicts, the start, the event and the end")
+	require.Contains(t, string(output), ",0,,PENDING,TAIL_UNSWEPT,")
 }
 
 // BenchmarkFollowBook measures the time from when GetVerdict shows a change until the output file has its last row.

@@ -23,13 +23,14 @@ func init() { registerCommand(newVerdictCommand) }
 
 type verdictFlags struct {
 	requirementFlags
-	wallet          string
-	walletsPath     string
-	columns         book.Columns
-	outputPath      string
-	certificatePath string
-	shouldFollow    bool
-	cursorPath      string
+	wallet             string
+	walletsPath        string
+	columns            book.Columns
+	outputPath         string
+	certificatePath    string
+	shouldFollow       bool
+	listsOutageWallets bool
+	cursorPath         string
 	// coveredTime is zero without --covers.
 	coveredTime time.Time
 }
@@ -61,6 +62,7 @@ It exits 1 if no replica has answered for 15 s.`,
 	command.Flags().StringVarP(&flags.outputPath, "output", "o", "", "`file` for a book's verdicts; JSON Lines if it ends in .jsonl (default: standard output)")
 	command.Flags().StringVar(&flags.certificatePath, "certificate", "", "`file` for the signed verdict or book; see bcr certificate")
 	command.Flags().BoolVar(&flags.shouldFollow, "follow", false, "report each change of the book's verdicts")
+	command.Flags().BoolVar(&flags.listsOutageWallets, "outage-per-wallet", false, "with --follow, report an outage in a row for each wallet, instead of in one row")
 	command.Flags().StringVar(&flags.cursorPath, "cursor", "", "`file` that lets --follow resume: it then reports only what changed, and appends to --output")
 	command.Flags().Func("covers", "wait until a CLEAN verdict covers this `time`: now, or as in 2027-01-09T14:30:00Z", flags.setCoveredTime)
 	command.MarkFlagsMutuallyExclusive("covers", "wallets")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -16,6 +17,11 @@ import (
 // followBook returns nil after an interrupt.
 func (f *verdictFlags) followBook(command *cobra.Command, registry *client.Client, requirement *bcrv1.Policy, entries []book.Entry) error {
 	follower := book.Follower{FollowVerdicts: registry.FollowVerdicts, Policy: requirement, Format: f.getFormat(command), CursorPath: f.cursorPath}
+	if !f.listsOutageWallets {
+		follower.FollowVerdicts = func(ctx context.Context, request *bcrv1.StreamVerdictsRequest, handle func(*bcrv1.StreamVerdictsResponse) error) error {
+			return registry.FollowBook(ctx, request, follower.IsInOutage(), handle)
+		}
+	}
 	output := command.OutOrStdout()
 	if f.outputPath != "" && f.outputPath != standardStreamPath {
 		file, err := f.openChangeLog(command)

@@ -114,6 +114,37 @@ test("followVerdicts reports each wallet of several streams once, and a rejected
   assert.deepEqual(await listChangedWallets(), []);
 });
 
+test("followVerdicts reports an outage and its end once, also across a restart", async () => {
+  const wallet = `0x${"c1".repeat(20)}`;
+  cluster.runCommand("claim", "submit", "--wallet", wallet, "--wait");
+  const cursors = new Map();
+  /** Follows the wallet until the first call of a handler for which isLast holds, and returns the calls. */
+  async function followUntil(isLast) {
+    const following = new AbortController();
+    const calls = [];
+    const recordCall = ({ wallets, reason }) => {
+      calls.push(`${wallets.length} wallets, ${reason === 0 ? "clean" : "not clean"}`);
+      if (isLast(calls.at(-1))) following.abort();
+    };
+    await client.followVerdicts([wallet], policy, {
+      cursors,
+      onChange: recordCall,
+      onOutage: recordCall,
+      signal: following.signal,
+    });
+    return calls;
+  }
+  await followUntil((call) => call === "1 wallets, clean");
+  const keeperNames = ["keeper-1", "keeper-2"];
+  for (const name of keeperNames) cluster.pauseProcess(name);
+  try {
+    assert.deepEqual(await followUntil(() => true), ["0 wallets, not clean"]);
+  } finally {
+    for (const name of keeperNames) cluster.resumeProcess(name);
+  }
+  assert.deepEqual(await followUntil(() => true), ["0 wallets, clean"]);
+});
+
 test("followVerdicts rejects an invalid wallet", async () => {
   for (const wallet of ["0x12", `0x${"aB".repeat(20)}`]) {
     await assert.rejects(client.followVerdicts([wallet], policy, { onChange() {} }), { reason: Reason.INVALID_ARGUMENT });

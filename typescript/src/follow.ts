@@ -5,6 +5,7 @@ import type { FailoverTransport, RetryOptions } from "./failover.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { RegistryService, type StreamVerdictsResponse, type VerdictChange } from "./generated/bcr/v1/registry_pb.js";
 import { type Policy, VerdictKind, VerdictReason } from "./generated/bcr/v1/verdict_pb.js";
+import { BookOutage } from "./outage.js";
 import { getUnixTime } from "./policy.js";
 
 const maxWalletsPerStream = 10_000;
@@ -15,6 +16,11 @@ const unconfirmedStreamLifetimeMs = 5000;
 export interface FollowOptions extends RetryOptions {
   /** Gets each wallet's first verdict and each change of it. Calls for different wallets can overlap. */
   onChange(change: VerdictChange): unknown;
+  /**
+   * If set, gets the start of an outage once, and its end once, and onChange gets no changes for it. Both have no wallets. The start
+   * is pending or unknown, and applies to every wallet whose last change was clean. The end is clean.
+   */
+  onOutage?(change: VerdictChange): unknown;
   /** Called when onChange has processed the current verdict on every wallet: at the start, and after each failure. */
   onCurrent?(): void;
   /** By lowercase wallet, the cursor of the last change that onChange has processed. It is read and updated: keep it to resume. */
@@ -38,13 +44,16 @@ export async function followVerdicts(
   const outdatedStreams = new Set(streams);
   const clockOffset = policy.nowTimestamp && policy.nowTimestamp - getUnixTime();
 
+  const outage = options.onOutage && new BookOutage(streams, cursors, options.onOutage);
+
   async function followBatch(stream: AbortController, batchIndex: number): Promise<void> {
     const batch = distinctWallets.slice(batchIndex * maxWalletsPerStream, (batchIndex + 1) * maxWalletsPerStream);
+    const withheld = new Map<string, bigint>();
     const openStream = (transport: Transport, signal: AbortSignal) => {
       const request = {
         wallets: batch,
         policy: { ...policy, nowTimestamp: getUnixTime() + clockOffset },
-        cursors: batch.map((wallet) => cursors.get(wallet) ?? 0n),
+        cursors: batch.map((wallet) => withheld.get(wallet) ?? cursors.get(wallet) ?? 0n),
       };
       return createClient(RegistryService, transport).streamVerdicts(request, { signal });
     };
@@ -54,10 +63,13 @@ export async function followVerdicts(
     };
     const responses = servers.followStream(openStream, { signal: stream.signal, onRetry });
     for await (const { changes, pendingCount } of avoidUnconfirmed(responses, servers.serverCount)) {
-      for (const change of changes) {
+      for (const received of changes) {
+        const change = (await outage?.filterChange(stream, withheld, received)) ?? received;
+        if (change.wallets.length === 0) continue;
         await options.onChange(change);
         for (const wallet of change.wallets) cursors.set(wallet, change.cursor);
       }
+      if (pendingCount === 0 && withheld.size === 0) await outage?.removeStream(stream);
       if (pendingCount === 0 && outdatedStreams.delete(stream) && outdatedStreams.size === 0) options.onCurrent?.();
     }
   }

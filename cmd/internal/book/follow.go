@@ -19,7 +19,7 @@ import (
 
 // Follower reports the changes of the verdicts of a book under one policy.
 type Follower struct {
-	// FollowVerdicts is that of a client.Client.
+	// FollowVerdicts is that of a client.Client, or its FollowBook with the result of IsInOutage.
 	FollowVerdicts func(context.Context, *bcrv1.StreamVerdictsRequest, func(*bcrv1.StreamVerdictsResponse) error) error
 	Policy         *bcrv1.Policy
 	Format
@@ -78,6 +78,9 @@ func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) err
 	var changes []walletChange
 	needsSync := false
 	for _, change := range response.GetChanges() {
+		if len(change.GetWallets()) == 0 && change.GetCursor() == 0 {
+			return w.writeOutage(response.GetCommitIndex(), change) // It is the only change of its response.
+		}
 		for _, text := range change.GetWallets() {
 			wallet, err := hexfield.ParseAddress("wallet", text)
 			index, isInBook := slices.BinarySearchFunc(w.wallets, wallet, common.Address.Cmp)

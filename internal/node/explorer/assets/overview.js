@@ -1,6 +1,14 @@
 /** @import { ResponseOf } from "../messages.js" */
 import { renderClaimList } from "./claim-list.js";
-import { createElement, createFields, createNote, createSection, createTable, formatDuration, formatInteger } from "./elements.js";
+import {
+  createElement,
+  createFields,
+  createNote,
+  createSection,
+  createTable,
+  formatDuration,
+  formatInteger,
+} from "./elements.js";
 import { fetchHealth, renderHealth } from "./health.js";
 import { renderOutage, renderReplicas } from "./replicas.js";
 import { renderSeriesList } from "./series.js";
@@ -32,7 +40,10 @@ export async function renderOverview(status) {
       "Designated watchers",
       createTable(
         ["Watcher", "Swept through commit index"],
-        registry.designatedWatchers.map(({ watcher, commitIndex }) => [createElement("code", {}, watcher), formatInteger(commitIndex)]),
+        registry.designatedWatchers.map(({ watcher, commitIndex }) => [
+          createElement("code", {}, watcher),
+          formatInteger(commitIndex),
+        ]),
       ),
     ),
     replicas,
