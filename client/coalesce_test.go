@@ -43,11 +43,7 @@ func (r *echoReplica) SubmitClaim(_ context.Context, request *bcrv1.SubmitClaimR
 
 func (r *echoReplica) Multiplex(ctx context.Context, request *bcrv1.MultiplexRequest, stream *connect.ServerStream[bcrv1.MultiplexResponse]) (err error) {
 	r.multiplexedCount.Add(1)
-	_, call, err := admission.StartCall(ctx, bcrv1connect.RegistryServiceSubmitClaimProcedure, 0) // It releases the decode worker.
-	if err != nil {
-		return err
-	}
-	defer func() { _ = call.FinishCall(0) }()
+	admission.FinishDecoding(ctx)
 	time.Sleep(overlapTime)
 	if apierror.ReasonOf(r.failure) == apierror.OutcomeUnknown {
 		return nil // The stream ends without results.

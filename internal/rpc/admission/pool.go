@@ -80,12 +80,6 @@ func newPool(capacity int) *pool {
 	return &pool{capacity: capacity, holders: map[principal]*holding{}, borrowers: map[*holding]struct{}{}}
 }
 
-func (p *pool) setCapacity(capacity int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.capacity = capacity
-}
-
 func (p *pool) getUsage() (used int, lastShedTime time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -255,6 +249,3 @@ func (l *lease) close() {
 		delete(l.pool.holders, l.holder.principal)
 	}
 }
-
-// getCapacityFor returns the capacity of a pool in which one principal can hold amount.
-func getCapacityFor(amount int) int { return (amount*8 + 5) / 6 }
