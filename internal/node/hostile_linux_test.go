@@ -3,6 +3,8 @@ package node_test
 import (
 	"context"
 	"errors"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -60,6 +62,9 @@ func TestWatcherSubscribesWhileTwoHostsHoldSweepStreams(t *testing.T) {
 }
 
 func (c *testCluster) newClientBehindNginx() *client.Client {
+	if _, err := exec.LookPath("nginx"); err != nil && os.Getenv("BCR_REQUIRE_NGINX") == "" {
+		c.t.Skip("nginx is not installed; set BCR_REQUIRE_NGINX to fail instead")
+	}
 	url, stop, err := hostile.StartNginx(c.t.Context(), c.GetReplica(1).ClientURL)
 	require.NoError(c.t, err)
 	c.t.Cleanup(stop)
