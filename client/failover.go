@@ -16,7 +16,6 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
@@ -188,8 +187,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 	isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
 	isClaim := request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
 	target := r.replicas.startFailover(ctx, r.balancesLoad && responseFactories[request.Spec().Procedure] != nil)
-	// An upload can delay a probe on its link, and an operator's command is too expensive to repeat.
-	target.waitsForTimeout = r.attemptTimeout == adminAttemptTimeout || isClaim && proto.Size(request.Any().(proto.Message)) > upload.LargeBytes
+	target.waitsForTimeout = r.waitsForTimeout(request)
 	attemptTimeout, retryDeadline := r.attemptTimeout, time.Now().Add(r.retryTimeout)
 	overloadBackoff := wait.Backoff{Min: minOverloadBackoff, Max: maxOverloadBackoff}
 	mayBeApplied, wasOverloaded, isEveryURLMisconfigured := false, false, true
@@ -218,9 +216,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 			wasOverloaded = true
 		}
 		isRetryable := apierror.IsRetryable(failure)
-		if (isReplicaFailure(failure.Reason) && connect.CodeOf(err) != connect.CodeCanceled) || isMisconfiguration(err) {
-			r.replicas.load.recordFailure(target.index)
-		}
+		target.recordError(err, failure.Reason)
 		if isMisconfiguration(err) {
 			isRetryable = !isEveryURLMisconfigured || target.failureCount < len(r.replicas.urls)-1
 		} else {
@@ -229,6 +225,20 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 		if !isRetryable || !target.selectNextReplica(ctx) || time.Now().After(retryDeadline) {
 			return nil, getOutcome(failure, mayBeApplied)
 		}
+	}
+}
+
+// waitsForTimeout is true for an upload, which can delay a probe on its link, and for an operator's command, which is too
+// expensive to repeat.
+func (r retrier) waitsForTimeout(request connect.AnyRequest) bool {
+	submission, isClaim := request.Any().(interface{ GetProvenMembers() []byte })
+	return r.attemptTimeout == adminAttemptTimeout || isClaim && len(submission.GetProvenMembers()) > upload.LargeBytes
+}
+
+// recordError makes other calls avoid the current replica if it is the cause of err.
+func (f *failover) recordError(err error, reason apierror.Reason) {
+	if (isReplicaFailure(reason) && connect.CodeOf(err) != connect.CodeCanceled) || isMisconfiguration(err) {
+		f.replicas.load.recordFailure(f.index)
 	}
 }
 
