@@ -33,7 +33,7 @@ func TestShortStallOfTheSweepRefusesNoSeal(t *testing.T) {
 		throttle, filter := newSealThrottle(), newNumberedFilter(t, 0, 1)
 		var watermark registry.CommitIndex
 		for commitIndex := range registry.CommitIndex(10_000) {
-			if isStalled := commitIndex > 5000 && commitIndex < 5800; commitIndex%100 == 0 && !isStalled {
+			if isStalled := commitIndex > 5000 && commitIndex < 6100; commitIndex%100 == 0 && !isStalled {
 				watermark = commitIndex
 			} else if commitIndex%100 == 0 {
 				watermark++
