@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -30,7 +29,7 @@ func BenchmarkSealAndFinalize(b *testing.B) {
 	for load.claimCount < *retainedCount {
 		load.applyBatch()
 	}
-	*load = standardLoad{b: b, state: load.state, random: load.random, cachedWallets: make(map[common.Address]bool)}
+	*load = standardLoad{b: b, state: load.state, random: load.random}
 	initialBackgroundTime := getBackgroundTime(b)
 	for i := 0; b.Loop(); i++ {
 		if i == load.claimCount {
@@ -76,8 +75,6 @@ type standardLoad struct {
 	state                     *registrytest.Registry
 	random                    *rand.Rand
 	claimCount, unsyncedBytes int
-	// cachedWallets stands for the summaries of package verdict.
-	cachedWallets map[common.Address]bool
 
 	sealTime, tickTime, checkTime, verdictTime, longestTick time.Duration
 }
@@ -129,14 +126,10 @@ func (l *standardLoad) readState(claims []*claim.Claim) {
 			defer reader.Close()
 			reader.SelectWallet(*statement.Subject)
 			proven, _, err := reader.FindEvent(query, 0)
-			if require.NoError(l.b, err); proven != nil || l.cachedWallets[*statement.Subject] {
+			if require.NoError(l.b, err); proven != nil {
 				return
 			}
-			isComplete, err := reader.ScanSpans(12, func(registry.Span) (bool, error) { return true, nil })
-			if require.NoError(l.b, err); !isComplete {
-				l.cachedWallets[*statement.Subject] = true
-				view.TrackSpans(*statement.Subject, registry.SpanCursor{})
-			}
+			require.NoError(l.b, reader.VisitRecord(func(*registry.Span) error { return nil }))
 		})
 	}
 }

@@ -17,6 +17,7 @@ const (
 	signerTable      table = 'G' // hash of the genesis signers, sequence -> SignerChange
 	settingsTable    table = 'S' // () -> Settings
 	seriesTable      table = 'T' // series id -> Series
+	migrationTable   table = 'W' // () -> the last sequence that migrateSpans has passed
 	balanceTable     table = 'a' // account -> Balance
 	inlineBodyTable  table = 'b' // sequence -> body
 	claimTable       table = 'c' // sequence -> Claim
@@ -38,14 +39,16 @@ const (
 )
 
 // walletSection follows the address in a key of walletTable. A verdict reads the sections in this order.
-// openSection is last because it collects tombstones, which a scan of another section must not step into.
 type walletSection byte
 
 const (
-	matchSection walletSection = iota + 1 // see makeMatchKey
-	spanSection                           // see makeSpanKey
-	claimSection                          // sequence -> (), for the claims that rules versions 0 to 2 sealed
-	openSection                           // spans of the open claims that rules versions 0 and 1 sealed
+	matchSection      walletSection = iota + 1 // see makeMatchKey
+	legacySpanSection                          // see makeLegacySpanKey
+	claimSection                               // sequence -> (), for the claims that rules versions 0 to 2 sealed
+	legacyOpenSection                          // likewise, for the open claims that rules versions 0 and 1 sealed
+	recordSection                              // () -> the largest groups of spans
+	spanSection                                // sequence -> span
+	childrenSection                            // claim count and last sequence of a group of groups -> its children
 )
 
 const (

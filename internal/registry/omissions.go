@@ -95,7 +95,7 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 		return err
 	}
 	if target.isCoverage() {
-		t.deleteSpan(target, StageFinal)
+		t.removeSpan(target, StageFinal)
 	}
 	if err := t.recordOmission(target, &proof.Event); err != nil {
 		return err

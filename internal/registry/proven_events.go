@@ -18,8 +18,10 @@ const (
 )
 
 // ListProvenEvents returns the first maxCount indexed events of wallet that match query, from the height and log index of
-// start through throughHeight.
-func (v *View) ListProvenEvents(wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int) ([]ledger.Event, error) {
+// start through throughHeight. It calls yield before it loads each event, and fails with its error.
+func (v *View) ListProvenEvents(
+	wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int, yield func() error,
+) ([]ledger.Event, error) {
 	header := matchSection.appendKey(nil, wallet)
 	iterator, err := v.tables.NewIter(&pebble.IterOptions{LowerBound: header, UpperBound: (matchSection + 1).appendKey(nil, wallet)})
 	if err != nil {
@@ -48,6 +50,9 @@ func (v *View) ListProvenEvents(wallet common.Address, query EventQuery, start l
 	}
 	events := make([]ledger.Event, len(matches))
 	for i, match := range matches {
+		if err := yield(); err != nil {
+			return nil, err
+		}
 		proven, err := v.loadProvenEvent(CommitIndex(readNumber(match[matchPositionSize:], 1)), readNumber(match[matchPositionSize:], 2))
 		if err != nil {
 			return nil, err

@@ -10,7 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// maxProvenPositions and maxScannedMatches bound ListProvenPositions for a wallet on which strangers have proven many events.
+// maxProvenPositions and maxScannedMatches bound ListProvenPositions for a wallet on which third parties have proven many events.
 const maxProvenPositions, maxScannedMatches = 64, 4096
 
 // ListProvenPositions returns the positions of proven events of wallet that match filter at a height that isSelected accepts.

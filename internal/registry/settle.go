@@ -75,7 +75,7 @@ func (t *transaction) settleClaims(settlement *registrypb.Settlement, claims ...
 		if settlement.GetStatus() == statusFinal {
 			t.finalizeSpan(open)
 		} else {
-			t.deleteSpan(open, StageOpen)
+			t.removeSpan(open, StageOpen)
 		}
 		if err := t.releaseBond(open.record, settlement); err != nil {
 			return err

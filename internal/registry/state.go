@@ -24,6 +24,8 @@ type state struct {
 	series []*registrypb.Series
 	// No span with a higher sequence than maxFinalSequence is final. The bound is not stored, and differs between replicas.
 	maxFinalSequence Sequence
+	// migratedThrough is the last claim whose span has the current format. See migrateSpans.
+	migratedThrough Sequence
 }
 
 // counters is the part of the state that most entries change. It is stored with encoding/binary, so the order
@@ -170,6 +172,9 @@ func loadState(db *database, initial *genesis.Genesis) (state, error) {
 	loaded.applied = statemachine.Applied{Index: CommitIndex(readNumber(applied, 0)), Metadata: append([]byte(nil), applied[numberSize:]...)}
 	loaded.maxFinalSequence = loaded.counters.LastSequence
 	var err error
+	if loaded.migratedThrough, err = source.loadMigratedThrough(); err != nil {
+		return state{}, err
+	}
 	if loaded.settings, err = settingsFromProto(&stored); err != nil {
 		return state{}, db.recordCorruption("settings: %v", err)
 	}

@@ -3,7 +3,6 @@ package registry_test
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -61,11 +60,23 @@ func describeState(t *testing.T, view *registry.View) (descriptions []string) {
 	require.NoError(t, err)
 	defer reader.Close()
 	reader.SelectWallet(borrower)
-	_, scanErr := reader.ScanSpans(math.MaxInt, func(span registry.Span) (bool, error) {
-		require.Contains(t, descriptions[span.Sequence-1], map[registry.Stage]string{registry.StageOpen: "OPEN", registry.StageFinal: "FINAL"}[span.Stage])
-		descriptions[span.Sequence-1] += fmt.Sprint(span)
-		return true, nil
-	})
+	var spans []registry.Span
+	appendSpan := func(span *registry.Span) error {
+		spans = append(spans, *span)
+		return nil
+	}
+	scanErr := reader.VisitRecord(appendSpan)
+	for ; len(spans) > 0; spans = spans[1:] {
+		span := spans[0]
+		isCoverage, openErr := reader.CoversRange(&span, registry.StageOpen)
+		isFinal, finalErr := reader.CoversRange(&span, registry.StageFinal)
+		if require.NoError(t, cmp.Or(openErr, finalErr)); span.IsGroup() {
+			require.NoError(t, reader.VisitChildren(&span, appendSpan))
+		} else if span.HasMembers = false; isCoverage { // The legacy format does not have that field.
+			require.Contains(t, descriptions[span.LastSequence-1], map[bool]string{false: "OPEN", true: "FINAL"}[isFinal])
+			descriptions[span.LastSequence-1] += fmt.Sprint(span)
+		}
+	}
 	checkpoint, err := view.GetCheckpoint(1, 9)
 	require.NoError(t, cmp.Or(scanErr, err))
 	return append(descriptions, checkpoint.String(), view.GetSupply().String(), fmt.Sprint(view.OldestOpenSequence()))

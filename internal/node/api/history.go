@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,15 +48,30 @@ func (s *Server) GetHistory(ctx context.Context, request *bcrv1.GetHistoryReques
 	if err != nil {
 		return nil, err
 	}
-	if ranges := response.GetCompleteRanges(); len(ranges) > 0 && page.Heights != nil && page.Heights.GetFromHeight() <= ranges[len(ranges)-1].GetThroughHeight()+1 {
-		ranges[len(ranges)-1].ThroughHeight = page.Heights.GetThroughHeight()
-	} else if page.Heights != nil {
-		response.CompleteRanges = append(response.CompleteRanges, page.Heights)
-	}
-	if page.Next != nil && len(response.GetCompleteRanges()) < maxHistoryRanges {
+	ranges := appendCompleteRanges(response.GetCompleteRanges(), page.CompleteRanges)
+	// An earlier page can be older than the coverage, so its ranges must agree.
+	response.CompleteRanges, response.Complete = ranges, page.TargetHeight != nil && len(ranges) > 0 &&
+		ranges[0].GetFromHeight() == policy.FirstHeight && ranges[0].GetThroughHeight() >= *page.TargetHeight
+	if page.Next != nil {
 		response.NextPageToken, err = encodeHistoryToken(*page.Next, response)
 	}
 	return response, err
+}
+
+// appendCompleteRanges joins the ranges of a page to those before it, and keeps the longest maxHistoryRanges.
+func appendCompleteRanges(ranges, added []*bcrv1.HeightRange) []*bcrv1.HeightRange {
+	if last := len(ranges) - 1; last >= 0 && len(added) > 0 && added[0].GetFromHeight() <= ranges[last].GetThroughHeight()+1 {
+		ranges[last].ThroughHeight, added = added[0].GetThroughHeight(), added[1:]
+	}
+	if ranges = append(ranges, added...); len(ranges) <= maxHistoryRanges {
+		return ranges
+	}
+	slices.SortStableFunc(ranges, func(left, right *bcrv1.HeightRange) int {
+		return cmp.Compare(right.GetThroughHeight()-right.GetFromHeight(), left.GetThroughHeight()-left.GetFromHeight())
+	})
+	return slices.SortedFunc(slices.Values(ranges[:maxHistoryRanges]), func(left, right *bcrv1.HeightRange) int {
+		return cmp.Compare(left.GetFromHeight(), right.GetFromHeight())
+	})
 }
 
 func (s *Server) addHistoryEvents(ctx context.Context, response *bcrv1.GetHistoryResponse, events []ledger.Event) error {

@@ -1,10 +1,8 @@
 package verdict_test
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"testing"
 	"time"
 
@@ -48,21 +46,10 @@ func measureVerdicts(b *testing.B, name string, state *registrytest.Registry, re
 	return last
 }
 
-func startWarming(t testing.TB, state *registrytest.Registry) (_ *verdict.Evaluator, stopWarming func()) {
-	evaluator := verdict.NewEvaluator(loadInlineMembers)
-	ctx, cancel := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	group.Go(func() { evaluator.WarmSummaries(ctx, state.Store) })
-	return evaluator, func() {
-		cancel()
-		group.Wait()
-	}
-}
-
 func BenchmarkRenewals(b *testing.B) {
 	for _, claimCount := range []int{1, 4, 12, 13, 366, 10_000} {
 		state, required := newBenchmarkRegistry(b, claimCount)
-		sealOneHeightClaims(state, required.Filter, uint64(claimCount), strangerPatterns["adjacent"])
+		sealOneHeightClaims(state, required.Filter, uint64(claimCount), thirdPartyPatterns["adjacent"])
 		state.AdvanceClock(registrytest.WindowMs)
 		if last := measureVerdicts(b, fmt.Sprintf("claims=%d", claimCount), state, required, func() {}); last != nil {
 			requireVerdict(b, clean, noReason, last)
@@ -70,19 +57,13 @@ func BenchmarkRenewals(b *testing.B) {
 	}
 }
 
-func BenchmarkStrangersClaims(b *testing.B) {
+func BenchmarkThirdPartyClaims(b *testing.B) {
 	const claimCount = 250_000
-	for name, edit := range strangerPatterns {
+	for name, edit := range thirdPartyPatterns {
 		b.Run(name, func(b *testing.B) {
 			state, required := newBenchmarkRegistry(b, 2*claimCount)
 			required.TargetHeight = claimCount - 1
-			warmed, stopWarming := startWarming(b, state)
 			sealOneHeightClaims(state, required.Filter, claimCount, edit)
-			time.Sleep(time.Second)
-			start := time.Now()
-			readLinearizably(b, warmed, state, required, registrytest.Borrower)
-			b.Log("first verdict of a warmed evaluator:", time.Since(start))
-			stopWarming()
 			require.EqualValues(b, claimCount, state.View().LastSequence())
 			measureVerdicts(b, "open", state, required, func() {})
 			state.AdvanceClock(1 << 20)

@@ -1,19 +1,16 @@
 package verdict_test
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -24,8 +21,8 @@ import (
 
 type claimEditor func(index uint64, statement *claim.Claim)
 
-// strangerPatterns edit the claim with index, which has bond 2 and covers the one height index.
-var strangerPatterns = map[string]claimEditor{
+// thirdPartyPatterns edit the claim with index, which has bond 2 and covers the one height index.
+var thirdPartyPatterns = map[string]claimEditor{
 	"adjacent": func(uint64, *claim.Claim) {},
 	"scattered": func(index uint64, statement *claim.Claim) {
 		statement.FromHeight, statement.ThroughHeight = 2*index, 2*index
@@ -68,9 +65,9 @@ func getJSONSize(t testing.TB, actual *bcrv1.Verdict) int {
 	return len(encoded)
 }
 
-func TestStrangersNeitherEnlargeNorWeakenAVerdict(t *testing.T) {
-	const claimCount = 6000 // More than the partial claims that count.
-	for name, edit := range strangerPatterns {
+func TestThirdPartiesNeitherEnlargeNorWeakenAVerdict(t *testing.T) {
+	const claimCount = 6000
+	for name, edit := range thirdPartyPatterns {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
@@ -99,26 +96,10 @@ func TestStrangersNeitherEnlargeNorWeakenAVerdict(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUncachedLargeWalletNeedsALargeScan(t *testing.T) {
-	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
-	state.AddBlocks(5000)
-	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 99}
-	sealOneHeightClaims(state, required.Filter, 5000, strangerPatterns["adjacent"])
-	evaluateWallet := func(ctx context.Context, wallet common.Address) error {
-		_, err := evaluator.Evaluate(ctx, state.View(), required, time.Now(), wallet)
-		return err
-	}
-	restricted := verdict.WithoutLargeScans(t.Context())
-	require.ErrorIs(t, evaluateWallet(restricted, registrytest.Borrower), verdict.ErrLargeScan)
-	require.NoError(t, evaluateWallet(restricted, common.Address{1}))
-	require.NoError(t, evaluateWallet(t.Context(), registrytest.Borrower))
-	require.NoError(t, evaluateWallet(restricted, registrytest.Borrower))
-}
-
 func TestLastRangeOfAFragmentedWalletSpansTheRest(t *testing.T) {
 	state := registrytest.New(t)
 	state.AddBlocks(200)
-	sealOneHeightClaims(state, state.NewFilter(registrytest.Liquidation), 100, strangerPatterns["scattered"])
+	sealOneHeightClaims(state, state.NewFilter(registrytest.Liquidation), 100, thirdPartyPatterns["scattered"])
 	actual := getVerdict(t, state, verdict.Policy{TargetHeight: 199})
 	require.True(t, actual.GetGapsTruncated())
 	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 29, ThroughHeight: 29}, {FromHeight: 31, ThroughHeight: 199}}, actual.GetGaps()[0].GetRanges()[14:])
@@ -128,7 +109,7 @@ func TestLastRangeOfAFragmentedWalletSpansTheRest(t *testing.T) {
 func TestGapEndsAtTheOnlyClaimThatMeetsTheBond(t *testing.T) {
 	state := registrytest.New(t)
 	state.AddBlocks(1000)
-	sealOneHeightClaims(state, state.NewFilter(registrytest.Liquidation), 1000, strangerPatterns["adjacent"])
+	sealOneHeightClaims(state, state.NewFilter(registrytest.Liquidation), 1000, thirdPartyPatterns["adjacent"])
 	state.Seal(state.NewClaim(700, 999))
 	actual := getVerdict(t, state, verdict.Policy{TargetHeight: 999, MinBond: 3})
 	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 0, ThroughHeight: 699}}, actual.GetGaps()[0].GetRanges())
@@ -156,11 +137,11 @@ func TestRenewalsAreCountedAndPaged(t *testing.T) {
 	require.Equal(t, expectedIDs, listedIDs)
 }
 
-func TestEachMinimumBondEndsALongChainAtItsOwnHeight(t *testing.T) {
+func TestEachMinimumBondEndsALongPathAtItsOwnHeight(t *testing.T) {
 	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
 	state.AddBlocks(300)
 	filter := state.NewFilter(registrytest.Liquidation)
-	sealOneHeightClaims(state, filter, 300, strangerPatterns["descending bonds"])
+	sealOneHeightClaims(state, filter, 300, thirdPartyPatterns["descending bonds"])
 	for height := range uint64(300) {
 		required := &verdict.Policy{Filter: filter, FirstHeight: height / 3, TargetHeight: height / 2, MinBond: 2_000_000 - height}
 		coverage := readLinearizably(t, evaluator, state, required, registrytest.Borrower).GetCoverage()
@@ -169,7 +150,7 @@ func TestEachMinimumBondEndsALongChainAtItsOwnHeight(t *testing.T) {
 	}
 }
 
-func TestLateEvidenceAndUnfreezeSplitCachedRenewals(t *testing.T) {
+func TestLateEvidenceAndUnfreezeSplitGroupedRenewals(t *testing.T) {
 	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
 	harmless := registrytest.Liquidation
 	harmless.Contract[0]++
@@ -215,31 +196,5 @@ func TestConcurrentReadersSeeTheClaimsOfTheirOwnView(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-func TestSummaryIsScannedAgainAfterItsChangesAreDropped(t *testing.T) {
-	const claimCount = 66_000 // Their seals and finalizations exceed the retained changes.
-	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
-	state.AddBlocks(30)
-	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 29}
-	sealOneHeightClaims(state, required.Filter, 20, strangerPatterns["adjacent"])
-	requireVerdict(t, unknown, historyUnclaimed, readLinearizably(t, evaluator, state, required, registrytest.Borrower))
-	dropped := state.NewClaim(20, 29)
-	dropped.WindowMs = 1 << 20
-	state.Seal(dropped)
-	sealOneHeightClaims(state, required.Filter, claimCount, func(_ uint64, statement *claim.Claim) { statement.FromHeight, statement.ThroughHeight = 0, 0 })
-	state.AdvanceClock(registrytest.WindowMs)
-	requireVerdict(t, pending, historyOpen, readLinearizably(t, evaluator, state, required, registrytest.Borrower))
-}
-
-func TestWalletThatGainsManyClaimsIsSummarizedBeforeItsFirstVerdict(t *testing.T) {
-	state := registrytest.New(t, func(config *registry.Config) { config.Genesis.Source.ChainID = ledger.MainnetChainID })
-	state.AddBlocks(500)
-	evaluator, stopWarming := startWarming(t, state)
-	defer stopWarming()
-	for round := 0; evaluator.CountSummaries() == 0; round++ {
-		require.Less(t, round, 500)
-		sealOneHeightClaims(state, getNeverLiquidated(t), 500, strangerPatterns["adjacent"])
 	}
 }

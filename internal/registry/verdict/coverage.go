@@ -1,142 +1,120 @@
 package verdict
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// span is the range of one claim on a wallet, or of adjacent claims of a series. It is immutable.
-type span struct {
-	registry.Span
-	// partialTerms is the terms of the policy that the span covers, or nil if it covers all.
-	partialTerms *termSet
-	// seriesID is 0 for a claim on the wallet.
-	seriesID uint64
+// maxNamedIDs bounds the claim ids, and the series ids, in a verdict.
+const maxNamedIDs = 16
+
+// Page selects claims from all those of a verdict's coverage.
+type Page struct{ Offset, Size uint64 }
+
+func (p *path) findMinBond() uint64 {
+	minBond := uint64(math.MaxUint64)
+	for _, next := range p.spans {
+		minBond = min(minBond, next.MinBond)
+	}
+	return minBond
 }
 
-// layer selects spans and ranks them.
-type layer uint8
-
-const (
-	// finalLayer has the final spans that meet the policy's window, ranked by bond.
-	finalLayer layer = iota
-	// claimedLayer has the open ones too.
-	claimedLayer
-	// tailLayer has every span. The ranks of open claims on a wallet are their inverted sequences, since the sweep passes
-	// them in seal order. Other spans have sweptRank or unsweptRank.
-	tailLayer
-	layerCount
-)
-
-const (
-	unsweptRank = 0
-	sweptRank   = math.MaxUint64
-)
-
-func (s *span) getRank(selected layer) uint64 {
-	switch {
-	case selected != tailLayer:
-		return s.Bond
-	case s.Stage != registry.StageOpen:
-		return sweptRank
-	case s.seriesID != 0:
-		return unsweptRank
-	default:
-		return uint64(^s.Sequence)
-	}
-}
-
-// layerSet is the envelopes of one set of spans. It is immutable.
-type layerSet [layerCount]envelope
-
-var emptyLayerSet = &layerSet{{layer: finalLayer}, {layer: claimedLayer}, {layer: tailLayer}}
-
-// addSpans returns the envelopes of l's spans and added, which it reorders.
-func (l *layerSet) addSpans(added []*span, minWindowMs uint64) *layerSet {
-	if len(added) == 0 {
-		return l
-	}
-	slices.SortFunc(added, func(left, right *span) int { return cmp.Compare(left.FromHeight, right.FromHeight) })
-	merged := *l
-	merged[tailLayer] = l[tailLayer].addSpans(added)
-	if added = slices.DeleteFunc(added, func(s *span) bool { return s.WindowMs < minWindowMs }); len(added) > 0 {
-		merged[claimedLayer] = l[claimedLayer].addSpans(added)
-	}
-	final := slices.DeleteFunc(added, func(s *span) bool { return s.Stage != registry.StageFinal })
-	if l == emptyLayerSet && len(final) == len(added) {
-		merged[finalLayer] = merged[claimedLayer]
-	} else if len(final) > 0 {
-		merged[finalLayer] = l[finalLayer].addSpans(final)
-	}
-	return &merged
-}
-
-// coverage is a set of spans, arranged for the filter and window of one policy. It is immutable.
-type coverage struct {
-	// full holds the spans that cover every term.
-	full []*layerSet
-	// classes holds the other spans. It partitions the terms, or is empty if there are no such spans.
-	classes []termClass
-	maxBond uint64
-	// claims is set by joinCoverage, to the part that is not from a series.
-	claims *coverage
-}
-
-// visitEnvelopes visits each envelope of a layer, whatever its terms.
-func (c *coverage) visitEnvelopes(selected layer, visit func(*envelope)) {
-	for _, source := range c.full {
-		visit(&source[selected])
-	}
-	for i := range c.classes {
-		for _, source := range c.classes[i].partial {
-			visit(&source[selected])
+// findMaxFirstBond returns an upper bound on the bonds at the policy's first height.
+func (e *evaluation) findMaxFirstBond() (maxBond uint64) {
+	for _, spans := range [...][]span{e.seriesSpans, e.walletSpans} {
+		for i := range spans {
+			if spans[i].FromHeight <= e.policy.FirstHeight {
+				maxBond = max(maxBond, spans[i].MaxBond)
+			}
 		}
 	}
+	return maxBond
 }
 
-// termClass is a set of terms of which each span covers all or none, with the partial spans that cover it.
-type termClass struct {
-	terms   termSet
-	partial []*layerSet
+// maximizeBond returns the highest minimum bond with which the spans of longest's selection reach the policy's target, as
+// longest does. Another claim can only raise it. The returned path reaches the target with such bonds, and ends where longest ends.
+func (e *evaluation) maximizeBond(longest *search) (path, uint64, error) {
+	best, low, high := longest.path, longest.findMinBond(), e.findMaxFirstBond()
+	// A search that prefers high bonds usually finds the result, so every other step of the binary search tests low+1.
+	for stepCount := 0; low < high; stepCount++ {
+		probe := longest.selection
+		if probe.minBond = low + 1; stepCount > 0 && stepCount%2 == 0 {
+			probe.minBond += (high - probe.minBond) / 2
+		}
+		candidate, err := e.beginSearch(e.policy.getEmptyPath(), probe, compareBonds)
+		if err == nil {
+			err = candidate.extendPath(e.policy.isReachedBy)
+		}
+		switch {
+		case err != nil:
+			return path{}, 0, err
+		case e.policy.isReachedBy(candidate.frontier):
+			best, low = candidate.path, candidate.findMinBond()
+		default:
+			high = probe.minBond - 1
+		}
+	}
+	if best.frontier == longest.frontier {
+		return best, low, nil
+	}
+	extended, err := e.findLongestPath(best, longest.selection)
+	if err != nil {
+		return path{}, 0, err
+	}
+	return extended.path, low, nil
 }
 
-// buildClasses returns the classes of spans that each cover a part of allTerms.
-func buildClasses(allTerms *termSet, partialSpans []*span, minWindowMs uint64) (classes []termClass) {
-	if len(partialSpans) == 0 {
+// describeCoverage returns the API form of longest, which reaches the policy's target.
+func (e *evaluation) describeCoverage(longest *search, page Page) (*bcrv1.Coverage, error) {
+	best, minBond, err := e.maximizeBond(longest)
+	if err != nil {
+		return nil, err
+	}
+	described := &bcrv1.Coverage{
+		FromHeight:       e.policy.FirstHeight,
+		ThroughHeight:    best.nextHeight - 1,
+		ThroughTimestamp: best.lastTimestamp,
+		BondsReturned:    longest.minStage == registry.StageFinal,
+	}
+	_, described.BurnIfRefuted = claim.SplitBond(minBond)
+	for _, next := range best.spans {
+		if next.seriesID != 0 {
+			addSeriesID(described, next.seriesID)
+		} else if err := e.addClaimIDs(described, next, page); err != nil {
+			return nil, err
+		}
+	}
+	described.IdsTruncated = described.GetIdsTruncated() || uint64(len(described.GetClaimIds())) < described.GetClaimCount()
+	return described, nil
+}
+
+// addClaimIDs counts the claims of added, and names those that are in page.
+func (e *evaluation) addClaimIDs(described *bcrv1.Coverage, added *span, page Page) error {
+	if uint64(len(described.GetClaimIds())) == page.Size || described.GetClaimCount()+added.ClaimCount <= page.Offset {
+		described.ClaimCount += added.ClaimCount
 		return nil
 	}
-	var covering []*span
-	for _, terms := range partitionTerms(allTerms, partialSpans) {
-		representative := terms.getFirstTerm()
-		covering = covering[:0]
-		for _, next := range partialSpans {
-			if next.partialTerms.hasTerm(representative) {
-				covering = append(covering, next)
-			}
-		}
-		classes = append(classes, termClass{terms: terms, partial: []*layerSet{emptyLayerSet.addSpans(covering, minWindowMs)}})
+	if !added.IsGroup() {
+		described.ClaimIds = append(described.ClaimIds, added.ClaimID.Hex())
+		described.ClaimCount++
 	}
-	return classes
+	children, err := e.loadChildren(added)
+	for i := 0; i < len(children) && err == nil; i++ {
+		err = e.addClaimIDs(described, &children[i], page)
+	}
+	return err
 }
 
-// joinCoverage returns the coverage of the spans of the series (left) and of the claims on a wallet (right).
-func joinCoverage(left, right *coverage) coverage {
-	joined := coverage{full: slices.Concat(left.full, right.full), maxBond: max(left.maxBond, right.maxBond), claims: right}
+func addSeriesID(described *bcrv1.Coverage, seriesID uint64) {
 	switch {
-	case len(left.classes) == 0:
-		joined.classes = right.classes
-	case len(right.classes) == 0:
-		joined.classes = left.classes
+	case slices.Contains(described.GetSeriesIds(), seriesID):
+	case len(described.GetSeriesIds()) == maxNamedIDs:
+		described.IdsTruncated = true
+	default:
+		described.SeriesIds = append(described.SeriesIds, seriesID)
 	}
-	for i := range left.classes {
-		for j := range right.classes {
-			if shared, _ := left.classes[i].terms.splitBy(&right.classes[j].terms); !shared.isEmpty() {
-				joined.classes = append(joined.classes, termClass{shared, slices.Concat(left.classes[i].partial, right.classes[j].partial)})
-			}
-		}
-	}
-	return joined
 }

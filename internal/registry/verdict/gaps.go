@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -58,66 +57,112 @@ type gap struct {
 	rangeList
 }
 
-// gapSearch selects the spans that count as coverage, and the point that they must reach.
-type gapSearch struct {
-	layer       layer
-	minRank     uint64
-	isReachedBy func(frontier) bool
-	// lastHeight is the end of the last gap, unless coverage passes it and still falls short.
-	lastHeight uint64
-}
+// gapLists has the uncovered ranges of each term. While it has one element, that stands for every term.
+type gapLists []rangeList
 
-// addUncoveredRanges adds what sources leave uncovered from start on, and returns where the search ended.
-func (l *rangeList) addUncoveredRanges(sources []*layerSet, start frontier, search gapSearch) frontier {
-	for {
-		if start = new(chain).followStretches(start, sources, search.layer, search.minRank); search.isReachedBy(start) {
-			return start
-		}
-		coveredHeight := uint64(math.MaxUint64)
-		for _, source := range sources {
-			coveredHeight = min(coveredHeight, source[search.layer].findCoveredHeight(start.nextHeight, search.minRank))
-		}
-		if coveredHeight > search.lastHeight || l.isTruncated {
-			lastHeight := max(search.lastHeight, start.nextHeight)
-			l.addRange(heightRange{start.nextHeight, lastHeight})
-			return frontier{nextHeight: lastHeight + 1}
-		}
-		l.addRange(heightRange{start.nextHeight, coveredHeight - 1})
-		start = frontier{nextHeight: coveredHeight}
+// addUncoveredRanges adds, for each term, the heights from the end of its coverage in covered through throughHeight. A
+// list that is already truncated extends to lastHeight instead. It reports whether every list has reached lastHeight.
+func (l *gapLists) addUncoveredRanges(covered *path, throughHeight, lastHeight uint64) (isComplete bool) {
+	for first := (*l)[0]; len(*l) < len(covered.partials); {
+		*l = append(*l, rangeList{slices.Clone(first.ranges), first.isTruncated})
 	}
+	isComplete = true
+	for termIndex := range *l {
+		list := &(*l)[termIndex]
+		if from := covered.getTermFrontier(termIndex).nextHeight; from <= throughHeight && list.isTruncated {
+			list.addRange(heightRange{from, lastHeight})
+		} else if from <= throughHeight {
+			list.addRange(heightRange{from, throughHeight})
+		}
+		isComplete = isComplete && list.reachesHeight(lastHeight)
+	}
+	return isComplete
 }
 
-// listGaps returns what a layer of covered lacks from start to the policy's target, and what no span covers from there
-// to the required head. The state does not map timestamps to heights, so a gap before a timestamp that no span reaches
-// extends to the latest checkpoint. If spans reach that checkpoint, the gap is the next height.
-func (e *evaluation) listGaps(covered *coverage, start frontier, selected layer, head requiredHead) (gaps []gap) {
-	history := gapSearch{layer: selected, minRank: e.policy.MinBond, isReachedBy: e.policy.isReachedBy, lastHeight: e.policy.TargetHeight}
-	if e.policy.TargetTimestamp != 0 {
-		checkpoint, _ := e.view.LatestCheckpoint()
-		history.lastHeight = checkpoint.Height
-		for i := range covered.classes {
-			// A span that reaches the timestamp for some terms shows how far the others must go.
-			if end := new(rangeList).addUncoveredRanges(slices.Concat(covered.full, covered.classes[i].partial), start, history); end.last != nil {
-				history.lastHeight = min(history.lastHeight, end.last.ThroughHeight)
+func (l *rangeList) reachesHeight(height uint64) bool {
+	return len(l.ranges) > 0 && l.ranges[len(l.ranges)-1].through >= height
+}
+
+// skipGap moves the frontier of s, which has met a gap, to the start of the next span.
+func (s *search) skipGap() {
+	s.frontier, s.spans = frontier{nextHeight: max(s.nextHeight, s.getUpcomingHeight())}, s.spans[:0]
+}
+
+// collectGaps adds to lists what s leaves uncovered through lastHeight, or through the end of the first span that satisfies
+// isTarget for some term. It returns that last height.
+func (s *search) collectGaps(lists *gapLists, lastHeight uint64, isTarget func(frontier) bool) (uint64, error) {
+	for ; ; s.skipGap() {
+		if err := cmp.Or(s.extendPath(isTarget), s.recordWork(len(s.partials)/16)); err != nil {
+			return 0, err
+		}
+		for termIndex := range max(len(s.partials), 1) {
+			if end := s.getTermFrontier(termIndex); isTarget(end) {
+				lastHeight = min(lastHeight, end.nextHeight-1)
 			}
 		}
-	}
-	classes := covered.classes
-	if len(classes) == 0 {
-		classes = []termClass{{terms: e.allTerms}}
-	}
-	for i := range classes {
-		var uncovered rangeList
-		sources := slices.Concat(covered.full, classes[i].partial)
-		if end := uncovered.addUncoveredRanges(sources, start, history); !head.isReachedBy(end) {
-			uncovered.addUncoveredRanges(sources, end, gapSearch{layer: tailLayer, isReachedBy: head.isReachedBy, lastHeight: *head.height})
+		upcomingHeight := s.getUpcomingHeight()
+		isComplete := lists.addUncoveredRanges(&s.path, min(upcomingHeight-1, lastHeight), lastHeight)
+		if isComplete || max(s.nextHeight, upcomingHeight) > lastHeight {
+			return lastHeight, nil
 		}
-		if index := slices.IndexFunc(gaps, func(other gap) bool { return slices.Equal(other.ranges, uncovered.ranges) }); index >= 0 {
-			gaps[index].terms.addTerms(&classes[i].terms)
-			gaps[index].isTruncated = gaps[index].isTruncated || uncovered.isTruncated
-		} else if len(uncovered.ranges) > 0 {
-			gaps = append(gaps, gap{classes[i].terms, uncovered})
+	}
+}
+
+// collectHistoryGaps adds to lists what a layer lacks from start to the policy's target, and returns the height after that.
+// The state does not map timestamps to heights, so a gap before a timestamp that no span reaches extends to the latest
+// checkpoint. For a term whose spans reach that checkpoint, the gap is the next height.
+func (e *evaluation) collectHistoryGaps(lists *gapLists, start frontier, selected layer) (uint64, error) {
+	if e.policy.isReachedBy(start) {
+		return start.nextHeight, nil
+	}
+	lastHeight := e.policy.TargetHeight
+	if e.policy.TargetTimestamp != 0 {
+		checkpoint, _ := e.view.LatestCheckpoint()
+		lastHeight = checkpoint.Height
+	}
+	history, err := e.beginSearch(path{frontier: start}, e.policy.getSelection(selected), comparePriorities)
+	if err == nil {
+		lastHeight, err = history.collectGaps(lists, lastHeight, e.policy.isReachedBy)
+	}
+	for termIndex := range *lists {
+		if end := history.getTermFrontier(termIndex); end.nextHeight > lastHeight && !e.policy.isReachedBy(end) {
+			(*lists)[termIndex].addRange(heightRange{end.nextHeight, end.nextHeight})
 		}
+	}
+	return lastHeight + 1, err
+}
+
+// listGaps returns what a layer lacks from start to the policy's target, and what no span covers from there to head.
+func (e *evaluation) listGaps(start frontier, selected layer, head requiredHead) ([]gap, error) {
+	lists := gapLists{{}}
+	tailHeight, err := e.collectHistoryGaps(&lists, start, selected)
+	if tailStart := (frontier{nextHeight: tailHeight}); err == nil && !head.isReachedBy(tailStart) {
+		var tail *search
+		if tail, err = e.beginSearch(path{frontier: tailStart}, e.policy.getSelection(tailLayer), comparePriorities); err == nil {
+			_, err = tail.collectGaps(&lists, *head.height, head.isReachedBy)
+		}
+	}
+	return e.groupTermsByRanges(lists), err
+}
+
+// groupTermsByRanges returns one gap for each distinct list that is not empty.
+func (e *evaluation) groupTermsByRanges(lists gapLists) (gaps []gap) {
+	if len(lists) == 1 && len(lists[0].ranges) > 0 {
+		return []gap{{e.allTerms, lists[0]}}
+	}
+	for termIndex, list := range lists {
+		if len(list.ranges) == 0 {
+			continue
+		}
+		index := 0
+		for index < len(gaps) && !slices.Equal(gaps[index].ranges, list.ranges) {
+			index++
+		}
+		if index == len(gaps) {
+			gaps = append(gaps, gap{rangeList: list})
+		}
+		gaps[index].terms.addTerm(termIndex)
+		gaps[index].isTruncated = gaps[index].isTruncated || list.isTruncated
 	}
 	return gaps
 }
@@ -202,39 +247,30 @@ func (e *Evaluator) GetGaps(ctx context.Context, view *registry.View, required *
 	if err != nil {
 		return nil, err
 	}
-	defer run.reader.Close()
+	defer run.releaseResources()
 	run.reader.SelectWallet(wallet)
-	var covered coverage
 	selected := claimedLayer
 	if account == nil {
-		covered, err = run.loadCoverage(wallet, registry.StageOpen)
+		err = run.loadSpans(wallet, registry.StageOpen)
 	} else {
-		selected = finalLayer
-		covered, err = run.loadAccountCoverage(wallet, *account)
+		selected, err = finalLayer, run.loadAccountSpans(wallet, *account)
 	}
 	if err != nil {
 		return nil, err
 	}
-	merged := mergeGaps(run.listGaps(&covered, frontier{nextHeight: required.FirstHeight}, selected, requiredHead{}))
-	return merged.toProto(), nil
+	gaps, err := run.listGaps(required.getEmptyPath().frontier, selected, requiredHead{})
+	merged := mergeGaps(gaps)
+	return merged.toProto(), err
 }
 
-// loadAccountCoverage returns the coverage of wallet as if the open claims of series and of account were final.
-func (e *evaluation) loadAccountCoverage(wallet, account common.Address) (coverage, error) {
-	covered, err := e.loadCoverage(wallet, registry.StageFinal)
-	if err != nil {
-		return coverage{}, err
+// loadAccountSpans is loadSpans as if the open claims of series and of account were final.
+func (e *evaluation) loadAccountSpans(wallet, account common.Address) error {
+	if err := e.loadSpans(wallet, registry.StageFinal); err != nil {
+		return err
 	}
 	openSpans, err := e.view.ListOpenSpans(wallet, account)
-	if err != nil {
-		return coverage{}, err
-	}
-	builder := summaryBuilder{evaluation: e, base: emptySummary}
 	for _, open := range openSpans {
-		open.Stage = registry.StageFinal
-		if _, err := builder.addSpan(open); err != nil {
-			return coverage{}, err
-		}
+		e.walletSpans = append(e.walletSpans, span{Span: open, knownStage: registry.StageFinal})
 	}
-	return joinCoverage(&covered, &builder.buildSummary().coverage), nil
+	return err
 }

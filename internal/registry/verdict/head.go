@@ -61,7 +61,7 @@ func (h requiredHead) isConfirmed(swept frontier) bool {
 
 // isInFuture reports whether the block at end is dated too far after the lender's clock to count as recent.
 func (p *Policy) isInFuture(end frontier) bool {
-	return p.MaxLag != 0 && p.maxHeadTimestamp != 0 && end.last != nil && end.last.ThroughTimestamp > p.maxHeadTimestamp
+	return p.MaxLag != 0 && p.maxHeadTimestamp != 0 && end.lastTimestamp > p.maxHeadTimestamp
 }
 
 // RecordHead records the head of view, which reflects a linearizable read that began at beganAt.
@@ -120,23 +120,4 @@ func (t *headTracker) findRequiredHead(view *registry.View, required *Policy, no
 		return requiredHead{refusal: bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED}
 	}
 	return head
-}
-
-// applyHeadAge returns the required head for a wallet whose swept coverage ends at swept. If that block is older than the
-// policy allows, only the latest checkpoint can do. A checkpoint has no timestamp, but a span that ends at it has.
-func (e *evaluation) applyHeadAge(covered *coverage, swept frontier) requiredHead {
-	if e.head.height == nil || swept.last != nil && swept.last.ThroughTimestamp >= e.policy.MinHeadTimestamp {
-		return e.head
-	}
-	checkpoint, _ := e.view.LatestCheckpoint()
-	head := covered.extendChain(chain{frontier: frontier{nextHeight: checkpoint.Height}}, tailLayer, unsweptRank)
-	claimed := covered.extendChain(chain{frontier: swept}, tailLayer, unsweptRank).frontier
-	switch {
-	case head.last != nil && head.last.ThroughTimestamp < e.policy.MinHeadTimestamp:
-		return requiredHead{refusal: bcrv1.VerdictReason_VERDICT_REASON_HEAD_TOO_OLD}
-	case e.head.isReachedBy(swept), e.head.isReachedBy(claimed) && claimed.last.ThroughTimestamp < e.policy.MinHeadTimestamp:
-		return requiredHead{height: &checkpoint.Height}
-	default:
-		return e.head
-	}
 }

@@ -2,8 +2,8 @@ package verdict
 
 import (
 	"cmp"
+	"container/heap"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -13,29 +13,23 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// A page of a history ends once it has visited maxHistorySteps heights, or claims with maxHistoryMembers members.
-const maxHistorySteps, maxHistoryMembers = 1024, 10_000
+// maxRangesPerPage bounds the complete ranges of a HistoryPage.
+const maxRangesPerPage = 4096
 
-// HistoryPage is a part of the events of a wallet.
+// HistoryPage is a part of the proven events of a wallet.
 type HistoryPage struct {
 	// Events ascends.
 	Events []ledger.Event
-	// Heights is those that this page completes, or nil.
-	Heights *bcrv1.HeightRange
+	// CompleteRanges is the heights that this page completes and that final claims cover. They ascend, and are not adjacent.
+	CompleteRanges []*bcrv1.HeightRange
+	// TargetHeight is set on the last page if final claims cover every height from the policy's first through its target. It is
+	// a height that meets the target.
+	TargetHeight *uint64
 	// Next is the height and log index at which the next page starts, or nil.
 	Next *ledger.Position
 }
 
-// historyExtent is the heights from fromHeight to below endHeight, which final spans cover for every term.
-type historyExtent struct {
-	fromHeight, endHeight uint64
-	// No height from endHeight to below nextHeight is covered.
-	nextHeight uint64
-	// bodies has the claims on the wallet among those spans.
-	bodies map[registry.Sequence]registry.Body
-}
-
-// ReadHistory returns up to pageSize events of wallet from start on, at heights that final claims cover as required demands.
+// ReadHistory returns up to pageSize proven events of wallet from start on, whatever the status of the claims that hold them.
 func (e *Evaluator) ReadHistory(
 	ctx context.Context, view *registry.View, required *Policy, wallet common.Address, start ledger.Position, pageSize int,
 ) (page HistoryPage, _ error) {
@@ -43,92 +37,52 @@ func (e *Evaluator) ReadHistory(
 	if err != nil {
 		return page, err
 	}
-	defer run.reader.Close()
+	defer run.releaseResources()
 	run.reader.SelectWallet(wallet)
-	covered, err := run.loadCoverage(wallet, registry.StageOpen)
-	if err != nil {
+	if err := run.loadSpans(wallet, registry.StageOpen); err != nil {
 		return page, err
 	}
-	lastHeight := uint64(ledger.MaxHeight)
+	if start.Height < required.FirstHeight {
+		start = ledger.Position{Height: required.FirstHeight}
+	}
+	endHeight := uint64(ledger.MaxHeight + 1)
 	if required.TargetTimestamp == 0 {
-		lastHeight = required.TargetHeight
+		endHeight = required.TargetHeight + 1
 	}
-	extent, err := run.findHistoryExtent(&covered, max(start.Height, required.FirstHeight), lastHeight)
-	if extent.fromHeight > start.Height {
-		start = ledger.Position{Height: extent.fromHeight}
-	}
-	if err == nil && extent.fromHeight < extent.endHeight {
-		page.Events, err = run.listEvents(ctx, wallet, &extent, start, pageSize+1)
+	if page.Events, err = run.listEvents(ctx, wallet, start, endHeight, pageSize+1); err != nil {
+		return page, err
 	}
 	if len(page.Events) > pageSize {
-		page.Events, page.Next, extent.endHeight = page.Events[:pageSize], &page.Events[pageSize].Position, page.Events[pageSize].Height
-	} else if extent.nextHeight <= lastHeight {
-		page.Next = &ledger.Position{Height: extent.nextHeight}
+		page.Events, page.Next, endHeight = page.Events[:pageSize], &page.Events[pageSize].Position, page.Events[pageSize].Height
 	}
-	if extent.fromHeight < extent.endHeight {
-		page.Heights = &bcrv1.HeightRange{FromHeight: extent.fromHeight, ThroughHeight: extent.endHeight - 1}
+	if err := run.addCompleteRanges(&page, start.Height, endHeight); err != nil || page.Next != nil {
+		return page, err
+	}
+	final, err := run.beginSearch(required.getEmptyPath(), required.getSelection(finalLayer), comparePriorities)
+	if err == nil {
+		err = final.extendPath(required.isReachedBy)
+	}
+	if required.isReachedBy(final.frontier) {
+		page.TargetHeight = new(min(final.nextHeight, endHeight) - 1)
 	}
 	return page, err
 }
 
-// findHistoryExtent returns the first covered heights from height through lastHeight, within the limits of a page.
-func (e *evaluation) findHistoryExtent(covered *coverage, height, lastHeight uint64) (historyExtent, error) {
-	extent := historyExtent{height, height, height, make(map[registry.Sequence]registry.Body)}
-	for step, memberCount := 0, uint32(0); step < maxHistorySteps && memberCount < maxHistoryMembers && extent.nextHeight <= lastHeight; step++ {
-		spans := covered.findFinalSpans(extent.nextHeight, e.policy.MinBond)
-		if spans == nil {
-			extent.nextHeight = covered.findNextFinalHeight(extent.nextHeight, e.policy.MinBond)
-			continue
-		}
-		if extent.fromHeight == extent.endHeight {
-			extent.fromHeight = extent.nextHeight
-		} else if extent.endHeight < extent.nextHeight {
+// addCompleteRanges adds to page what finalLayer covers from fromHeight to below endHeight. It ends the page early if there
+// are more than maxRangesPerPage ranges.
+func (e *evaluation) addCompleteRanges(page *HistoryPage, fromHeight, endHeight uint64) error {
+	final, err := e.beginSearch(path{frontier: frontier{nextHeight: fromHeight}}, e.policy.getSelection(finalLayer), comparePriorities)
+	for ; err == nil && final.nextHeight < min(endHeight, final.endHeight); final.skipGap() {
+		if fromHeight = final.nextHeight; len(page.CompleteRanges) == maxRangesPerPage {
+			page.Next = &ledger.Position{Height: fromHeight}
+			page.Events = slices.DeleteFunc(page.Events, func(event ledger.Event) bool { return event.Height >= fromHeight })
 			break
 		}
-		extent.endHeight = lastHeight + 1
-		for _, next := range spans {
-			extent.endHeight = min(extent.endHeight, next.ThroughHeight+1)
-			if _, isKnown := extent.bodies[next.Sequence]; isKnown || next.seriesID != 0 {
-				continue
-			}
-			body, err := e.view.GetBody(next.Sequence)
-			if err != nil {
-				return extent, err
-			}
-			extent.bodies[next.Sequence], memberCount = body, memberCount+body.MemberCount
-		}
-		extent.nextHeight = extent.endHeight
-	}
-	return extent, nil
-}
-
-// findFinalSpans returns final spans of at least minBond that cover height for every term, or nil. It prefers a series.
-func (c *coverage) findFinalSpans(height, minBond uint64) (spans []*span) {
-	addSpan := func(source *layerSet) bool {
-		blocks := source[finalLayer].blocks
-		at, isCovered := blocks.findSegment(height)
-		if isCovered = isCovered && blocks.getSegment(at).span.Bond >= minBond; isCovered {
-			spans = append(spans, blocks.getSegment(at).span)
-		}
-		return isCovered
-	}
-	if slices.ContainsFunc(c.full, addSpan) {
-		return spans
-	}
-	for i := range c.classes {
-		if !slices.ContainsFunc(c.classes[i].partial, addSpan) {
-			return nil
+		if err = final.extendPath(nil); final.hasCoverage {
+			page.CompleteRanges = append(page.CompleteRanges, &bcrv1.HeightRange{FromHeight: fromHeight, ThroughHeight: min(final.nextHeight, endHeight) - 1})
 		}
 	}
-	return spans
-}
-
-// findNextFinalHeight returns the lowest height above height at which a final span of at least minBond starts to count
-// for any term, or math.MaxUint64.
-func (c *coverage) findNextFinalHeight(height, minBond uint64) uint64 {
-	nextHeight := uint64(math.MaxUint64)
-	c.visitEnvelopes(finalLayer, func(source *envelope) { nextHeight = min(nextHeight, source.findCoveredHeight(height, minBond)) })
-	return nextHeight
+	return err
 }
 
 // comparePositions ignores the transaction index, which the start of a page lacks.
@@ -136,31 +90,59 @@ func comparePositions(left, right ledger.Position) int {
 	return cmp.Or(cmp.Compare(left.Height, right.Height), cmp.Compare(left.LogIndex, right.LogIndex))
 }
 
-// listEvents returns the first maxCount matching events in extent from start on. The state indexes every member of a series
-// claim, but only the last members of a claim on a wallet, whose body has the others.
-func (e *evaluation) listEvents(ctx context.Context, wallet common.Address, extent *historyExtent, start ledger.Position, maxCount int) ([]ledger.Event, error) {
-	events, err := e.view.ListProvenEvents(wallet, registry.NewEventQuery(e.policy.Filter), start, extent.endHeight-1, maxCount)
+// listEvents returns the first maxCount proven events from start to below endHeight. The state indexes every omission and
+// every member of a series claim, but only the last members of a claim on a wallet, whose body has the others.
+func (e *evaluation) listEvents(ctx context.Context, wallet common.Address, start ledger.Position, endHeight uint64, maxCount int) ([]ledger.Event, error) {
+	events, err := e.view.ListProvenEvents(wallet, e.query, start, endHeight-1, maxCount, func() error { return e.recordWork(workPerYield / 16) })
+	candidates, loadedRoots := spanHeap{compare: compareStarts}, make(map[common.Hash]bool)
+	addCandidates := func(spans []span) {
+		for i := range spans {
+			if spans[i].HasMembers && spans[i].ThroughHeight >= start.Height {
+				heap.Push(&candidates, &spans[i])
+			}
+		}
+	}
+	for addCandidates(e.walletSpans); err == nil && candidates.Len() > 0; {
+		next := heap.Pop(&candidates).(*span)
+		if next.FromHeight >= endHeight || len(events) == maxCount && next.FromHeight > events[maxCount-1].Height {
+			break
+		}
+		var members []ledger.Event
+		members, err = e.readSpan(ctx, next, loadedRoots)
+		addCandidates(next.children)
+		members = slices.DeleteFunc(members, func(event ledger.Event) bool {
+			return comparePositions(event.Position, start) < 0 || event.Height >= endHeight ||
+				e.view.IsRevoked(&next.Span, event.Height) || !e.policy.Filter.Matches(&event, &wallet)
+		})
+		if len(members) > 0 {
+			events = append(events, members[:min(len(members), maxCount)]...)
+			slices.SortFunc(events, func(left, right ledger.Event) int { return comparePositions(left.Position, right.Position) })
+			events = slices.CompactFunc(events, func(left, right ledger.Event) bool { return left.Position == right.Position })
+			events = events[:min(len(events), maxCount)]
+		}
+	}
+	return events, err
+}
+
+// readSpan loads the children of a group, or returns the members of a claim unless their root is in loadedRoots. A claim
+// without a term of the policy counts too, because an event can have the wallet in two slots.
+func (e *evaluation) readSpan(ctx context.Context, next *span, loadedRoots map[common.Hash]bool) ([]ledger.Event, error) {
+	if next.IsGroup() {
+		_, err := e.loadChildren(next)
+		return nil, err
+	}
+	filter, err := e.view.GetFilter(next.FilterID)
+	if err := cmp.Or(err, e.yield()); err != nil || !e.query.SharesEventKind(filter) {
+		return nil, err
+	}
+	body, err := e.view.GetBody(next.LastSequence)
+	if err != nil || body.MemberCount == 0 || loadedRoots[body.MembersRoot] {
+		return nil, err
+	}
+	loadedRoots[body.MembersRoot] = !e.view.IsRevoked(&next.Span, next.ThroughHeight)
+	members, err := e.loadMembers(ctx, body)
 	if err != nil {
 		return nil, err
 	}
-	for _, body := range extent.bodies {
-		if body.MemberCount == 0 {
-			continue
-		}
-		members, err := e.loadMembers(ctx, body)
-		if err != nil {
-			return nil, err
-		}
-		decoded, err := members.Decode()
-		if err != nil {
-			return nil, err
-		}
-		events = append(events, slices.DeleteFunc(decoded, func(event ledger.Event) bool {
-			return comparePositions(event.Position, start) < 0 || event.Height >= extent.endHeight || !e.policy.Filter.Matches(&event, &wallet)
-		})...)
-		slices.SortFunc(events, func(left, right ledger.Event) int { return comparePositions(left.Position, right.Position) })
-		events = slices.CompactFunc(events, func(left, right ledger.Event) bool { return left.Position == right.Position })
-		events = events[:min(len(events), maxCount)]
-	}
-	return events, nil
+	return members.Decode()
 }

@@ -10,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -19,8 +18,9 @@ import (
 
 // history is the positions of a wallet's events, and the heights at which they are complete.
 type history struct {
-	positions []ledger.Position
-	heights   []uint64
+	positions  []ledger.Position
+	heights    []uint64
+	isComplete bool
 }
 
 func readHistory(t require.TestingT, state *registrytest.Registry, required *verdict.Policy, wallet common.Address, pageSize int) (read history, pageCount int) {
@@ -32,16 +32,18 @@ func readHistory(t require.TestingT, state *registrytest.Registry, required *ver
 		for _, event := range page.Events {
 			read.positions = append(read.positions, event.Position)
 		}
-		for height := page.Heights.GetFromHeight(); page.Heights != nil && height <= page.Heights.GetThroughHeight(); height++ {
-			read.heights = append(read.heights, height)
+		for _, complete := range page.CompleteRanges {
+			for height := complete.GetFromHeight(); height <= complete.GetThroughHeight(); height++ {
+				read.heights = append(read.heights, height)
+			}
 		}
+		read.isComplete = page.TargetHeight != nil
 		start = page.Next
 	}
 	return read, pageCount
 }
 
-// checkHistory allows any real event at a covered height, because a final claim can be false, but requires those that every
-// final claim on them has as a member.
+// checkHistory requires exactly the proven events, and the heights that final claims cover.
 func (m *model) checkHistory(t *rapid.T, wallet common.Address, required *verdict.Policy, actual history) {
 	final := m.listCoverage(wallet, required, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL)
 	var expected history
@@ -50,9 +52,11 @@ func (m *model) checkHistory(t *rapid.T, wallet common.Address, required *verdic
 			expected.heights = append(expected.heights, height)
 		}
 	}
+	expected.isComplete = uint64(len(expected.heights)) == required.TargetHeight+1-required.FirstHeight
+	matches := m.listMatches(wallet, required)
 	for _, event := range m.events {
-		isOmitted := slices.ContainsFunc(final, func(seal *registry.Seal) bool { return seal.Claim.CheckOmission(seal.Members.Positions, &event) == nil })
-		if slices.Contains(expected.heights, event.Height) && required.Filter.Matches(&event, &wallet) && (!isOmitted || slices.Contains(actual.positions, event.Position)) {
+		isProven := slices.ContainsFunc(matches, func(proof modelProof) bool { return proof.event.Position == event.Position })
+		if required.FirstHeight <= event.Height && event.Height <= required.TargetHeight && isProven {
 			expected.positions = append(expected.positions, event.Position)
 		}
 	}
@@ -94,7 +98,8 @@ func TestHistoryPagesWithinABlockThatAClaimAndASeriesBothHold(t *testing.T) {
 	state.Seal(state.NewSeriesClaim(2, 3))
 	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}
 	whileOpen, _ := readHistory(t, state, required, registrytest.Borrower, 2)
-	require.Zero(t, whileOpen)
+	require.Equal(t, []int{9, 0}, []int{len(whileOpen.positions), len(whileOpen.heights)})
+	require.False(t, whileOpen.isComplete)
 
 	state.AdvanceClock(registrytest.WindowMs)
 	actual, pageCount := readHistory(t, state, required, registrytest.Borrower, 2)
@@ -102,18 +107,16 @@ func TestHistoryPagesWithinABlockThatAClaimAndASeriesBothHold(t *testing.T) {
 	require.Equal(t, []int{9, 9, 5}, []int{len(actual.positions), len(slices.Compact(actual.positions)), pageCount})
 }
 
-func TestHistoryPageReadsABoundedNumberOfClaims(t *testing.T) {
-	const claimCount = 2500
+func TestScatteredClaimsOfAThirdPartyHideNoEventOfAHistory(t *testing.T) {
+	const claimCount = 5000
 	state := registrytest.New(t)
-	state.AddBlocks(claimCount)
-	var height uint64
-	state.Append(state.BuildSealEntries(state.NewClaim(0, 0), claimCount, func(statement *claim.Claim) {
-		statement.Subject, statement.FromHeight, statement.ThroughHeight = &registrytest.Borrower, height, height
-		height++
-	})...)
-	for state.View().GetRegistry().GetOpenClaimCount() > 0 {
-		state.AdvanceClock(registrytest.WindowMs)
-	}
-	actual, pageCount := readHistory(t, state, &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}, registrytest.Borrower, 10)
-	require.Equal(t, []int{claimCount, 3}, []int{len(actual.heights), pageCount})
+	state.AddBlocks(2 * claimCount)
+	state.AddBlocks(1, liquidation)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}
+	sealOneHeightClaims(state, required.Filter, claimCount, thirdPartyPatterns["scattered"])
+	state.Seal(state.NewClaim(2*claimCount, 2*claimCount))
+	state.AdvanceClock(registrytest.WindowMs)
+	actual, pageCount := readHistory(t, state, required, registrytest.Borrower, 10)
+	require.Equal(t, []ledger.Position{{Height: 2 * claimCount}}, actual.positions)
+	require.Equal(t, []int{claimCount + 1, 2}, []int{len(actual.heights), pageCount})
 }

@@ -2,7 +2,8 @@ package verdict
 
 import (
 	"context"
-	"math"
+	"errors"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -18,46 +19,46 @@ import (
 )
 
 const (
-	// MonitorBytesPerWallet is the memory that a Monitor retains, with its stack of pending wallets.
-	MonitorBytesPerWallet = int(unsafe.Sizeof(monitoredWallet{})) + 16
-	// walletsPerUpdate bounds the time for which Monitor.Update holds a worker, and the events in its changes.
+	// MonitorBytesPerWallet is the memory that a Monitor retains if no two wallets share a cohort.
+	MonitorBytesPerWallet = int(unsafe.Sizeof(monitoredWallet{})+2*unsafe.Sizeof(cohort{})) + 16
+	// An update takes up to walletsPerUpdate wallets from each queue, and begins no search after updateDuration.
 	walletsPerUpdate = 512
+	updateDuration   = 100 * time.Millisecond
+	// A search that outlasts updateDuration is abandoned for a new event, and in any case after maxUpdateDuration.
+	maxUpdateDuration = 3 * time.Second
 )
 
+var errSearchAbandoned = errors.New("the search of a wallet delays the monitor's other changes")
+
 type monitoredWallet struct {
-	address   common.Address
-	isPending bool
+	address common.Address
+	slots   registry.WalletSlots
+	// isQueued reports whether the wallet is in each of Monitor.queues.
+	isQueued [registry.ChangeKindCount]bool
 	// cursor identifies the verdict that the subscriber has.
 	cursor uint64
-	// group is nil, and triggers unused, while the wallet is pending or has a proven event.
-	group *walletGroup
-	triggers
+	// claimsEndHeight is above every claim on the wallet.
+	claimsEndHeight uint64
+	// cohort is nil while the wallet awaits a search or has a proven event.
+	cohort *cohort
 }
 
-// walletGroup stands for the wallets of one signature, of which one evaluation serves all.
-type walletGroup struct {
-	signature
-	cursor uint64
-	// memberIndex is a wallet that is or was in the group.
-	memberIndex int
-}
-
-// Monitor finds the changes of the verdicts on a set of wallets under one policy. An update evaluates one wallet of each
-// signature, and those whose claims or events changed or whose triggers fired. One goroutine owns it.
+// Monitor finds the changes of the verdicts on a set of wallets under one policy. An update reads the wallets that entries
+// have changed, and decides the outcome once for each cohort of the others. One goroutine owns it.
 // See journal/verdict-monitoring.md.
 type Monitor struct {
 	evaluator *Evaluator
 	// wallets ascends by address.
 	wallets []monitoredWallet
-	groups  []*walletGroup
-	// pendingIndexes is a stack, so that a new event does not wait for the evaluation of a whole book. It can repeat a wallet.
-	pendingIndexes []int32
-	pendingCount   int
-	walletCursor   registry.WalletCursor
-	inputs         sharedInputs
-	// emptyRanges contain no trigger, so inputs advance through them without a scan of the wallets.
-	emptyRanges [axisCount][]heightRange
-	changes     []*bcrv1.VerdictChange
+	cohorts map[cohortKey]*cohort
+	// queues has the indexes of the wallets to read, first in, first out. Events have a queue of their own, so that an alert
+	// never waits for searches, whose cost third parties can raise.
+	queues [registry.ChangeKindCount][]int32
+	// pendingCount is the number of wallets that are in a queue.
+	pendingCount int
+	// shared is that of the previous update.
+	shared  sharedState
+	changes []*bcrv1.VerdictChange
 }
 
 // NewMonitor returns a Monitor in which every wallet is pending. cursors is empty, or has one element for each wallet.
@@ -68,7 +69,7 @@ func (e *Evaluator) NewMonitor(wallets []common.Address, cursors []uint64) (*Mon
 	}
 	m := &Monitor{evaluator: e, wallets: make([]monitoredWallet, len(wallets))}
 	for i, wallet := range wallets {
-		if m.wallets[i].address = wallet; len(cursors) > 0 {
+		if m.wallets[i].address, m.wallets[i].slots = wallet, registry.HashWallet(wallet); len(cursors) > 0 {
 			m.wallets[i].cursor = cursors[i]
 		}
 	}
@@ -88,196 +89,173 @@ func (m *Monitor) Update(ctx context.Context, view *registry.View, required *Pol
 	if err != nil {
 		return nil, err
 	}
-	defer run.reader.Close()
-	run.prepareVerdicts(now)
-	if err := m.invalidateChangedWallets(run); err != nil {
+	defer run.releaseResources()
+	run.head = m.evaluator.heads.findRequiredHead(view, required, now)
+	if err := m.advanceToView(run); err != nil {
 		return nil, err
 	}
-	if err := m.updateGroups(ctx, run); err != nil {
-		return nil, err
-	}
-	for finalCount := max(m.pendingCount-walletsPerUpdate, 0); m.pendingCount > finalCount; m.pendingIndexes = m.pendingIndexes[:len(m.pendingIndexes)-1] {
-		if index := int(m.pendingIndexes[len(m.pendingIndexes)-1]); m.wallets[index].isPending {
-			if err := m.updateWallet(ctx, run, index); err != nil {
-				return nil, err
-			}
+	for range min(len(m.queues[registry.EventChange]), walletsPerUpdate) {
+		if _, err := m.updateEvent(ctx, run, &m.wallets[m.queues[registry.EventChange][0]]); err != nil {
+			return nil, err
 		}
+		m.dequeueWallet(registry.EventChange)
 	}
-	if m.pendingCount == 0 {
-		m.pendingIndexes = nil
+	if err := m.searchQueuedWallets(ctx, run); err != nil {
+		return nil, err
 	}
 	response := &bcrv1.StreamVerdictsResponse{CommitIndex: uint64(view.CommitIndex()), RegistryEpoch: view.Epoch(), PendingCount: uint32(m.pendingCount)}
 	response.Changes, m.changes = m.changes, nil
 	return response, nil
 }
 
-func (m *Monitor) invalidateChangedWallets(run *evaluation) error {
-	inputs, err := run.loadSharedInputs(&m.inputs)
+func (w *monitoredWallet) isPending() bool {
+	return w.isQueued[registry.EventChange] || w.isQueued[registry.CoverageChange]
+}
+
+func (m *Monitor) enqueueWallet(index int, kind registry.ChangeKind) {
+	wallet := &m.wallets[index]
+	if !wallet.isPending() {
+		m.pendingCount++
+	}
+	if !wallet.isQueued[kind] {
+		wallet.isQueued[kind], m.queues[kind] = true, append(m.queues[kind], int32(index))
+	}
+	if kind == registry.CoverageChange {
+		wallet.cohort = nil
+	}
+}
+
+func (m *Monitor) dequeueWallet(kind registry.ChangeKind) {
+	wallet := &m.wallets[m.queues[kind][0]]
+	if wallet.isQueued[kind], m.queues[kind] = false, m.queues[kind][1:]; !wallet.isPending() {
+		m.pendingCount--
+	}
+}
+
+// advanceToView queues the wallets that must be read again, and records the verdicts of the others.
+func (m *Monitor) advanceToView(run *evaluation) error {
+	shared, err := loadSharedState(run.view)
 	if err != nil {
 		return err
 	}
-	cursor, changes, isContinuous := run.view.ListWalletChanges(m.walletCursor)
-	if isContinuous {
-		inputs.visitPassedRanges(&m.inputs, m.invalidateRange)
-	} else {
-		for index := len(m.wallets) - 1; index >= 0; index-- {
-			if !m.wallets[index].isPending {
-				m.invalidateWallet(index)
+	progress := shared.compareWith(&m.shared)
+	cohorts, err := run.advanceCohorts(m.cohorts, &progress)
+	if err != nil {
+		return err
+	}
+	for index := range m.wallets {
+		wallet := &m.wallets[index]
+		for kind := range registry.ChangeKindCount {
+			if progress.hasLoss || shared.commitIndex != m.shared.commitIndex && run.view.MayHaveChanged(wallet.slots, kind, m.shared.commitIndex) {
+				m.enqueueWallet(index, kind)
 			}
 		}
-	}
-	for _, change := range changes {
-		if change.Wallet.Cmp(m.wallets[0].address) < 0 || change.Wallet.Cmp(m.wallets[len(m.wallets)-1].address) > 0 {
-			continue // The streams of a large book have disjoint ranges of addresses.
+		if wallet.claimsEndHeight > progress.lostHeight {
+			m.enqueueWallet(index, registry.CoverageChange)
 		}
-		if index, isMonitored := sort.Find(len(m.wallets), func(i int) int { return change.Wallet.Cmp(m.wallets[i].address) }); isMonitored {
-			m.invalidateWallet(index)
+		if wallet.cohort != nil {
+			m.advanceWallet(index)
 		}
 	}
-	m.inputs, m.walletCursor = inputs, cursor
+	maps.DeleteFunc(cohorts, func(_ cohortKey, candidate *cohort) bool { return !candidate.hasMembers })
+	m.shared, m.cohorts = shared, cohorts
 	return nil
 }
 
-// invalidateWallet makes a wallet pending, and puts it on top of the stack unless that is full of repetitions.
-func (m *Monitor) invalidateWallet(index int) {
+// advanceWallet moves a wallet to the successor of its cohort. A wallet that may have a new event takes no verdict from there.
+func (m *Monitor) advanceWallet(index int) {
 	wallet := &m.wallets[index]
-	if !wallet.isPending {
-		wallet.isPending, wallet.group = true, nil
-		m.pendingCount++
-	} else if len(m.pendingIndexes) >= 2*len(m.wallets) {
+	wallet.cohort = wallet.cohort.successor
+	switch {
+	case wallet.cohort == nil, wallet.isPending() && wallet.cursor != wallet.cohort.getCursor():
+		m.enqueueWallet(index, registry.CoverageChange)
 		return
+	case wallet.cursor != wallet.cohort.getCursor():
+		m.recordVerdict(wallet, wallet.cohort.outcome, nil)
 	}
-	m.pendingIndexes = append(m.pendingIndexes, int32(index))
+	wallet.cohort.hasMembers = true
 }
 
-// invalidateRange invalidates the wallets with a trigger in passed.
-func (m *Monitor) invalidateRange(selected axis, passed heightRange) {
-	if slices.ContainsFunc(m.emptyRanges[selected], func(empty heightRange) bool { return empty.from <= passed.from && passed.through <= empty.through }) {
-		return
-	}
-	empty := heightRange{0, math.MaxUint64}
-	for index := len(m.wallets) - 1; index >= 0; index-- {
-		wallet := &m.wallets[index]
-		for _, trigger := range wallet.getValues(selected) {
-			switch {
-			case wallet.group == nil:
-			case trigger < passed.from:
-				empty.from = max(empty.from, trigger+1)
-			case trigger > passed.through:
-				empty.through = min(empty.through, trigger-1)
-			default:
-				m.invalidateWallet(index)
+// searchQueuedWallets updates the first wallets whose coverage may have changed. An abandoned one goes to the end of the queue.
+func (m *Monitor) searchQueuedWallets(ctx context.Context, run *evaluation) error {
+	startTime, yield, nextCheck := time.Now(), run.yield, updateDuration
+	run.yield = func() error {
+		if elapsed := time.Since(startTime); elapsed > nextCheck {
+			if nextCheck = elapsed + updateDuration; elapsed > maxUpdateDuration || m.mayHaveNewEvent(run.view) {
+				return errSearchAbandoned
 			}
 		}
+		return yield()
 	}
-	m.emptyRanges[selected] = append(m.emptyRanges[selected], empty)
-}
-
-// updateGroups evaluates a member of each group, drops the empty groups, and merges those whose signatures have converged.
-func (m *Monitor) updateGroups(ctx context.Context, run *evaluation) error {
-	var updated []*walletGroup
-	for _, group := range m.groups {
-		if m.wallets[group.memberIndex].group != group {
-			m.visitMembers(group, func(index int) { group.memberIndex = index })
-		}
-		member := m.wallets[group.memberIndex] // A copy, whose triggers are discarded.
-		if member.group != group {
-			continue
-		}
-		change, key, err := m.evaluateWallet(ctx, run, &member)
-		if err != nil {
+	for range min(len(m.queues[registry.CoverageChange]), walletsPerUpdate) {
+		index := int(m.queues[registry.CoverageChange][0])
+		err := m.updateWallet(ctx, run, &m.wallets[index])
+		if err != nil && !errors.Is(err, errSearchAbandoned) && apierror.ReasonOf(err) != apierror.Overloaded {
 			return err
 		}
-		group.signature = key
-		target := findGroup(updated, key)
-		if target == nil {
-			target, updated = group, append(updated, group)
+		if m.dequeueWallet(registry.CoverageChange); err != nil {
+			m.enqueueWallet(index, registry.CoverageChange)
 		}
-		if target != group || group.cursor != change.GetCursor() {
-			group.cursor = change.GetCursor()
-			m.visitMembers(group, func(index int) {
-				m.wallets[index].group = target
-				m.recordVerdict(&m.wallets[index], change)
-			})
+		if err != nil || time.Since(startTime) > updateDuration {
+			break
 		}
-	}
-	m.groups = updated
-	return nil
-}
-
-func (m *Monitor) visitMembers(group *walletGroup, visit func(index int)) {
-	for index := range m.wallets {
-		if m.wallets[index].group == group {
-			visit(index)
-		}
-	}
-}
-
-func findGroup(groups []*walletGroup, key signature) *walletGroup {
-	if index := slices.IndexFunc(groups, func(group *walletGroup) bool { return group.signature == key }); index >= 0 {
-		return groups[index]
 	}
 	return nil
 }
 
-// updateWallet evaluates a pending wallet.
-func (m *Monitor) updateWallet(ctx context.Context, run *evaluation, index int) error {
-	wallet := &m.wallets[index]
-	change, key, err := m.evaluateWallet(ctx, run, wallet)
+// mayHaveNewEvent reports whether a wallet may have an event that the subscriber lacks, in view or after it.
+func (m *Monitor) mayHaveNewEvent(view *registry.View) bool {
+	return slices.ContainsFunc(m.wallets, func(wallet monitoredWallet) bool {
+		return wallet.isQueued[registry.EventChange] || view.MayHaveChanged(wallet.slots, registry.EventChange, view.CommitIndex())
+	})
+}
+
+// updateEvent records the latest proven event of wallet, and reports whether there is one.
+func (m *Monitor) updateEvent(ctx context.Context, run *evaluation, wallet *monitoredWallet) (hasEvent bool, _ error) {
+	proven, err := run.findEvent(ctx, wallet.address)
+	if proven == nil || err != nil {
+		return false, err
+	}
+	wallet.cohort = nil
+	m.recordVerdict(wallet, explainReason(bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN), proven)
+	return true, nil
+}
+
+// updateWallet reads the events and the claims of wallet, and records its verdict.
+func (m *Monitor) updateWallet(ctx context.Context, run *evaluation, wallet *monitoredWallet) error {
+	if hasEvent, err := m.updateEvent(ctx, run, wallet); hasEvent || err != nil {
+		return err
+	}
+	key, err := run.findCohortKey(wallet.address)
 	if err != nil {
 		return err
 	}
-	if change.GetEvent() == nil {
-		if wallet.group = findGroup(m.groups, key); wallet.group == nil {
-			wallet.group = &walletGroup{signature: key, cursor: change.GetCursor(), memberIndex: index}
-			m.groups = append(m.groups, wallet.group)
-		}
-		clear(m.emptyRanges[:])
+	for i := range run.walletSpans {
+		wallet.claimsEndHeight = max(wallet.claimsEndHeight, run.walletSpans[i].ThroughHeight+1)
 	}
-	wallet.isPending = false
-	m.pendingCount--
-	m.recordVerdict(wallet, change)
+	wallet.cohort = run.joinCohort(m.cohorts, key)
+	m.recordVerdict(wallet, wallet.cohort.outcome, nil)
 	return nil
 }
 
-// evaluateWallet returns the verdict on wallet as a change without wallets. Unless it has an event, it also returns the
-// signature and sets the triggers.
-func (m *Monitor) evaluateWallet(ctx context.Context, run *evaluation, wallet *monitoredWallet) (_ *bcrv1.VerdictChange, key signature, _ error) {
-	run.reader.SelectWallet(wallet.address)
-	proven, err := run.findEvent(ctx, wallet.address)
-	if err != nil {
-		return nil, key, err
-	}
+// getCursor returns the cursor of a verdict without an event.
+func (o outcome) getCursor() uint64 { return uint64(o.reason) + 1 }
+
+// recordVerdict adds wallet to the changes, unless the subscriber has its verdict. proven may be nil.
+func (m *Monitor) recordVerdict(wallet *monitoredWallet, decided outcome, proven *registry.ProvenEvent) {
+	cursor := decided.getCursor()
 	if proven != nil {
-		change := newChange(bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN)
 		// The cursor fits a signed 64-bit column, and differs from that of every other reason.
-		change.Cursor = xxhash.Sum64(proven.Event.AppendPacked(nil))>>1 | 1<<62
-		change.Event, change.EventClaimId = proven.Event.ToProto(), proven.ClaimID.Hex()
-		return change, key, nil
+		cursor = xxhash.Sum64(proven.Event.AppendPacked(nil))>>1 | 1<<62
 	}
-	covered, err := run.loadCoverage(wallet.address, registry.StageOpen)
-	if err != nil {
-		return nil, key, err
-	}
-	assessed, err := run.assessCoverage(&covered)
-	if err == nil {
-		key, wallet.triggers = run.findDependencies(wallet.address, &covered, assessed.final, assessed.swept, &m.inputs)
-	}
-	return newChange(assessed.reason), key, err
-}
-
-func newChange(reason bcrv1.VerdictReason) *bcrv1.VerdictChange {
-	return &bcrv1.VerdictChange{Cursor: uint64(reason) + 1, Kind: explanations[reason].kind, Reason: reason, Remedy: explanations[reason].remedy}
-}
-
-// recordVerdict adds wallet to the changes, unless the subscriber has the verdict of change.
-func (m *Monitor) recordVerdict(wallet *monitoredWallet, change *bcrv1.VerdictChange) {
-	if wallet.cursor == change.GetCursor() {
+	if wallet.cursor == cursor {
 		return
 	}
-	if count := len(m.changes); count == 0 || m.changes[count-1].GetCursor() != change.GetCursor() || change.GetEvent() != nil {
-		m.changes = append(m.changes, change)
+	if count := len(m.changes); count == 0 || m.changes[count-1].GetCursor() != cursor || proven != nil {
+		m.changes = append(m.changes, &bcrv1.VerdictChange{Cursor: cursor, Kind: decided.kind, Reason: decided.reason, Remedy: decided.remedy})
 	}
 	last := m.changes[len(m.changes)-1]
-	wallet.cursor, last.Wallets = change.GetCursor(), append(last.Wallets, hexfield.FormatAddress(wallet.address))
+	if wallet.cursor, last.Wallets = cursor, append(last.Wallets, hexfield.FormatAddress(wallet.address)); proven != nil {
+		last.Event, last.EventClaimId = proven.Event.ToProto(), proven.ClaimID.Hex()
+	}
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
+// filterBytesPerWorkUnit converts the size of an encoded filter for evaluation.recordWork.
+const filterBytesPerWorkUnit = 50
+
 // overlap is the terms of a policy's filter that a claim's filter includes. It is immutable.
 type overlap struct {
 	filterID     uint64
@@ -18,7 +21,7 @@ type overlap struct {
 // it costs a fraction of filling an LRU cache: see journal/verdict-index.md.
 type overlapCache [1 << 16]atomic.Pointer[overlap]
 
-// findOverlap returns the terms of the policy that the filter with filterID includes, or nil if there are none.
+// findOverlap returns the terms of the policy that the filter with filterID includes.
 func (e *evaluation) findOverlap(filterID uint64) (*termSet, error) {
 	policyFilter := e.policy.Filter.Hash()
 	slot := &e.overlaps[(binary.LittleEndian.Uint64(policyFilter[:])+filterID)%uint64(len(e.overlaps))]
@@ -33,9 +36,7 @@ func (e *evaluation) findOverlap(filterID uint64) (*termSet, error) {
 			found.terms.addTerm(index)
 		}
 		slot.Store(found)
-	}
-	if found.terms == (termSet{}) {
-		return nil, nil
+		return &found.terms, e.recordWork(len(encoded) / filterBytesPerWorkUnit)
 	}
 	return &found.terms, nil
 }

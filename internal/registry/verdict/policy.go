@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
@@ -31,23 +29,18 @@ type Policy struct {
 	// OmitFullGapTerms leaves out the terms of a gap if they are all the terms of Filter.
 	OmitFullGapTerms bool
 
-	// An age is 0 if it does not apply. clockOffset is the lender's clock minus the replica's, in seconds modulo 2^64.
-	maxAge, maxHeadAge          time.Duration
-	clockOffset, fixedTimestamp uint64
+	// An age is 0 if it does not apply.
+	maxAge, maxHeadAge time.Duration
+	fixedTimestamp     uint64
+	// The lender's clock read startTimestamp at startTime.
+	startTimestamp uint64
+	startTime      time.Time
 	// IgnoresSeries restricts coverage to the claims on the wallet.
 	IgnoresSeries bool
 }
 
 // minTargetTimestamp is not 0, which would select TargetHeight as the end of the gaps.
 const minTargetTimestamp = 1
-
-// policyKey is the part of a policy that envelopes depend on.
-type policyKey struct {
-	filterHash  common.Hash
-	minWindowMs uint64
-}
-
-func (p *Policy) getKey() policyKey { return policyKey{p.Filter.Hash(), p.MinWindowMs} }
 
 // PolicyFromProto validates message for a registry of source, and applies its defaults. now stands in for an absent
 // clock of the lender.
@@ -68,9 +61,7 @@ func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time)
 		MinBond:     message.GetMinBond(),
 		MinWindowMs: message.GetMinWindowMs(),
 	}
-	if message.GetNowTimestamp() != 0 {
-		required.clockOffset = message.GetNowTimestamp() - uint64(now.Unix())
-	}
+	required.startTimestamp, required.startTime = cmp.Or(message.GetNowTimestamp(), uint64(now.Unix())), now
 	switch target := message.GetTarget().(type) {
 	case *bcrv1.Policy_ThroughHeight:
 		required.TargetHeight = target.ThroughHeight
@@ -89,9 +80,10 @@ func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time)
 	return required, nil
 }
 
-// AdvanceClock sets the timestamps that the lender gave as ages. now is on the clock that PolicyFromProto received.
+// AdvanceClock sets the timestamps that the lender gave as ages. now is on the clock that PolicyFromProto received. Only
+// its monotonic reading counts, so a step of the wall clock has no effect.
 func (p *Policy) AdvanceClock(now time.Time) {
-	nowTimestamp := uint64(now.Unix()) + p.clockOffset
+	nowTimestamp := p.startTimestamp + uint64(now.Sub(p.startTime)/time.Second)
 	subtractAge := func(age time.Duration) uint64 { return nowTimestamp - min(uint64(age/time.Second), nowTimestamp) }
 	if p.maxAge != 0 {
 		p.TargetTimestamp = max(subtractAge(p.maxAge), p.fixedTimestamp, minTargetTimestamp)
@@ -128,5 +120,5 @@ func convertDuration(milliseconds uint64, defaultDuration time.Duration) time.Du
 
 // isReachedBy reports whether coverage that extends to end meets the targets.
 func (p *Policy) isReachedBy(end frontier) bool {
-	return end.last != nil && end.last.ThroughHeight >= p.TargetHeight && end.last.ThroughTimestamp >= p.TargetTimestamp
+	return end.hasCoverage && end.nextHeight > p.TargetHeight && end.lastTimestamp >= p.TargetTimestamp
 }

@@ -7,7 +7,6 @@ var explanations = [...]struct {
 	kind   bcrv1.VerdictKind
 	remedy string
 }{
-	bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED:  {kind: bcrv1.VerdictKind_VERDICT_KIND_CLEAN},
 	bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN: {kind: bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND},
 	bcrv1.VerdictReason_VERDICT_REASON_FROZEN: {
 		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "the registry is frozen until its operator replaces the attestors, so no coverage counts",
@@ -43,8 +42,14 @@ var explanations = [...]struct {
 	},
 }
 
-// explainReason sets the kind and the remedy that follow from the reason of verdict.
-func explainReason(verdict *bcrv1.Verdict) {
-	explanation := explanations[verdict.GetReason()]
-	verdict.Kind, verdict.Remedy = explanation.kind, explanation.remedy
+// outcome is the part of a verdict that a lender acts on. Neither its zero value nor any result of explainReason is clean.
+type outcome struct {
+	kind   bcrv1.VerdictKind
+	reason bcrv1.VerdictReason
+	remedy string
+}
+
+// explainReason returns the outcome of a verdict that is not clean for reason.
+func explainReason(reason bcrv1.VerdictReason) outcome {
+	return outcome{kind: explanations[reason].kind, reason: reason, remedy: explanations[reason].remedy}
 }

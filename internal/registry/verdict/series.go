@@ -1,6 +1,8 @@
 package verdict
 
 import (
+	"math"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
@@ -9,8 +11,9 @@ import (
 
 // seriesKey is all that the coverage of the series depends on.
 type seriesKey struct {
-	view *registry.View
-	policyKey
+	view       *registry.View
+	filterHash common.Hash
+	isIgnored  bool
 	// coversDataSlots is false for a wallet whose matches in event data a series does not record.
 	coversDataSlots bool
 	// minStage raises the stage of every range.
@@ -19,57 +22,59 @@ type seriesKey struct {
 
 // seriesCoverage is the coverage that all series give to each wallet. It is immutable.
 type seriesCoverage struct {
-	key seriesKey
-	coverage
+	key   seriesKey
+	spans []span
+	// end is that of the span that reaches furthest.
+	end frontier
 }
 
-// loadSeriesCoverage returns what the series cover for wallet. Consecutive wallets and requests mostly share it.
-func (e *evaluation) loadSeriesCoverage(wallet common.Address, minStage registry.Stage) (*coverage, error) {
-	if e.policy.IgnoresSeries {
-		return &emptySummary.coverage, nil
+// selectSeries makes a wallet without claims the subject of searches. Consecutive wallets and requests mostly share its spans.
+func (e *evaluation) selectSeries(coversDataSlots bool, minStage registry.Stage) error {
+	if key := (seriesKey{e.view, e.policy.Filter.Hash(), e.policy.IgnoresSeries, coversDataSlots, minStage}); e.series == nil || e.series.key != key {
+		loaded, err := e.loadSeriesCoverage(key)
+		if err != nil {
+			return err
+		}
+		e.series = loaded
+		e.lastSeries.Store(loaded)
 	}
-	key := seriesKey{e.view, e.policy.getKey(), claim.IsIndexedInData(&wallet), minStage}
-	if e.series != nil && e.series.key == key {
-		return &e.series.coverage, nil
-	}
+	e.seriesSpans, e.walletSpans, e.spanCount = e.series.spans, e.walletSpans[:0], 0
+	return nil
+}
+
+func (e *evaluation) loadSeriesCoverage(key seriesKey) (*seriesCoverage, error) {
+	loaded := &seriesCoverage{key: key}
 	allSeries, err := e.view.ListSeriesCoverage()
-	if err != nil {
-		return nil, err
+	if err != nil || key.isIgnored {
+		return loaded, err
 	}
-	var fullSpans, partialSpans []*span
 	for i := range allSeries {
 		terms, err := e.findOverlap(allSeries[i].FilterID)
-		if terms != nil && !key.coversDataSlots {
+		if err != nil {
+			return nil, err
+		}
+		if !key.coversDataSlots {
 			terms = e.removeDataSlots(terms)
 		}
-		switch {
-		case err != nil:
-			return nil, err
-		case terms == nil:
-		case *terms == e.allTerms:
-			fullSpans = appendSeriesSpans(fullSpans, &allSeries[i], nil, minStage)
-		default:
-			partialSpans = appendSeriesSpans(partialSpans, &allSeries[i], terms, minStage)
+		if !terms.isEmpty() {
+			loaded.addSeries(&allSeries[i], terms)
 		}
 	}
-	maxBond := max(findMaxBond(fullSpans), findMaxBond(partialSpans))
-	e.series = &seriesCoverage{key, coverage{
-		full:    []*layerSet{emptyLayerSet.addSpans(fullSpans, key.minWindowMs)},
-		classes: buildClasses(&e.allTerms, partialSpans, key.minWindowMs),
-		maxBond: maxBond,
-	}}
-	e.lastSeries.Store(e.series)
-	return &e.series.coverage, nil
+	return loaded, nil
 }
 
-func appendSeriesSpans(dst []*span, series *registry.SeriesCoverage, partialTerms *termSet, minStage registry.Stage) []*span {
+// addSeries adds the ranges of series. A search prefers them to claims on the wallet, because they need no read.
+func (c *seriesCoverage) addSeries(series *registry.SeriesCoverage, terms *termSet) {
 	for _, covered := range series.Ranges {
-		dst = append(dst, &span{seriesID: series.ID, partialTerms: partialTerms, Span: registry.Span{
-			Stage: max(covered.Stage, minStage), Bond: series.Bond, WindowMs: series.WindowMs,
+		c.spans = append(c.spans, span{seriesID: series.ID, terms: terms, knownStage: max(covered.Stage, c.key.minStage), Span: registry.Span{
+			FilterID: series.FilterID, Priority: math.MaxUint64,
+			MinBond: series.Bond, MaxBond: series.Bond, MinWindowMs: series.WindowMs, MaxWindowMs: series.WindowMs,
 			FromHeight: covered.FromHeight, ThroughHeight: covered.ThroughHeight, ThroughTimestamp: covered.ThroughTimestamp,
 		}})
+		if covered.ThroughHeight >= c.end.nextHeight {
+			c.end = c.spans[len(c.spans)-1].getEnd()
+		}
 	}
-	return dst
 }
 
 func (e *evaluation) removeDataSlots(terms *termSet) *termSet {

@@ -15,7 +15,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-func TestLateEvidenceInASnapshotInvalidatesCachedVerdicts(t *testing.T) {
+func TestLateEvidenceInASnapshotChangesVerdicts(t *testing.T) {
 	leader, follower, evaluator := registrytest.New(t), registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
 	omitted := ledger.Position{Height: 0}
 	leader.AddBlocks(1, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
@@ -32,7 +32,6 @@ func TestLateEvidenceInASnapshotInvalidatesCachedVerdicts(t *testing.T) {
 		requireVerdict(t, clean, noReason, readLinearizably(t, evaluator, follower, required, registrytest.Borrower))
 		requireVerdict(t, clean, noReason, lender.checkAllVerdicts(t, follower.View(), time.Now())[0])
 	}
-	require.Equal(t, 1, evaluator.CountSummaries())
 
 	require.Nil(t, leader.SubmitEvidence(falseSeal, omitted).Err)
 	var snapshot bytes.Buffer

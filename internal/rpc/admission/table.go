@@ -146,7 +146,6 @@ const (
 	largeTaskWorkers
 	// decodeWorkers verify credentials, and decode requests over progressBytes, which can grow 64-fold.
 	decodeWorkers
-	scanWorkers
 	workerGroupCount
 )
 
@@ -157,7 +156,6 @@ func newWorkers() [workerGroupCount]*scheduler {
 		refutationWorkers: newScheduler(processorCount / 2),
 		readWorkers:       newScheduler(processorCount),
 		controlWorkers:    newScheduler(1),
-		scanWorkers:       newScheduler(1),
 		largeTaskWorkers:  newScheduler(processorCount / 2),
 		decodeWorkers:     newScheduler(min(processorCount/2, 2)),
 	}

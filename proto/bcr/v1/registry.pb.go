@@ -3469,7 +3469,7 @@ type GetHistoryRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	Wallet      string                 `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
-	// Only its filter, first_height, through_height, min_bond and min_window_ms apply.
+	// Its max_lag_ms and max_head_age_ms do not apply.
 	Policy *Policy `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Default 1,000, at most 2,000.
 	PageSize uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
@@ -3601,17 +3601,20 @@ func (x *HistoryEvent) GetTimestamp() uint64 {
 type GetHistoryResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	// Ascending, and each once. A page can be short, or empty, before the last one.
+	// Every proven event, whatever the status of its claim. Ascending, and each once. A page can be short, or empty, before the last one.
 	Events     []*HistoryEvent `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	EventCount uint64          `protobuf:"varint,3,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
 	// Of the first and last event. 0 without events.
 	FirstTimestamp uint64 `protobuf:"varint,4,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
 	LastTimestamp  uint64 `protobuf:"varint,5,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	// The heights that final claims cover for every term, with the policy's bond and window. The history has every matching
-	// event at these heights, and says nothing about others. Ascending and not adjacent. It ends after 1,024 ranges.
+	// event at these heights, and only the proven ones at others. Ascending and not adjacent. Of more than 1,024 ranges, it has
+	// the longest.
 	CompleteRanges []*HeightRange `protobuf:"bytes,6,rep,name=complete_ranges,json=completeRanges,proto3" json:"complete_ranges,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,7,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Set on the last page if one complete range reaches from first_height to the policy's target.
+	Complete      bool `protobuf:"varint,8,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3693,6 +3696,13 @@ func (x *GetHistoryResponse) GetNextPageToken() []byte {
 		return x.NextPageToken
 	}
 	return nil
+}
+
+func (x *GetHistoryResponse) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 type StreamVerdictsRequest struct {
@@ -4881,7 +4891,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"page_token\x18\x05 \x01(\fR\tpageToken\"Q\n" +
 	"\fHistoryEvent\x12#\n" +
 	"\x05event\x18\x01 \x01(\v2\r.bcr.v1.EventR\x05event\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xbc\x02\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xd8\x02\n" +
 	"\x12GetHistoryResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.bcr.v1.HistoryEventR\x06events\x12\x1f\n" +
@@ -4890,7 +4900,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0ffirst_timestamp\x18\x04 \x01(\x04R\x0efirstTimestamp\x12%\n" +
 	"\x0elast_timestamp\x18\x05 \x01(\x04R\rlastTimestamp\x12<\n" +
 	"\x0fcomplete_ranges\x18\x06 \x03(\v2\x13.bcr.v1.HeightRangeR\x0ecompleteRanges\x12&\n" +
-	"\x0fnext_page_token\x18\a \x01(\fR\rnextPageToken\"s\n" +
+	"\x0fnext_page_token\x18\a \x01(\fR\rnextPageToken\x12\x1a\n" +
+	"\bcomplete\x18\b \x01(\bR\bcomplete\"s\n" +
 	"\x15StreamVerdictsRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12&\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +

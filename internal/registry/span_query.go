@@ -1,0 +1,93 @@
+package registry
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// maxOpenSpanSteps bounds the seeks of ListOpenSpans.
+const maxOpenSpanSteps = 4096
+
+// SpanVisitor receives a span that is valid only during the call. It must not use the WalletReader that calls it.
+type SpanVisitor func(*Span) error
+
+// VisitRecord visits spans that together include each claim on the wallet exactly once: the groups of the wallet's record,
+// and the claims that are in no group yet. Unlike its other methods, it continues the forward pass of FindEvent.
+func (w *WalletReader) VisitRecord(visit SpanVisitor) error {
+	if w.view.migratedThrough != allMigrated {
+		if err := w.visitLegacySpans(visit); err != nil {
+			return err
+		}
+	}
+	groupedThrough, err := w.visitGroups(recordSection.appendKey(w.target[:0], w.wallet), visit)
+	if err != nil {
+		return err
+	}
+	return w.visitClaims(sequenceRange{groupedThrough + 1, w.view.LastSequence()}, noClaimLimit, visit)
+}
+
+// VisitChildren visits the spans that group summarizes.
+func (w *WalletReader) VisitChildren(group *Span, visit SpanVisitor) error {
+	w.isPositioned = false
+	if group.ClaimCount == GroupSize {
+		return w.visitClaims(sequenceRange{group.FirstSequence, group.LastSequence}, GroupSize, visit)
+	}
+	lastSequence, err := w.visitGroups(makeChildrenKey(w.wallet, group), visit)
+	if err == nil && lastSequence != group.LastSequence {
+		return w.view.database.recordCorruption("wallet %s lacks the group that ends with claim %d", w.wallet, group.LastSequence)
+	}
+	return err
+}
+
+// GetMaxSequence returns a sequence above which no claim on a wallet has reached stage.
+func (v *View) GetMaxSequence(stage Stage) (Sequence, error) {
+	switch stage {
+	case StageFinal:
+		return v.maxFinalSequence, nil
+	case StageSwept:
+		sweptSequence, err := v.GetSweptSequence()
+		return max(sweptSequence, v.maxFinalSequence), err
+	default:
+		return v.LastSequence(), nil
+	}
+}
+
+// CoversRange reports whether the claims of span cover its whole range for its filter, and have reached stage. The answer
+// is exact for one claim. For a group, false means that its children must be examined.
+func (w *WalletReader) CoversRange(span *Span, stage Stage) (bool, error) {
+	switch {
+	case !span.isContiguous || w.view.IsRevoked(span, span.maxCheckpointHeight):
+		return false, nil
+	case stage == StageOpen || span.LastSequence <= w.view.counters.SettledThrough:
+		return true, nil
+	case stage == StageSwept:
+		if sweptSequence, err := w.view.GetSweptSequence(); err != nil || span.LastSequence <= sweptSequence {
+			return err == nil, err
+		}
+	}
+	if span.IsGroup() || span.LastSequence > w.view.maxFinalSequence {
+		return false, nil
+	}
+	return w.settled.containsClaim(span.LastSequence)
+}
+
+// IsRevoked reports whether an unfreeze has withdrawn the block at height from the checkpoint of a claim of span.
+func (v *View) IsRevoked(span *Span, height uint64) bool {
+	return v.settings.isRevoked(span.minAttestorEpoch, height)
+}
+
+// ListOpenSpans returns the spans of the open claims that account has bonded on wallet, within the bounds of listCommonClaims.
+func (v *View) ListOpenSpans(wallet, account common.Address) (spans []Span, _ error) {
+	loader := v.newClaimLoader()
+	defer loader.closeCursors()
+	sequences, err := v.listCommonClaims(wallet, account, v.OldestOpenSequence())
+	for _, sequence := range sequences {
+		stored, err := loader.loadClaim(sequence)
+		if err != nil {
+			return nil, err
+		}
+		if (ClaimQuery{Subject: &wallet, Account: &account, Status: statusOpen}).matchesClaim(stored) && !v.settings.hasRevokedCheckpoint(stored.record) {
+			spans = append(spans, newSpan(stored))
+		}
+	}
+	return spans, err
+}

@@ -1,0 +1,171 @@
+package verdict
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
+)
+
+// cohortKey is all that a Monitor retains of a wallet's coverage. It knows nothing of heads, targets or reasons.
+type cohortKey struct {
+	frontiers frontierSet
+	// hasLaterClaims reports that a claim on the wallet may lie beyond a frontier. Any other frontier moves only with the series.
+	hasLaterClaims  [layerCount]bool
+	coversDataSlots bool
+}
+
+// cohort stands for the monitored wallets with one key at one view.
+type cohort struct {
+	outcome
+	// successor is the cohort of these wallets at the next view, or nil if each needs a search.
+	successor  *cohort
+	hasMembers bool
+}
+
+// sharedState is what changes the coverage of wallets that no entry names.
+type sharedState struct {
+	lineage       registry.Lineage
+	commitIndex   registry.CommitIndex
+	series        []registry.SeriesCoverage
+	sweptSequence registry.Sequence
+}
+
+// sharedProgress is the difference between two sharedStates.
+type sharedProgress struct {
+	// hasLoss reports that any wallet may have lost coverage or events.
+	hasLoss bool
+	// hasSweep reports that more claims on wallets are swept.
+	hasSweep bool
+	// lostHeight is the lowest height at which a series lost a stage, or math.MaxUint64.
+	lostHeight uint64
+	// gains has, for each stage, the heights at which a series has newly reached it.
+	gains [registry.StageFinal + 1][]heightRange
+}
+
+func loadSharedState(view *registry.View) (shared sharedState, err error) {
+	shared.lineage, shared.commitIndex = view.GetLineage(), view.CommitIndex()
+	if shared.series, err = view.ListSeriesCoverage(); err == nil {
+		shared.sweptSequence, err = view.GetSweptSequence()
+	}
+	return shared, err
+}
+
+func (s *sharedState) compareWith(previous *sharedState) sharedProgress {
+	progress := sharedProgress{
+		hasLoss:    s.lineage != previous.lineage || s.sweptSequence < previous.sweptSequence, // New watchers withdraw the sweep.
+		lostHeight: math.MaxUint64,
+		hasSweep:   s.sweptSequence > previous.sweptSequence,
+	}
+	for i := range s.series {
+		var previousRanges []registry.SeriesRange
+		if i < len(previous.series) {
+			previousRanges = previous.series[i].Ranges
+		}
+		progress.addSeriesChanges(previousRanges, s.series[i].Ranges)
+	}
+	return progress
+}
+
+func (p *sharedProgress) addSeriesChanges(previous, current []registry.SeriesRange) {
+	var bounds []uint64
+	for _, covered := range slices.Concat(previous, current) {
+		bounds = append(bounds, covered.FromHeight, covered.ThroughHeight+1)
+	}
+	slices.Sort(bounds)
+	bounds = slices.Compact(bounds)
+	for i, height := range bounds {
+		previousCount, currentCount := countStages(previous, height), countStages(current, height)
+		if currentCount < previousCount {
+			p.lostHeight = min(p.lostHeight, height)
+		}
+		for stage := previousCount; stage < currentCount; stage++ {
+			p.gains[stage] = append(p.gains[stage], heightRange{height, bounds[i+1] - 1})
+		}
+	}
+}
+
+// countStages returns the number of stages that height has reached in ranges.
+func countStages(ranges []registry.SeriesRange, height uint64) int {
+	index := sort.Search(len(ranges), func(i int) bool { return ranges[i].ThroughHeight >= height })
+	if index == len(ranges) || ranges[index].FromHeight > height {
+		return 0
+	}
+	return int(ranges[index].Stage) + 1
+}
+
+func (p *sharedProgress) hasGainAt(height uint64, stage registry.Stage) bool {
+	return slices.ContainsFunc(p.gains[stage], func(gain heightRange) bool { return gain.from <= height && height <= gain.through })
+}
+
+// findCohortKey searches the claims of wallet, which is selected in the reader.
+func (e *evaluation) findCohortKey(wallet common.Address) (cohortKey, error) {
+	if err := e.loadSpans(wallet, registry.StageOpen); err != nil {
+		return cohortKey{}, err
+	}
+	frontiers, searches, err := e.searchLayers()
+	if err != nil {
+		return cohortKey{}, err
+	}
+	key := cohortKey{frontiers: frontiers, coversDataSlots: claim.IsIndexedInData(&wallet)}
+	// No entry names a wallet when its claim is swept, so sweptLayer must reckon with the claims of tailLayer.
+	for selected, superset := range [layerCount]layer{finalLayer, claimedLayer, tailLayer, tailLayer} {
+		key.hasLaterClaims[selected] = searches[superset].claimsEndHeight > frontiers[selected].nextHeight
+	}
+	return key, nil
+}
+
+// joinCohort returns the cohort with key, which it adds to cohorts if necessary. The series of key must be selected.
+func (e *evaluation) joinCohort(cohorts map[cohortKey]*cohort, key cohortKey) *cohort {
+	joined := cohorts[key]
+	if joined == nil {
+		joined = &cohort{outcome: e.decideOutcome(&key.frontiers)}
+		cohorts[key] = joined
+	}
+	return joined
+}
+
+// advanceCohorts sets the successor of each of previous, and returns the successors.
+func (e *evaluation) advanceCohorts(previous map[cohortKey]*cohort, progress *sharedProgress) (map[cohortKey]*cohort, error) {
+	successors := make(map[cohortKey]*cohort, len(previous))
+	for key, advanced := range previous {
+		needsSearch, err := e.advanceKey(&key, progress)
+		if advanced.successor = nil; err != nil {
+			return nil, err
+		}
+		if !needsSearch {
+			advanced.successor = e.joinCohort(successors, key)
+		}
+	}
+	return successors, nil
+}
+
+// advanceKey moves the frontiers of key along the series, unless claims on the wallets could move them further. The
+// result does not apply to a wallet with a claim at or above progress.lostHeight.
+func (e *evaluation) advanceKey(key *cohortKey, progress *sharedProgress) (needsSearch bool, _ error) {
+	awaitsSweep := key.hasLaterClaims[sweptLayer] && key.frontiers[sweptLayer] != key.frontiers[tailLayer]
+	if err := e.selectSeries(key.coversDataSlots, registry.StageOpen); err != nil || progress.hasSweep && awaitsSweep {
+		return true, err
+	}
+	for selected, end := range key.frontiers {
+		required := e.policy.getSelection(layer(selected))
+		switch {
+		case end.nextHeight > progress.lostHeight: // The height before the loss supplies the timestamp.
+			end = frontier{nextHeight: max(progress.lostHeight, e.policy.FirstHeight+1) - 1}
+		case !progress.hasGainAt(end.nextHeight, required.minStage):
+			continue
+		case key.hasLaterClaims[selected]:
+			return true, nil
+		}
+		extended, err := e.findLongestPath(path{frontier: end}, required)
+		if err != nil || !extended.hasCoverage && key.frontiers[selected].hasCoverage {
+			return true, err
+		}
+		key.frontiers[selected] = extended.frontier
+	}
+	return false, e.recordWork(1)
+}

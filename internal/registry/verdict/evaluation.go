@@ -1,0 +1,139 @@
+package verdict
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
+)
+
+const (
+	// workPerYield is about 0.1 ms of work, whose unit is the examination of one span.
+	workPerYield = 128
+	// An evaluation is large once it holds maxSmallSpanCount spans of a wallet, about 3 MB.
+	maxSmallSpanCount, maxLargeEvaluations = 1 << 14, 8
+)
+
+type yieldKey struct{}
+
+// WithYield makes the Evaluator's calls under ctx call yield several times a millisecond, and fail with its error.
+func WithYield(ctx context.Context, yield func() error) context.Context {
+	return context.WithValue(ctx, yieldKey{}, yield)
+}
+
+// evaluation applies one policy to one wallet after another. One goroutine owns it, and must call releaseResources.
+type evaluation struct {
+	*Evaluator
+	view     *registry.View
+	policy   *Policy
+	reader   *registry.WalletReader
+	allTerms termSet
+	query    registry.EventQuery
+	// head is unset unless the evaluation decides verdicts.
+	head requiredHead
+
+	yield     func() error
+	workCount int
+	// isLarge reports that the evaluation holds a unit of largeEvaluations.
+	isLarge bool
+
+	// These describe the selected wallet. spanCount includes the children of groups.
+	seriesSpans, walletSpans []span
+	spanCount                int
+
+	// These are the results of the latest selectSeries and buildGapFilter.
+	series        *seriesCoverage
+	lastGapTerms  termSet
+	lastGapFilter *claim.Filter
+}
+
+func (e *Evaluator) beginEvaluation(ctx context.Context, view *registry.View, required *Policy) (*evaluation, error) {
+	reader, err := view.NewWalletReader()
+	if err != nil {
+		return nil, err
+	}
+	query, isCached := e.eventQueries.Get(required.Filter.Hash())
+	if !isCached {
+		query = registry.NewEventQuery(required.Filter)
+		e.eventQueries.Add(required.Filter.Hash(), query)
+	}
+	yield, hasYield := ctx.Value(yieldKey{}).(func() error)
+	if !hasYield {
+		yield = ctx.Err
+	}
+	return &evaluation{
+		Evaluator: e, view: view, policy: required, reader: reader, allTerms: newFullTermSet(len(required.Filter.Terms())),
+		query: query, yield: yield, series: e.lastSeries.Load(),
+	}, nil
+}
+
+func (e *evaluation) releaseResources() {
+	if e.reader.Close(); e.isLarge {
+		e.largeEvaluations.Release(1)
+	}
+}
+
+// recordWork yields after each workPerYield units of work.
+func (e *evaluation) recordWork(unitCount int) error {
+	if e.workCount += unitCount; e.workCount < workPerYield {
+		return nil
+	}
+	e.workCount = 0
+	return e.yield()
+}
+
+// findEvent selects wallet in the reader, and returns a proven event of it that the policy matches, or nil.
+func (e *evaluation) findEvent(ctx context.Context, wallet common.Address) (*registry.ProvenEvent, error) {
+	if err := e.recordWork(workPerYield / 16); err != nil {
+		return nil, err
+	}
+	e.reader.SelectWallet(wallet)
+	proven, hasRevokedMatch, err := e.reader.FindEvent(e.query, e.policy.FirstHeight)
+	if proven != nil || err != nil || !hasRevokedMatch {
+		return proven, err
+	}
+	return e.view.FindUnrevokedMember(wallet, e.policy.Filter, e.policy.FirstHeight, func(body registry.Body) (claim.Members, error) {
+		return e.loadMembers(ctx, body)
+	})
+}
+
+// loadSpans makes wallet, which is selected in the reader, the subject of searches. No series' stage is below minSeriesStage.
+func (e *evaluation) loadSpans(wallet common.Address, minSeriesStage registry.Stage) error {
+	if err := e.selectSeries(claim.IsIndexedInData(&wallet), minSeriesStage); err != nil {
+		return err
+	}
+	return e.reader.VisitRecord(func(stored *registry.Span) error { return e.appendSpan(&e.walletSpans, stored) })
+}
+
+// loadChildren returns the spans that parent summarizes, or nil if it is no group.
+func (e *evaluation) loadChildren(parent *span) (_ []span, err error) {
+	if parent.IsGroup() && parent.children == nil {
+		parent.children = make([]span, 0, registry.GroupSize)
+		err = e.reader.VisitChildren(&parent.Span, func(stored *registry.Span) error { return e.appendSpan(&parent.children, stored) })
+	}
+	return parent.children, err
+}
+
+func (e *evaluation) appendSpan(spans *[]span, stored *registry.Span) error {
+	if e.spanCount++; e.spanCount > maxSmallSpanCount && !e.isLarge {
+		if e.isLarge = e.largeEvaluations.TryAcquire(1); !e.isLarge {
+			return apierror.New(apierror.Overloaded, "%d other requests are reading more than %d claims of a wallet", maxLargeEvaluations, maxSmallSpanCount)
+		}
+	}
+	*spans = append(*spans, span{Span: *stored})
+	return e.recordWork(1)
+}
+
+// findTerms returns the terms of the policy that a claim of candidate may cover.
+func (e *evaluation) findTerms(candidate *span) (_ *termSet, err error) {
+	if candidate.FilterID == 0 {
+		return &e.allTerms, nil
+	}
+	if candidate.terms == nil {
+		candidate.terms, err = e.findOverlap(candidate.FilterID)
+	}
+	return candidate.terms, err
+}
