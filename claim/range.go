@@ -63,6 +63,18 @@ func (r Range) Contains(other Range) bool {
 	return !other.From.IsBefore(r.From) && !r.End.IsBefore(other.End)
 }
 
+// Clamp returns the bound from From to End that is nearest to bound.
+func (r Range) Clamp(bound Bound) Bound {
+	switch {
+	case bound.IsBefore(r.From):
+		return r.From
+	case r.End.IsBefore(bound):
+		return r.End
+	default:
+		return bound
+	}
+}
+
 // GetThroughHeight returns the height of the last block of which the non-empty r has a part.
 func (r Range) GetThroughHeight() uint64 {
 	if r.End.LogIndex == 0 {

@@ -65,7 +65,9 @@ func (s *Scope) validateLogIndexes() error {
 func (s *Scope) IsSplit() bool { return s.FromLogIndex != 0 || s.EndLogIndex != 0 }
 
 // NeedsPrecedingTimestamp reports whether the last block that the scope completes is the one before ThroughHeight.
-func (s *Scope) NeedsPrecedingTimestamp() bool { return s.EndLogIndex != 0 && s.FromHeight < s.ThroughHeight }
+func (s *Scope) NeedsPrecedingTimestamp() bool {
+	return s.EndLogIndex != 0 && s.FromHeight < s.ThroughHeight
+}
 
 // GetRange returns the positions of the scope. ThroughHeight must be below math.MaxUint64, as an attested height is.
 func (s *Scope) GetRange() Range {
@@ -76,6 +78,13 @@ func (s *Scope) GetRange() Range {
 func (s *Scope) SetRange(positions Range) {
 	s.FromHeight, s.FromLogIndex = positions.From.Height, positions.From.LogIndex
 	s.ThroughHeight, s.EndLogIndex = positions.GetThroughHeight(), positions.End.LogIndex
+}
+
+// GetWholeBlocks returns the scope without its log indexes.
+func (s *Scope) GetWholeBlocks() Scope {
+	whole := *s
+	whole.FromLogIndex, whole.EndLogIndex = 0, 0
+	return whole
 }
 
 // SelectHeights returns the part of the scope in the blocks fromHeight through throughHeight, which must be among its own.
@@ -123,6 +132,16 @@ func (s *Scope) CheckSealable(source ledger.Source, checkpointHeight uint64) err
 // Contains reports whether event is in the scope.
 func (s *Scope) Contains(event *ledger.Event) bool {
 	return s.ContainsPosition(event.Height, event.LogIndex) && s.Filter.Matches(event, s.Subject)
+}
+
+// ListLogIndexes returns the log indexes of the events of block that are in the scope, in ascending order.
+func (s *Scope) ListLogIndexes(block *ledger.Block) (logIndexes []uint32) {
+	for i := range block.Events {
+		if s.Contains(&block.Events[i]) {
+			logIndexes = append(logIndexes, uint32(i))
+		}
+	}
+	return logIndexes
 }
 
 // ContainsPosition reports whether the event with logIndex in the block at height is in the scope's range.

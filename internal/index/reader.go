@@ -208,7 +208,7 @@ func (r *Reader) countScope(scope claim.Scope) (uint64, error) {
 
 // checkCovered returns an error unless the segments can answer for the whole range of scope.
 func (r *Reader) checkCovered(scope *claim.Scope) error {
-	if err := scope.Validate(); err != nil {
+	if err := CheckScope(scope); err != nil {
 		return err
 	}
 	missing := HeightRange{From: scope.FromHeight, Through: scope.ThroughHeight}

@@ -99,11 +99,11 @@ func TestFindLatestSurplusFindsAnyOmission(t *testing.T) {
 			}
 		}
 	}
-	_, found, err := FindLatestSurplus(t.Context(), writer, scope, members)
+	_, found, err := FindLatestSurplus(t.Context(), writer, scope, nil, members)
 	require.NoError(t, err)
 	require.False(t, found)
 	for i, omitted := range members {
-		height, found, err := FindLatestSurplus(t.Context(), writer, scope, slices.Delete(slices.Clone(members), i, i+1))
+		height, found, err := FindLatestSurplus(t.Context(), writer, scope, nil, slices.Delete(slices.Clone(members), i, i+1))
 		require.NoError(t, err)
 		require.True(t, found)
 		require.Equal(t, omitted.Height, height)

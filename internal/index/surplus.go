@@ -10,10 +10,12 @@ import (
 )
 
 // FindLatestSurplus returns the latest height at which the index has more events of scope than members has positions.
-// members is in ascending order.
-func FindLatestSurplus(ctx context.Context, index Index, scope claim.Scope, members []ledger.Position) (height uint64, found bool, err error) {
+// splitBlocks is the result of CountSplitBlocks, and members is in ascending order.
+func FindLatestSurplus(
+	ctx context.Context, index Index, scope claim.Scope, splitBlocks []SplitBlock, members []ledger.Position,
+) (height uint64, found bool, err error) {
 	// One of the latest len(members)+1 events is not a member.
-	blocks, err := index.ListHeights(ctx, scope, Limit{EventCount: uint32(len(members) + 1), Latest: true})
+	blocks, err := ListSplitHeights(ctx, index, scope, splitBlocks, Limit{EventCount: uint32(len(members) + 1), Latest: true})
 	for _, block := range slices.Backward(blocks) {
 		if int(block.Count) > len(ListLogIndexes(members, block.Height)) {
 			return block.Height, true, nil

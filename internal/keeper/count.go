@@ -30,13 +30,23 @@ const (
 type blockCount struct {
 	height                 uint64
 	eventCount, matchCount int
+	// events is set if the block is oversized.
+	events []countedEvent
 }
+
+type countedEvent struct {
+	logIndex   uint32
+	matchCount int
+}
+
+func (c blockCount) isOversized() bool { return c.matchCount > claim.MaxBlockMatches }
 
 // countPrefix counts a prefix of scope, which ends at throughHeight. No result rests on the word of a source.
 func (k *keeper) countPrefix(ctx context.Context, state *snapshot, scope claim.Scope) (counts []blockCount, throughHeight uint64, err error) {
-	if k.Index != nil && scope.FromHeight+recentBlockCount <= state.checkpoint.Height {
-		indexed := scope
-		indexed.ThroughHeight = min(scope.ThroughHeight, state.checkpoint.Height-recentBlockCount)
+	// An index counts only whole blocks.
+	wholeEndHeight := scope.GetRange().End.Height
+	if k.Index != nil && scope.FromLogIndex == 0 && scope.FromHeight < wholeEndHeight && scope.FromHeight+recentBlockCount <= state.checkpoint.Height {
+		indexed := scope.SelectHeights(scope.FromHeight, min(wholeEndHeight-1, state.checkpoint.Height-recentBlockCount))
 		counts, throughHeight, err := k.countInIndex(ctx, state, indexed)
 		if err == nil {
 			counts, err = k.countMatches(ctx, state, scope, counts)
@@ -50,15 +60,10 @@ func (k *keeper) countPrefix(ctx context.Context, state *snapshot, scope claim.S
 	var scans []claim.Scope
 	for from := scope.FromHeight; from <= scope.ThroughHeight && len(scans) < concurrentScans; from += blocksPerScan {
 		throughHeight = min(from+blocksPerScan-1, scope.ThroughHeight)
-		scans = append(scans, withHeights(scope, from, throughHeight))
+		scans = append(scans, scope.SelectHeights(from, throughHeight))
 	}
 	counts, err = k.scanBlocks(ctx, state, scans)
 	return counts, throughHeight, err
-}
-
-func withHeights(scope claim.Scope, fromHeight, throughHeight uint64) claim.Scope {
-	scope.FromHeight, scope.ThroughHeight = fromHeight, throughHeight
-	return scope
 }
 
 // countInIndex counts a prefix of scope, with one match for each event.
@@ -84,14 +89,15 @@ func (k *keeper) countInIndex(ctx context.Context, state *snapshot, scope claim.
 	return counts, scope.ThroughHeight, nil
 }
 
-// countMatches reads the blocks of counts if an event of scope can match several wallets, which an index does not count.
+// countMatches reads the blocks of counts if an event of scope can match several wallets, or if a block is oversized. An
+// index has neither wallet counts nor log indexes.
 func (k *keeper) countMatches(ctx context.Context, state *snapshot, scope claim.Scope, counts []blockCount) ([]blockCount, error) {
-	if len(scope.Filter.Terms()) == len(scope.Filter.Groups()) {
+	if len(scope.Filter.Terms()) == len(scope.Filter.Groups()) && !slices.ContainsFunc(counts, blockCount.isOversized) {
 		return counts, nil
 	}
 	scans := make([]claim.Scope, len(counts))
 	for i, count := range counts {
-		scans[i] = withHeights(scope, count.height, count.height)
+		scans[i] = scope.SelectHeights(count.height, count.height)
 	}
 	return k.scanBlocks(ctx, state, scans)
 }
@@ -116,9 +122,12 @@ func (k *keeper) scanBlocks(ctx context.Context, state *snapshot, scopes []claim
 func countInBlocks(ctx context.Context, blocks *remote.AttestedBlocks, scope claim.Scope) (counts []blockCount, err error) {
 	err = blocks.ScanBlocks(ctx, scope.FromHeight, scope.ThroughHeight, func(block *ledger.Block) error {
 		count := blockCount{height: block.Height}
-		for _, logIndex := range listLogIndexes(scope, block) {
-			count.eventCount++
-			count.matchCount += scope.Filter.CountMatches(block.Events[logIndex : logIndex+1])
+		for _, logIndex := range scope.ListLogIndexes(block) {
+			event := countedEvent{logIndex, scope.Filter.CountMatches(block.Events[logIndex : logIndex+1])}
+			count.events, count.eventCount, count.matchCount = append(count.events, event), count.eventCount+1, count.matchCount+event.matchCount
+		}
+		if !count.isOversized() {
+			count.events = nil
 		}
 		if count.eventCount > 0 {
 			counts = append(counts, count)
@@ -126,13 +135,4 @@ func countInBlocks(ctx context.Context, blocks *remote.AttestedBlocks, scope cla
 		return nil
 	})
 	return counts, err
-}
-
-func listLogIndexes(scope claim.Scope, block *ledger.Block) (logIndexes []uint32) {
-	for i := range block.Events {
-		if scope.Contains(&block.Events[i]) {
-			logIndexes = append(logIndexes, uint32(i))
-		}
-	}
-	return logIndexes
 }

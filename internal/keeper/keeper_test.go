@@ -2,10 +2,12 @@ package keeper_test
 
 import (
 	"context"
+	"math/big"
 	"net/http"
 	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/keeper"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -63,16 +66,65 @@ func TestRangeIsSplitAtTheMatchLimit(t *testing.T) {
 	}
 }
 
-func TestOversizedBlocksAreSkipped(t *testing.T) {
-	cluster := startCluster(t, staticInterval, slices.Concat(newEvents(10, 3), newEvents(500, claim.MaxMembers+1),
-		newEvents(501, claim.MaxBlockMatches+1), newEvents(600, claim.MaxBlockMatches))...)
+func TestOversizedBlocksAreSplit(t *testing.T) {
+	cluster := startCluster(t, staticInterval, slices.Concat(newEvents(10, 3), newEvents(500, 10_001), newEvents(600, 2000),
+		newEvents(700, 2001), newEvents(lastHeight, 2001))...)
 	cluster.addSeries("book", new(uint64), firstTerm)
 	running := cluster.startKeeper(cluster.useIndex)
 
-	require.Equal(t, []uint64{500, 501}, cluster.waitUntilSwept(lastHeight).GetSkippedHeights())
-	require.ElementsMatch(t, []claimSummary{{0, 499, 3}, {502, lastHeight, claim.MaxBlockMatches}}, cluster.listClaims())
-	running.waitForMetric(`bcr_keeper_skipped_blocks{series="book"}`, 2)
+	cluster.waitUntilSwept(lastHeight)
+	require.Equal(t, []claimSummary{{0, 500, 4000}, {500, 500, 4000}, {500, 599, 2004}, {600, 700, 4000}, {700, lastHeight, 2002}}, cluster.listClaims())
 	running.waitForReadiness(http.StatusOK, "")
+}
+
+func TestOversizedBlockThatFitsOneClaimEndsIt(t *testing.T) {
+	cluster := startCluster(t, staticInterval, newEvents(lastHeight, 1001)...)
+	cluster.addSeries("book", new(uint64), firstTerm, secondTerm)
+	cluster.startKeeper()
+
+	cluster.waitUntilSwept(lastHeight)
+	require.Equal(t, []claimSummary{{0, lastHeight, 1001}, {lastHeight, lastHeight, 0}}, cluster.listClaims())
+}
+
+func TestRefutedPartOfABlockIsClaimedAgain(t *testing.T) {
+	const eventCount = 25_000
+	getWallet := func(index int64) common.Address { return common.BigToAddress(big.NewInt(1 + index)) }
+	cluster := startCluster(t, staticInterval, simulated.ExtraEvent{
+		Height: 500, Contract: firstTerm.Contract, Topics: []common.Hash{firstTerm.Topic0, common.BigToHash(common.Big1)}, Count: eventCount,
+	})
+	definition := cluster.addSeries("book", new(uint64), firstTerm)
+	account := client.NewAccount(cluster.registry, devnettest.LoadFundedKey(t, cluster.Cluster))
+	submitPart := func(from claim.Bound, provenEnd, claimedEnd uint32) string {
+		statement := claim.Claim{Scope: claim.Scope{SourceID: cluster.Genesis.Source.ID, Filter: definition.Filter}, Bond: bond, WindowMs: definition.WindowMs}
+		statement.SetRange(claim.Range{From: from, End: claim.Bound{Height: 500, LogIndex: provenEnd}})
+		prepared, err := cluster.source.PrepareClaim(t.Context(), &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto()})
+		require.NoError(t, err)
+		statement.MemberCount, statement.MembersRoot = prepared.GetClaim().GetMemberCount(), common.HexToHash(prepared.GetClaim().GetMembersRoot())
+		statement.EndLogIndex = claimedEnd
+		response, err := account.SubmitClaim(t.Context(), statement, prepared.GetProvenMembers())
+		require.NoError(t, err)
+		return response.GetClaimId()
+	}
+	blocks, err := cluster.source.GetBlocks(t.Context(), &bcrv1.GetBlocksRequest{FromHeight: 500, ThroughHeight: 500})
+	require.NoError(t, err)
+	var block ledger.Block
+	require.NoError(t, block.Decode(blocks.GetBlocks()[0]))
+	offset := uint32(len(block.Events) - eventCount)
+	submitPart(claim.Bound{}, offset+3000, offset+3000)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	settled, err := cluster.registry.WaitForSettlement(ctx, submitPart(claim.Bound{Height: 500, LogIndex: offset + 3000}, offset+6000, offset+6001))
+	require.NoError(t, err)
+	require.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED, settled.GetStatus())
+
+	cluster.startKeeper(cluster.useIndex)
+	cluster.waitUntilSwept(lastHeight)
+	for index, isLiquidated := range map[int64]bool{0: true, 6000: true, eventCount - 1: true, eventCount: false} {
+		response, err := cluster.registry.GetVerdict(ctx, &bcrv1.GetVerdictRequest{Wallet: getWallet(index).Hex(), Policy: &bcrv1.Policy{Filter: definition.Filter.ToProto()}})
+		require.NoError(t, err)
+		require.Equal(t, isLiquidated, response.GetVerdict().GetKind() == bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, "wallet %d", index)
+		require.Empty(t, response.GetVerdict().GetGaps())
+	}
 }
 
 func TestLoweredFirstHeightIsClaimed(t *testing.T) {

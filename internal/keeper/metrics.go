@@ -4,14 +4,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/internal/index"
 )
 
 type metrics struct {
-	sealedClaims, lostRaces, indexFailures                  prometheus.Counter
-	ready, availableBalance, escrowedBalance                prometheus.Gauge
-	tipLag, sweepLag, sweptHeight, gapBlocks, skippedBlocks *prometheus.GaugeVec
+	sealedClaims, lostRaces, indexFailures   prometheus.Counter
+	ready, availableBalance, escrowedBalance prometheus.Gauge
+	tipLag, sweepLag, sweptHeight, gapBlocks *prometheus.GaugeVec
 }
 
 func newMetrics(registerer prometheus.Registerer, sources *client.SourceSet) *metrics {
@@ -38,7 +38,6 @@ func newMetrics(registerer prometheus.Registerer, sources *client.SourceSet) *me
 		sweepLag:         newSeriesGauge("bcr_keeper_unswept_blocks", "Attested blocks above the swept height of the series."),
 		sweptHeight:      newSeriesGauge("bcr_keeper_swept_height", "The swept height of the series."),
 		gapBlocks:        newSeriesGauge("bcr_keeper_gap_blocks", "Blocks in the gaps of the series."),
-		skippedBlocks:    newSeriesGauge("bcr_keeper_skipped_blocks", "Blocks with too many matches for a claim of the series."),
 	}
 }
 
@@ -47,11 +46,10 @@ func (m *metrics) recordSeries(state *snapshot) {
 	for _, series := range state.GetSeries() {
 		name := series.GetDefinition().GetName()
 		for gauge, value := range map[*prometheus.GaugeVec]uint64{
-			m.tipLag:        countBlocks(listUnclaimedTail(state, series)),
-			m.sweepLag:      countBlocks(listRangeAbove(state, series, series.SweptHeight)),
-			m.sweptHeight:   series.GetSweptHeight(),
-			m.gapBlocks:     countBlocks(listGaps(state, series)),
-			m.skippedBlocks: uint64(len(series.GetSkippedHeights())),
+			m.tipLag:      countBlocks(listUnclaimedTail(state, series)),
+			m.sweepLag:    countBlocks(listRangeAbove(state, series, series.SweptHeight, 0)),
+			m.sweptHeight: series.GetSweptHeight(),
+			m.gapBlocks:   countBlocks(listGaps(state, series)),
 		} {
 			if series.GetRetired() {
 				gauge.DeleteLabelValues(name)
@@ -62,9 +60,9 @@ func (m *metrics) recordSeries(state *snapshot) {
 	}
 }
 
-func countBlocks(ranges []index.HeightRange) (blockCount uint64) {
+func countBlocks(ranges []claim.Range) (blockCount uint64) {
 	for _, heights := range ranges {
-		blockCount += heights.Through - heights.From + 1
+		blockCount += heights.GetThroughHeight() + 1 - heights.From.Height
 	}
 	return blockCount
 }

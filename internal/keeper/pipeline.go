@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"time"
 
@@ -14,10 +13,6 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
-	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
-	"github.com/wuyan-lending/bcr/internal/index"
-	"github.com/wuyan-lending/bcr/internal/index/remote"
-	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -29,19 +24,6 @@ const (
 	// saltBytes is the random part of a salt. The registry stores every claim, and compresses the zero bytes.
 	saltBytes = 8
 )
-
-// draft is a claim whose MemberCount the keeper has verified, without its members and authorization.
-type draft struct {
-	claim.Claim
-	// hasSuccessor reports that the claim ends before its range does.
-	hasSuccessor bool
-	// isOversized reports that the last block exceeds claim.MaxBlockMatches. The claim only proves that: the registry
-	// refuses it and skips the block.
-	isOversized bool
-}
-
-// errBlockSkipped ends a task whose ranges have changed because the registry skipped an oversized block.
-var errBlockSkipped = errors.New("the series skipped a block")
 
 // lostRaceError is the registry's refusal of a claim whose range the series does not need.
 type lostRaceError struct {
@@ -66,7 +48,7 @@ func (w *worker) claimRanges(ctx context.Context, current task) error {
 		group.Go(func() error {
 			proven, err := w.proveMembers(ctx, current.state, next)
 			if err != nil {
-				return fmt.Errorf("prove heights %d to %d: %w", next.FromHeight, next.ThroughHeight, err)
+				return fmt.Errorf("prove heights %s: %w", next.GetRange(), err)
 			}
 			select {
 			case <-ctx.Done():
@@ -89,36 +71,22 @@ func (w *worker) claimRanges(ctx context.Context, current task) error {
 	return countErr
 }
 
-// splitRange calls emit with the fewest claims that cover heights, up to its first oversized block.
-func (w *worker) splitRange(ctx context.Context, current task, heights index.HeightRange, emit func(draft)) error {
-	scope := claim.Scope{SourceID: w.Genesis.Source.ID, FromHeight: heights.From, ThroughHeight: heights.Through, Filter: current.definition.Filter}
-	next := claim.Claim{Scope: scope, Bond: current.definition.Bond, WindowMs: current.definition.WindowMs}
-	matchCount := 0
-	emitBelow := func(height uint64) {
-		next.ThroughHeight = height - 1
-		emit(draft{Claim: next, hasSuccessor: height <= heights.Through})
-		next.FromHeight, next.MemberCount, matchCount = height, 0, 0
-	}
-	for scope.FromHeight <= scope.ThroughHeight {
-		counts, throughHeight, err := w.countPrefix(ctx, current.state, scope)
+// splitRange calls emit with the claims that cover unclaimed.
+func (w *worker) splitRange(ctx context.Context, current task, unclaimed claim.Range, emit func(draft)) error {
+	scope := claim.Scope{SourceID: w.Genesis.Source.ID, Filter: current.definition.Filter}
+	scope.SetRange(unclaimed)
+	claims := splitter{next: claim.Claim{Scope: scope, Bond: current.definition.Bond, WindowMs: current.definition.WindowMs}, emit: emit}
+	for fromHeight := scope.FromHeight; fromHeight <= scope.ThroughHeight; {
+		counts, throughHeight, err := w.countPrefix(ctx, current.state, scope.SelectHeights(fromHeight, scope.ThroughHeight))
 		if err := cmp.Or(ctx.Err(), err); err != nil {
-			return fmt.Errorf("count the events from height %d: %w", scope.FromHeight, err)
+			return fmt.Errorf("count the events from height %d: %w", fromHeight, err)
 		}
 		for _, count := range counts {
-			if count.matchCount > claim.MaxBlockMatches {
-				next.ThroughHeight = count.height
-				emit(draft{Claim: next, isOversized: true})
-				return nil
-			}
-			if matchCount+count.matchCount > claim.MaxSeriesMatches {
-				emitBelow(count.height)
-			}
-			next.MemberCount += uint32(count.eventCount)
-			matchCount += count.matchCount
+			claims.addBlock(count)
 		}
-		scope.FromHeight = throughHeight + 1
+		fromHeight = throughHeight + 1
 	}
-	emitBelow(heights.Through + 1)
+	claims.endRange()
 	return nil
 }
 
@@ -144,9 +112,6 @@ type provenClaim struct {
 func (k *keeper) proveMembers(ctx context.Context, state *snapshot, next draft) (provenClaim, error) {
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
-	if next.isOversized {
-		return k.proveOversizedBlock(ctx, state, next)
-	}
 	if next.MembersRoot = claim.EmptyMembersRoot; next.MemberCount == 0 {
 		return provenClaim{draft: next}, nil
 	}
@@ -168,23 +133,6 @@ func (k *keeper) proveMembers(ctx context.Context, state *snapshot, next draft) 
 	return proven, err
 }
 
-// proveOversizedBlock builds the proof itself, because a source proves either all the events of a block or none.
-func (k *keeper) proveOversizedBlock(ctx context.Context, state *snapshot, next draft) (provenClaim, error) {
-	members, source, err := client.CallSources(ctx, k.sources, blocksPerScan, func(ctx context.Context, source client.Source) (*memberproof.Builder, error) {
-		members, blocks := new(memberproof.Builder), remote.NewAttestedBlocks(source, k.Genesis.Source, state.checkpoint)
-		return members, blocks.ScanBlocks(ctx, next.ThroughHeight, next.ThroughHeight, func(block *ledger.Block) error {
-			logIndexes := listLogIndexes(next.Scope, block)
-			members.AddBlock(block, logIndexes[:min(len(logIndexes), claim.MaxBlockMatches+1)])
-			return nil
-		})
-	})
-	if err != nil {
-		return provenClaim{}, err
-	}
-	next.MemberCount, next.MembersRoot = uint32(members.MemberCount()), members.MembersRoot()
-	return provenClaim{next, members.ProvenMembers(), source}, nil
-}
-
 // sealClaim does not resolve an unknown outcome, because the registry seals only one claim for a range.
 func (w *worker) sealClaim(ctx context.Context, state *snapshot, proven provenClaim) error {
 	signature, err := proven.Sign(w.Key)
@@ -199,11 +147,7 @@ func (w *worker) sealClaim(ctx context.Context, state *snapshot, proven provenCl
 		w.metrics.sealedClaims.Inc()
 		return nil
 	}
-	if proven.isOversized && apierror.ReasonOf(err) == apierror.TooManyMembers {
-		w.Logger.Warn("a block exceeds the match limit, so each wallet needs its own claim for it", "series_id", w.seriesID, "height", proven.ThroughHeight)
-		return errBlockSkipped
-	}
-	err = fmt.Errorf("seal heights %d to %d: %w", proven.FromHeight, proven.ThroughHeight, err)
+	err = fmt.Errorf("seal heights %s: %w", proven.GetRange(), err)
 	if apierror.ReasonOf(err) == apierror.FailedPrecondition {
 		return lostRaceError{err, proven.draft}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
-	"github.com/wuyan-lending/bcr/internal/index"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -23,7 +22,7 @@ type worker struct {
 	*keeper
 	seriesID   uint64
 	component  string
-	listRanges func(*snapshot, *bcrv1.Series) []index.HeightRange
+	listRanges func(*snapshot, *bcrv1.Series) []claim.Range
 	// snapshots holds the latest snapshot that the worker has not taken.
 	snapshots chan *snapshot
 
@@ -32,7 +31,7 @@ type worker struct {
 }
 
 func (k *keeper) newWorkers(series *bcrv1.Series) []*worker {
-	newWorker := func(name string, listRanges func(*snapshot, *bcrv1.Series) []index.HeightRange) *worker {
+	newWorker := func(name string, listRanges func(*snapshot, *bcrv1.Series) []claim.Range) *worker {
 		return &worker{
 			keeper:     k,
 			seriesID:   series.GetSeriesId(),
@@ -44,8 +43,9 @@ func (k *keeper) newWorkers(series *bcrv1.Series) []*worker {
 	return []*worker{newWorker("tail", listUnclaimedTail), newWorker("gaps", listGaps)}
 }
 
-// listRangeAbove returns the attested heights of series above height, or all of them if height is nil.
-func listRangeAbove(state *snapshot, series *bcrv1.Series, height *uint64) []index.HeightRange {
+// listRangeAbove returns the attested heights of series above height, or all of them if height is nil. The range
+// starts at logIndex of its first block.
+func listRangeAbove(state *snapshot, series *bcrv1.Series, height *uint64, logIndex uint32) []claim.Range {
 	from := series.GetDefinition().GetFirstHeight()
 	if height != nil {
 		from = *height + 1
@@ -53,17 +53,17 @@ func listRangeAbove(state *snapshot, series *bcrv1.Series, height *uint64) []ind
 	if from > state.checkpoint.Height {
 		return nil
 	}
-	return []index.HeightRange{{From: from, Through: state.checkpoint.Height}}
+	return []claim.Range{{From: claim.Bound{Height: from, LogIndex: logIndex}, End: claim.Bound{Height: state.checkpoint.Height + 1}}}
 }
 
-func listUnclaimedTail(state *snapshot, series *bcrv1.Series) []index.HeightRange {
-	return listRangeAbove(state, series, series.TipHeight)
+func listUnclaimedTail(state *snapshot, series *bcrv1.Series) []claim.Range {
+	return listRangeAbove(state, series, series.TipHeight, series.GetTipLogIndex())
 }
 
 // listGaps returns the latest gap first, because it is the likeliest to lie in the tail of a verdict.
-func listGaps(_ *snapshot, series *bcrv1.Series) (gaps []index.HeightRange) {
+func listGaps(_ *snapshot, series *bcrv1.Series) (gaps []claim.Range) {
 	for _, gap := range slices.Backward(series.GetGaps()) {
-		gaps = append(gaps, index.HeightRange{From: gap.GetFromHeight(), Through: gap.GetThroughHeight()})
+		gaps = append(gaps, claim.RangeFromProto(gap))
 	}
 	return gaps
 }
@@ -98,8 +98,6 @@ func (w *worker) claimUntilDone(ctx context.Context, state *snapshot) {
 		isDone := err == nil
 		if lost, isLost := errors.AsType[lostRaceError](err); isLost {
 			err = w.confirmLostRace(ctx, lost)
-		} else if errors.Is(err, errBlockSkipped) {
-			err = nil
 		}
 		if w.health.recordResult(ctx, w.component, err); isDone {
 			return
@@ -115,7 +113,7 @@ func (w *worker) claimUntilDone(ctx context.Context, state *snapshot) {
 type task struct {
 	state      *snapshot
 	definition claim.SeriesDefinition
-	ranges     []index.HeightRange
+	ranges     []claim.Range
 }
 
 // findTask reads a new snapshot if state is nil or stale.
@@ -139,9 +137,7 @@ func (w *worker) findTask(ctx context.Context, state *snapshot) (found task, err
 // makes progress, so that the source proves the backlog only once.
 func (w *worker) confirmLostRace(ctx context.Context, lost lostRaceError) error {
 	current, err := w.findTask(ctx, nil)
-	if err != nil || slices.ContainsFunc(current.ranges, func(heights index.HeightRange) bool {
-		return heights.From <= lost.draft.FromHeight && lost.draft.ThroughHeight <= heights.Through
-	}) {
+	if err != nil || slices.ContainsFunc(current.ranges, func(unclaimed claim.Range) bool { return unclaimed.Contains(lost.draft.GetRange()) }) {
 		return cmp.Or(err, lost.error)
 	}
 	w.metrics.lostRaces.Inc()

@@ -45,9 +45,7 @@ func (s *Store) registerMetrics() error {
 
 var (
 	seriesLagDescription = prometheus.NewDesc("bcr_series_lag_heights",
-		"Attested heights of an active series, other than oversized blocks, that no claim of at least this stage covers.", []string{"series", "stage"}, nil)
-	seriesSkippedDescription = prometheus.NewDesc("bcr_series_skipped_heights",
-		"Blocks of an active series with too many matches for an all-wallet claim.", []string{"series"}, nil)
+		"Attested heights of an active series that no claim of at least this stage covers.", []string{"series", "stage"}, nil)
 	seriesRetractionsDescription = prometheus.NewDesc("bcr_series_retractions_total",
 		"Times that an active series has lost coverage to a refutation, late evidence or an unfreeze.", []string{"series"}, nil)
 )
@@ -57,7 +55,6 @@ type seriesCollector struct{ store *Store }
 
 func (seriesCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- seriesLagDescription
-	descriptions <- seriesSkippedDescription
 	descriptions <- seriesRetractionsDescription
 }
 
@@ -74,13 +71,12 @@ func (c seriesCollector) Collect(metrics chan<- prometheus.Metric) {
 			continue
 		}
 		series := view.series[i]
-		skippedCount := uint64(len(describeSeries(series, nil).GetSkippedHeights()))
 		var attestedCount uint64
 		if checkpoint, ok := view.LatestCheckpoint(); ok && checkpoint.Height >= series.GetFirstHeight() {
 			attestedCount = checkpoint.Height + 1 - series.GetFirstHeight()
 		}
 		for stage, label := range map[Stage]string{StageOpen: "open", StageSwept: "swept", StageFinal: "final"} {
-			lag := attestedCount - skippedCount
+			lag := attestedCount
 			for _, covered := range coverage.Ranges {
 				if covered.Stage >= stage {
 					lag -= covered.ThroughHeight + 1 - covered.FromHeight
@@ -88,7 +84,6 @@ func (c seriesCollector) Collect(metrics chan<- prometheus.Metric) {
 			}
 			metrics <- prometheus.MustNewConstMetric(seriesLagDescription, prometheus.GaugeValue, float64(lag), coverage.Name, label)
 		}
-		metrics <- prometheus.MustNewConstMetric(seriesSkippedDescription, prometheus.GaugeValue, float64(skippedCount), coverage.Name)
 		metrics <- prometheus.MustNewConstMetric(seriesRetractionsDescription, prometheus.CounterValue, float64(series.GetRetractionCount()), coverage.Name)
 	}
 }

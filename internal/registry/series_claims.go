@@ -3,28 +3,47 @@ package registry
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
+	"math/bits"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
 // This file keeps the runs of each series and seriesClaimTable in step with the status of its claims.
 
-func encodeSeriesClaim(stored storedClaim) (key, value []byte) {
-	return seriesClaimTable.makeKey(stored.record.GetSeriesId(), stored.record.GetThroughHeight()), binary.AppendUvarint(nil, uint64(stored.sequence))
+// makeSeriesClaimKey returns a key that ascends with end: the series id and the height before end.Height as one 128-bit
+// number, and then end.LogIndex unless it is 0.
+func makeSeriesClaimKey(seriesID uint64, end claim.Bound) []byte {
+	height, borrow := bits.Sub64(end.Height, 1, 0)
+	if end.LogIndex == 0 {
+		return seriesClaimTable.makeKey(seriesID-borrow, height)
+	}
+	return seriesClaimTable.makeKey(seriesID-borrow, height, uint64(end.LogIndex))
 }
 
-// loadSeriesClaim returns the claim of a series that covers height, which must be in a run. It loads no settlement.
-func (l *claimLoader) loadSeriesClaim(seriesID, height uint64) (storedClaim, error) {
-	_, value, err := l.seriesClaims.seekKey(seriesClaimTable.makeKey(seriesID, height))
+// makeSeriesSeekKey returns the lowest key of a claim that ends after position.
+func makeSeriesSeekKey(seriesID uint64, position claim.Bound) []byte {
+	position.LogIndex++
+	return makeSeriesClaimKey(seriesID, position)
+}
+
+func (c storedClaim) getRange() claim.Range { return claim.RangeFromProto(c.record) }
+
+func encodeSeriesClaim(stored storedClaim) (key, value []byte) {
+	return makeSeriesClaimKey(stored.record.GetSeriesId(), stored.getRange().End), binary.AppendUvarint(nil, uint64(stored.sequence))
+}
+
+// loadSeriesClaim returns the claim of a series that covers position, which must be in a run. It loads no settlement.
+func (l *claimLoader) loadSeriesClaim(seriesID uint64, position claim.Bound) (storedClaim, error) {
+	_, value, err := l.seriesClaims.seekKey(makeSeriesSeekKey(seriesID, position))
 	if err != nil {
 		return storedClaim{}, err
 	}
 	sequence, _ := binary.Uvarint(value)
 	record, err := l.loadRecord(Sequence(sequence))
-	if record.GetSeriesId() != seriesID || record.GetFromHeight() > height {
+	if record.GetSeriesId() != seriesID || position.IsBefore(claim.RangeFromProto(record).From) {
 		// After a storage failure, this returns that failure.
-		err = l.database.recordCorruption("claim of series %d at height %d is missing", seriesID, height)
+		err = l.database.recordCorruption("claim of series %d at height %s is missing", seriesID, position)
 	}
 	return storedClaim{sequence: Sequence(sequence), record: record}, err
 }
@@ -33,7 +52,7 @@ func (l *claimLoader) loadSeriesClaim(seriesID, height uint64) (storedClaim, err
 func (t *transaction) addSeriesClaim(sealed storedClaim) {
 	record := sealed.record
 	series := t.editSeries(record.GetSeriesId())
-	insertRun(series, &registrypb.Run{FromHeight: record.GetFromHeight(), FinalEndHeight: record.GetFromHeight(), EndHeight: record.GetThroughHeight() + 1})
+	insertRun(series, seriesRun{Range: sealed.getRange(), finalEnd: sealed.getRange().From})
 	t.putBytes(encodeSeriesClaim(sealed))
 	if record.GetThroughHeight() < record.GetCheckpointHeight() {
 		t.putBytes(backfillTable.makeKey(record.GetCheckpointHeight(), uint64(sealed.sequence)), nil)
@@ -48,12 +67,13 @@ func (t *transaction) removeSeriesClaim(stored storedClaim) (isRemoved bool, _ e
 	}
 	t.deleteKey(key)
 	series := t.editSeries(stored.record.GetSeriesId())
-	openGap(series, seriesGap{from: stored.record.GetFromHeight(), end: stored.record.GetThroughHeight() + 1})
+	openGap(series, stored.getRange())
 	return true, nil
 }
 
 // finalizeSeriesClaims settles the swept series claims whose window has elapsed, and returns their sequences.
 func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
+	t.reopenSkippedBlocks()
 	loader := t.newClaimLoader()
 	defer loader.closeCursors()
 	for _, series := range t.series {
@@ -66,9 +86,7 @@ func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 				return nil, err
 			}
 			finalized = append(finalized, uint64(next.sequence))
-			series = t.editSeries(series.GetId())
-			series.Runs[findRun(series, next.record.GetFromHeight())].FinalEndHeight = next.record.GetThroughHeight() + 1
-			mergeRuns(series)
+			markFinal(t.editSeries(series.GetId()), next.getRange())
 		}
 	}
 	t.counters.HasBacklog = t.counters.HasBacklog || len(finalized) == baseSettledPerTick
@@ -78,9 +96,9 @@ func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 // listDueClaims returns up to maxCount open claims of series that can become final, each with that settlement. The open
 // claims of a run are in seal order and have equal windows, so they become due in order.
 func (l *claimLoader) listDueClaims(series *registrypb.Series, maxCount int) (due []storedClaim, _ error) {
-	for _, run := range series.GetRuns() {
-		for height := run.GetFinalEndHeight(); height < run.GetEndHeight() && len(due) < maxCount; {
-			next, err := l.loadSeriesClaim(series.GetId(), height)
+	for _, run := range listRuns(series) {
+		for position := run.finalEnd; position.IsBefore(run.End) && len(due) < maxCount; {
+			next, err := l.loadSeriesClaim(series.GetId(), position)
 			if err != nil {
 				return nil, err
 			}
@@ -92,13 +110,13 @@ func (l *claimLoader) listDueClaims(series *registrypb.Series, maxCount int) (du
 				break
 			}
 			next.settlement = &registrypb.Settlement{Status: statusFinal, DeadlineClockMs: uint64(deadline)}
-			due, height = append(due, next), next.record.GetThroughHeight()+1
+			due, position = append(due, next), next.getRange().End
 		}
 	}
 	return due, nil
 }
 
-// revokeSeriesClaims removes from all series the claims whose checkpoint is above lastGoodHeight, and the oversized
+// revokeSeriesClaims removes from all series the claims whose checkpoint is above lastGoodHeight, and the skipped
 // blocks above it. Such a claim is in backfillTable, or ends at its checkpoint and is thus in a suffix of its series.
 func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 	firstRevokedHeight := addSaturating(lastGoodHeight, 1)
@@ -119,20 +137,21 @@ func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 	})
 }
 
-// truncateSeries removes every claim and oversized block of series that reaches height.
+// truncateSeries removes every claim and skipped block of series that reaches height.
 func (t *transaction) truncateSeries(loader *claimLoader, series *registrypb.Series, height uint64) error {
-	runIndex := findRun(series, height)
+	from := claim.Bound{Height: height}
+	runIndex := findRun(series, from)
 	if runIndex == len(series.GetRuns()) {
 		return nil
 	}
 	if series.GetRuns()[runIndex].GetFromHeight() < height {
-		first, err := loader.loadSeriesClaim(series.GetId(), height)
+		first, err := loader.loadSeriesClaim(series.GetId(), from)
 		if err != nil {
 			return err
 		}
-		height = first.record.GetFromHeight()
+		from = first.getRange().From
 	}
-	t.deleteRange(seriesClaimTable.makeKey(series.GetId(), height), seriesClaimTable.makeKey(series.GetId()+1))
-	openGap(t.editSeries(series.GetId()), seriesGap{from: height, end: math.MaxUint64})
+	t.deleteRange(makeSeriesSeekKey(series.GetId(), from), makeSeriesClaimKey(series.GetId(), endOfLedger))
+	openGap(t.editSeries(series.GetId()), claim.Range{From: from, End: endOfLedger})
 	return nil
 }

@@ -1,7 +1,11 @@
 package registry
 
 import (
+	"cmp"
+
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -15,7 +19,8 @@ const (
 	StageFinal
 )
 
-// SeriesRange is an inclusive range of heights that adjacent claims of one series and stage cover.
+// SeriesRange is an inclusive range of heights that adjacent claims of one series cover. A block that several claims
+// share has the lowest of their stages, and is in no range unless they cover all of it.
 type SeriesRange struct {
 	Stage                     Stage
 	FromHeight, ThroughHeight uint64
@@ -46,58 +51,102 @@ func (v *View) loadSeriesCoverage() (coverages []SeriesCoverage, err error) {
 			ID: series.GetId(), FilterID: series.GetFilterId(), Name: series.GetName(),
 			Bond: series.GetBond(), WindowMs: series.GetWindowMs(), IsRetired: series.GetRetired(), FirstHeight: series.FirstHeight,
 		}
-		for _, run := range series.GetRuns() {
-			if coverage.Ranges, err = loader.appendRanges(coverage.Ranges, series.GetId(), run); err != nil {
-				return nil, err
-			}
+		if coverage.Ranges, err = loader.listSeriesRanges(series); err != nil {
+			return nil, err
 		}
 		coverages = append(coverages, coverage)
 	}
 	return coverages, nil
 }
 
-// appendRanges appends the final, swept and open ranges of run that are not empty.
-func (l *claimLoader) appendRanges(dst []SeriesRange, seriesID uint64, run *registrypb.Run) ([]SeriesRange, error) {
-	if run.GetSkipped() {
-		return dst, nil
-	}
-	sweptEnd, err := l.searchOpenClaims(seriesID, run, l.isSwept)
-	if err != nil {
-		return nil, err
-	}
-	from := run.GetFromHeight()
-	for i, end := range []uint64{run.GetFinalEndHeight(), sweptEnd, run.GetEndHeight()} {
-		if from == end {
-			continue
-		}
-		last, err := l.loadSeriesClaim(seriesID, end-1)
+// seriesSegment is a non-empty part of a run whose claims have one stage.
+type seriesSegment struct {
+	claim.Range
+	stage Stage
+}
+
+// listSegments returns the final, swept and open parts of each run of series, in ascending order.
+func (l *claimLoader) listSegments(series *registrypb.Series) (segments []seriesSegment, _ error) {
+	for _, run := range listRuns(series) {
+		sweptEnd, err := l.searchOpenClaims(series.GetId(), run, l.isSwept)
 		if err != nil {
 			return nil, err
 		}
-		dst = append(dst, SeriesRange{
-			Stage: StageFinal - Stage(i), FromHeight: from, ThroughHeight: end - 1, ThroughTimestamp: last.record.GetThroughTimestamp(),
-		})
-		from = end
+		from := run.From
+		for i, end := range []claim.Bound{run.finalEnd, sweptEnd, run.End} {
+			if from != end && !run.isSkipped {
+				segments = append(segments, seriesSegment{claim.Range{From: from, End: end}, StageFinal - Stage(i)})
+			}
+			from = end
+		}
 	}
-	return dst, nil
+	return segments, nil
 }
 
-// searchOpenClaims returns the end height of the prefix of the open claims of run for which isInPrefix holds. Usually
-// few claims follow the prefix, so the search is exponential from the end before it is binary.
-func (l *claimLoader) searchOpenClaims(seriesID uint64, run *registrypb.Run, isInPrefix func(storedClaim) (bool, error)) (uint64, error) {
-	low, high := run.GetFinalEndHeight(), run.GetEndHeight()
-	for low < high {
-		probed, err := l.loadSeriesClaim(seriesID, high-1-min(run.GetEndHeight()-high, (high-low)/2))
+// listSeriesRanges converts the segments of series into whole blocks.
+func (l *claimLoader) listSeriesRanges(series *registrypb.Series) (ranges []SeriesRange, err error) {
+	// The claim at last ends in the block last.Height, or inside the next one.
+	appendRange := func(stage Stage, fromHeight uint64, last claim.Bound) {
+		stored, loadErr := l.loadSeriesClaim(series.GetId(), last)
+		timestamp := stored.record.GetThroughTimestamp()
+		if stored.record.GetThroughHeight() != last.Height {
+			timestamp = stored.record.GetPrecedingTimestamp()
+		}
+		ranges = append(ranges, SeriesRange{Stage: stage, FromHeight: fromHeight, ThroughHeight: last.Height, ThroughTimestamp: timestamp})
+		err = cmp.Or(err, loadErr)
+	}
+	segments, err := l.listSegments(series)
+	// prefix is covered from the start of the block in which it ends, and has the lowest stage of that part.
+	var prefix seriesSegment
+	for _, segment := range segments {
+		fromHeight := segment.From.Height
+		if segment.From.LogIndex != 0 {
+			if prefix.End == segment.From {
+				prefix.End, prefix.stage = segment.End, min(prefix.stage, segment.stage)
+				if segment.End.Height > fromHeight {
+					appendRange(prefix.stage, fromHeight, claim.Bound{Height: fromHeight})
+				}
+			}
+			fromHeight++
+		}
+		if fromHeight < segment.End.Height {
+			appendRange(segment.stage, fromHeight, getLastPosition(claim.Bound{Height: segment.End.Height}))
+		}
+		if fromHeight <= segment.End.Height {
+			prefix = segment
+		}
+	}
+	return ranges, err
+}
+
+// getLastPosition returns the last position of a range that ends at end.
+func getLastPosition(end claim.Bound) claim.Bound {
+	if end.LogIndex == 0 {
+		return claim.Bound{Height: end.Height - 1, LogIndex: ledger.MaxBlockEvents}
+	}
+	return claim.Bound{Height: end.Height, LogIndex: end.LogIndex - 1}
+}
+
+// searchOpenClaims returns the end of the prefix of the open claims of run for which isInPrefix holds. Usually few claims
+// follow the prefix, so the search is exponential from the end before it is binary. Within one block it is linear.
+func (l *claimLoader) searchOpenClaims(seriesID uint64, run seriesRun, isInPrefix func(storedClaim) (bool, error)) (claim.Bound, error) {
+	low, high := run.finalEnd, run.End
+	for low.IsBefore(high) {
+		position := getLastPosition(high)
+		if distance := min(run.End.Height-high.Height, (position.Height+1-low.Height)/2); distance > 0 {
+			position = getLastPosition(claim.Bound{Height: position.Height + 1 - distance})
+		}
+		probed, err := l.loadSeriesClaim(seriesID, position)
 		if err != nil {
-			return 0, err
+			return low, err
 		}
 		switch holds, err := isInPrefix(probed); {
 		case err != nil:
-			return 0, err
+			return low, err
 		case holds:
-			low = probed.record.GetThroughHeight() + 1
+			low = probed.getRange().End
 		default:
-			high = probed.record.GetFromHeight()
+			high = probed.getRange().From
 		}
 	}
 	return low, nil
@@ -138,14 +187,18 @@ func (v *View) ListSeries() (*bcrv1.ListSeriesResponse, error) {
 // describeSeries returns the API form of series without its definition.
 func describeSeries(series *registrypb.Series, ranges []SeriesRange) *bcrv1.Series {
 	described := &bcrv1.Series{SeriesId: series.GetId(), Retired: series.GetRetired()}
-	for i, run := range series.GetRuns() {
-		if gap := getGap(series, i); gap.from < gap.end {
-			described.Gaps = append(described.Gaps, &bcrv1.HeightRange{FromHeight: gap.from, ThroughHeight: gap.end - 1})
+	tip := claim.Bound{Height: series.GetFirstHeight()}
+	for _, run := range listRuns(series) {
+		if run.isSkipped {
+			run.From = run.End
 		}
-		if run.GetSkipped() {
-			described.SkippedHeights = append(described.SkippedHeights, run.GetFromHeight())
+		if gap := (claim.Range{From: tip, End: run.From}); !gap.IsEmpty() {
+			described.Gaps = append(described.Gaps, gap.ToProto())
 		}
-		described.TipHeight = new(run.GetEndHeight() - 1)
+		tip = run.End
+	}
+	if described.TipLogIndex = tip.LogIndex; tip.Height > series.GetFirstHeight() {
+		described.TipHeight = new(tip.Height - 1)
 	}
 	lowestStage := StageFinal
 	for _, covered := range ranges {

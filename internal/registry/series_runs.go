@@ -5,90 +5,106 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
 // The coverage of a series is a list of runs; see registrypb.Run. A series without false claims has one run. Gaps are
-// not stored: they are the heights from the first height on that are in no run.
+// not stored: they are the positions from the first height on that are in no run.
 
-// seriesGap is the heights in [from, end). It may be empty.
-type seriesGap struct{ from, end uint64 }
+// endOfLedger is the end of the gap that follows the last run.
+var endOfLedger = claim.Bound{Height: math.MaxUint64}
 
-func (g seriesGap) isAfterTip() bool { return g.end == math.MaxUint64 }
+// seriesRun is the decoded form of a registrypb.Run.
+type seriesRun struct {
+	claim.Range
+	finalEnd  claim.Bound
+	isSkipped bool
+}
 
-// getGap returns the heights before the run at runIndex, or after the last run if runIndex is the run count.
-func getGap(series *registrypb.Series, runIndex int) seriesGap {
-	gap := seriesGap{from: series.GetFirstHeight(), end: math.MaxUint64}
+func decodeRun(run *registrypb.Run) seriesRun {
+	return seriesRun{
+		Range: claim.Range{
+			From: claim.Bound{Height: run.GetFromHeight(), LogIndex: run.GetFromLogIndex()},
+			End:  claim.Bound{Height: run.GetEndHeight(), LogIndex: run.GetEndLogIndex()},
+		},
+		finalEnd:  claim.Bound{Height: run.GetFinalEndHeight(), LogIndex: run.GetFinalEndLogIndex()},
+		isSkipped: run.GetSkipped(),
+	}
+}
+
+func encodeRun(run seriesRun) *registrypb.Run {
+	return &registrypb.Run{
+		FromHeight: run.From.Height, FinalEndHeight: run.finalEnd.Height, EndHeight: run.End.Height,
+		FromLogIndex: run.From.LogIndex, FinalEndLogIndex: run.finalEnd.LogIndex, EndLogIndex: run.End.LogIndex, Skipped: run.isSkipped,
+	}
+}
+
+func listRuns(series *registrypb.Series) []seriesRun {
+	runs := make([]seriesRun, len(series.GetRuns()))
+	for i, run := range series.GetRuns() {
+		runs[i] = decodeRun(run)
+	}
+	return runs
+}
+
+// getGap returns the positions before the run at runIndex, or after the last run if runIndex is the run count. The
+// result may be empty.
+func getGap(series *registrypb.Series, runIndex int) claim.Range {
+	gap := claim.Range{From: claim.Bound{Height: series.GetFirstHeight()}, End: endOfLedger}
 	if runIndex > 0 {
-		gap.from = series.GetRuns()[runIndex-1].GetEndHeight()
+		gap.From = decodeRun(series.GetRuns()[runIndex-1]).End
 	}
 	if runIndex < len(series.GetRuns()) {
-		gap.end = series.GetRuns()[runIndex].GetFromHeight()
+		gap.End = decodeRun(series.GetRuns()[runIndex]).From
 	}
 	return gap
 }
 
-// findGap returns the gap that contains height, if there is one.
-func findGap(series *registrypb.Series, height uint64) (gap seriesGap, found bool) {
-	gap = getGap(series, findRun(series, height))
-	return gap, gap.from <= height && height < gap.end
+// findRun returns the index of the first run that ends after position, or the run count.
+func findRun(series *registrypb.Series, position claim.Bound) int {
+	return sort.Search(len(series.GetRuns()), func(i int) bool { return position.IsBefore(decodeRun(series.GetRuns()[i]).End) })
 }
 
-// findRun returns the index of the first run that ends after height, or the run count.
-func findRun(series *registrypb.Series, height uint64) int {
-	return sort.Search(len(series.GetRuns()), func(i int) bool { return series.GetRuns()[i].GetEndHeight() > height })
-}
-
-// countFragments returns the run count without the two runs that each oversized block adds permanently.
-func countFragments(series *registrypb.Series) int {
-	count := len(series.GetRuns())
-	for _, run := range series.GetRuns() {
-		if run.GetSkipped() {
-			count -= 2
-		}
-	}
-	return count
-}
-
-// insertRun adds a run that lies in a gap: an oversized block, or the newest claim of the series.
-func insertRun(series *registrypb.Series, run *registrypb.Run) {
-	index := findRun(series, run.GetFromHeight())
-	if index > 0 && areAdjacent(series.GetRuns()[index-1], run) {
-		series.Runs[index-1].EndHeight = run.GetEndHeight()
+// insertRun adds a run that lies in a gap: the newest claim of the series, or a skipped block.
+func insertRun(series *registrypb.Series, run seriesRun) {
+	index := findRun(series, run.From)
+	if index > 0 && areAdjacent(decodeRun(series.GetRuns()[index-1]), run) {
+		series.Runs[index-1].EndHeight, series.Runs[index-1].EndLogIndex = run.End.Height, run.End.LogIndex
 	} else {
-		series.Runs = slices.Insert(series.Runs, index, run)
+		series.Runs = slices.Insert(series.Runs, index, encodeRun(run))
 	}
 }
 
-func areAdjacent(left, right *registrypb.Run) bool {
-	return left.GetEndHeight() == right.GetFromHeight() && !left.GetSkipped() && !right.GetSkipped()
+func areAdjacent(left, right seriesRun) bool {
+	return left.End == right.From && !left.isSkipped && !right.isSkipped
 }
 
-// mergeRuns joins each run without open claims to the adjacent run after it.
-func mergeRuns(series *registrypb.Series) {
-	merged := series.GetRuns()[:0]
-	for _, run := range series.GetRuns() {
-		if last := len(merged) - 1; last >= 0 && areAdjacent(merged[last], run) && merged[last].GetFinalEndHeight() == run.GetFromHeight() {
-			run.FromHeight, merged = merged[last].GetFromHeight(), merged[:last]
-		}
-		merged = append(merged, run)
-	}
-	series.Runs = merged
-}
-
-// openGap removes the heights of gap, whose bounds must be those of claims, from the runs.
-func openGap(series *registrypb.Series, gap seriesGap) {
-	var runs []*registrypb.Run
-	appendSubrange := func(run *registrypb.Run, from, end uint64) {
-		if from < end {
-			finalEnd := min(max(run.GetFinalEndHeight(), from), end)
-			runs = append(runs, &registrypb.Run{FromHeight: from, FinalEndHeight: finalEnd, EndHeight: end, Skipped: run.GetSkipped()})
+// markFinal records that the first open claim of a run, which covers finalized, is final. It joins each run without open
+// claims to the adjacent run after it.
+func markFinal(series *registrypb.Series, finalized claim.Range) {
+	runs := listRuns(series)
+	runs[findRun(series, finalized.From)].finalEnd = finalized.End
+	series.Runs = nil
+	for i, run := range runs {
+		if i+1 < len(runs) && areAdjacent(run, runs[i+1]) && run.finalEnd == run.End {
+			runs[i+1].From = run.From
+		} else {
+			series.Runs = append(series.Runs, encodeRun(run))
 		}
 	}
-	for _, run := range series.GetRuns() {
-		appendSubrange(run, run.GetFromHeight(), min(run.GetEndHeight(), gap.from))
-		appendSubrange(run, max(run.GetFromHeight(), gap.end), run.GetEndHeight())
+}
+
+// openGap removes gap, whose bounds must be those of claims, from the runs.
+func openGap(series *registrypb.Series, gap claim.Range) {
+	runs := listRuns(series)
+	series.Runs = nil
+	for _, run := range runs {
+		for _, kept := range []claim.Range{{From: run.From, End: run.Clamp(gap.From)}, {From: run.Clamp(gap.End), End: run.End}} {
+			if !kept.IsEmpty() {
+				series.Runs = append(series.Runs, encodeRun(seriesRun{kept, kept.Clamp(run.finalEnd), run.isSkipped}))
+			}
+		}
 	}
-	series.Runs = runs
 	series.RetractionCount++
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -129,7 +128,7 @@ func TestRefusedSeriesClaimStoresNothing(t *testing.T) {
 	} {
 		statement := state.NewSeriesClaim(10, 20)
 		edit(statement)
-		_, err := state.View().CheckSeriesMembers(state.BuildSeal(statement))
+		err := state.View().CheckSeriesMembers(state.BuildSeal(statement))
 		require.Equal(t, apierror.FailedPrecondition, apierror.ReasonOf(err), name)
 		requireRefusal(t, apierror.FailedPrecondition, submitClaim(state, statement))
 		_, isStored, err := state.View().GetStoredResult(statement.ID())
@@ -237,46 +236,6 @@ func TestFullSeriesClaimMayEndAtAnyHeight(t *testing.T) {
 	state.Seal(state.NewSeriesClaim(0, 21))
 	requireRefusal(t, apierror.FailedPrecondition, submitClaim(state, state.NewSeriesClaim(22, 22)))
 	state.Seal(state.NewSeriesClaim(22, 23))
-}
-
-func TestSeriesContinuesAfterAnOversizedBlock(t *testing.T) {
-	metrics := prometheus.NewRegistry()
-	state := newSeriesRegistry(t, func(config *registry.Config) { config.Metrics = metrics })
-	state.AddBlocks(1, newLiquidations(0, claim.MaxBlockMatches+1)...)
-	state.AddBlocks(4)
-	seal := state.BuildSeal(state.NewSeriesClaim(0, 21))
-	requireRefusal(t, apierror.TooManyMembers, state.Apply(registry.EncodeSeal(seal)))
-	skipCommand, err := state.View().CheckSeriesMembers(seal)
-	require.ErrorContains(t, err, "block 21")
-	state.MustApply(skipCommand)
-	state.MustApply(skipCommand)
-	state.Seal(state.NewSeriesClaim(22, 25))
-	listed, err := state.View().ListSeries()
-	require.NoError(t, err)
-	require.Equal(t, []uint64{21}, listed.GetSeries()[0].GetSkippedHeights())
-	require.EqualValues(t, 20, listed.GetSeries()[0].GetGaps()[0].GetThroughHeight())
-	families, err := metrics.Gather()
-	require.NoError(t, err)
-	gauges := make(map[string][]float64)
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			gauges[family.GetName()] = append(gauges[family.GetName()], metric.GetGauge().GetValue())
-		}
-	}
-	require.Equal(t, []float64{25, 21, 25}, gauges["bcr_series_lag_heights"], "final, open and swept")
-	require.Equal(t, []float64{1}, gauges["bcr_series_skipped_heights"])
-
-	state.Seal(state.NewSeriesClaim(0, 20))
-	reportSweep(state, 0, 1)
-	state.AdvanceClock(windowMs)
-	requireRanges(t, state, "final 0-20, final 22-25")
-
-	state.Freeze()
-	state.Unfreeze(20)
-	requireRefusal(t, apierror.HeadersMissing, state.Apply(skipCommand))
-	listed, err = state.View().ListSeries()
-	require.NoError(t, err)
-	require.Empty(t, listed.GetSeries()[0].GetSkippedHeights())
 }
 
 func TestUnfreezeRevokesSeriesClaimsByCheckpoint(t *testing.T) {

@@ -43,12 +43,12 @@ func (v *View) AppendSeriesSweepRecords(dst []claim.SweepRecord, fromSequence Se
 	defer loader.closeCursors()
 	start := len(dst)
 	for _, series := range v.series {
-		for _, run := range series.GetRuns() {
-			height, err := loader.searchOpenClaims(series.GetId(), run, func(open storedClaim) (bool, error) { return open.sequence < fromSequence, nil })
-			for limit := len(dst) + maxCount; err == nil && height < run.GetEndHeight() && len(dst) < limit; {
+		for _, run := range listRuns(series) {
+			position, err := loader.searchOpenClaims(series.GetId(), run, func(open storedClaim) (bool, error) { return open.sequence < fromSequence, nil })
+			for limit := len(dst) + maxCount; err == nil && position.IsBefore(run.End) && len(dst) < limit; {
 				var next storedClaim
-				next, err = loader.loadSeriesClaim(series.GetId(), height)
-				dst, height = append(dst, buildSweepRecord(next.sequence, next.record)), next.record.GetThroughHeight()+1
+				next, err = loader.loadSeriesClaim(series.GetId(), position)
+				dst, position = append(dst, buildSweepRecord(next.sequence, next.record)), next.getRange().End
 			}
 			if err != nil {
 				return dst[:start], err

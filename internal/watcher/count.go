@@ -83,6 +83,7 @@ func (s *sweeper) newRepeatedCountTask(previous *task, claims []sealedClaim) *ta
 
 // findDisputes adds the claims with a surplus to result, and returns those that it could not check.
 func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome) (unchecked []sealedClaim, failures []checkResult) {
+	s.waitForSplitCounts(ctx, batch.claims)
 	if batch.kind == settledWork {
 		defer s.Indexes.acquireBackgroundSlot()()
 	}

@@ -35,6 +35,7 @@ type IndexSet struct {
 	backgroundSlots chan struct{}
 	// evidenceSlots bounds the searches for late evidence, which share the indexes and sources with refutations.
 	evidenceSlots *semaphore.Weighted
+	splitBlocks   *splitBlockCache
 }
 
 type namedIndex struct {
@@ -49,7 +50,7 @@ type namedIndex struct {
 // Add adds an index. name identifies it in errors.
 func (s *IndexSet) Add(name string, added index.Index) {
 	s.indexes = append(s.indexes, &namedIndex{Monitor: index.Monitor{Index: added}, name: name})
-	s.evidenceSlots = semaphore.NewWeighted(maxEvidenceSearches)
+	s.evidenceSlots, s.splitBlocks = semaphore.NewWeighted(maxEvidenceSearches), newSplitBlockCache()
 	if _, isLocal := added.(*index.Reader); !isLocal {
 		s.backgroundSlots = nil
 	} else if len(s.indexes) == 1 {
@@ -100,18 +101,20 @@ func (r checkResult) isOutage() bool {
 var errFaultyIndex = errors.New("the index is faulty")
 
 func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed *sealedClaim, canPass bool) {
-	memberCount := uint64(sealed.MemberCount)
+	expectedCount, err := sealed.getExpectedCount()
 	switch {
+	case err != nil:
+		r.err = err
 	case count.Err != nil:
 		r.err = fmt.Errorf("index %s: %w", source.name, count.Err)
-	case count.Count > memberCount:
-		r.surplus = max(r.surplus, count.Count-memberCount)
+	case count.Count > expectedCount:
+		r.surplus = max(r.surplus, count.Count-expectedCount)
 	case count.AttestorEpoch < sealed.unfreezeEpoch:
 		r.err = apierror.New(apierror.RangeNotCovered, "index %s is of attestor epoch %d, before the unfreeze to epoch %d; rebuild it",
 			source.name, count.AttestorEpoch, sealed.unfreezeEpoch)
 	case source.isFaulty.Load():
 		r.err = errFaultyIndex
-	case count.Count < memberCount:
+	case count.Count < expectedCount:
 		r.undercountingIndex = source
 	case canPass:
 		r.isComplete = true
@@ -152,6 +155,7 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []check
 	clear(c.results)
 	for i := range claims {
 		c.scopes[i] = claims[i].getScope(c.sourceID)
+		c.scopes[i].FromLogIndex, c.scopes[i].EndLogIndex = 0, 0 // See getExpectedCount.
 	}
 	for position, source := range c.indexes {
 		if source.isPaused.Load() {

@@ -31,6 +31,8 @@ type sealedClaim struct {
 	status  bcrv1.ClaimStatus
 	// isAssigned reports that the replica sent the claim to this watcher first.
 	isAssigned bool
+	// split is set once the watcher has begun to read the blocks in which the claim begins or ends.
+	split *splitCount
 }
 
 func (c *sealedClaim) isSettled() bool { return c.status != statusOpen && c.status != statusUnknown }

@@ -68,13 +68,17 @@ func (f *omissionFinder) excludePosition(position ledger.Position) {
 
 // proveLatestOmissions returns at least one proof, from the latest block in which an index has a surplus.
 func (f *omissionFinder) proveLatestOmissions(ctx context.Context) ([]*bcrv1.EventProof, error) {
+	splitBlocks, err := f.countSplitBlocks(ctx, f.scope, f.checkpoint)
+	if err != nil {
+		return nil, err
+	}
 	failure := errUnprovenSurplus
 	for _, candidate := range f.Indexes.indexes {
 		if candidate.isPaused.Load() {
 			continue
 		}
 		queryCtx, cancel := context.WithTimeout(ctx, queryTimeout)
-		height, found, err := index.FindLatestSurplus(queryCtx, candidate, f.scope, f.excluded)
+		height, found, err := index.FindLatestSurplus(queryCtx, candidate, f.scope, splitBlocks, f.excluded)
 		cancel()
 		var proofs []*bcrv1.EventProof
 		if found {
@@ -141,8 +145,7 @@ func (f *omissionFinder) addLatestHeights(ctx context.Context, source index.Inde
 // proveBlock returns verified proofs of omissions at height, from the first source that has any. It returns
 // none if every source says that there is none.
 func (f *omissionFinder) proveBlock(ctx context.Context, height uint64) ([]*bcrv1.EventProof, error) {
-	scope := f.scope
-	scope.FromHeight, scope.ThroughHeight = height, height
+	scope := f.scope.SelectHeights(height, height)
 	request := &bcrv1.ProveEventsRequest{
 		Scope:              scope.ToEncodedProto(),
 		CheckpointHeight:   f.checkpoint.Height,

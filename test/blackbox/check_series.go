@@ -35,9 +35,6 @@ func (c *checker) checkSeries(op *operation, series *bcrv1.Series) {
 	first, terms := series.GetDefinition().GetFirstHeight(), decodeFilter(encodeFilter(series.GetDefinition().GetFilter()))
 	tipEnd := convertToEndHeight(series.TipHeight, first)
 	uncovered := append(convertRanges(series.GetGaps()), heightRange{tipEnd, maxHeight})
-	for _, height := range series.GetSkippedHeights() {
-		uncovered = append(uncovered, heightRange{height, height})
-	}
 	all := heightRange{first, maxHeight}
 	actual, expected := subtractRanges(all, uncovered), subtractRanges(all, findGaps(spans, all, terms...))
 	// A height may pass gaps, but no claim of an earlier stage.

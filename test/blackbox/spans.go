@@ -159,7 +159,12 @@ func convertToEndHeight(height *uint64, firstHeight uint64) uint64 {
 	return *height + 1
 }
 
-func convertRanges(ranges []*bcrv1.HeightRange) (converted []heightRange) {
+type heightsMessage interface {
+	GetFromHeight() uint64
+	GetThroughHeight() uint64
+}
+
+func convertRanges[Message heightsMessage](ranges []Message) (converted []heightRange) {
 	for _, item := range ranges {
 		converted = append(converted, heightRange{item.GetFromHeight(), item.GetThroughHeight()})
 	}

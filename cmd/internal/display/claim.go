@@ -71,6 +71,12 @@ func (t *table) addStatement(statement *bcrv1.Claim) {
 	t.addRow("Filter\t%s", formatFilter(scope.GetFilter()))
 	t.addRow("Members\t%d", statement.GetMemberCount())
 	t.addRow("Heights\t%s", formatHeights(scope))
+	if scope.GetFromLogIndex() != 0 {
+		t.addRow("First log index\t%d, in block %d", scope.GetFromLogIndex(), scope.GetFromHeight())
+	}
+	if scope.GetEndLogIndex() != 0 {
+		t.addRow("Last log index\t%d, in block %d", scope.GetEndLogIndex()-1, scope.GetThroughHeight())
+	}
 }
 
 func describeStatus(sealed *bcrv1.SealedClaim) string {

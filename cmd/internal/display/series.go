@@ -21,17 +21,16 @@ func FormatSeriesList(response *bcrv1.ListSeriesResponse) string {
 	if len(response.GetSeries()) == 0 {
 		return "The registry has no series, so no verdict stays current: see bcr series add."
 	}
-	rows := table{"ID\tNAME\tSTATE\tBOND\tWINDOW\tFIRST\tFINAL\tSWEPT\tTIP\tGAPS\tSKIPPED"}
+	rows := table{"ID\tNAME\tSTATE\tBOND\tWINDOW\tFIRST\tFINAL\tSWEPT\tTIP\tGAPS"}
 	for _, series := range response.GetSeries() {
 		definition, state := series.GetDefinition(), "active"
 		if series.GetRetired() {
 			state = "retired"
 		}
-		rows.addRow("%d\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s", series.GetSeriesId(), definition.GetName(), state, definition.GetBond(),
+		rows.addRow("%d\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s", series.GetSeriesId(), definition.GetName(), state, definition.GetBond(),
 			formatMilliseconds(definition.GetWindowMs()), formatSeriesHeight(definition.FirstHeight), formatSeriesHeight(series.FinalHeight),
 			formatSeriesHeight(series.SweptHeight), formatSeriesHeight(series.TipHeight),
-			formatSeriesItems(series.GetGaps(), func(gap *bcrv1.HeightRange) string { return formatHeights(gap) }),
-			formatSeriesItems(series.GetSkippedHeights(), func(height uint64) string { return formatSeriesHeight(&height) }))
+			formatSeriesItems(series.GetGaps(), func(gap *bcrv1.EventRange) string { return formatHeights(gap) }))
 	}
 	if response.GetCheckpoint() == nil {
 		return rows.String() + "\n\nNo checkpoint."

@@ -8,6 +8,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/index"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -28,7 +29,7 @@ func encodeBatch(scopes []claim.Scope) (request *bcrv1.CountEventsRequest, scope
 	var filterBytes int
 	for ; scopeCount < min(len(scopes), maxBatchScopes); scopeCount++ {
 		scope := &scopes[scopeCount]
-		if scope.SourceID != scopes[0].SourceID || scope.Validate() != nil {
+		if scope.SourceID != scopes[0].SourceID || index.CheckScope(scope) != nil {
 			break
 		}
 		filter := scope.GetIndexFilter()

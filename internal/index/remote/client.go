@@ -43,7 +43,7 @@ func (c *Client) newMalformedError(response string) error {
 // CountEvents implements index.Index, with as many requests as the batch limits require.
 func (c *Client) CountEvents(ctx context.Context, scopes []claim.Scope, results []index.CountResult) {
 	for len(scopes) > 0 {
-		if err := scopes[0].Validate(); err != nil {
+		if err := index.CheckScope(&scopes[0]); err != nil {
 			results[0] = index.CountResult{Err: err}
 			scopes, results = scopes[1:], results[1:]
 			continue
@@ -81,7 +81,7 @@ func (c *Client) countBatch(ctx context.Context, request *bcrv1.CountEventsReque
 
 // ListHeights implements index.Index.
 func (c *Client) ListHeights(ctx context.Context, scope claim.Scope, limit index.Limit) ([]index.HeightCount, error) {
-	if err := scope.Validate(); err != nil {
+	if err := index.CheckScope(&scope); err != nil {
 		return nil, err
 	}
 	response, err := c.service.ListHeights(ctx,

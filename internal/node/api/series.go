@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -44,21 +43,16 @@ func (s *Server) waitForUnclaimedRange(ctx context.Context, afterHeight uint64) 
 	}
 }
 
-// checkSeriesMembers refuses a verified all-wallet claim before its body is written. If the members prove that a block
-// is oversized, it first commits that the series skips the block.
+// checkSeriesMembers refuses a verified all-wallet claim before its body is written.
 func (s *Server) checkSeriesMembers(ctx context.Context, seal *registry.Seal) error {
-	skipCommand, refusal := checkWrite(ctx, s, func(view *registry.View) ([]byte, error) {
+	_, err := checkWrite(ctx, s, func(view *registry.View) (any, error) {
 		// Another attempt may have sealed this claim meanwhile. Apply then returns its result.
 		if _, isSealed, err := view.GetStoredResult(seal.ID); isSealed || err != nil {
 			return nil, err
 		}
-		return view.CheckSeriesMembers(seal)
+		return nil, view.CheckSeriesMembers(seal)
 	})
-	if skipCommand == nil {
-		return refusal
-	}
-	_, err := s.proposeCommand(ctx, replica.PriorityNormal, skipCommand)
-	return cmp.Or(err, refusal)
+	return err
 }
 
 // AddSeries implements AdminService.

@@ -112,7 +112,7 @@ func (r *replay) applySeal(sealed *bcrv1.SealedClaim, clockMs uint64) error {
 	open := &openClaim{account: hexfield.FormatAddress(statement.Account), bond: statement.Bond, earliestFinalMs: clockMs + statement.WindowMs}
 	r.claims[id] = open
 	if statement.IsAllWallet() {
-		r.seriesClaims[id] = seriesClaim{seriesID: sealed.GetSeriesId(), fromHeight: statement.FromHeight, throughHeight: statement.ThroughHeight}
+		r.seriesClaims[id] = seriesClaim{seriesID: sealed.GetSeriesId(), Range: statement.GetRange()}
 	}
 	if err := r.debitAccount(open.account, balance{available: open.bond}); err != nil {
 		return err

@@ -5,37 +5,49 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wuyan-lending/bcr/claim"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // seriesClaim is the range of an all-wallet claim.
-type seriesClaim struct{ seriesID, fromHeight, throughHeight uint64 }
+type seriesClaim struct {
+	claim.Range
+	seriesID uint64
+}
 
-// checkSeries checks that the feed has a claim for every height that reported covers, and a final one through its final
+// checkSeries checks that the feed has a claim for every position that reported covers, and a final one through its final
 // height. The feed does not show what an unfreeze revoked, so a gap is never a violation.
 func (r *replay) checkSeries(reported *bcrv1.Series) error {
-	var ranges []seriesClaim
-	for id, sealed := range r.seriesClaims {
-		mustBeFinal := reported.FinalHeight != nil && sealed.fromHeight <= reported.GetFinalHeight()
-		if isOpen := r.claims[id] != nil; sealed.seriesID == reported.GetSeriesId() && (!isOpen || !mustBeFinal) {
-			ranges = append(ranges, sealed)
-		}
-	}
+	var claimed, final []claim.Range
 	for _, gap := range reported.GetGaps() {
-		ranges = append(ranges, seriesClaim{fromHeight: gap.GetFromHeight(), throughHeight: gap.GetThroughHeight()})
+		claimed = append(claimed, claim.RangeFromProto(gap))
+		// The other parts of a block with a gap may have any status.
+		final = append(final, claim.RangeFromProto(&bcrv1.EventRange{FromHeight: gap.GetFromHeight(), ThroughHeight: gap.GetThroughHeight()}))
 	}
-	for _, height := range reported.GetSkippedHeights() {
-		ranges = append(ranges, seriesClaim{fromHeight: height, throughHeight: height})
-	}
-	slices.SortFunc(ranges, func(left, right seriesClaim) int { return cmp.Compare(left.fromHeight, right.fromHeight) })
-	nextHeight := reported.GetDefinition().GetFirstHeight()
-	for _, next := range ranges {
-		if next.fromHeight <= nextHeight {
-			nextHeight = max(nextHeight, next.throughHeight+1)
+	for id, sealed := range r.seriesClaims {
+		if sealed.seriesID != reported.GetSeriesId() {
+			continue
+		}
+		if claimed = append(claimed, sealed.Range); r.claims[id] == nil {
+			final = append(final, sealed.Range)
 		}
 	}
-	if reported.TipHeight != nil && nextHeight <= reported.GetTipHeight() {
-		return fmt.Errorf("series %s covers height %d, but the feed has no claim of the reported status for it", reported.GetDefinition().GetName(), nextHeight)
+	start := claim.Bound{Height: reported.GetDefinition().GetFirstHeight()}
+	checkCovered := func(ranges []claim.Range, throughHeight *uint64, logIndex uint32) error {
+		next, end := start, claim.Bound{Height: start.Height, LogIndex: logIndex}
+		if throughHeight != nil {
+			end.Height = *throughHeight + 1
+		}
+		slices.SortFunc(ranges, func(left, right claim.Range) int { return left.From.Compare(right.From) })
+		for _, covered := range ranges {
+			if covered.Clamp(next) == next {
+				next = covered.End
+			}
+		}
+		if next.IsBefore(end) {
+			return fmt.Errorf("series %s covers height %s, but the feed has no claim of the reported status for it", reported.GetDefinition().GetName(), next)
+		}
+		return nil
 	}
-	return nil
+	return cmp.Or(checkCovered(final, reported.FinalHeight, 0), checkCovered(claimed, reported.TipHeight, reported.GetTipLogIndex()))
 }

@@ -107,7 +107,7 @@ func (m *model) extendSeries(t *rapid.T) {
 		nextHeight = series.GetTipHeight() + 1
 	}
 	if nextHeight <= m.Chain.Head() {
-		ranges = append(ranges, &bcrv1.HeightRange{FromHeight: nextHeight, ThroughHeight: m.Chain.Head()})
+		ranges = append(ranges, &bcrv1.EventRange{FromHeight: nextHeight, ThroughHeight: m.Chain.Head()})
 	}
 	if len(ranges) == 0 {
 		t.Skip("the series is complete")

@@ -18,12 +18,15 @@ func (p *Prover) FindOmissions(ctx context.Context, scope claim.Scope, checkpoin
 	if err := cmp.Or(err, p.checkProvable(&scope, checkpointHeight)); err != nil {
 		return nil, err
 	}
-	height, isFound, err := index.FindLatestSurplus(ctx, p.Index, scope, positions)
+	splitBlocks, err := index.CountSplitBlocks(scope, p.listLogIndexes)
+	if err != nil {
+		return nil, err
+	}
+	height, isFound, err := index.FindLatestSurplus(ctx, p.Index, scope, splitBlocks, positions)
 	if !isFound {
 		return nil, err
 	}
-	scope.FromHeight, scope.ThroughHeight = height, height
-	return p.ProveEvents(scope, checkpointHeight, index.ListLogIndexes(positions, height), false)
+	return p.ProveEvents(scope.SelectHeights(height, height), checkpointHeight, index.ListLogIndexes(positions, height), false)
 }
 
 // ProveEvents proves the last match of each term in the only block of scope, latest first. It ignores the

@@ -41,10 +41,26 @@ type Prover struct {
 	claimBuilders, taskBuilders sync.Pool
 }
 
+// listLogIndexes is the argument of index.CountSplitBlocks.
+func (p *Prover) listLogIndexes(wholeBlock claim.Scope) ([]uint32, error) {
+	if err := p.checkProvable(&wholeBlock, wholeBlock.ThroughHeight); err != nil {
+		return nil, err
+	}
+	block, err := p.hashedBlocks.loadBlock(p.Blocks, wholeBlock.FromHeight)
+	if err != nil {
+		return nil, err
+	}
+	return wholeBlock.ListLogIndexes(&block.Block), nil
+}
+
 // CompleteClaim finds and proves the events in the scope of statement, and sets its MemberCount and
 // MembersRoot. If there are more than claim.MaxMembers, it lowers ThroughHeight as little as it must.
 func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim, isCompressed bool) (claim.ProvenMembers, error) {
-	heights, err := p.Index.ListHeights(ctx, statement.Scope, index.Limit{EventCount: claim.MaxMembers + 1})
+	splitBlocks, err := index.CountSplitBlocks(statement.Scope, p.listLogIndexes)
+	if err != nil {
+		return nil, err
+	}
+	heights, err := index.ListSplitHeights(ctx, p.Index, statement.Scope, splitBlocks, index.Limit{EventCount: claim.MaxMembers + 1})
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +74,7 @@ func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim, isCo
 			return nil, apierror.New(apierror.TooManyMembers, "block %d alone has %d events in the scope; the limit is %d, so narrow the filter",
 				excess.Height, excess.Count, claim.MaxMembers)
 		}
-		statement.ThroughHeight, heights = excess.Height-1, heights[:len(heights)-1]
+		statement.Scope, heights = statement.SelectHeights(statement.FromHeight, excess.Height-1), heights[:len(heights)-1]
 	}
 	if len(heights) == 0 {
 		statement.MemberCount, statement.MembersRoot = 0, claim.EmptyMembersRoot

@@ -42,9 +42,6 @@ func New(config Config, extraEvents []ExtraEvent) (*Chain, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	if len(extraEvents) > maxExtraEvents {
-		return nil, fmt.Errorf("chain has %d extra events; the limit is %d", len(extraEvents), maxExtraEvents)
-	}
 	chain := &Chain{
 		config:                config,
 		wallets:               newZipf(config.WalletCount, config.WalletSkew),
@@ -54,11 +51,16 @@ func New(config Config, extraEvents []ExtraEvent) (*Chain, error) {
 	}
 	transactionCount := max(1, float64(config.BlockCount)*config.EventsPerBlock/meanEventsPerTransaction)
 	chain.liquidationShare = min(maxLiquidationShare, liquidationsPerWallet*float64(chain.liquidatedWalletCount)/transactionCount)
+	extraCount := 0
 	for i, event := range extraEvents {
 		if err := event.validateFields(); err != nil {
 			return nil, fmt.Errorf("extra event %d: %w", i, err)
 		}
-		chain.extraEventsByHeight[event.Height] = append(chain.extraEventsByHeight[event.Height], event)
+		block, count := chain.extraEventsByHeight[event.Height], max(1, int(event.Count))
+		if extraCount += count; extraCount > maxExtraEvents || len(block)+count > maxBlockExtraEvents {
+			return nil, fmt.Errorf("extra event %d: the limit is %d extra events in a block, and %d in the chain", i, maxBlockExtraEvents, maxExtraEvents)
+		}
+		chain.extraEventsByHeight[event.Height] = event.appendCopies(block)
 	}
 	return chain, nil
 }

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -17,8 +19,10 @@ import (
 )
 
 const (
-	// maxExtraEvents keeps the largest generated block below ledger.MaxBlockEvents.
-	maxExtraEvents    = 250_000
+	// maxBlockExtraEvents keeps the largest generated block below ledger.MaxBlockEvents.
+	maxBlockExtraEvents = 250_000
+	// maxExtraEvents bounds the memory of a chain to about 500 MB.
+	maxExtraEvents    = 2_000_000
 	maxExtraLineBytes = 16 << 20
 )
 
@@ -28,15 +32,32 @@ type ExtraEvent struct {
 	Contract common.Address `json:"contract"`
 	Topics   []common.Hash  `json:"topics"`
 	Data     hexutil.Bytes  `json:"data"`
+	// Count, unless it is 0, makes this that many events. Each has the topics of the previous one, with 1 added to the
+	// last 8 bytes of the last topic.
+	Count uint32 `json:"count,omitempty"`
+}
+
+// appendCopies appends the events that e stands for.
+func (e ExtraEvent) appendCopies(dst []ExtraEvent) []ExtraEvent {
+	for dst = append(dst, e); e.Count > 1; e.Count-- {
+		e.Topics = slices.Clone(e.Topics)
+		suffix := e.Topics[len(e.Topics)-1][common.HashLength-8:]
+		binary.BigEndian.PutUint64(suffix, binary.BigEndian.Uint64(suffix)+1)
+		dst = append(dst, e)
+	}
+	return dst
 }
 
 func (e ExtraEvent) validateFields() error {
+	if e.Count > 1 && len(e.Topics) == 0 {
+		return fmt.Errorf("count is %d, but there is no topic to increment", e.Count)
+	}
 	return cmp.Or(checkRange("height", e.Height, 0, ledger.MaxHeight), checkRange("topic count", len(e.Topics), 0, ledger.MaxTopics))
 }
 
 // formatKey returns a string that is equal for equal events.
 func (e ExtraEvent) formatKey() string {
-	return fmt.Sprintf("%d %x %x %s", e.Height, e.Contract, e.Topics, e.Data)
+	return fmt.Sprintf("%d %x %x %s %d", e.Height, e.Contract, e.Topics, e.Data, max(1, e.Count))
 }
 
 // ParseExtraEvents reads one ExtraEvent from each line of JSON that is not blank.
@@ -77,7 +98,7 @@ func parseExtraEvent(line []byte) (ExtraEvent, error) {
 		return ExtraEvent{}, errors.New("height is missing")
 	}
 	contract, err := hexfield.ParseAddress("contract", fields.Contract)
-	event := ExtraEvent{Height: *fields.Height, Contract: contract, Topics: fields.Topics, Data: fields.Data}
+	event := ExtraEvent{Height: *fields.Height, Contract: contract, Topics: fields.Topics, Data: fields.Data, Count: fields.Count}
 	return event, cmp.Or(err, event.validateFields())
 }
 

@@ -111,17 +111,17 @@ type Series struct {
 	Definition *SeriesDefinition `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
 	// The series accepts no further claim.
 	Retired bool `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
-	// Apart from gaps and skipped_heights, claims cover every height from first_height through each of these three: final
-	// claims, swept claims, and claims in any of these states or open. Each is absent while there is no such claim.
+	// Apart from the blocks that gaps touch, claims cover every block from first_height through each of these three: final
+	// claims, swept claims, and claims in any of these states or open. Each is absent while there is no such block.
 	FinalHeight *uint64 `protobuf:"varint,4,opt,name=final_height,json=finalHeight,proto3,oneof" json:"final_height,omitempty"`
 	SweptHeight *uint64 `protobuf:"varint,5,opt,name=swept_height,json=sweptHeight,proto3,oneof" json:"swept_height,omitempty"`
 	TipHeight   *uint64 `protobuf:"varint,6,opt,name=tip_height,json=tipHeight,proto3,oneof" json:"tip_height,omitempty"`
-	// The ranges below tip_height that need a new claim, ascending.
-	Gaps []*HeightRange `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	// The blocks with too many matches for an all-wallet claim, ascending. Only per-wallet claims cover them.
-	SkippedHeights []uint64 `protobuf:"varint,8,rep,packed,name=skipped_heights,json=skippedHeights,proto3" json:"skipped_heights,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The series continues at this log index of the block after tip_height, or of first_height if tip_height is absent.
+	TipLogIndex uint32 `protobuf:"varint,9,opt,name=tip_log_index,json=tipLogIndex,proto3" json:"tip_log_index,omitempty"`
+	// The ranges before that position that need a new claim, ascending.
+	Gaps          []*EventRange `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Series) Reset() {
@@ -196,16 +196,16 @@ func (x *Series) GetTipHeight() uint64 {
 	return 0
 }
 
-func (x *Series) GetGaps() []*HeightRange {
+func (x *Series) GetTipLogIndex() uint32 {
 	if x != nil {
-		return x.Gaps
+		return x.TipLogIndex
 	}
-	return nil
+	return 0
 }
 
-func (x *Series) GetSkippedHeights() []uint64 {
+func (x *Series) GetGaps() []*EventRange {
 	if x != nil {
-		return x.SkippedHeights
+		return x.Gaps
 	}
 	return nil
 }
@@ -275,7 +275,7 @@ const file_bcr_v1_series_proto_rawDesc = "" +
 	"\x04bond\x18\x03 \x01(\x04R\x04bond\x12\x1b\n" +
 	"\twindow_ms\x18\x04 \x01(\x04R\bwindowMs\x12&\n" +
 	"\ffirst_height\x18\x05 \x01(\x04H\x00R\vfirstHeight\x88\x01\x01B\x0f\n" +
-	"\r_first_height\"\xf0\x02\n" +
+	"\r_first_height\"\x81\x03\n" +
 	"\x06Series\x12\x1b\n" +
 	"\tseries_id\x18\x01 \x01(\x04R\bseriesId\x128\n" +
 	"\n" +
@@ -285,12 +285,12 @@ const file_bcr_v1_series_proto_rawDesc = "" +
 	"\ffinal_height\x18\x04 \x01(\x04H\x00R\vfinalHeight\x88\x01\x01\x12&\n" +
 	"\fswept_height\x18\x05 \x01(\x04H\x01R\vsweptHeight\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"tip_height\x18\x06 \x01(\x04H\x02R\ttipHeight\x88\x01\x01\x12'\n" +
-	"\x04gaps\x18\a \x03(\v2\x13.bcr.v1.HeightRangeR\x04gaps\x12'\n" +
-	"\x0fskipped_heights\x18\b \x03(\x04R\x0eskippedHeightsB\x0f\n" +
+	"tip_height\x18\x06 \x01(\x04H\x02R\ttipHeight\x88\x01\x01\x12\"\n" +
+	"\rtip_log_index\x18\t \x01(\rR\vtipLogIndex\x12&\n" +
+	"\x04gaps\x18\a \x03(\v2\x12.bcr.v1.EventRangeR\x04gapsB\x0f\n" +
 	"\r_final_heightB\x0f\n" +
 	"\r_swept_heightB\r\n" +
-	"\v_tip_height\"F\n" +
+	"\v_tip_heightJ\x04\b\b\x10\tR\x0fskipped_heights\"F\n" +
 	"\x12DesignatedAccounts\x12\x18\n" +
 	"\akeepers\x18\x01 \x03(\tR\akeepers\x12\x16\n" +
 	"\x06relays\x18\x02 \x03(\tR\x06relaysB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
@@ -313,12 +313,12 @@ var file_bcr_v1_series_proto_goTypes = []any{
 	(*Series)(nil),             // 1: bcr.v1.Series
 	(*DesignatedAccounts)(nil), // 2: bcr.v1.DesignatedAccounts
 	(*Filter)(nil),             // 3: bcr.v1.Filter
-	(*HeightRange)(nil),        // 4: bcr.v1.HeightRange
+	(*EventRange)(nil),         // 4: bcr.v1.EventRange
 }
 var file_bcr_v1_series_proto_depIdxs = []int32{
 	3, // 0: bcr.v1.SeriesDefinition.filter:type_name -> bcr.v1.Filter
 	0, // 1: bcr.v1.Series.definition:type_name -> bcr.v1.SeriesDefinition
-	4, // 2: bcr.v1.Series.gaps:type_name -> bcr.v1.HeightRange
+	4, // 2: bcr.v1.Series.gaps:type_name -> bcr.v1.EventRange
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name

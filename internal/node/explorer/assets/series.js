@@ -32,7 +32,6 @@ export function renderSeriesList(allSeries) {
 }
 
 /** Returns the ranges below its tip that series does not cover, ascending. @param {Series} series */
-export function listSeriesGaps({ gaps, skippedHeights }) {
-  const skipped = skippedHeights.map((height) => ({ fromHeight: height, throughHeight: height }));
-  return [...gaps, ...skipped].sort((left, right) => Number(left.fromHeight) - Number(right.fromHeight));
+export function listSeriesGaps({ gaps }) {
+  return gaps;
 }
