@@ -114,7 +114,7 @@ test("followVerdicts fails once no replica has answered for the retry timeout", 
 
 test("followVerdicts reports an unconfirmed verdict only after it has tried every replica", async () => {
   const urls = new Set();
-  const changes = [{ reason: VerdictReason.SOURCE_UNCONFIRMED }];
+  const changes = [{ wallets: [`0x${"1".repeat(40)}`], reason: VerdictReason.SOURCE_UNCONFIRMED }];
   const message = toBinary(StreamVerdictsResponseSchema, create(StreamVerdictsResponseSchema, { changes }));
   const fetch = async (url) => {
     if (!url.endsWith("/readyz")) urls.add(url);
