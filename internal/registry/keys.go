@@ -18,6 +18,7 @@ const (
 	settingsTable    table = 'S' // () -> Settings
 	seriesTable      table = 'T' // series id -> Series
 	migrationTable   table = 'W' // () -> the last sequence that migrateSpans has passed
+	statusCountTable table = 'U' // shift, index of a bucket -> bucketCounts
 	balanceTable     table = 'a' // account -> Balance
 	inlineBodyTable  table = 'b' // sequence -> body
 	claimTable       table = 'c' // sequence -> Claim

@@ -46,16 +46,8 @@ func (v *View) scanCandidates(query ClaimQuery, candidates sequenceRange, visit 
 	if address := cmp.Or(query.Subject, query.Account); address != nil {
 		return v.scanAddressClaims(*address, candidates, query.NewestFirst, visit)
 	}
-	for offset := range candidates.last + 1 - candidates.first {
-		sequence := candidates.first + offset
-		if query.NewestFirst {
-			sequence = candidates.last - offset
-		}
-		if proceed, err := visit(sequence); !proceed || err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := v.scanMatchingBuckets(query, candidates, bucketShifts[:], visit)
+	return err
 }
 
 // ListClaims returns one page of the claims that query selects.

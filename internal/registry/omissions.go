@@ -100,6 +100,9 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	if err := t.recordOmission(target, &proof.Event); err != nil {
 		return err
 	}
+	if !target.settlement.GetHasLateEvidence() {
+		t.countTransition(target, countDisproof)
+	}
 	target.settlement.HasLateEvidence = true
 	t.putMessage(settlementTable.makeKey(uint64(target.sequence)), target.settlement)
 	evidence := &bcrv1.Evidence{ClaimId: getID(target.record).Hex(), Event: proof.Event.ToProto()}

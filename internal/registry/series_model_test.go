@@ -262,6 +262,7 @@ func TestSeriesAgreesWithItsModel(t *testing.T) {
 				m.checkCoverage()
 			}
 			m.syncFollower()
+			requireListsMatchClaims(t, m.state)
 		})
 	}
 }

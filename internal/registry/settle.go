@@ -77,6 +77,8 @@ func (t *transaction) settleClaims(settlement *registrypb.Settlement, claims ...
 		} else {
 			t.removeSpan(open, StageOpen)
 		}
+		open.settlement = settlement
+		t.countTransition(open, countSettlement)
 		if err := t.releaseBond(open.record, settlement); err != nil {
 			return err
 		}

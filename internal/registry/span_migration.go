@@ -94,6 +94,8 @@ func (t *transaction) migrateSpans() error {
 		if err != nil {
 			return err
 		}
+		t.migratedThrough = sequence
+		t.countMigratedClaim(stored)
 	}
 	if last == t.counters.LastSequence {
 		last = allMigrated

@@ -24,7 +24,7 @@ type state struct {
 	series []*registrypb.Series
 	// No span with a higher sequence than maxFinalSequence is final. The bound is not stored, and differs between replicas.
 	maxFinalSequence Sequence
-	// migratedThrough is the last claim whose span has the current format. See migrateSpans.
+	// migratedThrough is the last claim whose span has the current format, and whose status is counted. See migrateSpans.
 	migratedThrough Sequence
 }
 

@@ -31,7 +31,7 @@ const (
 // GrowSeries appends count final, empty claims of one height each to series 1, whose claims must be final and reach the
 // latest checkpoint. No claim may be open. It writes the keys of those claims directly, because applying them would
 // verify count checkpoints. They share one new checkpoint, whose blocks are 1 s apart and are not in
-// Chain: afterwards, seal claims with BuildSealEntries.
+// Chain: afterwards, seal claims with BuildSealEntries. It writes no status counts, so ListClaims can skip these claims.
 func (r *Registry) GrowSeries(count uint64) {
 	view := r.View()
 	header, pairs := r.readSnapshot()

@@ -2058,7 +2058,8 @@ func (x *ListClaimsRequest) GetHasLateEvidence() bool {
 type ListClaimsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	// In seal order, or its reverse. A page can be short, or empty, before the last one.
+	// In seal order, or its reverse. A page can be short, or empty, before the last one, because a call reads at most 10,000
+	// claims. Without subject and account, it skips the ranges in which no claim meets status, exclude_series and has_late_evidence.
 	Claims []*SealedClaim `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
 	// from_sequence of the next page; 0 after the last page.
 	NextSequence  uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
