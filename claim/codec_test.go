@@ -69,6 +69,7 @@ func FuzzPositions(f *testing.F) {
 var sweepRecords = []claim.SweepRecord{
 	{Sequence: 18_000_000, CommitIndex: 30_000_000, FilterID: 1, ThroughHeight: 40_000_000, DeadlineClockMs: 1 << 35, HasSubject: true, Subject: wallet},
 	{Sequence: 18_000_001, CommitIndex: 30_000_000, FilterID: 9, FromHeight: 5, ThroughHeight: 7, MemberCount: claim.MaxMembers},
+	{Sequence: 18_000_002, FilterID: 9, FromHeight: 7, ThroughHeight: 7, FromLogIndex: 3000, EndLogIndex: 1 << 20, MemberCount: 4000},
 	{Sequence: math.MaxUint64, CommitIndex: 1 << 63, FromHeight: math.MaxUint64, HasSubject: true},
 }
 

@@ -273,3 +273,21 @@ func TestServerIsReadyOnceItHasASegment(t *testing.T) {
 	require.HTTPSuccess(t, handler.ServeHTTP, http.MethodGet, "/readyz", nil)
 	require.HTTPBodyContains(t, handler.ServeHTTP, http.MethodGet, "/metrics", nil, "bcr_index_head_height 100")
 }
+
+func TestIndexRefusesASplitScope(t *testing.T) {
+	chain := newChain()
+	writer := buildIndex(t, chain, t.TempDir(), index.Shard{})
+	_, client := serveIndex(t, writer)
+	whole := newScope(t, chain, 0)
+	whole.Subject = nil
+	split := whole
+	split.EndLogIndex = 1
+	for _, queried := range []index.Index{writer, client} {
+		results := make([]index.CountResult, 2)
+		queried.CountEvents(t.Context(), []claim.Scope{whole, split}, results)
+		require.EqualValues(t, 70, results[0].Count)
+		require.Equal(t, apierror.InvalidScope, apierror.ReasonOf(results[1].Err))
+		_, err := queried.ListHeights(t.Context(), split, index.Limit{EventCount: 1})
+		require.Equal(t, apierror.InvalidScope, apierror.ReasonOf(err))
+	}
+}

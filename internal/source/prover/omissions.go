@@ -57,7 +57,7 @@ func selectLastMatches(scope *claim.Scope, block *ledger.Block, excludedLogIndex
 	var termIndexes []int
 	isTermMatched := make([]bool, len(scope.Filter.Terms()))
 	for i := len(block.Events) - 1; i >= 0 && (!isLatestOnly || len(logIndexes) == 0); i-- {
-		if _, isExcluded := slices.BinarySearch(excludedLogIndexes, uint32(i)); isExcluded {
+		if _, isExcluded := slices.BinarySearch(excludedLogIndexes, uint32(i)); isExcluded || !scope.ContainsPosition(block.Height, uint32(i)) {
 			continue
 		}
 		isLastMatch := false
