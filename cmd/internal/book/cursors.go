@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
+	"strings"
 
 	"github.com/edsrzf/mmap-go"
 	"github.com/ethereum/go-ethereum/common"
@@ -14,24 +16,24 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
-// A cursor file is a header and a record for each wallet in ascending order: its address, padding and its cursor. No record
-// crosses a disk sector.
+// A cursor file is a header and a record for each entry, in ascending order of wallets: the address, a hash of the kept
+// cells and the cursor. No record crosses a disk sector.
 const (
 	cursorFileHeader  = "bcr verdict cursors, version 01\n"
 	cursorRecordBytes = len(cursorFileHeader)
 	cursorOffset      = cursorRecordBytes - 8
 )
 
-// cursorTable holds the cursor of each wallet of a book. Goroutines may set those of different wallets concurrently.
+// cursorTable holds the cursor of the last row of each entry of a book. Goroutines may set those of different entries concurrently.
 type cursorTable struct {
 	content mmap.MMap
 	// isMapped is false for a table without a file.
 	isMapped bool
 }
 
-// openCursorTable returns a table for wallets, which ascend. Unless path is empty, the table takes its cursors from that
-// file, if it exists, and replaces it.
-func openCursorTable(path string, wallets []common.Address) (*cursorTable, error) {
+// openCursorTable returns a table for entries, whose wallets ascend. Unless path is empty, the table takes its cursors from
+// that file, if it exists, and replaces it.
+func openCursorTable(path string, entries []*Entry) (*cursorTable, error) {
 	stored, err := os.ReadFile(path)
 	stored, hasHeader := bytes.CutPrefix(stored, []byte(cursorFileHeader))
 	switch {
@@ -40,15 +42,16 @@ func openCursorTable(path string, wallets []common.Address) (*cursorTable, error
 	case len(stored) > 0 && !hasHeader, len(stored)%cursorRecordBytes != 0:
 		return nil, fmt.Errorf("%s is not a cursor file", path)
 	}
-	table := &cursorTable{content: make([]byte, (1+len(wallets))*cursorRecordBytes), isMapped: path != ""}
+	table := &cursorTable{content: make([]byte, (1+len(entries))*cursorRecordBytes), isMapped: path != ""}
 	copy(table.content, cursorFileHeader)
-	for i, wallet := range wallets {
-		for len(stored) > 0 && common.Address(stored).Cmp(wallet) < 0 {
+	for i, entry := range entries {
+		for len(stored) > 0 && common.Address(stored).Cmp(entry.Wallet) < 0 {
 			stored = stored[cursorRecordBytes:]
 		}
-		if copy(table.getRecord(i), wallet[:]); bytes.HasPrefix(stored, wallet[:]) {
-			copy(table.getRecord(i), stored)
-		}
+		record := table.getRecord(i)
+		copy(record, entry.Wallet[:])
+		binary.LittleEndian.PutUint32(record[common.AddressLength:], crc32.ChecksumIEEE([]byte(strings.Join(entry.KeptCells, "\x00"))))
+		stored = takeCursor(record, stored)
 	}
 	if !table.isMapped {
 		return table, nil
@@ -65,16 +68,28 @@ func openCursorTable(path string, wallets []common.Address) (*cursorTable, error
 	return table, err
 }
 
-func (t *cursorTable) getRecord(walletIndex int) []byte {
-	return t.content[(1+walletIndex)*cursorRecordBytes:][:cursorRecordBytes]
+// takeCursor completes record from the first of the stored records that has its wallet and hash, and returns the others.
+func takeCursor(record, stored []byte) []byte {
+	for rest := stored; bytes.HasPrefix(rest, record[:common.AddressLength]); rest = rest[cursorRecordBytes:] {
+		if bytes.HasPrefix(rest, record[:cursorOffset]) {
+			copy(record, rest)
+			copy(rest, stored[:cursorRecordBytes])
+			return stored[cursorRecordBytes:]
+		}
+	}
+	return stored
 }
 
-func (t *cursorTable) getCursor(walletIndex int) uint64 {
-	return binary.LittleEndian.Uint64(t.getRecord(walletIndex)[cursorOffset:])
+func (t *cursorTable) getRecord(entryIndex int) []byte {
+	return t.content[(1+entryIndex)*cursorRecordBytes:][:cursorRecordBytes]
 }
 
-func (t *cursorTable) setCursor(walletIndex int, cursor uint64) {
-	binary.LittleEndian.PutUint64(t.getRecord(walletIndex)[cursorOffset:], cursor)
+func (t *cursorTable) getCursor(entryIndex int) uint64 {
+	return binary.LittleEndian.Uint64(t.getRecord(entryIndex)[cursorOffset:])
+}
+
+func (t *cursorTable) setCursor(entryIndex int, cursor uint64) {
+	binary.LittleEndian.PutUint64(t.getRecord(entryIndex)[cursorOffset:], cursor)
 }
 
 func (t *cursorTable) syncFile() error {

@@ -46,7 +46,7 @@ type changeWriter struct {
 func (f Follower) WriteChanges(ctx context.Context, entries []Entry, output io.Writer) (err error) {
 	writer := &changeWriter{Follower: f, walletIndex: newWalletIndex(entries), output: output}
 	writer.isChangeLog = true
-	if writer.cursors, err = openCursorTable(f.CursorPath, writer.wallets); err != nil {
+	if writer.cursors, err = openCursorTable(f.CursorPath, writer.entries); err != nil {
 		return err
 	}
 	defer writer.cursors.closeFile()
@@ -61,13 +61,24 @@ func (f Follower) WriteChanges(ctx context.Context, entries []Entry, output io.W
 	}
 	request := &bcrv1.StreamVerdictsRequest{Policy: f.Policy, Wallets: make([]string, len(writer.wallets)), Cursors: make([]uint64, len(writer.wallets))}
 	for i, wallet := range writer.wallets {
-		request.Wallets[i], request.Cursors[i] = hexfield.FormatAddress(wallet), writer.cursors.getCursor(i)
+		request.Wallets[i], request.Cursors[i] = hexfield.FormatAddress(wallet), writer.getWalletCursor(i)
 	}
 	return f.FollowVerdicts(ctx, request, writer.writeResponse)
 }
 
-// walletChange is a change of the wallet at an index of walletIndex.wallets.
-type walletChange struct {
+// getWalletCursor returns the cursor that all entries of a wallet have, or else 0, for which the registry reports its verdict.
+func (w *changeWriter) getWalletCursor(walletIndex int) uint64 {
+	cursor := w.cursors.getCursor(w.starts[walletIndex])
+	for i := w.starts[walletIndex] + 1; i < w.starts[walletIndex+1]; i++ {
+		if w.cursors.getCursor(i) != cursor {
+			return 0
+		}
+	}
+	return cursor
+}
+
+// entryChange is a change of the entry at an index of walletIndex.entries.
+type entryChange struct {
 	index int
 	*bcrv1.VerdictChange
 }
@@ -75,7 +86,7 @@ type walletChange struct {
 // writeResponse clears the cursors before it writes. Otherwise a crash could leave the cursor of a verdict that the output
 // has superseded, and a return to that verdict would go unreported.
 func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) error {
-	var changes []walletChange
+	var changes []entryChange
 	needsSync := false
 	for _, change := range response.GetChanges() {
 		if len(change.GetWallets()) == 0 && change.GetCursor() == 0 {
@@ -87,8 +98,12 @@ func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) err
 			if err != nil || !isInBook {
 				return fmt.Errorf("the registry reported the wallet %.50q, which is not in the book", text)
 			}
-			changes, needsSync = append(changes, walletChange{index, change}), needsSync || w.cursors.getCursor(index) != 0
-			w.cursors.setCursor(index, 0)
+			for i := w.starts[index]; i < w.starts[index+1]; i++ {
+				if cursor := w.cursors.getCursor(i); cursor == 0 || cursor != change.GetCursor() {
+					changes, needsSync = append(changes, entryChange{i, change}), needsSync || cursor != 0
+					w.cursors.setCursor(i, 0)
+				}
+			}
 		}
 	}
 	if len(changes) == 0 {
@@ -117,7 +132,7 @@ func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) err
 	return nil
 }
 
-func (w *changeWriter) encodeChanges(output io.Writer, commitIndex uint64, changes []walletChange) error {
+func (w *changeWriter) encodeChanges(output io.Writer, commitIndex uint64, changes []entryChange) error {
 	return w.encodeResults(output, func(yield func(result) bool) {
 		var row result
 		for i, change := range changes {
@@ -125,11 +140,9 @@ func (w *changeWriter) encodeChanges(output io.Writer, commitIndex uint64, chang
 				row = newResult(commitIndex, &bcrv1.Verdict{Kind: change.GetKind(), Reason: change.GetReason(), Event: change.GetEvent()})
 				row.Time = time.Now().UTC().Format(time.RFC3339)
 			}
-			row.Wallet = hexfield.FormatAddress(w.wallets[change.index])
-			for _, entry := range w.listEntries(change.index) {
-				if !yield(row.forEntry(entry)) {
-					return
-				}
+			entry := w.entries[change.index]
+			if row.Wallet = hexfield.FormatAddress(entry.Wallet); !yield(row.forEntry(entry)) {
+				return
 			}
 		}
 	}, false)
@@ -169,8 +182,4 @@ func newWalletIndex(entries []Entry) *walletIndex {
 	}
 	index.starts = append(index.starts, len(sorted))
 	return index
-}
-
-func (x *walletIndex) listEntries(index int) []*Entry {
-	return x.entries[x.starts[index]:x.starts[index+1]]
 }

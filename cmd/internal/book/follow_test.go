@@ -30,7 +30,7 @@ func followBook(t *testing.T, follower book.Follower, content string, kind bcrv1
 		}
 		return handle(&bcrv1.StreamVerdictsResponse{Changes: []*bcrv1.VerdictChange{change}})
 	}
-	entries, err := readBook(content, "")
+	entries, err := readBook(content, "", follower.KeptColumns...)
 	require.NoError(t, err)
 	var output strings.Builder
 	err = follower.WriteChanges(t.Context(), entries, &output)
@@ -49,6 +49,24 @@ func TestResumedFollowerReportsOnlyNewWalletsAndInvalidRows(t *testing.T) {
 	rows, err = followBook(t, follower, "Wallet\n$1\n$2\nTotal\n", clean)
 	require.NoError(t, err)
 	require.Equal(t, []string{"4 INVALID", "2 CLEAN"}, rows)
+}
+
+func TestResumedFollowerReportsANewLoanOfAReportedWallet(t *testing.T) {
+	follower := book.Follower{CursorPath: filepath.Join(t.TempDir(), "cursor"), Format: book.Format{KeptColumns: []string{"Loan"}}}
+	for _, run := range []struct {
+		content  string
+		expected []string
+	}{
+		{"a,$1\nb,$1\nc,$2\n", []string{"2 EVENTS_FOUND", "3 EVENTS_FOUND", "4 EVENTS_FOUND"}},
+		{"d,$1\nb,$1\na,$1\nc,$2\n", []string{"2 EVENTS_FOUND"}},
+		{"a,$1\nd,$1\ne,$2\n", []string{"4 EVENTS_FOUND"}},
+		{"a,$1\na,$1\nd,$1\ne,$2\n", []string{"3 EVENTS_FOUND"}},
+		{"e,$2\nd,$1\na,$1\na,$1\n", nil},
+	} {
+		rows, err := followBook(t, follower, "Loan,Wallet\n"+run.content, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND)
+		require.NoError(t, err)
+		require.Equal(t, run.expected, rows, run.content)
+	}
 }
 
 func TestVerdictThatRevertsAfterACrashIsReportedAgain(t *testing.T) {
