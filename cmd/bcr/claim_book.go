@@ -2,12 +2,8 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"slices"
 	"sync"
 
@@ -17,7 +13,6 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
-	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -25,31 +20,6 @@ import (
 
 // walletReasons are the refusals that concern one wallet, so the rest of a book continues.
 var walletReasons = []apierror.Reason{apierror.InvalidScope, apierror.MembersMismatch, apierror.TooManyMembers, apierror.BondOutOfRange}
-
-// resumeState makes a repeated command claim up to the same height. Otherwise it would lock a second bond for the
-// newer heights of each wallet that is done.
-type resumeState struct {
-	RegistryID    string `json:"registry_id"`
-	ThroughHeight uint64 `json:"through_height"`
-}
-
-// loadResumeHeight returns the height in the file at path. Without one for this registry, it stores the attested head there.
-func loadResumeHeight(path string, state *bcrv1.GetRegistryResponse) (uint64, error) {
-	var stored resumeState
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(content, &stored)
-	}
-	if errors.Is(err, fs.ErrNotExist) || err == nil && stored.RegistryID != state.GetRegistryId() {
-		stored = resumeState{state.GetRegistryId(), state.GetCheckpoint().GetHeight()}
-		content, _ = json.Marshal(stored) // A string and an integer always encode.
-		err = filesystem.ReplaceFile(path, content, 0o644)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("resume file %s, which --through-height makes unnecessary: %w", path, err)
-	}
-	return stored.ThroughHeight, nil
-}
 
 // readWallets returns the distinct wallets of the book in ascending order, in which replicas read them fastest.
 func (f *submitFlags) readWallets(command *cobra.Command) (wallets []common.Address, invalidCount uint64, err error) {
@@ -79,23 +49,15 @@ func (f *submitFlags) claimBook(
 	report := &bcrv1.BookSubmissionReport{
 		WalletCount: uint64(len(wallets)), FailedCount: invalidCount, ThroughHeight: *cmp.Or(history.ThroughHeight, &state.Checkpoint.Height),
 	}
-	resumePath, usesResumeFile := f.walletsPath+".resume", history.ThroughHeight == nil && f.walletsPath != "-"
-	if usesResumeFile {
-		if report.ThroughHeight, err = loadResumeHeight(resumePath, state); err != nil {
-			return err
-		}
-	}
 	history.ThroughHeight = new(report.GetThroughHeight())
 	fmt.Fprintf(command.ErrOrStderr(), "Claiming %d wallets with --through-height %d.\n", len(wallets), report.GetThroughHeight())
 	if err := account.ClaimBook(command.Context(), source, history, wallets, newBookRecorder(command.ErrOrStderr(), report)); err != nil {
-		return fmt.Errorf("%w; %d claims are sealed, and the same command resumes", err, report.GetClaimCount())
-	}
-	if usesResumeFile && report.GetFailedCount() == invalidCount {
-		err = os.Remove(resumePath)
+		return fmt.Errorf("%w; %d claims are sealed, and the same command resumes; with --through-height %d it locks no bond for newer heights",
+			err, report.GetClaimCount(), report.GetThroughHeight())
 	}
 	text := fmt.Sprintf("Sealed %d claims for %d wallets through height %d; %d already covered, %d failed.",
 		report.GetClaimCount(), report.GetWalletCount(), report.GetThroughHeight(), report.GetCoveredCount(), report.GetFailedCount())
-	if err := cmp.Or(printResult(command, report, text), err); err != nil || report.GetFailedCount() == 0 {
+	if err := printResult(command, report, text); err != nil || report.GetFailedCount() == 0 {
 		return err
 	}
 	return exitError{1}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -26,7 +27,7 @@ func TestClientCommands(t *testing.T) {
 	binaryDirectory := filepath.Dir(devnettest.BuildBinary(t))
 	testscript.Run(t, testscript.Params{
 		Dir:  "testdata/client",
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": requireExitCode, "capture": captureOutput},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": requireExitCode, "capture": captureOutput, "expand": expandFile},
 		Setup: func(environment *testscript.Env) error {
 			environment.Setenv("PATH", binaryDirectory)
 			environment.Vars = append(environment.Vars, devnettest.ListClientVariables(cluster)...)
@@ -57,4 +58,9 @@ func captureOutput(script *testscript.TestScript, _ bool, args []string) {
 		script.Fatalf("stdout does not match %q", args[1])
 	}
 	script.Setenv(args[0], match[1])
+}
+
+// expandFile implements "expand FILE", which replaces the variables in the file.
+func expandFile(script *testscript.TestScript, _ bool, args []string) {
+	script.Check(os.WriteFile(script.MkAbs(args[0]), []byte(os.Expand(script.ReadFile(args[0]), script.Getenv)), 0o600))
 }
