@@ -187,8 +187,3 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Series {{ $labels.series }} is not swept through the checkpoint, so no verdict under it is CLEAN."
-      - alert: BcrSeriesSkippedBlock
-        expr: max by (series) (delta(bcr_keeper_skipped_blocks[1d])) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "Series {{ $labels.series }} skipped a block, for which each wallet needs its own claim."

@@ -31,7 +31,6 @@ tests:
       - {series: bcr_keeper_gap_blocks, values: "0x39 1"}
       - {series: bcr_keeper_unswept_blocks, values: "0x39 32"}
       - {series: bcr_keeper_swept_height, values: "0x12 32x12 64x14"}
-      - {series: bcr_keeper_skipped_blocks, values: "1x40"}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m, exp_samples: []}
 
@@ -62,12 +61,11 @@ tests:
       - {series: bcr_keeper_gap_blocks, values: "1x40"}
       - {series: bcr_keeper_unswept_blocks, values: "32x40"}
       - {series: bcr_keeper_swept_height, values: "64x40"}
-      - {series: bcr_keeper_skipped_blocks, values: "0x20 1x19"}
       - {series: 'bcr_source_unlisted_event_timestamp_seconds{contract="0xaa"}', values: "60x40"}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 24}]
+        exp_samples: [{labels: '{}', value: 23}]
 
   # The failure is at 0 s. The checkpoint's takes the longest to detect, 31 s, so the scrape at 40 s is the first to show it.
   - name: each failed link raises its alert within a minute

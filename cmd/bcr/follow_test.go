@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
@@ -52,7 +53,7 @@ type followedBook struct {
 func startFollowedBook(t testing.TB, config devnet.Config, walletCount int) *followedBook {
 	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
 	require.NoError(t, err)
-	config.KeeperCount, config.SourceArgs = 1, []string{"--blocks=200"}
+	config.KeeperCount, config.SourceArgs = 1, append(config.SourceArgs, "--blocks=200")
 	config.Series = []claim.SeriesDefinition{{Name: "book", Filter: builtin.Filter, Bond: 1_000_000, WindowMs: 1000, FirstHeight: new(uint64)}}
 	f := &followedBook{
 		Cluster: devnettest.Start(t, config), t: t, directory: t.TempDir(), filter: builtin.Filter,
@@ -71,10 +72,10 @@ func startFollowedBook(t testing.TB, config devnet.Config, walletCount int) *fol
 	return f
 }
 
-func (f *followedBook) startCommand() {
+func (f *followedBook) startCommand(extraArgs ...string) {
 	f.command = exec.CommandContext(f.t.Context(), devnettest.BuildBinary(f.t),
 		"verdict", "--wallets", "book.csv", "--follow", "--cursor", "book.cursor", "--output", "changes.csv")
-	if !f.reportsOutageOnce {
+	if f.command.Args = append(f.command.Args, extraArgs...); !f.reportsOutageOnce {
 		f.command.Args = append(f.command.Args, "--outage-per-wallet")
 	}
 	f.command.Dir, f.command.Env, f.command.Stderr = f.directory, devnettest.ListClientVariables(f.Cluster), &f.stderr
@@ -178,6 +179,86 @@ func TestFollowReportsAnOutageAndItsEndOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1+walletCount+3, bytes.Count(output, []byte("\n")), "the header, the first verdicts, the start, the event and the end")
 	require.Contains(t, string(output), ",0,,PENDING,TAIL_UNSWEPT,")
+}
+
+func TestFollowReportsANewLoanOfALiquidatedWallet(t *testing.T) {
+	t.Parallel()
+	f := startFollowedBook(t, devnet.Config{ReplicaCount: 1, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1}, 2)
+	f.liquidateWallet(0)
+	content := "Loan,Wallet\n"
+	f.verdicts = make([]string, 4)
+	for i, loanID := range []string{"first-loan", "second-loan"} {
+		content += fmt.Sprintf("%s,%s\n", loanID, registrytest.DeriveWallet(0))
+		require.NoError(t, os.WriteFile(filepath.Join(f.directory, "book.csv"), []byte(content), 0o600))
+		f.startCommand("--keep-columns", "Loan")
+		f.waitForRows("EVENTS_FOUND", i+1)
+		require.NoError(t, f.command.Process.Signal(os.Interrupt))
+		require.NoError(t, f.command.Wait())
+	}
+	output, err := os.ReadFile(filepath.Join(f.directory, "changes.csv"))
+	require.NoError(t, err)
+	require.Regexp(t, `^time,.*\n.*,EVENTS_FOUND,.*first-loan\r?\n.*,EVENTS_FOUND,.*second-loan\r?\n$`, string(output))
+}
+
+// followLargeBlocks liquidates 25,000 wallets of a followed book in each of blockCount consecutive blocks. It checks that
+// each is reported, and that no other row appears until the blocks are final. It returns the time until the last alert.
+func followLargeBlocks(t testing.TB, blockCount int, blockInterval string) time.Duration {
+	const blockEventCount = 25_000
+	eventCount := blockCount * blockEventCount
+	config := devnet.Config{ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1, SourceArgs: []string{"--block-interval", blockInterval}}
+	f := startFollowedBook(t, config, eventCount+1)
+	getWallet := func(index int) common.Address { return common.HexToAddress(fmt.Sprintf("0xb1%038x", index)) }
+	var rows bytes.Buffer
+	for i := range eventCount + 1 {
+		fmt.Fprintln(&rows, hexfield.FormatAddress(getWallet(i)))
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(f.directory, "book.csv"), rows.Bytes(), 0o600))
+	f.startCommand()
+	f.waitForRows("CLEAN", eventCount+1)
+
+	terms := f.filter.Terms()
+	term := terms[slices.IndexFunc(terms, func(term claim.Term) bool { return term.Slot == claim.Topic3 })]
+	events := make([]simulated.ExtraEvent, blockCount)
+	for i := range events {
+		event := ledgertest.NewEvent(term, getWallet(i*blockEventCount))
+		events[i] = simulated.ExtraEvent{Height: uint64(i), Contract: event.Contract, Topics: event.Topics, Count: blockEventCount}
+	}
+	firstHeight, err := f.AddEvents(t.Context(), events...)
+	require.NoError(t, err)
+	startTime := time.Now()
+	f.waitForRows("EVENTS_FOUND", eventCount)
+	duration := time.Since(startTime)
+
+	registry := devnettest.NewClient(t, f.Cluster)
+	require.Eventually(t, func() bool {
+		listed, err := registry.ListSeries(t.Context(), &bcrv1.ListSeriesRequest{})
+		return err == nil && len(listed.GetSeries()[0].GetGaps()) == 0 && listed.GetSeries()[0].GetFinalHeight() >= firstHeight+uint64(blockCount)
+	}, followTimeout, 50*time.Millisecond)
+	require.NoError(t, f.command.Process.Signal(os.Interrupt))
+	require.NoError(t, f.command.Wait(), &f.stderr)
+	output, err := os.ReadFile(filepath.Join(f.directory, "changes.csv"))
+	require.NoError(t, err)
+	rowCounts := map[string]int{}
+	for row := range strings.Lines(string(output)) {
+		rowCounts[strings.Join(strings.SplitN(row, ",", 6)[3:5], " ")]++
+	}
+	require.Len(t, rowCounts, 3, "expected only the header, CLEAN and EVENTS_FOUND: %v", rowCounts)
+	require.Equal(t, eventCount+1, bytes.Count(output, []byte(",CLEAN,")))
+	require.Equal(t, eventCount, f.eventRowCount)
+	require.Equal(t, "CLEAN", f.verdicts[eventCount+1])
+	return duration
+}
+
+// The blocks have the interval of the simulated chain.
+func TestLargeBlocksInterruptNoCleanAndLoseNoAlert(t *testing.T) {
+	for _, blockCount := range []int{1, 20} {
+		t.Run(fmt.Sprint(blockCount), func(t *testing.T) { t.Log(followLargeBlocks(t, blockCount, "1s")) })
+	}
+}
+
+// BenchmarkLargeBlocks has 20 blocks that arrive almost together, as those of one finalized epoch of Ethereum do.
+func BenchmarkLargeBlocks(b *testing.B) {
+	b.ReportMetric(followLargeBlocks(b, 20, "50ms").Seconds(), "last-alert-s")
 }
 
 // BenchmarkFollowBook measures the time from when GetVerdict shows a change until the output file has its last row.

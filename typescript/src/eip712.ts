@@ -1,4 +1,4 @@
-// Every EIP-712 type of docs/formats.md and certificate.proto.
+// The EIP-712 types of docs/formats.md and certificate.proto that a borrower or a lender needs.
 import { type Hex, hashStruct, hashTypedData, parseAbiParameters, type TypedDataParameter } from "viem";
 
 const authorization = "address account,bytes32 registryId,uint64 registryEpoch,bytes32 salt,uint64 expiryClockMs";

@@ -108,7 +108,7 @@ func formatListenArgs(url string) []string {
 }
 
 // AddEvents restarts the running sources and attestors of a simulated chain with events in its next block, and returns
-// that block's height.
+// that block's height. An event's Height is relative to it.
 func (c *Cluster) AddEvents(ctx context.Context, events ...simulated.ExtraEvent) (height uint64, err error) {
 	readers := []*Process{c.Source}
 	for _, host := range c.Hosts {
@@ -128,7 +128,7 @@ func (c *Cluster) AddEvents(ctx context.Context, events ...simulated.ExtraEvent)
 		return 0, err
 	}
 	for i := range events {
-		events[i].Height = height
+		events[i].Height += height
 	}
 	_, err = simulated.Open(c.config.SourceDirectory, chain.Config(), events, height)
 	for _, host := range c.Hosts {

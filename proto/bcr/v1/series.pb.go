@@ -119,9 +119,13 @@ type Series struct {
 	// The series continues at this log index of the block after tip_height, or of first_height if tip_height is absent.
 	TipLogIndex uint32 `protobuf:"varint,9,opt,name=tip_log_index,json=tipLogIndex,proto3" json:"tip_log_index,omitempty"`
 	// The ranges before that position that need a new claim, ascending.
-	Gaps          []*EventRange `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gaps []*EventRange `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Always empty: a series skips no block.
+	//
+	// Deprecated: Marked as deprecated in bcr/v1/series.proto.
+	SkippedHeights []uint64 `protobuf:"varint,8,rep,packed,name=skipped_heights,json=skippedHeights,proto3" json:"skipped_heights,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Series) Reset() {
@@ -210,6 +214,14 @@ func (x *Series) GetGaps() []*EventRange {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in bcr/v1/series.proto.
+func (x *Series) GetSkippedHeights() []uint64 {
+	if x != nil {
+		return x.SkippedHeights
+	}
+	return nil
+}
+
 // DesignatedAccounts names the keepers and checkpoint relays that have reserved capacity on every replica. Anyone else
 // may do the same work with ordinary capacity.
 type DesignatedAccounts struct {
@@ -275,7 +287,7 @@ const file_bcr_v1_series_proto_rawDesc = "" +
 	"\x04bond\x18\x03 \x01(\x04R\x04bond\x12\x1b\n" +
 	"\twindow_ms\x18\x04 \x01(\x04R\bwindowMs\x12&\n" +
 	"\ffirst_height\x18\x05 \x01(\x04H\x00R\vfirstHeight\x88\x01\x01B\x0f\n" +
-	"\r_first_height\"\x81\x03\n" +
+	"\r_first_height\"\x97\x03\n" +
 	"\x06Series\x12\x1b\n" +
 	"\tseries_id\x18\x01 \x01(\x04R\bseriesId\x128\n" +
 	"\n" +
@@ -287,10 +299,11 @@ const file_bcr_v1_series_proto_rawDesc = "" +
 	"\n" +
 	"tip_height\x18\x06 \x01(\x04H\x02R\ttipHeight\x88\x01\x01\x12\"\n" +
 	"\rtip_log_index\x18\t \x01(\rR\vtipLogIndex\x12&\n" +
-	"\x04gaps\x18\a \x03(\v2\x12.bcr.v1.EventRangeR\x04gapsB\x0f\n" +
+	"\x04gaps\x18\a \x03(\v2\x12.bcr.v1.EventRangeR\x04gaps\x12+\n" +
+	"\x0fskipped_heights\x18\b \x03(\x04B\x02\x18\x01R\x0eskippedHeightsB\x0f\n" +
 	"\r_final_heightB\x0f\n" +
 	"\r_swept_heightB\r\n" +
-	"\v_tip_heightJ\x04\b\b\x10\tR\x0fskipped_heights\"F\n" +
+	"\v_tip_height\"F\n" +
 	"\x12DesignatedAccounts\x12\x18\n" +
 	"\akeepers\x18\x01 \x03(\tR\akeepers\x12\x16\n" +
 	"\x06relays\x18\x02 \x03(\tR\x06relaysB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
