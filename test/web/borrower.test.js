@@ -4,7 +4,7 @@ import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { ErrorDetailSchema, getBuiltinPolicy, PrepareClaimResponseSchema, Reason } from "@wuyan-lending/bcr";
 import { clickButton, openBorrowerPage, requestReview, submitClaim } from "./borrower-page.js";
 import { saveScreenshot, startBrowser, waitForTextInView } from "./browser.js";
-import { oftenLiquidatedWallet, onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
+import { markedWallet, oftenLiquidatedWallet, onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
 
 const [cluster, browser] = await Promise.all([startCluster("--replicas=3"), startBrowser()]);
 const openPage = (context, options) => openBorrowerPage(context, cluster, browser, options);
@@ -60,6 +60,17 @@ test("the review lists the events to disclose, and their claim becomes final", a
   await waitForTextInView(page, "Verdict: EVENTS FOUND");
   await waitForTextInView(page, "came back");
 });
+
+for (const [policy, expected] of [
+  ["repayments", /RepayBorrow in block 610\n.*RepayBorrow in block 620 \(paid by a liquidator or another account\)$/],
+  ["crvusd", /Liquidate in block 630 \(closed by the borrower\)\n.*Liquidate in block 640$/],
+]) {
+  test(`the review marks the event of ${policy} whose name misleads`, async (context) => {
+    const { page } = await openPage(context);
+    await requestReview(page, { wallet: markedWallet, policy });
+    assert.match(await page.locator("article ol").innerText(), expected);
+  });
+}
 
 test("a long event list under a policy without a series keeps the warning and the Sign button in view", async (context) => {
   const { page, wallet } = await openPage(context, { config: { policies: [buildPolicyWithoutSeries()] } });

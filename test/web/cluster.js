@@ -12,6 +12,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 /** Wallets that have liquidations in extra-events.jsonl. */
 export const twiceLiquidatedWallet = `0x${"2".repeat(40)}`;
 export const onceLiquidatedWallet = `0x${"3".repeat(40)}`;
+/** A wallet with two Compound v2 repayments and two crvUSD liquidations, of which one each has an EventMark. */
+export const markedWallet = `0x${"c0".repeat(20)}`;
 /** A wallet with 30 liquidations on every cluster. */
 export const oftenLiquidatedWallet = `0x${"f1".repeat(20)}`;
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { saveScreenshot, startBrowser, waitForTextInView } from "./browser.js";
-import { oftenLiquidatedWallet, onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
+import { markedWallet, oftenLiquidatedWallet, onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
 import { claimWallet, makeWallet, openExplorer, searchFor, waitForSection } from "./explorer-page.js";
 
 const [cluster, browser] = await Promise.all([startCluster(), startBrowser()]);
@@ -180,6 +180,16 @@ test("repayments are not drawn as a failure", async (context) => {
   await waitForSection(page, "Verdict", "proven repayment");
   assert.ok(!(await getColors()).includes(failureColor));
 });
+
+for (const [policy, expected] of [
+  ["repayments", /1\. Compound v2 RepayBorrow ?610.*2\. Compound v2 RepayBorrow \(paid by a liquidator or another account\)/],
+  ["crvusd", /1\. crvUSD Liquidate \(closed by the borrower\).*2\. crvUSD Liquidate ?640/],
+]) {
+  test(`a claim's page marks the event of ${policy} whose name misleads`, async (context) => {
+    const page = await openPage(context, claimWallet(cluster, markedWallet, `--policy=${policy}`).sequence);
+    await waitForSection(page, "Listed events (2)", expected);
+  });
+}
 
 test("a changed policy removes the earlier verdict at once", async (context) => {
   const page = await openPage(context, cleanWallet);

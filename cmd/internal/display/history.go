@@ -6,6 +6,11 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+var markSuffixes = map[bcrv1.EventMark]string{
+	bcrv1.EventMark_EVENT_MARK_THIRD_PARTY_PAYMENT: " (paid by a liquidator or another account; not counted)",
+	bcrv1.EventMark_EVENT_MARK_SELF_LIQUIDATION:    " (closed by the borrower)",
+}
+
 // FormatHistory describes a wallet's whole history under the named policy.
 func FormatHistory(history *bcrv1.GetHistoryResponse, wallet, policyName string) string {
 	var rows table
@@ -22,12 +27,15 @@ func FormatHistory(history *bcrv1.GetHistoryResponse, wallet, policyName string)
 	}
 	rows.addRow("Complete\tat heights %s; unknown at others", strings.Join(ranges, ", "))
 	rows.addRow("Events\t%d", history.GetEventCount())
+	if history.GetUncountedEventCount() > 0 {
+		rows.addRow("Not counted\t%d", history.GetUncountedEventCount())
+	}
 	if history.GetEventCount() > 0 {
 		rows.addRow("First\t%s", formatTimestamp(history.GetFirstTimestamp()))
 		rows.addRow("Last\t%s\n", formatTimestamp(history.GetLastTimestamp()))
 	}
 	for _, event := range history.GetEvents() {
-		rows.addRow("%s  %s", formatTimestamp(event.GetTimestamp()), FormatEvent(event.GetEvent()))
+		rows.addRow("%s  %s%s", formatTimestamp(event.GetTimestamp()), FormatEvent(event.GetEvent()), markSuffixes[event.GetMark()])
 	}
 	return rows.String()
 }

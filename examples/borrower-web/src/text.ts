@@ -2,6 +2,8 @@
 import {
   ClaimStatus,
   type Event,
+  EventMark,
+  getEventMark,
   getEventName,
   Reason,
   RegistryError,
@@ -60,10 +62,16 @@ export function formatRange(scope?: Scope): string {
   return `${formatNumber(scope?.fromHeight)} to ${formatNumber(scope?.throughHeight)}`;
 }
 
+const markSuffixes: Record<EventMark, string> = {
+  [EventMark.UNSPECIFIED]: "",
+  [EventMark.THIRD_PARTY_PAYMENT]: " (paid by a liquidator or another account)",
+  [EventMark.SELF_LIQUIDATION]: " (closed by the borrower)",
+};
+
 export function describeEvent(event?: Event): string {
   if (!event) return "an event";
   const name = getEventName(event) ?? `event ${event.topics[0]?.slice(0, 10)}… of ${event.contract}`;
-  return `${name} in block ${formatNumber(event.position?.height)}`;
+  return `${name} in block ${formatNumber(event.position?.height)}${markSuffixes[getEventMark(event)]}`;
 }
 
 const verdictDetails: Partial<Record<VerdictReason, string>> = {

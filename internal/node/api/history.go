@@ -36,14 +36,15 @@ func (s *Server) GetHistory(ctx context.Context, request *bcrv1.GetHistoryReques
 	if err != nil {
 		return nil, err
 	}
+	var chainID uint64
 	page, err := readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (verdict.HistoryPage, error) {
-		response.CommitIndex = uint64(view.CommitIndex())
+		response.CommitIndex, chainID = uint64(view.CommitIndex()), view.Source().ChainID
 		return runEvaluation(ctx, func(ctx context.Context) (verdict.HistoryPage, error) {
 			return s.verdicts.ReadHistory(ctx, view, policy, wallet, start, pageSize)
 		})
 	})
 	if err == nil {
-		err = s.addHistoryEvents(ctx, response, page.Events)
+		err = s.addHistoryEvents(ctx, response, chainID, page.Events)
 	}
 	if err != nil {
 		return nil, err
@@ -74,7 +75,7 @@ func appendCompleteRanges(ranges, added []*bcrv1.HeightRange) []*bcrv1.HeightRan
 	})
 }
 
-func (s *Server) addHistoryEvents(ctx context.Context, response *bcrv1.GetHistoryResponse, events []ledger.Event) error {
+func (s *Server) addHistoryEvents(ctx context.Context, response *bcrv1.GetHistoryResponse, chainID uint64, events []ledger.Event) error {
 	if len(events) == 0 {
 		return nil
 	}
@@ -83,13 +84,11 @@ func (s *Server) addHistoryEvents(ctx context.Context, response *bcrv1.GetHistor
 		return err
 	}
 	for i := range events {
-		if response.LastTimestamp, err = headers.GetTimestamp(events[i].Height); err != nil {
+		timestamp, err := headers.GetTimestamp(events[i].Height)
+		if err != nil {
 			return err
 		}
-		if response.EventCount++; response.GetEventCount() == 1 {
-			response.FirstTimestamp = response.GetLastTimestamp()
-		}
-		response.Events = append(response.Events, &bcrv1.HistoryEvent{Event: events[i].ToProto(), Timestamp: response.GetLastTimestamp()})
+		appendHistoryEvent(response, chainID, &events[i], timestamp)
 	}
 	return nil
 }
@@ -98,7 +97,7 @@ func encodeHistoryToken(next ledger.Position, response *bcrv1.GetHistoryResponse
 	position := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, next.Height), next.LogIndex)
 	return proto.MarshalOptions{}.MarshalAppend(position, &bcrv1.GetHistoryResponse{
 		EventCount: response.GetEventCount(), FirstTimestamp: response.GetFirstTimestamp(), LastTimestamp: response.GetLastTimestamp(),
-		CompleteRanges: response.GetCompleteRanges(),
+		CompleteRanges: response.GetCompleteRanges(), UncountedEventCount: response.GetUncountedEventCount(),
 	})
 }
 

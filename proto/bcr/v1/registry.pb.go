@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// EventMark identifies an event of a built-in protocol that does not mean what its name suggests.
+type EventMark int32
+
+const (
+	EventMark_EVENT_MARK_UNSPECIFIED EventMark = 0
+	// A Compound v2 RepayBorrow whose payer is not the borrower. Every liquidation emits one. It is not counted.
+	EventMark_EVENT_MARK_THIRD_PARTY_PAYMENT EventMark = 1
+	// A crvUSD Liquidate whose liquidator is the borrower, who may have closed a healthy loan. It is counted.
+	EventMark_EVENT_MARK_SELF_LIQUIDATION EventMark = 2
+)
+
+// Enum value maps for EventMark.
+var (
+	EventMark_name = map[int32]string{
+		0: "EVENT_MARK_UNSPECIFIED",
+		1: "EVENT_MARK_THIRD_PARTY_PAYMENT",
+		2: "EVENT_MARK_SELF_LIQUIDATION",
+	}
+	EventMark_value = map[string]int32{
+		"EVENT_MARK_UNSPECIFIED":         0,
+		"EVENT_MARK_THIRD_PARTY_PAYMENT": 1,
+		"EVENT_MARK_SELF_LIQUIDATION":    2,
+	}
+)
+
+func (x EventMark) Enum() *EventMark {
+	p := new(EventMark)
+	*p = x
+	return p
+}
+
+func (x EventMark) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (EventMark) Descriptor() protoreflect.EnumDescriptor {
+	return file_bcr_v1_registry_proto_enumTypes[0].Descriptor()
+}
+
+func (EventMark) Type() protoreflect.EnumType {
+	return &file_bcr_v1_registry_proto_enumTypes[0]
+}
+
+func (x EventMark) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use EventMark.Descriptor instead.
+func (EventMark) EnumDescriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{0}
+}
+
 // ReplicaRole is a replica's part in consensus.
 type ReplicaRole int32
 
@@ -64,11 +116,11 @@ func (x ReplicaRole) String() string {
 }
 
 func (ReplicaRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_bcr_v1_registry_proto_enumTypes[0].Descriptor()
+	return file_bcr_v1_registry_proto_enumTypes[1].Descriptor()
 }
 
 func (ReplicaRole) Type() protoreflect.EnumType {
-	return &file_bcr_v1_registry_proto_enumTypes[0]
+	return &file_bcr_v1_registry_proto_enumTypes[1]
 }
 
 func (x ReplicaRole) Number() protoreflect.EnumNumber {
@@ -77,7 +129,7 @@ func (x ReplicaRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaRole.Descriptor instead.
 func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{0}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{1}
 }
 
 // Consistency weakens a read. Without it, a read is linearizable.
@@ -3549,7 +3601,8 @@ type HistoryEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Event *Event                 `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
 	// Of the event's block, in Unix seconds.
-	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp     uint64    `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Mark          EventMark `protobuf:"varint,3,opt,name=mark,proto3,enum=bcr.v1.EventMark" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3598,14 +3651,22 @@ func (x *HistoryEvent) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *HistoryEvent) GetMark() EventMark {
+	if x != nil {
+		return x.Mark
+	}
+	return EventMark_EVENT_MARK_UNSPECIFIED
+}
+
 // All fields but events describe this page and the earlier ones together, so the last page has the totals.
 type GetHistoryResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// Every proven event, whatever the status of its claim. Ascending, and each once. A page can be short, or empty, before the last one.
-	Events     []*HistoryEvent `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
-	EventCount uint64          `protobuf:"varint,3,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
-	// Of the first and last event. 0 without events.
+	Events []*HistoryEvent `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// Excludes the events of uncounted_event_count.
+	EventCount uint64 `protobuf:"varint,3,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	// Of the first and last counted event. 0 without one.
 	FirstTimestamp uint64 `protobuf:"varint,4,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
 	LastTimestamp  uint64 `protobuf:"varint,5,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	// The heights that final claims cover for every term, with the policy's bond and window. The history has every matching
@@ -3615,9 +3676,11 @@ type GetHistoryResponse struct {
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,7,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// Set on the last page if one complete range reaches from first_height to the policy's target.
-	Complete      bool `protobuf:"varint,8,opt,name=complete,proto3" json:"complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Complete bool `protobuf:"varint,8,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The events with EVENT_MARK_THIRD_PARTY_PAYMENT.
+	UncountedEventCount uint64 `protobuf:"varint,20,opt,name=uncounted_event_count,json=uncountedEventCount,proto3" json:"uncounted_event_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetHistoryResponse) Reset() {
@@ -3704,6 +3767,13 @@ func (x *GetHistoryResponse) GetComplete() bool {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *GetHistoryResponse) GetUncountedEventCount() uint64 {
+	if x != nil {
+		return x.UncountedEventCount
+	}
+	return 0
 }
 
 type StreamVerdictsRequest struct {
@@ -4889,10 +4959,11 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x1b\n" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\fR\tpageToken\"Q\n" +
+	"page_token\x18\x05 \x01(\fR\tpageToken\"x\n" +
 	"\fHistoryEvent\x12#\n" +
 	"\x05event\x18\x01 \x01(\v2\r.bcr.v1.EventR\x05event\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xd8\x02\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12%\n" +
+	"\x04mark\x18\x03 \x01(\x0e2\x11.bcr.v1.EventMarkR\x04mark\"\x8c\x03\n" +
 	"\x12GetHistoryResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.bcr.v1.HistoryEventR\x06events\x12\x1f\n" +
@@ -4902,7 +4973,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0elast_timestamp\x18\x05 \x01(\x04R\rlastTimestamp\x12<\n" +
 	"\x0fcomplete_ranges\x18\x06 \x03(\v2\x13.bcr.v1.HeightRangeR\x0ecompleteRanges\x12&\n" +
 	"\x0fnext_page_token\x18\a \x01(\fR\rnextPageToken\x12\x1a\n" +
-	"\bcomplete\x18\b \x01(\bR\bcomplete\"s\n" +
+	"\bcomplete\x18\b \x01(\bR\bcomplete\x122\n" +
+	"\x15uncounted_event_count\x18\x14 \x01(\x04R\x13uncountedEventCount\"s\n" +
 	"\x15StreamVerdictsRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12&\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
@@ -4976,7 +5048,11 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0eunfreeze_epoch\x18\b \x01(\x04R\runfreezeEpoch\x12%\n" +
 	"\x0eassigned_count\x18\t \x01(\rR\rassignedCount\x12%\n" +
 	"\x0eresets_filters\x18\n" +
-	" \x01(\bR\rresetsFilters*\xb2\x01\n" +
+	" \x01(\bR\rresetsFilters*l\n" +
+	"\tEventMark\x12\x1a\n" +
+	"\x16EVENT_MARK_UNSPECIFIED\x10\x00\x12\"\n" +
+	"\x1eEVENT_MARK_THIRD_PARTY_PAYMENT\x10\x01\x12\x1f\n" +
+	"\x1bEVENT_MARK_SELF_LIQUIDATION\x10\x02*\xb2\x01\n" +
 	"\vReplicaRole\x12\x1c\n" +
 	"\x18REPLICA_ROLE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REPLICA_ROLE_RECOVERING\x10\x01\x12\x18\n" +
@@ -5035,255 +5111,257 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_registry_proto_rawDescData
 }
 
-var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_bcr_v1_registry_proto_goTypes = []any{
-	(ReplicaRole)(0),                  // 0: bcr.v1.ReplicaRole
-	(*Consistency)(nil),               // 1: bcr.v1.Consistency
-	(*MultiplexRequest)(nil),          // 2: bcr.v1.MultiplexRequest
-	(*MultiplexResponse)(nil),         // 3: bcr.v1.MultiplexResponse
-	(*CallResult)(nil),                // 4: bcr.v1.CallResult
-	(*SubmitClaimRequest)(nil),        // 5: bcr.v1.SubmitClaimRequest
-	(*SubmitClaimResponse)(nil),       // 6: bcr.v1.SubmitClaimResponse
-	(*RefuteRequest)(nil),             // 7: bcr.v1.RefuteRequest
-	(*RefuteResponse)(nil),            // 8: bcr.v1.RefuteResponse
-	(*SubmitEvidenceRequest)(nil),     // 9: bcr.v1.SubmitEvidenceRequest
-	(*SubmitEvidenceResponse)(nil),    // 10: bcr.v1.SubmitEvidenceResponse
-	(*SubmitTransferRequest)(nil),     // 11: bcr.v1.SubmitTransferRequest
-	(*SubmitTransferResponse)(nil),    // 12: bcr.v1.SubmitTransferResponse
-	(*ReportSweepRequest)(nil),        // 13: bcr.v1.ReportSweepRequest
-	(*ReportSweepResponse)(nil),       // 14: bcr.v1.ReportSweepResponse
-	(*SubmitCheckpointRequest)(nil),   // 15: bcr.v1.SubmitCheckpointRequest
-	(*SubmitCheckpointResponse)(nil),  // 16: bcr.v1.SubmitCheckpointResponse
-	(*SubmitConflictRequest)(nil),     // 17: bcr.v1.SubmitConflictRequest
-	(*SubmitConflictResponse)(nil),    // 18: bcr.v1.SubmitConflictResponse
-	(*SubmitRotationRequest)(nil),     // 19: bcr.v1.SubmitRotationRequest
-	(*SubmitRotationResponse)(nil),    // 20: bcr.v1.SubmitRotationResponse
-	(*GetRegistryRequest)(nil),        // 21: bcr.v1.GetRegistryRequest
-	(*WatcherProgress)(nil),           // 22: bcr.v1.WatcherProgress
-	(*GetRegistryResponse)(nil),       // 23: bcr.v1.GetRegistryResponse
-	(*ListSeriesRequest)(nil),         // 24: bcr.v1.ListSeriesRequest
-	(*ListSeriesResponse)(nil),        // 25: bcr.v1.ListSeriesResponse
-	(*GetCheckpointRequest)(nil),      // 26: bcr.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),     // 27: bcr.v1.GetCheckpointResponse
-	(*GetBlockTimesRequest)(nil),      // 28: bcr.v1.GetBlockTimesRequest
-	(*GetBlockTimesResponse)(nil),     // 29: bcr.v1.GetBlockTimesResponse
-	(*GetClaimRequest)(nil),           // 30: bcr.v1.GetClaimRequest
-	(*GetClaimResponse)(nil),          // 31: bcr.v1.GetClaimResponse
-	(*ListClaimsRequest)(nil),         // 32: bcr.v1.ListClaimsRequest
-	(*ListClaimsResponse)(nil),        // 33: bcr.v1.ListClaimsResponse
-	(*ListMembersRequest)(nil),        // 34: bcr.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),       // 35: bcr.v1.ListMembersResponse
-	(*StreamMembersRequest)(nil),      // 36: bcr.v1.StreamMembersRequest
-	(*StreamMembersResponse)(nil),     // 37: bcr.v1.StreamMembersResponse
-	(*GetBodyRequest)(nil),            // 38: bcr.v1.GetBodyRequest
-	(*GetBodyResponse)(nil),           // 39: bcr.v1.GetBodyResponse
-	(*GetAbsenceProofRequest)(nil),    // 40: bcr.v1.GetAbsenceProofRequest
-	(*MemberProof)(nil),               // 41: bcr.v1.MemberProof
-	(*AbsenceProof)(nil),              // 42: bcr.v1.AbsenceProof
-	(*GetAbsenceProofResponse)(nil),   // 43: bcr.v1.GetAbsenceProofResponse
-	(*GetBalanceRequest)(nil),         // 44: bcr.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),        // 45: bcr.v1.GetBalanceResponse
-	(*GetSupplyRequest)(nil),          // 46: bcr.v1.GetSupplyRequest
-	(*GetSupplyResponse)(nil),         // 47: bcr.v1.GetSupplyResponse
-	(*GetVerdictRequest)(nil),         // 48: bcr.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),        // 49: bcr.v1.GetVerdictResponse
-	(*BatchGetVerdictsRequest)(nil),   // 50: bcr.v1.BatchGetVerdictsRequest
-	(*BatchGetVerdictsResponse)(nil),  // 51: bcr.v1.BatchGetVerdictsResponse
-	(*ListVerdictClaimsRequest)(nil),  // 52: bcr.v1.ListVerdictClaimsRequest
-	(*ListVerdictClaimsResponse)(nil), // 53: bcr.v1.ListVerdictClaimsResponse
-	(*GetGapsRequest)(nil),            // 54: bcr.v1.GetGapsRequest
-	(*GetGapsResponse)(nil),           // 55: bcr.v1.GetGapsResponse
-	(*GetHistoryRequest)(nil),         // 56: bcr.v1.GetHistoryRequest
-	(*HistoryEvent)(nil),              // 57: bcr.v1.HistoryEvent
-	(*GetHistoryResponse)(nil),        // 58: bcr.v1.GetHistoryResponse
-	(*StreamVerdictsRequest)(nil),     // 59: bcr.v1.StreamVerdictsRequest
-	(*VerdictChange)(nil),             // 60: bcr.v1.VerdictChange
-	(*StreamVerdictsResponse)(nil),    // 61: bcr.v1.StreamVerdictsResponse
-	(*GetReplicaStatusRequest)(nil),   // 62: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),  // 63: bcr.v1.GetReplicaStatusResponse
-	(*ReplicaReport)(nil),             // 64: bcr.v1.ReplicaReport
-	(*ClusterStatus)(nil),             // 65: bcr.v1.ClusterStatus
-	(*StreamDecisionsRequest)(nil),    // 66: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),   // 67: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),        // 68: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),               // 69: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),       // 70: bcr.v1.StreamSweepResponse
-	(*ErrorReport)(nil),               // 71: bcr.v1.ErrorReport
-	(*Claim)(nil),                     // 72: bcr.v1.Claim
-	(*EventProof)(nil),                // 73: bcr.v1.EventProof
-	(*Settlement)(nil),                // 74: bcr.v1.Settlement
-	(*Transfer)(nil),                  // 75: bcr.v1.Transfer
-	(*Watermark)(nil),                 // 76: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),          // 77: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                  // 78: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),          // 79: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),                // 80: bcr.v1.Checkpoint
-	(*Limits)(nil),                    // 81: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),        // 82: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                    // 83: bcr.v1.Series
-	(*SealedClaim)(nil),               // 84: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                  // 85: bcr.v1.ClaimStatus
-	(*Event)(nil),                     // 86: bcr.v1.Event
-	(*Position)(nil),                  // 87: bcr.v1.Position
-	(*Policy)(nil),                    // 88: bcr.v1.Policy
-	(*Verdict)(nil),                   // 89: bcr.v1.Verdict
-	(*HeightRange)(nil),               // 90: bcr.v1.HeightRange
-	(VerdictKind)(0),                  // 91: bcr.v1.VerdictKind
-	(VerdictReason)(0),                // 92: bcr.v1.VerdictReason
-	(*Replica)(nil),                   // 93: bcr.v1.Replica
-	(*Health)(nil),                    // 94: bcr.v1.Health
-	(*Cursor)(nil),                    // 95: bcr.v1.Cursor
-	(*Decision)(nil),                  // 96: bcr.v1.Decision
-	(*GetHealthRequest)(nil),          // 97: bcr.v1.GetHealthRequest
-	(*ReportReadinessRequest)(nil),    // 98: bcr.v1.ReportReadinessRequest
-	(*GetHealthResponse)(nil),         // 99: bcr.v1.GetHealthResponse
-	(*ReportReadinessResponse)(nil),   // 100: bcr.v1.ReportReadinessResponse
+	(EventMark)(0),                    // 0: bcr.v1.EventMark
+	(ReplicaRole)(0),                  // 1: bcr.v1.ReplicaRole
+	(*Consistency)(nil),               // 2: bcr.v1.Consistency
+	(*MultiplexRequest)(nil),          // 3: bcr.v1.MultiplexRequest
+	(*MultiplexResponse)(nil),         // 4: bcr.v1.MultiplexResponse
+	(*CallResult)(nil),                // 5: bcr.v1.CallResult
+	(*SubmitClaimRequest)(nil),        // 6: bcr.v1.SubmitClaimRequest
+	(*SubmitClaimResponse)(nil),       // 7: bcr.v1.SubmitClaimResponse
+	(*RefuteRequest)(nil),             // 8: bcr.v1.RefuteRequest
+	(*RefuteResponse)(nil),            // 9: bcr.v1.RefuteResponse
+	(*SubmitEvidenceRequest)(nil),     // 10: bcr.v1.SubmitEvidenceRequest
+	(*SubmitEvidenceResponse)(nil),    // 11: bcr.v1.SubmitEvidenceResponse
+	(*SubmitTransferRequest)(nil),     // 12: bcr.v1.SubmitTransferRequest
+	(*SubmitTransferResponse)(nil),    // 13: bcr.v1.SubmitTransferResponse
+	(*ReportSweepRequest)(nil),        // 14: bcr.v1.ReportSweepRequest
+	(*ReportSweepResponse)(nil),       // 15: bcr.v1.ReportSweepResponse
+	(*SubmitCheckpointRequest)(nil),   // 16: bcr.v1.SubmitCheckpointRequest
+	(*SubmitCheckpointResponse)(nil),  // 17: bcr.v1.SubmitCheckpointResponse
+	(*SubmitConflictRequest)(nil),     // 18: bcr.v1.SubmitConflictRequest
+	(*SubmitConflictResponse)(nil),    // 19: bcr.v1.SubmitConflictResponse
+	(*SubmitRotationRequest)(nil),     // 20: bcr.v1.SubmitRotationRequest
+	(*SubmitRotationResponse)(nil),    // 21: bcr.v1.SubmitRotationResponse
+	(*GetRegistryRequest)(nil),        // 22: bcr.v1.GetRegistryRequest
+	(*WatcherProgress)(nil),           // 23: bcr.v1.WatcherProgress
+	(*GetRegistryResponse)(nil),       // 24: bcr.v1.GetRegistryResponse
+	(*ListSeriesRequest)(nil),         // 25: bcr.v1.ListSeriesRequest
+	(*ListSeriesResponse)(nil),        // 26: bcr.v1.ListSeriesResponse
+	(*GetCheckpointRequest)(nil),      // 27: bcr.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),     // 28: bcr.v1.GetCheckpointResponse
+	(*GetBlockTimesRequest)(nil),      // 29: bcr.v1.GetBlockTimesRequest
+	(*GetBlockTimesResponse)(nil),     // 30: bcr.v1.GetBlockTimesResponse
+	(*GetClaimRequest)(nil),           // 31: bcr.v1.GetClaimRequest
+	(*GetClaimResponse)(nil),          // 32: bcr.v1.GetClaimResponse
+	(*ListClaimsRequest)(nil),         // 33: bcr.v1.ListClaimsRequest
+	(*ListClaimsResponse)(nil),        // 34: bcr.v1.ListClaimsResponse
+	(*ListMembersRequest)(nil),        // 35: bcr.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),       // 36: bcr.v1.ListMembersResponse
+	(*StreamMembersRequest)(nil),      // 37: bcr.v1.StreamMembersRequest
+	(*StreamMembersResponse)(nil),     // 38: bcr.v1.StreamMembersResponse
+	(*GetBodyRequest)(nil),            // 39: bcr.v1.GetBodyRequest
+	(*GetBodyResponse)(nil),           // 40: bcr.v1.GetBodyResponse
+	(*GetAbsenceProofRequest)(nil),    // 41: bcr.v1.GetAbsenceProofRequest
+	(*MemberProof)(nil),               // 42: bcr.v1.MemberProof
+	(*AbsenceProof)(nil),              // 43: bcr.v1.AbsenceProof
+	(*GetAbsenceProofResponse)(nil),   // 44: bcr.v1.GetAbsenceProofResponse
+	(*GetBalanceRequest)(nil),         // 45: bcr.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),        // 46: bcr.v1.GetBalanceResponse
+	(*GetSupplyRequest)(nil),          // 47: bcr.v1.GetSupplyRequest
+	(*GetSupplyResponse)(nil),         // 48: bcr.v1.GetSupplyResponse
+	(*GetVerdictRequest)(nil),         // 49: bcr.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),        // 50: bcr.v1.GetVerdictResponse
+	(*BatchGetVerdictsRequest)(nil),   // 51: bcr.v1.BatchGetVerdictsRequest
+	(*BatchGetVerdictsResponse)(nil),  // 52: bcr.v1.BatchGetVerdictsResponse
+	(*ListVerdictClaimsRequest)(nil),  // 53: bcr.v1.ListVerdictClaimsRequest
+	(*ListVerdictClaimsResponse)(nil), // 54: bcr.v1.ListVerdictClaimsResponse
+	(*GetGapsRequest)(nil),            // 55: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),           // 56: bcr.v1.GetGapsResponse
+	(*GetHistoryRequest)(nil),         // 57: bcr.v1.GetHistoryRequest
+	(*HistoryEvent)(nil),              // 58: bcr.v1.HistoryEvent
+	(*GetHistoryResponse)(nil),        // 59: bcr.v1.GetHistoryResponse
+	(*StreamVerdictsRequest)(nil),     // 60: bcr.v1.StreamVerdictsRequest
+	(*VerdictChange)(nil),             // 61: bcr.v1.VerdictChange
+	(*StreamVerdictsResponse)(nil),    // 62: bcr.v1.StreamVerdictsResponse
+	(*GetReplicaStatusRequest)(nil),   // 63: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),  // 64: bcr.v1.GetReplicaStatusResponse
+	(*ReplicaReport)(nil),             // 65: bcr.v1.ReplicaReport
+	(*ClusterStatus)(nil),             // 66: bcr.v1.ClusterStatus
+	(*StreamDecisionsRequest)(nil),    // 67: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),   // 68: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),        // 69: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),               // 70: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),       // 71: bcr.v1.StreamSweepResponse
+	(*ErrorReport)(nil),               // 72: bcr.v1.ErrorReport
+	(*Claim)(nil),                     // 73: bcr.v1.Claim
+	(*EventProof)(nil),                // 74: bcr.v1.EventProof
+	(*Settlement)(nil),                // 75: bcr.v1.Settlement
+	(*Transfer)(nil),                  // 76: bcr.v1.Transfer
+	(*Watermark)(nil),                 // 77: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),          // 78: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                  // 79: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),          // 80: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                // 81: bcr.v1.Checkpoint
+	(*Limits)(nil),                    // 82: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),        // 83: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                    // 84: bcr.v1.Series
+	(*SealedClaim)(nil),               // 85: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                  // 86: bcr.v1.ClaimStatus
+	(*Event)(nil),                     // 87: bcr.v1.Event
+	(*Position)(nil),                  // 88: bcr.v1.Position
+	(*Policy)(nil),                    // 89: bcr.v1.Policy
+	(*Verdict)(nil),                   // 90: bcr.v1.Verdict
+	(*HeightRange)(nil),               // 91: bcr.v1.HeightRange
+	(VerdictKind)(0),                  // 92: bcr.v1.VerdictKind
+	(VerdictReason)(0),                // 93: bcr.v1.VerdictReason
+	(*Replica)(nil),                   // 94: bcr.v1.Replica
+	(*Health)(nil),                    // 95: bcr.v1.Health
+	(*Cursor)(nil),                    // 96: bcr.v1.Cursor
+	(*Decision)(nil),                  // 97: bcr.v1.Decision
+	(*GetHealthRequest)(nil),          // 98: bcr.v1.GetHealthRequest
+	(*ReportReadinessRequest)(nil),    // 99: bcr.v1.ReportReadinessRequest
+	(*GetHealthResponse)(nil),         // 100: bcr.v1.GetHealthResponse
+	(*ReportReadinessResponse)(nil),   // 101: bcr.v1.ReportReadinessResponse
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
-	4,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
-	71,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
-	72,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	73,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	74,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	73,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	75,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	76,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	77,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	77,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	77,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	78,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
-	1,   // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	79,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	80,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	81,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
-	22,  // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	82,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
-	1,   // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	83,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	80,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	1,   // 21: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	77,  // 22: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	78,  // 23: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
-	1,   // 24: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	84,  // 25: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
-	1,   // 26: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	85,  // 27: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	84,  // 28: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
-	1,   // 29: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 30: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
-	1,   // 31: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 32: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
-	1,   // 33: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,   // 34: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 35: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	86,  // 36: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
-	41,  // 37: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
-	41,  // 38: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
-	42,  // 39: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
-	1,   // 40: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
-	1,   // 41: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
-	1,   // 42: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	88,  // 43: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	89,  // 44: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
-	1,   // 45: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	88,  // 46: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	89,  // 47: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	1,   // 48: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	88,  // 49: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
-	1,   // 50: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	88,  // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	90,  // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	87,  // 53: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
-	1,   // 54: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
-	88,  // 55: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
-	86,  // 56: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
-	57,  // 57: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
-	90,  // 58: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
-	88,  // 59: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	91,  // 60: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
-	92,  // 61: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
-	86,  // 62: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
-	60,  // 63: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
-	0,   // 64: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	93,  // 65: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	93,  // 66: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	63,  // 67: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	64,  // 68: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
-	23,  // 69: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	94,  // 70: bcr.v1.ClusterStatus.health:type_name -> bcr.v1.Health
-	95,  // 71: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	96,  // 72: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	69,  // 73: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	5,   // 74: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	7,   // 75: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	9,   // 76: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	11,  // 77: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	13,  // 78: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	15,  // 79: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	17,  // 80: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	19,  // 81: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	21,  // 82: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	24,  // 83: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	26,  // 84: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	28,  // 85: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
-	30,  // 86: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	32,  // 87: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	34,  // 88: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	36,  // 89: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	38,  // 90: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	40,  // 91: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	44,  // 92: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	46,  // 93: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	48,  // 94: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	50,  // 95: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	52,  // 96: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	54,  // 97: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	56,  // 98: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	62,  // 99: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	97,  // 100: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
-	98,  // 101: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
-	2,   // 102: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	66,  // 103: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	59,  // 104: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	68,  // 105: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	6,   // 106: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	8,   // 107: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	10,  // 108: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	12,  // 109: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	14,  // 110: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	16,  // 111: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	18,  // 112: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	20,  // 113: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	23,  // 114: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	25,  // 115: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	27,  // 116: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	29,  // 117: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
-	31,  // 118: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	33,  // 119: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	35,  // 120: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	37,  // 121: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	39,  // 122: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	43,  // 123: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	45,  // 124: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	47,  // 125: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	49,  // 126: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	51,  // 127: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	53,  // 128: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	55,  // 129: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	58,  // 130: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	63,  // 131: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	99,  // 132: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
-	100, // 133: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
-	3,   // 134: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	67,  // 135: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	61,  // 136: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	70,  // 137: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	106, // [106:138] is the sub-list for method output_type
-	74,  // [74:106] is the sub-list for method input_type
-	74,  // [74:74] is the sub-list for extension type_name
-	74,  // [74:74] is the sub-list for extension extendee
-	0,   // [0:74] is the sub-list for field type_name
+	5,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
+	72,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
+	73,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	74,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	75,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	74,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	76,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	77,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	78,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	78,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	78,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	79,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	2,   // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
+	80,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	81,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	82,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	23,  // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
+	83,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	2,   // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
+	84,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	81,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	2,   // 21: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
+	78,  // 22: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	79,  // 23: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	2,   // 24: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
+	85,  // 25: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	2,   // 26: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	86,  // 27: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	85,  // 28: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	2,   // 29: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	87,  // 30: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	2,   // 31: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	87,  // 32: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
+	2,   // 33: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
+	2,   // 34: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
+	88,  // 35: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	87,  // 36: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	42,  // 37: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
+	42,  // 38: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
+	43,  // 39: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
+	2,   // 40: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
+	2,   // 41: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
+	2,   // 42: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
+	89,  // 43: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	90,  // 44: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	2,   // 45: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
+	89,  // 46: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	90,  // 47: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	2,   // 48: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	89,  // 49: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	2,   // 50: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	89,  // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	91,  // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	88,  // 53: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
+	2,   // 54: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
+	89,  // 55: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
+	87,  // 56: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
+	0,   // 57: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
+	58,  // 58: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
+	91,  // 59: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
+	89,  // 60: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	92,  // 61: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
+	93,  // 62: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
+	87,  // 63: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
+	61,  // 64: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	1,   // 65: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	94,  // 66: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	94,  // 67: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	64,  // 68: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	65,  // 69: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
+	24,  // 70: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
+	95,  // 71: bcr.v1.ClusterStatus.health:type_name -> bcr.v1.Health
+	96,  // 72: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	97,  // 73: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	70,  // 74: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	6,   // 75: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	8,   // 76: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	10,  // 77: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	12,  // 78: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	14,  // 79: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	16,  // 80: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	18,  // 81: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	20,  // 82: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	22,  // 83: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	25,  // 84: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	27,  // 85: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	29,  // 86: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	31,  // 87: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	33,  // 88: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	35,  // 89: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	37,  // 90: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	39,  // 91: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	41,  // 92: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	45,  // 93: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	47,  // 94: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	49,  // 95: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	51,  // 96: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	53,  // 97: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	55,  // 98: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	57,  // 99: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	63,  // 100: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	98,  // 101: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
+	99,  // 102: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
+	3,   // 103: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	67,  // 104: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	60,  // 105: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	69,  // 106: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	7,   // 107: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	9,   // 108: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	11,  // 109: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	13,  // 110: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	15,  // 111: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	17,  // 112: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	19,  // 113: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	21,  // 114: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	24,  // 115: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	26,  // 116: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	28,  // 117: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	30,  // 118: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	32,  // 119: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	34,  // 120: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	36,  // 121: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	38,  // 122: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	40,  // 123: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	44,  // 124: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	46,  // 125: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	48,  // 126: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	50,  // 127: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	52,  // 128: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	54,  // 129: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	56,  // 130: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	59,  // 131: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	64,  // 132: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	100, // 133: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
+	101, // 134: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
+	4,   // 135: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	68,  // 136: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	62,  // 137: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	71,  // 138: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	107, // [107:139] is the sub-list for method output_type
+	75,  // [75:107] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -5310,7 +5388,7 @@ func file_bcr_v1_registry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,

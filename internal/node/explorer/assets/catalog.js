@@ -38,5 +38,13 @@ export function nameFilter(filter) {
 /** @param {ChainEvent} event */
 export function nameEvent(event) {
   const topic0 = event.topics?.[0];
-  return catalog.eventNames[`${event.contract} ${topic0}`] ?? `${topic0?.slice(0, 10)}…`;
+  const name = catalog.eventNames[`${event.contract} ${topic0}`] ?? `${topic0?.slice(0, 10)}…`;
+  return name + describeMark(name, event);
+}
+
+/** Returns the suffix for the event's EventMark, as policy/marks.go defines it. @param {string} name @param {ChainEvent} event */
+function describeMark(name, { topics, dataPrefix }) {
+  if (name === "Compound v2 RepayBorrow" && dataPrefix.slice(2, 66) !== dataPrefix.slice(66, 130))
+    return " (paid by a liquidator or another account)";
+  return name === "crvUSD Liquidate" && topics[1] === topics[2] ? " (closed by the borrower)" : "";
 }

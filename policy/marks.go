@@ -1,0 +1,36 @@
+package policy
+
+import (
+	"slices"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// MarkEvent returns the mark of an event on c that does not mean what its name suggests, and otherwise 0.
+func (c Chain) MarkEvent(event *ledger.Event) bcrv1.EventMark {
+	protocol := c.FindProtocol(event.Contract)
+	if protocol == nil || len(event.Topics) == 0 {
+		return 0
+	}
+	index := slices.IndexFunc(protocol.Events, func(layout EventLayout) bool { return layout.Topic0 == event.Topics[0] })
+	if index < 0 {
+		return 0
+	}
+	layout := protocol.Events[index]
+	isBorrowerIn := func(slot claim.Slot) bool {
+		return slices.ContainsFunc(claim.AppendMatches(nil, event), func(match claim.Match) bool {
+			return match.Slots.Has(slot) && match.Slots.Has(layout.BorrowerSlot)
+		})
+	}
+	switch {
+	// Each liquidation emits RepayBorrow with the liquidator as the payer, and a borrower cannot be their own liquidator.
+	case protocol.Name == "compound-v2" && layout.Kind == Repay && !isBorrowerIn(claim.Data0):
+		return bcrv1.EventMark_EVENT_MARK_THIRD_PARTY_PAYMENT
+	case protocol.Name == "crvusd" && layout.Kind == Liquidation && isBorrowerIn(claim.Topic1):
+		return bcrv1.EventMark_EVENT_MARK_SELF_LIQUIDATION
+	default:
+		return 0
+	}
+}
