@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -37,7 +38,7 @@ func newAccountNewCommand(flags *clientFlags) *cobra.Command {
 				return err
 			}
 			account := crypto.PubkeyToAddress(key.PublicKey)
-			report := &bcrv1.AccountReport{Account: hexfield.FormatAddress(account), KeyFile: path}
+			report := &cliv1.AccountReport{Account: hexfield.FormatAddress(account), KeyFile: path}
 			return printResult(command, report, fmt.Sprintf("Account   %s\nKey file  %s", account, path))
 		},
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/ops/audit"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 )
 
 func init() { registerCommand(newAuditCommand) }
@@ -57,7 +57,7 @@ func newAuditCommand() *cobra.Command {
 	return command
 }
 
-func formatAuditReport(report *bcrv1.AuditReport) string {
+func formatAuditReport(report *cliv1.AuditReport) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Checked %d decisions: %d claims, %d settlements, %d bodies, %d accounts, total supply %d\n",
 		report.GetDecisionCount(), report.GetClaimCount(), report.GetSettlementCount(), report.GetBodyCount(),

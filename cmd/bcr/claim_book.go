@@ -14,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -46,7 +47,7 @@ func (f *submitFlags) claimBook(
 	if err != nil {
 		return err
 	}
-	report := &bcrv1.BookSubmissionReport{
+	report := &cliv1.BookSubmissionReport{
 		WalletCount: uint64(len(wallets)), FailedCount: invalidCount, ThroughHeight: *cmp.Or(history.ThroughHeight, &state.Checkpoint.Height),
 	}
 	history.ThroughHeight = new(report.GetThroughHeight())
@@ -64,7 +65,7 @@ func (f *submitFlags) claimBook(
 }
 
 // newBookRecorder returns the report function of ClaimBook, which counts in report and logs the progress.
-func newBookRecorder(diagnostics io.Writer, report *bcrv1.BookSubmissionReport) func(common.Address, []*bcrv1.SubmitClaimResponse, error) error {
+func newBookRecorder(diagnostics io.Writer, report *cliv1.BookSubmissionReport) func(common.Address, []*bcrv1.SubmitClaimResponse, error) error {
 	var mutex sync.Mutex
 	var doneCount uint64
 	logProgress := progress.NewLogger("claiming")

@@ -14,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -155,7 +156,7 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 }
 
 func (f *submitFlags) reportClaims(command *cobra.Command, registry *client.Client, claimIDs []string) error {
-	report := new(bcrv1.SubmissionReport)
+	report := new(cliv1.SubmissionReport)
 	for _, claimID := range claimIDs {
 		sealed, err := f.fetchClaim(command.Context(), registry, claimID)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -116,7 +117,7 @@ func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
 	})
 }
 
-func (f *clusterFlags) findMember(ctx context.Context, id uint64) (*bcrv1.ReplicaReport, error) {
+func (f *clusterFlags) findMember(ctx context.Context, id uint64) (*cliv1.ReplicaReport, error) {
 	status, err := f.fetchClusterStatus(ctx)
 	if err != nil {
 		return nil, err

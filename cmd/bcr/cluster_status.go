@@ -14,6 +14,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -34,7 +35,7 @@ func newClusterStatusCommand(flags *clusterFlags) *cobra.Command {
 			if err := printResult(command, status, formatReplicas(status)+formatRegistry(status.GetRegistry())+display.FormatHealth(status.GetHealth())); err != nil {
 				return err
 			}
-			if !slices.ContainsFunc(status.GetReplicas(), func(report *bcrv1.ReplicaReport) bool { return report.GetStatus().GetReady() }) {
+			if !slices.ContainsFunc(status.GetReplicas(), func(report *cliv1.ReplicaReport) bool { return report.GetStatus().GetReady() }) {
 				return exitError{1}
 			}
 			if requiresClean && (status.GetHealth() == nil || status.GetHealth().GetBlockingLink() != "") {
@@ -48,7 +49,7 @@ func newClusterStatusCommand(flags *clusterFlags) *cobra.Command {
 }
 
 // fetchClusterStatus asks the configured replicas, and reports the members that the most advanced one names.
-func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterStatus, error) {
+func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*cliv1.ClusterStatus, error) {
 	config, err := f.getClientConfig()
 	if err != nil {
 		return nil, err
@@ -64,12 +65,12 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterSt
 	newReplicaClient := func(url string) bcrv1connect.RegistryServiceClient {
 		return bcrv1connect.NewRegistryServiceClient(httpClient, url, client.WithDefaults())
 	}
-	reports := map[string]*bcrv1.ReplicaReport{}
-	fetchReports := func(urls []string) (ordered []*bcrv1.ReplicaReport) {
+	reports := map[string]*cliv1.ReplicaReport{}
+	fetchReports := func(urls []string) (ordered []*cliv1.ReplicaReport) {
 		var group sync.WaitGroup
 		for _, url := range urls {
 			if reports[url] == nil {
-				report := &bcrv1.ReplicaReport{ClientUrl: url}
+				report := &cliv1.ReplicaReport{ClientUrl: url}
 				reports[url] = report
 				group.Go(func() {
 					fillReport(ctx, report, newReplicaClient(url))
@@ -81,18 +82,18 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterSt
 		return ordered
 	}
 	configured := fetchReports(config.ReplicaURLs)
-	newest := slices.MaxFunc(configured, func(left, right *bcrv1.ReplicaReport) int {
+	newest := slices.MaxFunc(configured, func(left, right *cliv1.ReplicaReport) int {
 		return cmp.Compare(left.GetStatus().GetCommitIndex(), right.GetStatus().GetCommitIndex())
 	})
 	members := slices.Concat(newest.GetStatus().GetVoters(), newest.GetStatus().GetLearners())
 	if len(members) == 0 {
-		return &bcrv1.ClusterStatus{Replicas: configured}, nil
+		return &cliv1.ClusterStatus{Replicas: configured}, nil
 	}
 	var memberURLs []string
 	for _, member := range members {
 		memberURLs = append(memberURLs, member.GetClientUrl())
 	}
-	status := &bcrv1.ClusterStatus{Replicas: fetchReports(memberURLs)}
+	status := &cliv1.ClusterStatus{Replicas: fetchReports(memberURLs)}
 	for i, member := range members {
 		status.Replicas[i].ReplicaId = member.GetId()
 	}
@@ -108,7 +109,7 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*bcrv1.ClusterSt
 
 // markRestartable takes the reports of all members, of which the first voterCount are the voters. The majority that
 // keeps committing is also enough for the recovery of the restarted replica.
-func markRestartable(reports []*bcrv1.ReplicaReport, voterCount int) {
+func markRestartable(reports []*cliv1.ReplicaReport, voterCount int) {
 	for _, restarted := range reports {
 		readyCount := 0
 		for _, voter := range reports[:voterCount] {
@@ -120,14 +121,14 @@ func markRestartable(reports []*bcrv1.ReplicaReport, voterCount int) {
 	}
 }
 
-func formatRestartable(report *bcrv1.ReplicaReport) string {
+func formatRestartable(report *cliv1.ReplicaReport) string {
 	if report.GetRestartable() {
 		return "yes"
 	}
 	return "no"
 }
 
-func fillReport(ctx context.Context, report *bcrv1.ReplicaReport, replica bcrv1connect.RegistryServiceClient) {
+func fillReport(ctx context.Context, report *cliv1.ReplicaReport, replica bcrv1connect.RegistryServiceClient) {
 	ctx, cancel := context.WithTimeout(ctx, replicaStatusTimeout)
 	defer cancel()
 	var err error
@@ -136,7 +137,7 @@ func fillReport(ctx context.Context, report *bcrv1.ReplicaReport, replica bcrv1c
 	}
 }
 
-func formatReplicas(cluster *bcrv1.ClusterStatus) string {
+func formatReplicas(cluster *cliv1.ClusterStatus) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprint(table, "ID\tURL\tROLE\tTERM\tCOMMIT INDEX\tCLOCK\tHEADERS\tMISSING BODIES\tVERSION\tRESTARTABLE\tSTATE")

@@ -14,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -28,7 +29,7 @@ func newPolicyCommand() *cobra.Command {
 		Short: "List the built-in policies",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			list := new(bcrv1.PolicyList)
+			list := new(cliv1.PolicyList)
 			for _, builtin := range chain.ListBuiltins() {
 				list.Policies = append(list.Policies, builtin.ToReport())
 			}
@@ -105,7 +106,7 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, args []string) er
 	if err := printResult(command, report, display.FormatPolicyCheck(report)); err != nil {
 		return err
 	}
-	hasEvents := func(term *bcrv1.PolicyCheck_Activity) bool { return term.GetEventCount() > 0 }
+	hasEvents := func(term *cliv1.PolicyCheck_Activity) bool { return term.GetEventCount() > 0 }
 	if len(report.GetUnlisted()) > 0 || !slices.ContainsFunc(report.GetTerms(), hasEvents) {
 		return exitError{2}
 	}

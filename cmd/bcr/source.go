@@ -22,7 +22,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/relay"
 	"github.com/wuyan-lending/bcr/internal/source/server"
 	"github.com/wuyan-lending/bcr/ledger"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 )
 
 func init() { registerCommand(newSourceCommand) }
@@ -54,7 +54,7 @@ func newSourceInitCommand(dataDirectory *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printSourceReport(command, &bcrv1.SourceReport{Source: descriptor.Source.ToProto(descriptor.Attestors)})
+			return printSourceReport(command, &cliv1.SourceReport{Source: descriptor.Source.ToProto(descriptor.Attestors)})
 		},
 	}
 	bindChainID(command, &options.ChainID)
@@ -135,7 +135,7 @@ func buildSource(command *cobra.Command, opened *source.Source, excludedLogCount
 		return err
 	}
 	identity := opened.GetIdentity()
-	return printSourceReport(command, &bcrv1.SourceReport{
+	return printSourceReport(command, &cliv1.SourceReport{
 		Source:           identity.ToProto(opened.GetAttestors()),
 		BlockCount:       opened.Headers.NextHeight() - identity.FirstHeight,
 		ExcludedLogCount: uint32(excludedLogCount),
@@ -148,7 +148,7 @@ func newProgressLogger() func(index.Progress) {
 	return func(state index.Progress) { logProgress(state.Phase, state.Done, state.Total) }
 }
 
-func printSourceReport(command *cobra.Command, report *bcrv1.SourceReport) error {
+func printSourceReport(command *cobra.Command, report *cliv1.SourceReport) error {
 	descriptor := report.GetSource()
 	text := fmt.Sprintf("Source %s\nFirst height: %d\nBlocks: %d", descriptor.GetSourceId(), descriptor.GetFirstHeight(), report.GetBlockCount())
 	switch chainID := descriptor.GetChainId(); chainID {

@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	"github.com/wuyan-lending/bcr/ledger"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -34,7 +35,7 @@ func TestClusterGrowsToSevenAndBackUnderLoad(t *testing.T) {
 	cluster := startCluster(t)
 	listMembers := func() (ids []uint64) {
 		cluster.waitUntilReady()
-		var status bcrv1.ClusterStatus
+		var status cliv1.ClusterStatus
 		require.NoError(t, protojson.Unmarshal([]byte(cluster.runCommand("status", "--json")), &status))
 		for _, report := range status.GetReplicas() {
 			ids = append(ids, report.GetStatus().GetReplicaId())
@@ -83,7 +84,7 @@ func TestStatusSaysWhichReplicasCanRestart(t *testing.T) {
 			cluster.GetReplica(uint64(stoppedCount)).Stop()
 		}
 		cluster.waitUntil(func() bool {
-			var status bcrv1.ClusterStatus
+			var status cliv1.ClusterStatus
 			require.NoError(t, protojson.Unmarshal([]byte(cluster.runCommand("status", "--json")), &status))
 			var actual [5]bool
 			for i, report := range status.GetReplicas() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -131,7 +132,7 @@ func FormatMembers(page *bcrv1.ListMembersResponse, offset uint32) string {
 }
 
 // FormatRefutation describes the outcome of an attempt to refute a claim.
-func FormatRefutation(report *bcrv1.RefutationReport) string {
+func FormatRefutation(report *cliv1.RefutationReport) string {
 	var rows table
 	rows.addRow("Claim\t%s", report.GetClaimId())
 	switch {
@@ -149,7 +150,7 @@ func FormatRefutation(report *bcrv1.RefutationReport) string {
 }
 
 // FormatEvidence describes a verified evidence bundle.
-func FormatEvidence(report *bcrv1.EvidenceReport) string {
+func FormatEvidence(report *cliv1.EvidenceReport) string {
 	rows := table{"Evidence\tVALID: the claim omits an event of its scope"}
 	rows.addRow("Claim\t%s", report.GetClaimId())
 	rows.addStatement(report.GetClaim())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/policy"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -30,7 +31,7 @@ func formatFilter(message *bcrv1.Filter) string {
 }
 
 // FormatPolicyList describes each policy in one row.
-func FormatPolicyList(list *bcrv1.PolicyList) string {
+func FormatPolicyList(list *cliv1.PolicyList) string {
 	rows := table{"NAME\tTERMS\tDESCRIPTION"}
 	for _, report := range list.GetPolicies() {
 		rows.addRow("%s\t%d\t%s", report.GetName(), report.GetTermCount(), report.GetDescription())
@@ -76,7 +77,7 @@ func FormatPolicy(lenderPolicy policy.Policy) string {
 }
 
 // FormatPolicyCheck lists the events of each term, and then the unlisted contracts.
-func FormatPolicyCheck(report *bcrv1.PolicyCheck) string {
+func FormatPolicyCheck(report *cliv1.PolicyCheck) string {
 	rows := table{"CONTRACT\tEVENT\tSLOT\tEVENTS\tLATEST"}
 	emptyCount := 0
 	for _, term := range report.GetTerms() {

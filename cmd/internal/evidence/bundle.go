@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/jsonfile"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/ledger"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -23,7 +24,7 @@ const (
 )
 
 // ExportBundle returns the bundle for a claim that is refuted or has late evidence.
-func ExportBundle(ctx context.Context, registry bcrv1connect.RegistryServiceClient, claimID string) (*bcrv1.EvidenceBundle, error) {
+func ExportBundle(ctx context.Context, registry bcrv1connect.RegistryServiceClient, claimID string) (*cliv1.EvidenceBundle, error) {
 	stored, err := registry.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: claimID})
 	if err != nil {
 		return nil, err
@@ -52,7 +53,7 @@ func ExportBundle(ctx context.Context, registry bcrv1connect.RegistryServiceClie
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.EvidenceBundle{
+	return &cliv1.EvidenceBundle{
 		FormatVersion: formatVersion,
 		ClaimId:       sealed.GetClaimId(),
 		Claim:         sealed.GetClaim(),
@@ -64,7 +65,7 @@ func ExportBundle(ctx context.Context, registry bcrv1connect.RegistryServiceClie
 }
 
 // ReadBundle parses a bundle in JSON.
-func ReadBundle(input io.Reader) (*bcrv1.EvidenceBundle, error) {
+func ReadBundle(input io.Reader) (*cliv1.EvidenceBundle, error) {
 	content, err := io.ReadAll(io.LimitReader(input, maxBundleSize+1))
 	if err != nil {
 		return nil, err
@@ -72,7 +73,7 @@ func ReadBundle(input io.Reader) (*bcrv1.EvidenceBundle, error) {
 	if len(content) > maxBundleSize {
 		return nil, apierror.New(apierror.LimitExceeded, "the evidence bundle is larger than the limit of %d bytes", maxBundleSize)
 	}
-	bundle := new(bcrv1.EvidenceBundle)
+	bundle := new(cliv1.EvidenceBundle)
 	if err := jsonfile.Unmarshal(content, bundle); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "the file is not an evidence bundle: %v", err)
 	}
@@ -81,7 +82,7 @@ func ReadBundle(input io.Reader) (*bcrv1.EvidenceBundle, error) {
 
 // Verify checks that bundle proves its claim false. It trusts only source and attestors, which must be the
 // set of the bundle's checkpoint or an earlier one, and the sets that unfreezes installed. It refuses a checkpoint that they revoked.
-func Verify(bundle *bcrv1.EvidenceBundle, source ledger.Source, attestors ledger.AttestorSet, unfreezes ...genesis.Unfreeze) (*bcrv1.EvidenceReport, error) {
+func Verify(bundle *cliv1.EvidenceBundle, source ledger.Source, attestors ledger.AttestorSet, unfreezes ...genesis.Unfreeze) (*cliv1.EvidenceReport, error) {
 	if bundle.GetFormatVersion() != formatVersion {
 		return nil, apierror.New(apierror.InvalidArgument, "format_version is %d; expected %d", bundle.GetFormatVersion(), formatVersion)
 	}
@@ -101,7 +102,7 @@ func Verify(bundle *bcrv1.EvidenceBundle, source ledger.Source, attestors ledger
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.EvidenceReport{
+	return &cliv1.EvidenceReport{
 		ClaimId:      claimID.Hex(),
 		Claim:        statement.ToProto(),
 		Checkpoint:   checkpoint.ToProto(),
@@ -109,7 +110,7 @@ func Verify(bundle *bcrv1.EvidenceBundle, source ledger.Source, attestors ledger
 	}, nil
 }
 
-func verifyCheckpoint(bundle *bcrv1.EvidenceBundle, source ledger.Source, attestors ledger.AttestorSet, unfreezes []genesis.Unfreeze) (ledger.Checkpoint, error) {
+func verifyCheckpoint(bundle *cliv1.EvidenceBundle, source ledger.Source, attestors ledger.AttestorSet, unfreezes []genesis.Unfreeze) (ledger.Checkpoint, error) {
 	signed, err := ledger.SignedCheckpointFromProto(bundle.GetCheckpoint())
 	if err != nil {
 		return ledger.Checkpoint{}, err

@@ -15,13 +15,14 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/ledger"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 var memberPosition, omittedPosition, unrelatedPosition = ledger.Position{}, ledger.Position{LogIndex: 1}, ledger.Position{LogIndex: 2}
 
 // newBundle returns a valid bundle whose checkpoint is signed by the successor of the chain's attestors.
-func newBundle(t testing.TB) (*ledgertest.Chain, *bcrv1.EvidenceBundle) {
+func newBundle(t testing.TB) (*ledgertest.Chain, *cliv1.EvidenceBundle) {
 	chain, wallet, term := ledgertest.NewChain(0), common.Address{1}, claim.Term{Slot: claim.Topic1}
 	chain.AddBlock(ledgertest.NewEvent(term, wallet), ledgertest.NewEvent(term, wallet), ledgertest.NewEvent(term, common.Address{2}))
 	filter, err := claim.NewFilter([]claim.Term{term})
@@ -40,7 +41,7 @@ func newBundle(t testing.TB) (*ledgertest.Chain, *bcrv1.EvidenceBundle) {
 	for _, key := range chain.Keys {
 		rotation.Attestations = append(rotation.Attestations, rotation.Sign(key))
 	}
-	return chain, &bcrv1.EvidenceBundle{
+	return chain, &cliv1.EvidenceBundle{
 		FormatVersion: 1,
 		ClaimId:       statement.ID().Hex(),
 		Claim:         statement.ToProto(),
@@ -64,7 +65,7 @@ func TestBundleVerifiesFromTheCurrentOrAnEarlierAttestorSet(t *testing.T) {
 
 func TestModifiedBundleIsInvalid(t *testing.T) {
 	var chain *ledgertest.Chain
-	var bundle *bcrv1.EvidenceBundle
+	var bundle *cliv1.EvidenceBundle
 	for name, test := range map[string]struct {
 		reason apierror.Reason
 		modify func()

@@ -15,6 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/ledger"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -57,7 +58,7 @@ func findOmissions(ctx context.Context, registry bcrv1connect.RegistryServiceCli
 // claim is open, and the others as late evidence.
 func Refute(ctx context.Context, registry bcrv1connect.RegistryServiceClient, source bcrv1connect.SourceServiceClient,
 	claimID string, payee common.Address,
-) (*bcrv1.RefutationReport, error) {
+) (*cliv1.RefutationReport, error) {
 	stored, err := registry.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: claimID, IncludePositions: true})
 	if err != nil {
 		return nil, err
@@ -66,7 +67,7 @@ func Refute(ctx context.Context, registry bcrv1connect.RegistryServiceClient, so
 	if err != nil {
 		return nil, fmt.Errorf("find omissions from claim %s: %w", claimID, err)
 	}
-	report := &bcrv1.RefutationReport{CommitIndex: stored.GetCommitIndex(), ClaimId: stored.GetClaim().GetClaimId()}
+	report := &cliv1.RefutationReport{CommitIndex: stored.GetCommitIndex(), ClaimId: stored.GetClaim().GetClaimId()}
 	for i, proof := range omissions {
 		report.OmittedEvents = append(report.OmittedEvents, proof.GetEvent())
 		if i == 0 {

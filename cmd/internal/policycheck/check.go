@@ -15,6 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/unlisted"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -35,12 +36,12 @@ type Checker struct {
 
 // CheckFilter counts the events of each term over the whole source, and searches its last scanBlockCount blocks for
 // unlisted emitters.
-func (c Checker) CheckFilter(ctx context.Context, filter *claim.Filter, scanBlockCount uint64) (*bcrv1.PolicyCheck, error) {
-	report := &bcrv1.PolicyCheck{Counted: &bcrv1.HeightRange{FromHeight: c.Identity.FirstHeight, ThroughHeight: c.HeadHeight}}
+func (c Checker) CheckFilter(ctx context.Context, filter *claim.Filter, scanBlockCount uint64) (*cliv1.PolicyCheck, error) {
+	report := &cliv1.PolicyCheck{Counted: &bcrv1.HeightRange{FromHeight: c.Identity.FirstHeight, ThroughHeight: c.HeadHeight}}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelTasks)
 	for _, term := range filter.Terms() {
-		activity := &bcrv1.PolicyCheck_Activity{Contract: hexfield.FormatAddress(term.Contract), Topic0: term.Topic0.Hex(), Slot: term.Slot.String()}
+		activity := &cliv1.PolicyCheck_Activity{Contract: hexfield.FormatAddress(term.Contract), Topic0: term.Topic0.Hex(), Slot: term.Slot.String()}
 		report.Terms = append(report.Terms, activity)
 		group.Go(func() error { return c.countTerm(ctx, term, activity) })
 	}
@@ -59,7 +60,7 @@ func (c Checker) CheckFilter(ctx context.Context, filter *claim.Filter, scanBloc
 		return nil, err
 	}
 	for _, emitter := range tracker.ListEmitters() {
-		report.Unlisted = append(report.Unlisted, &bcrv1.PolicyCheck_Activity{
+		report.Unlisted = append(report.Unlisted, &cliv1.PolicyCheck_Activity{
 			Contract: hexfield.FormatAddress(emitter.Contract), Topic0: emitter.Topic0.Hex(), EventCount: emitter.EventCount, LastHeight: emitter.LastHeight,
 		})
 	}
@@ -67,7 +68,7 @@ func (c Checker) CheckFilter(ctx context.Context, filter *claim.Filter, scanBloc
 }
 
 // countTerm sets the event count of activity, and the height and wallet of its latest event.
-func (c Checker) countTerm(ctx context.Context, term claim.Term, activity *bcrv1.PolicyCheck_Activity) error {
+func (c Checker) countTerm(ctx context.Context, term claim.Term, activity *cliv1.PolicyCheck_Activity) error {
 	filter, err := claim.NewFilter([]claim.Term{{Contract: term.Contract, Topic0: term.Topic0}})
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -156,7 +157,7 @@ func TestRestoredClusterContinuesInANewEpoch(t *testing.T) {
 	require.NoError(t, wiped.Start())
 	require.NoError(t, restored.WaitUntilReady(ctx))
 	restored.populateRegistry()
-	var audited bcrv1.AuditReport
+	var audited cliv1.AuditReport
 	restored.runAsOperator(&audited, "audit")
 	require.EqualValues(t, 6, audited.GetClaimCount())
 	require.EqualValues(t, 4, audited.GetBodyCount())
@@ -190,7 +191,7 @@ func TestFrozenRestoreReplacesLostAttestorKeys(t *testing.T) {
 	restored.populateRegistry()
 	require.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_OPEN, restored.getClaim(2).GetStatus())
 	require.EqualValues(t, 2, restored.getClaim(6).GetCheckpoint().GetAttestorEpoch())
-	var audited bcrv1.AuditReport
+	var audited cliv1.AuditReport
 	restored.runAsOperator(&audited, "audit")
 	require.EqualValues(t, 6, audited.GetClaimCount())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -65,7 +66,7 @@ func TestDataDirectoryOfEachReleaseOpens(t *testing.T) {
 	for _, directory := range directories {
 		t.Run(filepath.Base(directory), func(t *testing.T) {
 			cluster := startFixture(t, directory)
-			var audited bcrv1.AuditReport
+			var audited cliv1.AuditReport
 			// A backup reads every key and every external body.
 			cluster.runAsOperator(&bcrv1.BackupReport{}, "backup", filepath.Join(t.TempDir(), "registry.backup"))
 			runCommand(t, &audited, "audit", "--genesis", cluster.Layout.GenesisPath())

@@ -15,6 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/ledger"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -46,7 +47,7 @@ type auditor struct {
 	initialClaimCount uint64
 
 	violationsMutex sync.Mutex
-	report          *bcrv1.AuditReport
+	report          *cliv1.AuditReport
 }
 
 // observation is a read whose result must agree with the feed through its commit index.
@@ -57,7 +58,7 @@ type observation struct {
 
 // Run audits the registry, which may be under load. Findings are violations in the report; an error means that
 // the audit could not be completed.
-func Run(ctx context.Context, config Config) (*bcrv1.AuditReport, error) {
+func Run(ctx context.Context, config Config) (*cliv1.AuditReport, error) {
 	registry, err := client.New(config.Client)
 	if err != nil {
 		return nil, err
@@ -72,7 +73,7 @@ func Run(ctx context.Context, config Config) (*bcrv1.AuditReport, error) {
 		registry: registry,
 		replay:   newReplay(),
 		next:     &bcrv1.Cursor{RegistryEpoch: summary.GetRegistryEpoch()},
-		report:   &bcrv1.AuditReport{CommitIndex: summary.GetCommitIndex()},
+		report:   &cliv1.AuditReport{CommitIndex: summary.GetCommitIndex()},
 
 		initialClaimCount: summary.GetClaimCount(),
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	"github.com/wuyan-lending/bcr/ledger"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -144,7 +145,7 @@ func startMock(t *testing.T, tamper func(proto.Message) error) audit.Config {
 	return audit.Config{Client: client.Config{ReplicaURLs: []string{server.URL}}, OperatorToken: "token"}
 }
 
-func auditMock(t *testing.T, tamper func(proto.Message) error) *bcrv1.AuditReport {
+func auditMock(t *testing.T, tamper func(proto.Message) error) *cliv1.AuditReport {
 	report, err := audit.Run(t.Context(), startMock(t, tamper))
 	require.NoError(t, err)
 	return report

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/wuyan-lending/bcr/client"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -26,7 +27,7 @@ func (a *auditor) compareStateHashes(ctx context.Context) error {
 	a.config.ReportProgress.Report("state_hashes", 0, uint64(len(replicas)))
 	var requests sync.WaitGroup
 	for _, replica := range replicas {
-		result := &bcrv1.ReplicaStateHash{ReplicaId: replica.GetId()}
+		result := &cliv1.ReplicaStateHash{ReplicaId: replica.GetId()}
 		a.report.StateHashes = append(a.report.StateHashes, result)
 		requests.Go(func() {
 			var err error
@@ -36,7 +37,7 @@ func (a *auditor) compareStateHashes(ctx context.Context) error {
 		})
 	}
 	requests.Wait()
-	var reference *bcrv1.ReplicaStateHash
+	var reference *cliv1.ReplicaStateHash
 	for _, result := range a.report.GetStateHashes() {
 		if result.GetStateHash() == "" {
 			continue

@@ -9,7 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/base/jsonfile"
 	"github.com/wuyan-lending/bcr/ledger"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 )
 
 // Proposal is a rotation that collects signatures offline.
@@ -25,7 +25,7 @@ func LoadProposal(path string) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	var message bcrv1.RotationProposal
+	var message cliv1.RotationProposal
 	syntaxErr := jsonfile.Unmarshal(text, &message)
 	rotation, rotationErr := ledger.RotationFromProto(message.GetRotation())
 	current, currentErr := ledger.AttestorSetFromProto(message.GetCurrent())
@@ -48,8 +48,8 @@ func (p *Proposal) AddSignature(key ed25519.PrivateKey) error {
 }
 
 // ToProto returns p as a message.
-func (p *Proposal) ToProto() *bcrv1.RotationProposal {
-	return &bcrv1.RotationProposal{Rotation: p.Rotation.ToProto(), Current: p.Current.ToProto()}
+func (p *Proposal) ToProto() *cliv1.RotationProposal {
+	return &cliv1.RotationProposal{Rotation: p.Rotation.ToProto(), Current: p.Current.ToProto()}
 }
 
 // String describes the next set and the signatures so far.

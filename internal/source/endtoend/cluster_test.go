@@ -16,6 +16,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -70,7 +71,7 @@ func (c *cluster) runJSONCommand(result proto.Message, arguments ...string) {
 // submitClaim returns the id of the one claim that bcr claim submit seals for wallet under the Aave v2 policy.
 func (c *cluster) submitClaim(wallet string, arguments ...string) string {
 	c.t.Helper()
-	var report bcrv1.SubmissionReport
+	var report cliv1.SubmissionReport
 	c.runJSONCommand(&report, append([]string{"claim", "submit", "--policy", "aave-v2", "--wallet", wallet}, arguments...)...)
 	require.Len(c.t, report.GetClaims(), 1)
 	return report.GetClaims()[0].GetClaimId()

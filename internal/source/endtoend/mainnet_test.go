@@ -18,13 +18,14 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // importBlocks imports the block files that match pattern into sourceDirectory.
-func (c *cluster) importBlocks(sourceDirectory, pattern string) *bcrv1.SourceReport {
+func (c *cluster) importBlocks(sourceDirectory, pattern string) *cliv1.SourceReport {
 	c.t.Helper()
-	var report bcrv1.SourceReport
+	var report cliv1.SourceReport
 	c.runJSONCommand(&report, append([]string{"source", "import", "--data-dir", sourceDirectory}, sourcetest.FindBlockFiles(c.t, pattern)...)...)
 	return &report
 }

@@ -4201,148 +4201,6 @@ func (x *GetReplicaStatusResponse) GetSourceUnconfirmed() bool {
 	return false
 }
 
-// ReplicaReport is one replica's status, or the reason why it gave none.
-type ReplicaReport struct {
-	state     protoimpl.MessageState    `protogen:"open.v1"`
-	ClientUrl string                    `protobuf:"bytes,1,opt,name=client_url,json=clientUrl,proto3" json:"client_url,omitempty"`
-	Status    *GetReplicaStatusResponse `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	Error     string                    `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	// 0 if no replica reported the membership.
-	ReplicaId uint64 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// A majority of the voters is ready without this replica, so restarting it alone does not stop writes.
-	Restartable   bool `protobuf:"varint,5,opt,name=restartable,proto3" json:"restartable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReplicaReport) Reset() {
-	*x = ReplicaReport{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[63]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReplicaReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReplicaReport) ProtoMessage() {}
-
-func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[63]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
-func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
-}
-
-func (x *ReplicaReport) GetClientUrl() string {
-	if x != nil {
-		return x.ClientUrl
-	}
-	return ""
-}
-
-func (x *ReplicaReport) GetStatus() *GetReplicaStatusResponse {
-	if x != nil {
-		return x.Status
-	}
-	return nil
-}
-
-func (x *ReplicaReport) GetError() string {
-	if x != nil {
-		return x.Error
-	}
-	return ""
-}
-
-func (x *ReplicaReport) GetReplicaId() uint64 {
-	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
-}
-
-func (x *ReplicaReport) GetRestartable() bool {
-	if x != nil {
-		return x.Restartable
-	}
-	return false
-}
-
-// ClusterStatus is the output of `bcr cluster status --json`.
-type ClusterStatus struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Replicas []*ReplicaReport       `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// A stale read from the most advanced replica; absent if that fails.
-	Registry *GetRegistryResponse `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
-	// From the same replica; absent if that fails.
-	Health        *Health `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClusterStatus) Reset() {
-	*x = ClusterStatus{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[64]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClusterStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClusterStatus) ProtoMessage() {}
-
-func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[64]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
-func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
-}
-
-func (x *ClusterStatus) GetReplicas() []*ReplicaReport {
-	if x != nil {
-		return x.Replicas
-	}
-	return nil
-}
-
-func (x *ClusterStatus) GetRegistry() *GetRegistryResponse {
-	if x != nil {
-		return x.Registry
-	}
-	return nil
-}
-
-func (x *ClusterStatus) GetHealth() *Health {
-	if x != nil {
-		return x.Health
-	}
-	return nil
-}
-
 type StreamDecisionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts with the first decision at or after this cursor. Absent: at genesis.
@@ -4355,7 +4213,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4225,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4238,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -4409,7 +4267,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4279,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4292,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -4467,7 +4325,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4479,7 +4337,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4492,7 +4350,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -4534,7 +4392,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[68]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4546,7 +4404,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[68]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4559,7 +4417,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{68}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -4606,7 +4464,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[69]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4476,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[69]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4489,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{69}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -5009,19 +4867,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\fheader_count\x18\v \x01(\x04R\vheaderCount\x12,\n" +
 	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\x12\x18\n" +
 	"\aversion\x18\r \x01(\tR\aversion\x12-\n" +
-	"\x12source_unconfirmed\x18\x14 \x01(\bR\x11sourceUnconfirmed\"\xbf\x01\n" +
-	"\rReplicaReport\x12\x1d\n" +
-	"\n" +
-	"client_url\x18\x01 \x01(\tR\tclientUrl\x128\n" +
-	"\x06status\x18\x02 \x01(\v2 .bcr.v1.GetReplicaStatusResponseR\x06status\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\x12\x1d\n" +
-	"\n" +
-	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12 \n" +
-	"\vrestartable\x18\x05 \x01(\bR\vrestartable\"\xa3\x01\n" +
-	"\rClusterStatus\x121\n" +
-	"\breplicas\x18\x01 \x03(\v2\x15.bcr.v1.ReplicaReportR\breplicas\x127\n" +
-	"\bregistry\x18\x02 \x01(\v2\x1b.bcr.v1.GetRegistryResponseR\bregistry\x12&\n" +
-	"\x06health\x18\x03 \x01(\v2\x0e.bcr.v1.HealthR\x06health\"n\n" +
+	"\x12source_unconfirmed\x18\x14 \x01(\bR\x11sourceUnconfirmed\"n\n" +
 	"\x16StreamDecisionsRequest\x12\"\n" +
 	"\x04from\x18\x01 \x01(\v2\x0e.bcr.v1.CursorR\x04from\x120\n" +
 	"\x14through_commit_index\x18\x02 \x01(\x04R\x12throughCommitIndex\"l\n" +
@@ -5112,7 +4958,7 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(EventMark)(0),                    // 0: bcr.v1.EventMark
 	(ReplicaRole)(0),                  // 1: bcr.v1.ReplicaRole
@@ -5179,189 +5025,182 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*StreamVerdictsResponse)(nil),    // 62: bcr.v1.StreamVerdictsResponse
 	(*GetReplicaStatusRequest)(nil),   // 63: bcr.v1.GetReplicaStatusRequest
 	(*GetReplicaStatusResponse)(nil),  // 64: bcr.v1.GetReplicaStatusResponse
-	(*ReplicaReport)(nil),             // 65: bcr.v1.ReplicaReport
-	(*ClusterStatus)(nil),             // 66: bcr.v1.ClusterStatus
-	(*StreamDecisionsRequest)(nil),    // 67: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),   // 68: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),        // 69: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),               // 70: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),       // 71: bcr.v1.StreamSweepResponse
-	(*ErrorReport)(nil),               // 72: bcr.v1.ErrorReport
-	(*Claim)(nil),                     // 73: bcr.v1.Claim
-	(*EventProof)(nil),                // 74: bcr.v1.EventProof
-	(*Settlement)(nil),                // 75: bcr.v1.Settlement
-	(*Transfer)(nil),                  // 76: bcr.v1.Transfer
-	(*Watermark)(nil),                 // 77: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),          // 78: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                  // 79: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),          // 80: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),                // 81: bcr.v1.Checkpoint
-	(*Limits)(nil),                    // 82: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),        // 83: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                    // 84: bcr.v1.Series
-	(*SealedClaim)(nil),               // 85: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                  // 86: bcr.v1.ClaimStatus
-	(*Event)(nil),                     // 87: bcr.v1.Event
-	(*Position)(nil),                  // 88: bcr.v1.Position
-	(*Policy)(nil),                    // 89: bcr.v1.Policy
-	(*Verdict)(nil),                   // 90: bcr.v1.Verdict
-	(*HeightRange)(nil),               // 91: bcr.v1.HeightRange
-	(VerdictKind)(0),                  // 92: bcr.v1.VerdictKind
-	(VerdictReason)(0),                // 93: bcr.v1.VerdictReason
-	(*Replica)(nil),                   // 94: bcr.v1.Replica
-	(*Health)(nil),                    // 95: bcr.v1.Health
-	(*Cursor)(nil),                    // 96: bcr.v1.Cursor
-	(*Decision)(nil),                  // 97: bcr.v1.Decision
-	(*GetHealthRequest)(nil),          // 98: bcr.v1.GetHealthRequest
-	(*ReportReadinessRequest)(nil),    // 99: bcr.v1.ReportReadinessRequest
-	(*GetHealthResponse)(nil),         // 100: bcr.v1.GetHealthResponse
-	(*ReportReadinessResponse)(nil),   // 101: bcr.v1.ReportReadinessResponse
+	(*StreamDecisionsRequest)(nil),    // 65: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),   // 66: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),        // 67: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),               // 68: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),       // 69: bcr.v1.StreamSweepResponse
+	(*ErrorReport)(nil),               // 70: bcr.v1.ErrorReport
+	(*Claim)(nil),                     // 71: bcr.v1.Claim
+	(*EventProof)(nil),                // 72: bcr.v1.EventProof
+	(*Settlement)(nil),                // 73: bcr.v1.Settlement
+	(*Transfer)(nil),                  // 74: bcr.v1.Transfer
+	(*Watermark)(nil),                 // 75: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),          // 76: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                  // 77: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),          // 78: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                // 79: bcr.v1.Checkpoint
+	(*Limits)(nil),                    // 80: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),        // 81: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                    // 82: bcr.v1.Series
+	(*SealedClaim)(nil),               // 83: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                  // 84: bcr.v1.ClaimStatus
+	(*Event)(nil),                     // 85: bcr.v1.Event
+	(*Position)(nil),                  // 86: bcr.v1.Position
+	(*Policy)(nil),                    // 87: bcr.v1.Policy
+	(*Verdict)(nil),                   // 88: bcr.v1.Verdict
+	(*HeightRange)(nil),               // 89: bcr.v1.HeightRange
+	(VerdictKind)(0),                  // 90: bcr.v1.VerdictKind
+	(VerdictReason)(0),                // 91: bcr.v1.VerdictReason
+	(*Replica)(nil),                   // 92: bcr.v1.Replica
+	(*Cursor)(nil),                    // 93: bcr.v1.Cursor
+	(*Decision)(nil),                  // 94: bcr.v1.Decision
+	(*GetHealthRequest)(nil),          // 95: bcr.v1.GetHealthRequest
+	(*ReportReadinessRequest)(nil),    // 96: bcr.v1.ReportReadinessRequest
+	(*GetHealthResponse)(nil),         // 97: bcr.v1.GetHealthResponse
+	(*ReportReadinessResponse)(nil),   // 98: bcr.v1.ReportReadinessResponse
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
 	5,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
-	72,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
-	73,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	74,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	75,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	74,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	76,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	77,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	78,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	78,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	78,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	79,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	70,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
+	71,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	72,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	73,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	72,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	74,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	75,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	76,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	76,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	76,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	77,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	2,   // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	80,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	81,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	82,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	78,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	79,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	80,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	23,  // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	83,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	81,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	2,   // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	84,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	81,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	82,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	79,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
 	2,   // 21: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	78,  // 22: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	79,  // 23: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	76,  // 22: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	77,  // 23: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
 	2,   // 24: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	85,  // 25: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	83,  // 25: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
 	2,   // 26: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 27: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	85,  // 28: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	84,  // 27: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	83,  // 28: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
 	2,   // 29: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 30: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	85,  // 30: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
 	2,   // 31: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 32: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
+	85,  // 32: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
 	2,   // 33: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
 	2,   // 34: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	88,  // 35: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	87,  // 36: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	86,  // 35: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	85,  // 36: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
 	42,  // 37: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
 	42,  // 38: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
 	43,  // 39: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
 	2,   // 40: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
 	2,   // 41: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
 	2,   // 42: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 43: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	90,  // 44: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	87,  // 43: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	88,  // 44: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
 	2,   // 45: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 46: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	90,  // 47: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	87,  // 46: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	88,  // 47: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
 	2,   // 48: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 49: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	87,  // 49: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
 	2,   // 50: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	91,  // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	88,  // 53: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
+	87,  // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	89,  // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	86,  // 53: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
 	2,   // 54: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 55: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
-	87,  // 56: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
+	87,  // 55: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
+	85,  // 56: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
 	0,   // 57: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
 	58,  // 58: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
-	91,  // 59: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
-	89,  // 60: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	92,  // 61: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
-	93,  // 62: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
-	87,  // 63: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
+	89,  // 59: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
+	87,  // 60: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	90,  // 61: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
+	91,  // 62: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
+	85,  // 63: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
 	61,  // 64: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
 	1,   // 65: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	94,  // 66: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	94,  // 67: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	64,  // 68: bcr.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	65,  // 69: bcr.v1.ClusterStatus.replicas:type_name -> bcr.v1.ReplicaReport
-	24,  // 70: bcr.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	95,  // 71: bcr.v1.ClusterStatus.health:type_name -> bcr.v1.Health
-	96,  // 72: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	97,  // 73: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	70,  // 74: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	6,   // 75: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	8,   // 76: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	10,  // 77: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	12,  // 78: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	14,  // 79: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	16,  // 80: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	18,  // 81: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	20,  // 82: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	22,  // 83: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	25,  // 84: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	27,  // 85: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	29,  // 86: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
-	31,  // 87: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	33,  // 88: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	35,  // 89: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	37,  // 90: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	39,  // 91: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	41,  // 92: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	45,  // 93: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	47,  // 94: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	49,  // 95: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	51,  // 96: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	53,  // 97: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	55,  // 98: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	57,  // 99: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	63,  // 100: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	98,  // 101: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
-	99,  // 102: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
-	3,   // 103: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	67,  // 104: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	60,  // 105: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	69,  // 106: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	7,   // 107: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	9,   // 108: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	11,  // 109: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	13,  // 110: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	15,  // 111: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	17,  // 112: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	19,  // 113: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	21,  // 114: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	24,  // 115: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	26,  // 116: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	28,  // 117: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	30,  // 118: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
-	32,  // 119: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	34,  // 120: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	36,  // 121: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	38,  // 122: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	40,  // 123: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	44,  // 124: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	46,  // 125: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	48,  // 126: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	50,  // 127: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	52,  // 128: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	54,  // 129: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	56,  // 130: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	59,  // 131: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	64,  // 132: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	100, // 133: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
-	101, // 134: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
-	4,   // 135: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	68,  // 136: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	62,  // 137: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	71,  // 138: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	107, // [107:139] is the sub-list for method output_type
-	75,  // [75:107] is the sub-list for method input_type
-	75,  // [75:75] is the sub-list for extension type_name
-	75,  // [75:75] is the sub-list for extension extendee
-	0,   // [0:75] is the sub-list for field type_name
+	92,  // 66: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	92,  // 67: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	93,  // 68: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	94,  // 69: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	68,  // 70: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	6,   // 71: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	8,   // 72: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	10,  // 73: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	12,  // 74: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	14,  // 75: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	16,  // 76: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	18,  // 77: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	20,  // 78: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	22,  // 79: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	25,  // 80: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	27,  // 81: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	29,  // 82: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	31,  // 83: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	33,  // 84: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	35,  // 85: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	37,  // 86: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	39,  // 87: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	41,  // 88: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	45,  // 89: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	47,  // 90: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	49,  // 91: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	51,  // 92: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	53,  // 93: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	55,  // 94: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	57,  // 95: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	63,  // 96: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	95,  // 97: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
+	96,  // 98: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
+	3,   // 99: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	65,  // 100: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	60,  // 101: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	67,  // 102: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	7,   // 103: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	9,   // 104: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	11,  // 105: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	13,  // 106: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	15,  // 107: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	17,  // 108: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	19,  // 109: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	21,  // 110: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	24,  // 111: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	26,  // 112: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	28,  // 113: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	30,  // 114: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	32,  // 115: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	34,  // 116: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	36,  // 117: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	38,  // 118: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	40,  // 119: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	44,  // 120: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	46,  // 121: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	48,  // 122: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	50,  // 123: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	52,  // 124: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	54,  // 125: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	56,  // 126: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	59,  // 127: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	64,  // 128: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	97,  // 129: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
+	98,  // 130: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
+	4,   // 131: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	66,  // 132: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	62,  // 133: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	69,  // 134: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	103, // [103:135] is the sub-list for method output_type
+	71,  // [71:103] is the sub-list for method input_type
+	71,  // [71:71] is the sub-list for extension type_name
+	71,  // [71:71] is the sub-list for extension extendee
+	0,   // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -5389,7 +5228,7 @@ func file_bcr_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   70,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -696,68 +696,6 @@ func (x *FindOmissionsResponse) GetProofs() []*EventProof {
 	return nil
 }
 
-// SourceReport is the output of a command that creates or extends a source.
-type SourceReport struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Source     *SourceDescriptor      `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	BlockCount uint64                 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
-	// The imported state-sync logs that are left out, because no block header commits to them.
-	ExcludedLogCount uint32 `protobuf:"varint,3,opt,name=excluded_log_count,json=excludedLogCount,proto3" json:"excluded_log_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *SourceReport) Reset() {
-	*x = SourceReport{}
-	mi := &file_bcr_v1_source_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SourceReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SourceReport) ProtoMessage() {}
-
-func (x *SourceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
-func (*SourceReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *SourceReport) GetSource() *SourceDescriptor {
-	if x != nil {
-		return x.Source
-	}
-	return nil
-}
-
-func (x *SourceReport) GetBlockCount() uint64 {
-	if x != nil {
-		return x.BlockCount
-	}
-	return 0
-}
-
-func (x *SourceReport) GetExcludedLogCount() uint32 {
-	if x != nil {
-		return x.ExcludedLogCount
-	}
-	return 0
-}
-
 var File_bcr_v1_source_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_source_proto_rawDesc = "" +
@@ -807,12 +745,7 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x12\x1c\n" +
 	"\tpositions\x18\x03 \x01(\fR\tpositions\"C\n" +
 	"\x15FindOmissionsResponse\x12*\n" +
-	"\x06proofs\x18\x01 \x03(\v2\x12.bcr.v1.EventProofR\x06proofs\"\x8f\x01\n" +
-	"\fSourceReport\x120\n" +
-	"\x06source\x18\x01 \x01(\v2\x18.bcr.v1.SourceDescriptorR\x06source\x12\x1f\n" +
-	"\vblock_count\x18\x02 \x01(\x04R\n" +
-	"blockCount\x12,\n" +
-	"\x12excluded_log_count\x18\x03 \x01(\rR\x10excludedLogCount2\x81\x04\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x12.bcr.v1.EventProofR\x06proofs2\x81\x04\n" +
 	"\rSourceService\x12@\n" +
 	"\tGetSource\x12\x18.bcr.v1.GetSourceRequest\x1a\x19.bcr.v1.GetSourceResponse\x12C\n" +
 	"\n" +
@@ -835,7 +768,7 @@ func file_bcr_v1_source_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_source_proto_rawDescData
 }
 
-var file_bcr_v1_source_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_bcr_v1_source_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_bcr_v1_source_proto_goTypes = []any{
 	(*GetSourceRequest)(nil),      // 0: bcr.v1.GetSourceRequest
 	(*GetSourceResponse)(nil),     // 1: bcr.v1.GetSourceResponse
@@ -849,46 +782,44 @@ var file_bcr_v1_source_proto_goTypes = []any{
 	(*ProveEventsResponse)(nil),   // 9: bcr.v1.ProveEventsResponse
 	(*FindOmissionsRequest)(nil),  // 10: bcr.v1.FindOmissionsRequest
 	(*FindOmissionsResponse)(nil), // 11: bcr.v1.FindOmissionsResponse
-	(*SourceReport)(nil),          // 12: bcr.v1.SourceReport
-	(*SourceDescriptor)(nil),      // 13: bcr.v1.SourceDescriptor
-	(*SignedCheckpoint)(nil),      // 14: bcr.v1.SignedCheckpoint
-	(*Header)(nil),                // 15: bcr.v1.Header
-	(*Claim)(nil),                 // 16: bcr.v1.Claim
-	(*Scope)(nil),                 // 17: bcr.v1.Scope
-	(*EventProof)(nil),            // 18: bcr.v1.EventProof
-	(*ConfirmHeadRequest)(nil),    // 19: bcr.v1.ConfirmHeadRequest
-	(*ConfirmHeadResponse)(nil),   // 20: bcr.v1.ConfirmHeadResponse
+	(*SourceDescriptor)(nil),      // 12: bcr.v1.SourceDescriptor
+	(*SignedCheckpoint)(nil),      // 13: bcr.v1.SignedCheckpoint
+	(*Header)(nil),                // 14: bcr.v1.Header
+	(*Claim)(nil),                 // 15: bcr.v1.Claim
+	(*Scope)(nil),                 // 16: bcr.v1.Scope
+	(*EventProof)(nil),            // 17: bcr.v1.EventProof
+	(*ConfirmHeadRequest)(nil),    // 18: bcr.v1.ConfirmHeadRequest
+	(*ConfirmHeadResponse)(nil),   // 19: bcr.v1.ConfirmHeadResponse
 }
 var file_bcr_v1_source_proto_depIdxs = []int32{
-	13, // 0: bcr.v1.GetSourceResponse.source:type_name -> bcr.v1.SourceDescriptor
-	14, // 1: bcr.v1.GetSourceResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	15, // 2: bcr.v1.GetSourceResponse.head:type_name -> bcr.v1.Header
-	16, // 3: bcr.v1.PrepareClaimRequest.claim:type_name -> bcr.v1.Claim
-	16, // 4: bcr.v1.PrepareClaimResponse.claim:type_name -> bcr.v1.Claim
-	17, // 5: bcr.v1.ProveEventsRequest.scope:type_name -> bcr.v1.Scope
-	18, // 6: bcr.v1.ProveEventsResponse.proofs:type_name -> bcr.v1.EventProof
-	17, // 7: bcr.v1.FindOmissionsRequest.scope:type_name -> bcr.v1.Scope
-	18, // 8: bcr.v1.FindOmissionsResponse.proofs:type_name -> bcr.v1.EventProof
-	13, // 9: bcr.v1.SourceReport.source:type_name -> bcr.v1.SourceDescriptor
-	0,  // 10: bcr.v1.SourceService.GetSource:input_type -> bcr.v1.GetSourceRequest
-	2,  // 11: bcr.v1.SourceService.GetHeaders:input_type -> bcr.v1.GetHeadersRequest
-	4,  // 12: bcr.v1.SourceService.GetBlocks:input_type -> bcr.v1.GetBlocksRequest
-	6,  // 13: bcr.v1.SourceService.PrepareClaim:input_type -> bcr.v1.PrepareClaimRequest
-	8,  // 14: bcr.v1.SourceService.ProveEvents:input_type -> bcr.v1.ProveEventsRequest
-	10, // 15: bcr.v1.SourceService.FindOmissions:input_type -> bcr.v1.FindOmissionsRequest
-	19, // 16: bcr.v1.SourceService.ConfirmHead:input_type -> bcr.v1.ConfirmHeadRequest
-	1,  // 17: bcr.v1.SourceService.GetSource:output_type -> bcr.v1.GetSourceResponse
-	3,  // 18: bcr.v1.SourceService.GetHeaders:output_type -> bcr.v1.GetHeadersResponse
-	5,  // 19: bcr.v1.SourceService.GetBlocks:output_type -> bcr.v1.GetBlocksResponse
-	7,  // 20: bcr.v1.SourceService.PrepareClaim:output_type -> bcr.v1.PrepareClaimResponse
-	9,  // 21: bcr.v1.SourceService.ProveEvents:output_type -> bcr.v1.ProveEventsResponse
-	11, // 22: bcr.v1.SourceService.FindOmissions:output_type -> bcr.v1.FindOmissionsResponse
-	20, // 23: bcr.v1.SourceService.ConfirmHead:output_type -> bcr.v1.ConfirmHeadResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 0: bcr.v1.GetSourceResponse.source:type_name -> bcr.v1.SourceDescriptor
+	13, // 1: bcr.v1.GetSourceResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	14, // 2: bcr.v1.GetSourceResponse.head:type_name -> bcr.v1.Header
+	15, // 3: bcr.v1.PrepareClaimRequest.claim:type_name -> bcr.v1.Claim
+	15, // 4: bcr.v1.PrepareClaimResponse.claim:type_name -> bcr.v1.Claim
+	16, // 5: bcr.v1.ProveEventsRequest.scope:type_name -> bcr.v1.Scope
+	17, // 6: bcr.v1.ProveEventsResponse.proofs:type_name -> bcr.v1.EventProof
+	16, // 7: bcr.v1.FindOmissionsRequest.scope:type_name -> bcr.v1.Scope
+	17, // 8: bcr.v1.FindOmissionsResponse.proofs:type_name -> bcr.v1.EventProof
+	0,  // 9: bcr.v1.SourceService.GetSource:input_type -> bcr.v1.GetSourceRequest
+	2,  // 10: bcr.v1.SourceService.GetHeaders:input_type -> bcr.v1.GetHeadersRequest
+	4,  // 11: bcr.v1.SourceService.GetBlocks:input_type -> bcr.v1.GetBlocksRequest
+	6,  // 12: bcr.v1.SourceService.PrepareClaim:input_type -> bcr.v1.PrepareClaimRequest
+	8,  // 13: bcr.v1.SourceService.ProveEvents:input_type -> bcr.v1.ProveEventsRequest
+	10, // 14: bcr.v1.SourceService.FindOmissions:input_type -> bcr.v1.FindOmissionsRequest
+	18, // 15: bcr.v1.SourceService.ConfirmHead:input_type -> bcr.v1.ConfirmHeadRequest
+	1,  // 16: bcr.v1.SourceService.GetSource:output_type -> bcr.v1.GetSourceResponse
+	3,  // 17: bcr.v1.SourceService.GetHeaders:output_type -> bcr.v1.GetHeadersResponse
+	5,  // 18: bcr.v1.SourceService.GetBlocks:output_type -> bcr.v1.GetBlocksResponse
+	7,  // 19: bcr.v1.SourceService.PrepareClaim:output_type -> bcr.v1.PrepareClaimResponse
+	9,  // 20: bcr.v1.SourceService.ProveEvents:output_type -> bcr.v1.ProveEventsResponse
+	11, // 21: bcr.v1.SourceService.FindOmissions:output_type -> bcr.v1.FindOmissionsResponse
+	19, // 22: bcr.v1.SourceService.ConfirmHead:output_type -> bcr.v1.ConfirmHeadResponse
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_source_proto_init() }
@@ -904,7 +835,7 @@ func file_bcr_v1_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_source_proto_rawDesc), len(file_bcr_v1_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
