@@ -24,7 +24,7 @@ gigabytes. Only the oldest 262,144 / terms of them count. A new claim never disp
 
 ## Steps
 
-`go test ./internal/registry/verdict -run '^$' -bench 'Renewals|Strangers' -cpu 4 -v`, single runs on 32 shared cores at a load of
+`go test ./internal/registry/verdict -run '^$' -bench 'Renewals|ThirdPartyClaims' -cpu 4 -v`, single runs on 32 shared cores at a load of
 15 to 100. The wallet has 250,000 claims.
 
 | Step | Repeated verdict | With a new claim before each | First verdict |

@@ -62,9 +62,9 @@ func TestVerdictStreamsOfOneHostLeaveCapacityForAnother(t *testing.T) {
 		return err
 	}
 	var err error
-	for stranger, count := cluster.newClientFrom(0), 0; err == nil; count++ {
+	for otherClient, count := cluster.newClientFrom(0), 0; err == nil; count++ {
 		require.Less(t, count, maxStreamCount)
-		err = openStream(stranger)
+		err = openStream(otherClient)
 	}
 	requireReason(t, apierror.Overloaded, connecterror.Decode(err))
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}

@@ -31,7 +31,7 @@ import (
 var scaleSeriesCount = flag.Uint64("scale-series", 31_000_000, "series claims in BenchmarkCurrentVerdicts")
 
 const (
-	strangerClaimCount = 250_000
+	thirdPartyClaimCount = 250_000
 	// One in liquidationInterval wallets has an event.
 	liquidationInterval = 20
 	// These are the batches of bcr verdict.
@@ -39,7 +39,7 @@ const (
 )
 
 // BenchmarkCurrentVerdicts reads verdicts with a tail from five replicas whose state was built without them: a long
-// series, one claim on each wallet for the heights below it, and a stranger's one-height claims on one wallet.
+// series, one claim on each wallet for the heights below it, and a third party's one-height claims on one wallet.
 func BenchmarkCurrentVerdicts(b *testing.B) {
 	config := devnet.Config{Directory: cmp.Or(*scaleDirectory, b.TempDir())}
 	// Start would wait for the headers of an earlier run's state.
@@ -82,10 +82,10 @@ func BenchmarkCurrentVerdicts(b *testing.B) {
 	full.measureBook("book", required, wallets, scaleWalletCount/liquidationInterval)
 	full.measureBookCommand(wallets)
 	full.measureMemory("book")
-	full.measureBook("stranger-verdict", required, wallets[1:2], 0)
-	full.measureBook("stranger-1000-rows", required, slices.Repeat(wallets[1:2], 1000), 0)
-	full.measureBook("stranger-40-batches", required, slices.Repeat(wallets[1:2], 40*bookBatchSize), 0)
-	full.measureMemory("stranger")
+	full.measureBook("third-party-verdict", required, wallets[1:2], 0)
+	full.measureBook("third-party-1000-rows", required, slices.Repeat(wallets[1:2], 1000), 0)
+	full.measureBook("third-party-40-batches", required, slices.Repeat(wallets[1:2], 40*bookBatchSize), 0)
+	full.measureMemory("third-party")
 	http.DefaultClient.CloseIdleConnections()
 }
 
@@ -110,7 +110,7 @@ func (f *fullRegistry) buildSeriesState(directory string, checkpoint ledger.Sign
 		state.AdvanceClock(windowMs)
 	}
 	template.Subject, template.Bond, index = new(registrytest.DeriveWallet(1)), 2, 0
-	f.sealClaims(state, template, strangerClaimCount, func(statement *claim.Claim) {
+	f.sealClaims(state, template, thirdPartyClaimCount, func(statement *claim.Claim) {
 		statement.FromHeight, statement.ThroughHeight = uint64(index), uint64(index)
 		index++
 	})

@@ -207,7 +207,7 @@ func TestDesignatedKeeperReplacesARefutedClaimBeforeItsAuthorCan(t *testing.T) {
 	state.Seal(state.NewSeriesClaim(12, 20))
 }
 
-func TestFragmentedSeriesLetsAStrangerFillGapsButNotExtend(t *testing.T) {
+func TestFragmentedSeriesLetsAnyAccountFillGapsButNotExtend(t *testing.T) {
 	state := newSeriesRegistry(t, func(config *registry.Config) { config.Genesis.DesignatedAccounts.Keepers = []common.Address{{0xee}} })
 	state.Seal(state.NewSeriesClaim(0, 20))
 	for range 31 {

@@ -24,8 +24,8 @@ var (
 	preferredHeaderPattern = regexp.MustCompile(`(?i)wallet|borrower`)
 	// blankHeaderPattern matches the header of a column that can be the wallets' even if it is blank.
 	blankHeaderPattern = regexp.MustCompile(`(?i)wallet|^(customer|client|applicant|user|owner|debtor|obligor)$`)
-	// otherPartyPattern matches the header of a column that only --column selects.
-	otherPartyPattern = regexp.MustCompile(`(?i)guarant|surety|co.?signer|lender|creditor|liquidator|referrer`)
+	// otherRolePattern matches the header of a column that only --column selects.
+	otherRolePattern = regexp.MustCompile(`(?i)guarant|surety|co.?signer|lender|creditor|liquidator|referrer`)
 	// otherHeaderPattern matches the usual headers of a book's other columns.
 	otherHeaderPattern = regexp.MustCompile(`(?i)^(loan.?)?(loan|id|name|amount|principal|date)$`)
 	placeholderPattern = regexp.MustCompile(`(?i)^(n/?a|tbd|none|null|pending|unknown|missing|[?-]+)$`)
@@ -122,8 +122,8 @@ func (l *layout) chooseWalletColumn(rows []row) error {
 		}
 		if len(tier.candidates) == 1 {
 			l.walletColumn, l.excludedColumns = tier.candidates[0], tier.excluded
-			if otherPartyPattern.MatchString(l.header.getCell(l.walletColumn)) {
-				return fmt.Errorf("column %s names another party than the borrower; choose a column with --column", l.describeColumns(tier.candidates))
+			if otherRolePattern.MatchString(l.header.getCell(l.walletColumn)) {
+				return fmt.Errorf("column %s names a role other than the borrower; choose a column with --column", l.describeColumns(tier.candidates))
 			}
 			return nil
 		}

@@ -56,8 +56,8 @@ func TestKeeperIsServedWhileBorrowersSaturateTheSource(t *testing.T) {
 			go func() { _ = prepareClaim(t.Context()) }()
 		}
 		synctest.Wait()
-		stranger := credential.WithSourceKey(t.Context(), crypto.ToECDSAUnsafe([]byte{2}), fixture.scope.SourceID)
-		require.Equal(t, apierror.Overloaded, apierror.ReasonOf(prepareClaim(stranger)))
+		undesignatedContext := credential.WithSourceKey(t.Context(), crypto.ToECDSAUnsafe([]byte{2}), fixture.scope.SourceID)
+		require.Equal(t, apierror.Overloaded, apierror.ReasonOf(prepareClaim(undesignatedContext)))
 		keeper := credential.WithSourceKey(t.Context(), key, fixture.scope.SourceID)
 		require.NoError(t, prepareClaim(keeper))
 		_, err := caller.GetBlocks(keeper, &bcrv1.GetBlocksRequest{})
