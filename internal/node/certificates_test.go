@@ -48,7 +48,7 @@ func (c *testCluster) certifyWallet(requested *bcrv1.Policy) *certificate.Certif
 // buildRequirements accepts any age, because the test chain has fixed timestamps.
 func (c *testCluster) buildRequirements() certificate.Requirements {
 	required := c.Genesis.BuildRequirements(certificate.Policy{FilterHash: testFilter.Hash()})
-	required.Now = time.Unix(1, 0)
+	required.MaxAge = 100 * 365 * 24 * time.Hour
 	return required
 }
 

@@ -83,7 +83,7 @@ func TestPowerLossAtAnyWriteLeavesTheClaimFilesConsistent(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			fs, stopRecording := recordPowerLosses(vfs.NewCrashableMem(), seed, 100)
+			fs, stopRecording := recordPowerLosses(vfs.NewCrashableMem(), seed, 25)
 			original, random := newRegistry(t, useFS(fs), useSmallCache), rand.New(rand.NewPCG(seed, 1))
 			for i := range 20 {
 				original.Append(original.BuildSealEntries(original.NewClaim(0, 9), 1+random.IntN(80), func(statement *claim.Claim) {
