@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
@@ -103,6 +104,9 @@ func FuzzRead(f *testing.F) {
 	})
 }
 
+// sweptTimestamp is 15 minutes before the initial time of a synctest bubble.
+const sweptTimestamp = 946_684_800 - 900
+
 // cleanRegistry finds every wallet CLEAN, and fails a large batch or one that holds failingWallet.
 type cleanRegistry struct {
 	bcrv1connect.RegistryServiceClient
@@ -118,7 +122,7 @@ func (r cleanRegistry) BatchGetVerdicts(_ context.Context, request *bcrv1.BatchG
 	}
 	response := new(bcrv1.BatchGetVerdictsResponse)
 	for _, wallet := range request.GetWallets() {
-		response.Verdicts = append(response.Verdicts, &bcrv1.Verdict{Wallet: wallet, Kind: bcrv1.VerdictKind_VERDICT_KIND_CLEAN})
+		response.Verdicts = append(response.Verdicts, &bcrv1.Verdict{Wallet: wallet, Kind: bcrv1.VerdictKind_VERDICT_KIND_CLEAN, SweptTimestamp: sweptTimestamp})
 	}
 	return response, nil
 }
@@ -145,6 +149,15 @@ func TestVerdictsKeepTheOrderOfTheBook(t *testing.T) {
 	for i, entry := range entries {
 		require.Equal(t, []string{fmt.Sprint(entry.Line), hexfield.FormatAddress(entry.Wallet), "CLEAN"}, records[1+i][:3])
 	}
+}
+
+func TestLastColumnsGiveTheAgeOfTheSweptBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output bytes.Buffer
+		_, err := book.Underwriter{Registry: cleanRegistry{}, ReportProgress: func(int) {}}.WriteVerdicts(t.Context(), listEntries(1), &output)
+		require.NoError(t, err)
+		require.Regexp(t, fmt.Sprintf(",swept_timestamp,swept_age_seconds\n1,.*,%d,900\n$", sweptTimestamp), output.String())
+	})
 }
 
 func TestFailedBatchFailsTheBook(t *testing.T) {
@@ -176,7 +189,7 @@ func TestKeptColumnsStayText(t *testing.T) {
 	records, err := csv.NewReader(&output).ReadAll()
 	require.NoError(t, err)
 	for i, expected := range [][]string{{"Loan", "input_Detail"}, {"007", "'=1+1"}, {"L-2", "a;'@b"}, {"3", ""}} {
-		require.Equal(t, expected, records[i][len(records[i])-2:])
+		require.Equal(t, expected, records[i][15:17])
 	}
 
 	underwriter.JSONLines = true

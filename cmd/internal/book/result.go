@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -18,6 +19,9 @@ var csvHeader = []string{
 	"line", "wallet", "verdict", "from_height", "through_height", "through_timestamp", "burn_if_refuted", "commit_index", "detail",
 	"reason", "final_height", "swept_height", "required_height", "bonds_returned", "chain_id",
 }
+
+// trailingHeader follows the kept columns, whose positions v0.3.0 documented.
+var trailingHeader = []string{"swept_timestamp", "swept_age_seconds"}
 
 // changeHeader is the columns of a Follower's output.
 var changeHeader = []string{"time", "line", "wallet", "verdict", "reason", "commit_index", "detail"}
@@ -46,6 +50,8 @@ type result struct {
 	CommitIndex      string `json:"commit_index,omitempty"`
 	Detail           string `json:"detail,omitempty"`
 	Reason           string `json:"reason,omitempty"`
+	SweptTimestamp   string `json:"swept_timestamp,omitempty"`
+	SweptAgeSeconds  string `json:"swept_age_seconds,omitempty"`
 	FinalHeight      string `json:"final_height,omitempty"`
 	SweptHeight      string `json:"swept_height,omitempty"`
 	RequiredHeight   string `json:"required_height,omitempty"`
@@ -88,6 +94,10 @@ func newResult(commitIndex uint64, verdict *bcrv1.Verdict) result {
 	}
 	if verdict.GetChainId() != 0 {
 		row.ChainID = strconv.FormatUint(verdict.GetChainId(), 10)
+	}
+	if timestamp := verdict.GetSweptTimestamp(); timestamp != 0 {
+		row.SweptTimestamp = strconv.FormatUint(timestamp, 10)
+		row.SweptAgeSeconds = strconv.FormatInt(max(time.Now().Unix()-int64(timestamp), 0), 10)
 	}
 	if coverage := verdict.GetCoverage(); coverage != nil {
 		row.FromHeight = strconv.FormatUint(coverage.GetFromHeight(), 10)
@@ -159,22 +169,25 @@ func (f Format) appendCells(record []string, row *result) []string {
 	for _, cell := range row.keptCells {
 		record = append(record, escapeFormula(cell))
 	}
+	if !f.isChangeLog {
+		record = append(record, row.SweptTimestamp, row.SweptAgeSeconds)
+	}
 	return record
 }
 
 // buildCSVHeader prefixes the name of a kept column with "input_" if another column has that name.
 func (f Format) buildCSVHeader() []string {
-	header := slices.Clone(csvHeader)
+	header, trailing := slices.Clone(csvHeader), trailingHeader
 	if f.isChangeLog {
-		header = slices.Clone(changeHeader)
+		header, trailing = slices.Clone(changeHeader), nil
 	}
 	for _, name := range f.KeptColumns {
-		for slices.ContainsFunc(header, func(existing string) bool { return strings.EqualFold(existing, name) }) {
+		for slices.ContainsFunc(slices.Concat(header, trailing), func(existing string) bool { return strings.EqualFold(existing, name) }) {
 			name = "input_" + name
 		}
 		header = append(header, escapeFormula(name))
 	}
-	return header
+	return append(header, trailing...)
 }
 
 // formulaPattern matches the start of a formula, at the start of a cell or after another list separator.
