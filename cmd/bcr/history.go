@@ -8,6 +8,9 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+// exitIncompleteHistory is also the exit code of an unknown verdict.
+const exitIncompleteHistory = int(bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN)
+
 func init() { registerCommand(newHistoryCommand) }
 
 func newHistoryCommand() *cobra.Command {
@@ -17,7 +20,10 @@ func newHistoryCommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:   "history --wallet ADDRESS",
-		Short: "List a wallet's events under a policy, and the heights over which final claims make the list complete",
+		Short: "List a wallet's proven events under a policy, and the heights over which final claims make the list complete",
+		Long: `List a wallet's proven events under a policy, and the heights over which final claims make the list complete.
+
+The exit code is 0 if the list is complete through the policy's target, 4 if it is not, and 1 after an error.`,
 		Example: `  bcr history --wallet 0x... --policy repayments --min-bond 1000
   bcr history --wallet 0x... --policy borrows --json`,
 		Args: cobra.NoArgs,
@@ -35,7 +41,10 @@ func newHistoryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, history, display.FormatHistory(history, wallet, lenderPolicy.Name))
+		if err := printResult(command, history, display.FormatHistory(history, wallet, lenderPolicy.Name)); err != nil || history.GetComplete() {
+			return err
+		}
+		return exitError{exitIncompleteHistory}
 	})
 	flags.bindClaimRequirement(command)
 	command.Flags().StringVar(&wallet, "wallet", "", "the wallet's `address`")

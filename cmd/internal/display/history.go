@@ -21,12 +21,14 @@ func FormatHistory(history *bcrv1.GetHistoryResponse, wallet, policyName string)
 	for _, heights := range history.GetCompleteRanges() {
 		ranges = append(ranges, formatHeights(heights))
 	}
-	if len(ranges) == 0 {
-		rows.addRow("Events\tunknown: no final claim meets this policy (bcr claim submit)")
-		return rows.String()
+	if len(ranges) > 0 {
+		rows.addRow("Complete\tat heights %s; unknown at others", strings.Join(ranges, ", "))
 	}
-	rows.addRow("Complete\tat heights %s; unknown at others", strings.Join(ranges, ", "))
-	rows.addRow("Events\t%d", history.GetEventCount())
+	if history.GetComplete() {
+		rows.addRow("Events\t%d", history.GetEventCount())
+	} else {
+		rows.addRow("Events\tunknown, but at least %d: final claims do not cover this policy's range (bcr claim submit)", history.GetEventCount())
+	}
 	if history.GetUncountedEventCount() > 0 {
 		rows.addRow("Not counted\t%d", history.GetUncountedEventCount())
 	}
