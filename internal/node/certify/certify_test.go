@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/node/certify/certifypb"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
@@ -60,6 +62,31 @@ func TestCertificateNeedsTheOwnReadsOfAMajority(t *testing.T) {
 	err := certifyWithReads(t, clean, eventsFound, eventsFound, clean, eventsFound)
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
 	require.ErrorContains(t, err, "is VERDICT_KIND_EVENTS_FOUND")
+}
+
+func TestSignerRefusesTheFalseUnknownOfAProposerWithAWrongClock(t *testing.T) {
+	const clean, unknown = bcrv1.VerdictKind_VERDICT_KIND_CLEAN, bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
+	state, gate := registrytest.New(t), admission.NewGate(admission.Config{})
+	gate.WrapProcedure(verdictMethod, false, nil)
+	key, initial := crypto.ToECDSAUnsafe(crypto.Keccak256()), *state.Config.Genesis
+	initial.Signers = genesis.Signers{1: crypto.PubkeyToAddress(key.PublicKey)}
+	signer := New(Config{&initial, key, fixedReplica{view: state.View(), kind: clean}, transporttest.NewCluster(t, 1)[0], gate})
+	checkProposal := func(kind bcrv1.VerdictKind, clockOffset time.Duration) error {
+		_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
+			_, err := signer.checkVerdicts(ctx, &certifypb.Proposal{
+				Policy:       &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()},
+				Verdicts:     []*bcrv1.CertifiedVerdict{{Wallet: common.Address{1}.Hex(), Kind: kind}},
+				NowTimestamp: uint64(time.Now().Add(clockOffset).Unix()),
+			})
+			return nil, err
+		})
+		return err
+	}
+	require.NoError(t, checkProposal(unknown, 0))
+	for _, clockOffset := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		require.Equal(t, apierror.Unavailable, apierror.ReasonOf(checkProposal(unknown, clockOffset)))
+		require.NoError(t, checkProposal(clean, clockOffset))
+	}
 }
 
 func TestOnlyOneSuccessorOfASignerSetCommits(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -22,7 +23,7 @@ const bytesPerWallet = 384
 
 // CertifyWallets returns the verdicts on wallets with their certificate. Without isBook there must be one wallet.
 func (c *Certifier) CertifyWallets(ctx context.Context, requested *bcrv1.Policy, wallets []common.Address, isBook bool) (*bcrv1.CertifyBookResponse, error) {
-	proposal := &certifypb.Proposal{Policy: removeCallerClock(requested), IsBook: isBook}
+	proposal := &certifypb.Proposal{Policy: removeCallerClock(requested), IsBook: isBook, NowTimestamp: uint64(time.Now().Unix())}
 	current, messages, err := c.readVerdicts(ctx, proposal.GetPolicy(), wallets)
 	if err != nil {
 		return nil, err
@@ -99,6 +100,9 @@ func (c *Certifier) checkVerdicts(ctx context.Context, proposal *certifypb.Propo
 	if err != nil {
 		return common.Hash{}, err
 	}
+	// A proposer whose wall clock is wrong reads a false unknown verdict, which looks like an earlier one.
+	nowTimestamp := uint64(time.Now().Unix())
+	hasSameClock := max(nowTimestamp, proposal.GetNowTimestamp()) <= ledger.GetMaxTimestamp(min(nowTimestamp, proposal.GetNowTimestamp()))
 	wallets := make([]common.Address, len(proposed))
 	for i := range proposed {
 		wallets[i] = proposed[i].Wallet
@@ -109,7 +113,7 @@ func (c *Certifier) checkVerdicts(ctx context.Context, proposal *certifypb.Propo
 	}
 	return admission.RunOnWorker(ctx, func() (common.Hash, error) {
 		for i := range proposed {
-			if !isSupported(proposed[i], own[i]) {
+			if !isSupported(proposed[i], own[i]) || !hasSameClock && proposed[i].Kind != own[i].GetKind() {
 				return common.Hash{}, apierror.New(apierror.Unavailable, "the verdict on %s is %s through height %d here, not %s through height %d",
 					wallets[i], own[i].GetKind(), own[i].GetSweptHeight(), proposed[i].Kind, proposed[i].SweptHeight)
 			}

@@ -27,8 +27,10 @@ type Proposal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Policy *v1.Policy             `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Exactly one, unless is_book.
-	Verdicts      []*v1.CertifiedVerdict `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	IsBook        bool                   `protobuf:"varint,3,opt,name=is_book,json=isBook,proto3" json:"is_book,omitempty"`
+	Verdicts []*v1.CertifiedVerdict `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	IsBook   bool                   `protobuf:"varint,3,opt,name=is_book,json=isBook,proto3" json:"is_book,omitempty"`
+	// The proposer's wall clock, in Unix seconds.
+	NowTimestamp  uint64 `protobuf:"varint,4,opt,name=now_timestamp,json=nowTimestamp,proto3" json:"now_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,15 +86,23 @@ func (x *Proposal) GetIsBook() bool {
 	return false
 }
 
+func (x *Proposal) GetNowTimestamp() uint64 {
+	if x != nil {
+		return x.NowTimestamp
+	}
+	return 0
+}
+
 var File_bcr_internal_certify_v1_proposal_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_certify_v1_proposal_proto_rawDesc = "" +
 	"\n" +
-	"&bcr/internal/certify/v1/proposal.proto\x12\x17bcr.internal.certify.v1\x1a\x18bcr/v1/certificate.proto\x1a\x14bcr/v1/verdict.proto\"\x81\x01\n" +
+	"&bcr/internal/certify/v1/proposal.proto\x12\x17bcr.internal.certify.v1\x1a\x18bcr/v1/certificate.proto\x1a\x14bcr/v1/verdict.proto\"\xa6\x01\n" +
 	"\bProposal\x12&\n" +
 	"\x06policy\x18\x01 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x124\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x18.bcr.v1.CertifiedVerdictR\bverdicts\x12\x17\n" +
-	"\ais_book\x18\x03 \x01(\bR\x06isBookB>Z<github.com/wuyan-lending/bcr/internal/node/certify/certifypbb\x06proto3"
+	"\ais_book\x18\x03 \x01(\bR\x06isBook\x12#\n" +
+	"\rnow_timestamp\x18\x04 \x01(\x04R\fnowTimestampB>Z<github.com/wuyan-lending/bcr/internal/node/certify/certifypbb\x06proto3"
 
 var (
 	file_bcr_internal_certify_v1_proposal_proto_rawDescOnce sync.Once
