@@ -4,9 +4,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// maxOpenSpanSteps bounds the seeks of ListOpenSpans.
-const maxOpenSpanSteps = 4096
-
 // SpanVisitor receives a span that is valid only during the call. It must not use the WalletReader that calls it.
 type SpanVisitor func(*Span) error
 

@@ -91,11 +91,12 @@ func (t *transaction) clearContiguity(wallet common.Address, sequence Sequence) 
 		}
 		var group Span
 		var flags *byte
-		for rest, isValid := encoded, true; group.LastSequence < sequence; {
+		for rest := encoded; group.LastSequence < sequence; {
 			if len(rest) == 0 {
 				return nil // The claim is in no group.
 			}
 			flags = &rest[0]
+			var isValid bool
 			if rest, isValid = group.decodeSpan(rest); !isValid {
 				return t.database.recordCorruption("groups of key %x are malformed", key)
 			}
@@ -119,7 +120,8 @@ func (w *walletCursor) visitGroups(target []byte, visit SpanVisitor) (Sequence, 
 	if key == nil || !bytes.Equal(key, target[walletHeaderSize:]) {
 		return 0, err
 	}
-	for isValid := true; len(encoded) > 0; {
+	for len(encoded) > 0 {
+		var isValid bool
 		if encoded, isValid = w.decoded.decodeSpan(encoded); !isValid {
 			return 0, w.source.database.recordCorruption("groups of key %x are malformed", target)
 		}

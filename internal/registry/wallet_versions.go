@@ -10,11 +10,13 @@ import (
 // ChangeKind is the part of a wallet that an entry changed.
 type ChangeKind uint8
 
-// A proven event is an EventChange. The seal or settlement of a claim, or late evidence against it, is a CoverageChange.
+// A proven event is an EventChange. The seal or finalization of a claim is a CoverageGain. Its other settlements, and late
+// evidence against it, are a CoverageLoss.
 const (
 	EventChange ChangeKind = iota
-	CoverageChange
-	ChangeKindCount
+	CoverageGain
+	CoverageLoss
+	changeKindCount
 )
 
 // versionSlotCount makes 1 in 1,300 unchanged wallets appear changed after 250 ms at 15,000 claims a second.
@@ -22,7 +24,7 @@ const versionSlotCount = 1 << 19
 
 // walletVersions is a Bloom filter of commit indexes: a change to a wallet stores its index in the wallet's two slots. So
 // its size is fixed, and it misses no change however old the question is. The store's writer is its only writer.
-type walletVersions [versionSlotCount][ChangeKindCount]atomic.Uint64
+type walletVersions [versionSlotCount][changeKindCount]atomic.Uint64
 
 var walletSlotSeed = maphash.MakeSeed()
 

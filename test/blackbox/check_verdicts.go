@@ -35,6 +35,7 @@ const (
 var kindsByReason = map[bcrv1.VerdictReason]bcrv1.VerdictKind{
 	reasonNone: kindClean, reasonEventProven: kindEventsFound, reasonHistoryOpen: kindPending, reasonTailUnswept: kindPending,
 	reasonHeadUnconfirmed: kindUnknown, reasonSourceUnconfirmed: kindUnknown, reasonHeadTooOld: kindUnknown, reasonHistoryUnclaimed: kindUnknown, reasonTailUnclaimed: kindUnknown,
+	bcrv1.VerdictReason_VERDICT_REASON_STREAM_BEHIND: kindUnknown,
 }
 
 // evaluation is what a policy requires, and the coverage of one wallet at one commit index.

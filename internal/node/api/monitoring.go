@@ -21,6 +21,9 @@ const (
 	bytesPerFilterTerm = 256
 )
 
+// verdictUpdateOrigin has a monotonic reading, which time.Truncate would drop.
+var verdictUpdateOrigin = time.Now()
+
 // StreamVerdicts implements RegistryService.
 func (s *Server) StreamVerdicts(
 	ctx context.Context, request *bcrv1.StreamVerdictsRequest, output *connect.ServerStream[bcrv1.StreamVerdictsResponse],
@@ -55,7 +58,7 @@ func (s *Server) StreamVerdicts(
 		if response.GetPendingCount() > 0 {
 			continue
 		}
-		if err := wait.Sleep(ctx, time.Until(time.Now().Truncate(verdictUpdateInterval).Add(verdictUpdateInterval))); err != nil {
+		if err := wait.Sleep(ctx, verdictUpdateInterval-time.Since(verdictUpdateOrigin)%verdictUpdateInterval); err != nil {
 			return apierror.New(apierror.Unavailable, "the stream ended: %v", err)
 		}
 	}

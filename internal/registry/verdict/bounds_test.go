@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -197,4 +198,26 @@ func TestConcurrentReadersSeeTheClaimsOfTheirOwnView(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOwnPartialClaimsCountAfterThoseOfAThirdParty(t *testing.T) {
+	state, filter := registrytest.New(t), getNeverLiquidated(t)
+	state.AddBlocks(200)
+	sealOneHeightClaims(state, filter, 3500, func(index uint64, statement *claim.Claim) {
+		thirdPartyPatterns["different filters"](index, statement)
+		statement.Filter = state.NewFilter(slices.DeleteFunc(slices.Clone(statement.Filter.Terms()), func(term claim.Term) bool { return term == filter.Terms()[0] })...)
+		statement.FromHeight, statement.ThroughHeight, statement.Bond = 0, 199-index%50, 1_000_000
+	})
+	state.AdvanceClock(registrytest.WindowMs)
+	required := verdict.Policy{Filter: filter, TargetHeight: 99}
+	require.Equal(t, state.NewFilter(filter.Terms()[0]).ToProto(), getVerdict(t, state, required).GetGaps()[0].GetTerms())
+	for _, terms := range [][]claim.Term{filter.Terms()[:5], filter.Terms()[5:]} {
+		own := state.NewClaim(0, 99)
+		own.Filter = state.NewFilter(terms...)
+		state.Seal(own)
+	}
+	state.AdvanceClock(registrytest.WindowMs)
+	requireVerdict(t, clean, noReason, getVerdict(t, state, required))
+	actual, _ := readHistory(t, state, &required, registrytest.Borrower, 10)
+	require.True(t, actual.isComplete)
 }

@@ -23,8 +23,10 @@ type cohortKey struct {
 type cohort struct {
 	outcome
 	// successor is the cohort of these wallets at the next view, or nil if each needs a search.
-	successor  *cohort
-	hasMembers bool
+	successor *cohort
+	// isSuccessorLowerBound reports that claims on these wallets may cover more than the key of successor says.
+	isSuccessorLowerBound bool
+	hasMembers            bool
 }
 
 // sharedState is what changes the coverage of wallets that no entry names.
@@ -133,39 +135,45 @@ func (e *evaluation) joinCohort(cohorts map[cohortKey]*cohort, key cohortKey) *c
 func (e *evaluation) advanceCohorts(previous map[cohortKey]*cohort, progress *sharedProgress) (map[cohortKey]*cohort, error) {
 	successors := make(map[cohortKey]*cohort, len(previous))
 	for key, advanced := range previous {
-		needsSearch, err := e.advanceKey(&key, progress)
-		if advanced.successor = nil; err != nil {
+		advanced.successor, advanced.isSuccessorLowerBound = nil, progress.mayExtendClaims(&key)
+		isKnown, err := e.advanceKey(&key, progress)
+		if err != nil {
 			return nil, err
 		}
-		if !needsSearch {
+		if isKnown {
 			advanced.successor = e.joinCohort(successors, key)
 		}
 	}
 	return successors, nil
 }
 
-// advanceKey moves the frontiers of key along the series, unless claims on the wallets could move them further. The
-// result does not apply to a wallet with a claim at or above progress.lostHeight.
-func (e *evaluation) advanceKey(key *cohortKey, progress *sharedProgress) (needsSearch bool, _ error) {
-	awaitsSweep := key.hasLaterClaims[sweptLayer] && key.frontiers[sweptLayer] != key.frontiers[tailLayer]
-	if err := e.selectSeries(key.coversDataSlots, registry.StageOpen); err != nil || progress.hasSweep && awaitsSweep {
-		return true, err
+// mayExtendClaims reports whether p may let the claims on a wallet with key move one of its frontiers.
+func (p *sharedProgress) mayExtendClaims(key *cohortKey) bool {
+	for selected, end := range key.frontiers {
+		if key.hasLaterClaims[selected] && p.hasGainAt(end.nextHeight, layerStages[selected]) {
+			return true
+		}
+	}
+	return p.hasSweep && key.frontiers[sweptLayer] != key.frontiers[tailLayer] && key.hasLaterClaims[sweptLayer]
+}
+
+// advanceKey moves the frontiers of key along the series, and reports whether the series alone determine them after a loss.
+// The result does not apply to a wallet with a claim at or above progress.lostHeight.
+func (e *evaluation) advanceKey(key *cohortKey, progress *sharedProgress) (isKnown bool, _ error) {
+	if err := e.selectSeries(key.coversDataSlots, registry.StageOpen); err != nil {
+		return false, err
 	}
 	for selected, end := range key.frontiers {
-		required := e.policy.getSelection(layer(selected))
-		switch {
-		case end.nextHeight > progress.lostHeight: // The height before the loss supplies the timestamp.
+		if end.nextHeight > progress.lostHeight { // The height before the loss supplies the timestamp.
 			end = frontier{nextHeight: max(progress.lostHeight, e.policy.FirstHeight+1) - 1}
-		case !progress.hasGainAt(end.nextHeight, required.minStage):
+		} else if !progress.hasGainAt(end.nextHeight, layerStages[selected]) {
 			continue
-		case key.hasLaterClaims[selected]:
-			return true, nil
 		}
-		extended, err := e.findLongestPath(path{frontier: end}, required)
+		extended, err := e.findLongestPath(path{frontier: end}, e.policy.getSelection(layer(selected)))
 		if err != nil || !extended.hasCoverage && key.frontiers[selected].hasCoverage {
-			return true, err
+			return false, err
 		}
 		key.frontiers[selected] = extended.frontier
 	}
-	return false, e.recordWork(1)
+	return true, e.recordWork(1)
 }

@@ -21,13 +21,16 @@ const (
 // frontierSet is how far each layer covers a wallet from the policy's first height.
 type frontierSet [layerCount]frontier
 
+// layerStages has the lowest stage that counts in each layer.
+var layerStages = [layerCount]registry.Stage{
+	finalLayer: registry.StageFinal, claimedLayer: registry.StageOpen, sweptLayer: registry.StageSwept, tailLayer: registry.StageOpen,
+}
+
 func (p *Policy) getSelection(selected layer) selection {
-	return [layerCount]selection{
-		finalLayer:   {registry.StageFinal, p.MinBond, p.MinWindowMs},
-		claimedLayer: {registry.StageOpen, p.MinBond, p.MinWindowMs},
-		sweptLayer:   {minStage: registry.StageSwept},
-		tailLayer:    {minStage: registry.StageOpen},
-	}[selected]
+	if selected == sweptLayer || selected == tailLayer {
+		return selection{minStage: layerStages[selected]}
+	}
+	return selection{layerStages[selected], p.MinBond, p.MinWindowMs}
 }
 
 func (p *Policy) getEmptyPath() path { return path{frontier: frontier{nextHeight: p.FirstHeight}} }
@@ -52,7 +55,7 @@ func (e *evaluation) decideOutcome(frontiers *frontierSet) outcome {
 	head := e.applyHeadAge(swept, frontiers[tailLayer])
 	hasHistory, hasTail := e.policy.isReachedBy(frontiers[finalLayer]), head.isReachedBy(swept)
 	switch {
-	case head.refusal != bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED:
+	case head.isRefused():
 		return explainReason(head.refusal)
 	case e.policy.isInFuture(swept):
 		return explainReason(bcrv1.VerdictReason_VERDICT_REASON_HEAD_IN_FUTURE)

@@ -51,6 +51,10 @@ type requiredHead struct {
 	confirmedHeight uint64
 }
 
+func (h requiredHead) isRefused() bool {
+	return h.refusal != bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED
+}
+
 func (h requiredHead) isReachedBy(end frontier) bool {
 	return h.height == nil || end.nextHeight > *h.height
 }

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -67,6 +68,7 @@ func TestHistoryMatchesANaiveModel(t *testing.T) {
 	var eventCount int
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t)
+		m.RulesVersion = statemachine.RulesVersion // Under earlier rules, a disproved claim contributes only its last members.
 		for range 6 {
 			m.addEvent(t)
 		}

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -50,6 +51,7 @@ type model struct {
 func newModel(t *rapid.T) *model {
 	state := registrytest.New(t, designateWatcher, func(config *registry.Config) { config.Genesis.Balances[modelWallets[0]] = registrytest.InitialBalance })
 	m := &model{Registry: state, evaluator: verdict.NewEvaluator(loadInlineMembers), validHeights: map[common.Hash]uint64{}, isSwept: map[common.Hash]bool{}}
+	m.RulesVersion = rapid.SampledFrom([]uint32{statemachine.RulesVersion, 2}).Draw(t, "rulesVersion")
 	m.AddBlocks(5)
 	for i, name := range []string{"first", "second"} {
 		m.MustApply(registry.EncodeAddSeries(claim.SeriesDefinition{
@@ -91,6 +93,26 @@ func (m *model) sealClaims(t *rapid.T) {
 		statement.Subject, statement.Filter = new(rapid.SampledFrom(modelWallets).Draw(t, "subject")), m.drawFilter(t)
 		statement.Bond, statement.WindowMs = rapid.Uint64Range(2, 9).Draw(t, "bond"), 100*rapid.Uint64Range(1, 2).Draw(t, "window")
 		statement.Account = rapid.SampledFrom(modelAccounts).Draw(t, "account")
+		m.sealClaim(t, statement)
+	}
+}
+
+// sealRenewals seals enough claims on one wallet to form groups. Most are adjacent and equal, so some groups count as a whole.
+func (m *model) sealRenewals(t *rapid.T) {
+	const renewalCount = 3 * registry.GroupSize
+	if m.RulesVersion == 2 || m.Chain.Head() > renewalCount {
+		t.Skip("no group would form, or the model is slow enough")
+	}
+	m.addEvent(t)
+	m.AddBlocks(renewalCount - int(m.Chain.Head()) + 2)
+	wallet, filter := rapid.SampledFrom(modelWallets).Draw(t, "subject"), m.drawFilter(t)
+	exceptionHeight := rapid.Uint64Range(0, renewalCount).Draw(t, "exceptionHeight")
+	for height := range uint64(renewalCount) {
+		statement := m.NewClaim(height, height)
+		statement.Subject, statement.Filter, statement.Bond, statement.WindowMs = &wallet, filter, 5, 200
+		if height == exceptionHeight {
+			statement.Filter, statement.Bond, statement.WindowMs = m.drawFilter(t), rapid.Uint64Range(2, 9).Draw(t, "bond"), 100*rapid.Uint64Range(1, 2).Draw(t, "window")
+		}
 		m.sealClaim(t, statement)
 	}
 }
@@ -345,6 +367,8 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 		"event":    m.addEvent,
 		"seal":     m.sealClaims,
 		"series":   m.extendSeries,
+		"renewals": m.sealRenewals,
+		"upgrade":  func(*rapid.T) { m.RulesVersion = statemachine.RulesVersion },
 		"advance":  m.advanceHead,
 		"sweep":    func(t *rapid.T) { m.reportSweep(rapid.Bool().Draw(t, "isSeriesOnly")) },
 		"omission": m.proveOmission,

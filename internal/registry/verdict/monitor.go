@@ -19,43 +19,63 @@ import (
 )
 
 const (
-	// MonitorBytesPerWallet is the memory that a Monitor retains if no two wallets share a cohort.
+	// MonitorBytesPerWallet estimates the memory that a Monitor retains if few wallets share a cohort.
 	MonitorBytesPerWallet = int(unsafe.Sizeof(monitoredWallet{})+2*unsafe.Sizeof(cohort{})) + 16
 	// An update takes up to walletsPerUpdate wallets from each queue, and begins no search after updateDuration.
 	walletsPerUpdate = 512
 	updateDuration   = 100 * time.Millisecond
 	// A search that outlasts updateDuration is abandoned for a new event, and in any case after maxUpdateDuration.
 	maxUpdateDuration = 3 * time.Second
+	// maxPendingDuration is how long a subscriber keeps a clean verdict that the Monitor cannot confirm.
+	maxPendingDuration = 5 * time.Second
+	// The cursor of a verdict without an event is cleanCursor plus its reason.
+	cleanCursor = 1
 )
 
 var errSearchAbandoned = errors.New("the search of a wallet delays the monitor's other changes")
 
+// queueKind is the read that a wallet awaits. Events have a queue of their own, so that an alert never waits for searches,
+// whose cost third parties can raise.
+type queueKind int
+
+const (
+	eventQueue queueKind = iota
+	searchQueue
+	queueCount
+)
+
 type monitoredWallet struct {
-	address common.Address
-	slots   registry.WalletSlots
-	// isQueued reports whether the wallet is in each of Monitor.queues.
-	isQueued [registry.ChangeKindCount]bool
+	address  common.Address
+	slots    registry.WalletSlots
+	isQueued [queueCount]bool
+	hasEvent bool
+	// isLowerBound reports that the wallet may have more coverage than its cohort.
+	isLowerBound bool
 	// cursor identifies the verdict that the subscriber has.
 	cursor uint64
-	// claimsEndHeight is above every claim on the wallet.
+	// claimsEndHeight is above every claim that a search of the wallet has seen.
 	claimsEndHeight uint64
-	// cohort is nil while the wallet awaits a search or has a proven event.
+	// pendingSince is the Monitor's elapsedTime at which the wallet became pending.
+	pendingSince time.Duration
+	// cohort is nil if the wallet has a proven event, or its coverage is unknown.
 	cohort *cohort
 }
 
-// Monitor finds the changes of the verdicts on a set of wallets under one policy. An update reads the wallets that entries
-// have changed, and decides the outcome once for each cohort of the others. One goroutine owns it.
-// See journal/verdict-monitoring.md.
+// Monitor finds the changes of the verdicts on a set of wallets under one policy. An update decides the outcome once for each
+// cohort, and reads only the wallets whose verdict an entry may have changed. A new claim cannot change a clean verdict, so
+// it costs no read. One goroutine owns the Monitor. See journal/verdict-monitoring.md.
 type Monitor struct {
 	evaluator *Evaluator
 	// wallets ascends by address.
 	wallets []monitoredWallet
 	cohorts map[cohortKey]*cohort
-	// queues has the indexes of the wallets to read, first in, first out. Events have a queue of their own, so that an alert
-	// never waits for searches, whose cost third parties can raise.
-	queues [registry.ChangeKindCount][]int32
+	// queues has the indexes of the wallets to read, first in, first out.
+	queues [queueCount][]int32
 	// pendingCount is the number of wallets that are in a queue.
 	pendingCount int
+	// elapsedTime is the time of the current update, from startTime.
+	startTime   time.Time
+	elapsedTime time.Duration
 	// shared is that of the previous update.
 	shared  sharedState
 	changes []*bcrv1.VerdictChange
@@ -67,7 +87,7 @@ func (e *Evaluator) NewMonitor(wallets []common.Address, cursors []uint64) (*Mon
 		return nil, apierror.New(apierror.InvalidArgument,
 			"the request has %d wallets and %d cursors, but needs at least one wallet, and no cursors or one for each", len(wallets), len(cursors))
 	}
-	m := &Monitor{evaluator: e, wallets: make([]monitoredWallet, len(wallets))}
+	m := &Monitor{evaluator: e, wallets: make([]monitoredWallet, len(wallets)), startTime: time.Now()}
 	for i, wallet := range wallets {
 		if m.wallets[i].address, m.wallets[i].slots = wallet, registry.HashWallet(wallet); len(cursors) > 0 {
 			m.wallets[i].cursor = cursors[i]
@@ -90,42 +110,40 @@ func (m *Monitor) Update(ctx context.Context, view *registry.View, required *Pol
 		return nil, err
 	}
 	defer run.releaseResources()
-	run.head = m.evaluator.heads.findRequiredHead(view, required, now)
+	run.head, m.elapsedTime = m.evaluator.heads.findRequiredHead(view, required, now), now.Sub(m.startTime)
 	if err := m.advanceToView(run); err != nil {
 		return nil, err
 	}
-	for range min(len(m.queues[registry.EventChange]), walletsPerUpdate) {
-		if _, err := m.updateEvent(ctx, run, &m.wallets[m.queues[registry.EventChange][0]]); err != nil {
+	for range min(len(m.queues[eventQueue]), walletsPerUpdate) {
+		index := int(m.queues[eventQueue][0])
+		if err := m.updateEvent(ctx, run, &m.wallets[index]); err != nil {
 			return nil, err
 		}
-		m.dequeueWallet(registry.EventChange)
+		m.resolveWallet(run, index)
+		m.dequeueWallet(eventQueue)
 	}
 	if err := m.searchQueuedWallets(ctx, run); err != nil {
 		return nil, err
 	}
+	m.withdrawOutdatedVerdicts()
 	response := &bcrv1.StreamVerdictsResponse{CommitIndex: uint64(view.CommitIndex()), RegistryEpoch: view.Epoch(), PendingCount: uint32(m.pendingCount)}
 	response.Changes, m.changes = m.changes, nil
 	return response, nil
 }
 
-func (w *monitoredWallet) isPending() bool {
-	return w.isQueued[registry.EventChange] || w.isQueued[registry.CoverageChange]
-}
+func (w *monitoredWallet) isPending() bool { return w.isQueued[eventQueue] || w.isQueued[searchQueue] }
 
-func (m *Monitor) enqueueWallet(index int, kind registry.ChangeKind) {
+func (m *Monitor) enqueueWallet(index int, kind queueKind) {
 	wallet := &m.wallets[index]
 	if !wallet.isPending() {
-		m.pendingCount++
+		m.pendingCount, wallet.pendingSince = m.pendingCount+1, m.elapsedTime
 	}
 	if !wallet.isQueued[kind] {
 		wallet.isQueued[kind], m.queues[kind] = true, append(m.queues[kind], int32(index))
 	}
-	if kind == registry.CoverageChange {
-		wallet.cohort = nil
-	}
 }
 
-func (m *Monitor) dequeueWallet(kind registry.ChangeKind) {
+func (m *Monitor) dequeueWallet(kind queueKind) {
 	wallet := &m.wallets[m.queues[kind][0]]
 	if wallet.isQueued[kind], m.queues[kind] = false, m.queues[kind][1:]; !wallet.isPending() {
 		m.pendingCount--
@@ -145,16 +163,22 @@ func (m *Monitor) advanceToView(run *evaluation) error {
 	}
 	for index := range m.wallets {
 		wallet := &m.wallets[index]
-		for kind := range registry.ChangeKindCount {
-			if progress.hasLoss || shared.commitIndex != m.shared.commitIndex && run.view.MayHaveChanged(wallet.slots, kind, m.shared.commitIndex) {
-				m.enqueueWallet(index, kind)
-			}
+		hasChanged := func(kind registry.ChangeKind) bool {
+			return progress.hasLoss || shared.commitIndex != m.shared.commitIndex && run.view.MayHaveChanged(wallet.slots, kind, m.shared.commitIndex)
 		}
-		if wallet.claimsEndHeight > progress.lostHeight {
-			m.enqueueWallet(index, registry.CoverageChange)
+		if wallet.cohort == nil || hasChanged(registry.CoverageLoss) || wallet.claimsEndHeight > progress.lostHeight {
+			wallet.cohort = nil
+		} else {
+			wallet.isLowerBound = wallet.isLowerBound || wallet.cohort.isSuccessorLowerBound || hasChanged(registry.CoverageGain)
+			wallet.cohort = wallet.cohort.successor
 		}
 		if wallet.cohort != nil {
-			m.advanceWallet(index)
+			wallet.cohort.hasMembers = true
+		}
+		if hasChanged(registry.EventChange) {
+			m.enqueueWallet(index, eventQueue)
+		} else if !wallet.isQueued[eventQueue] {
+			m.resolveWallet(run, index)
 		}
 	}
 	maps.DeleteFunc(cohorts, func(_ cohortKey, candidate *cohort) bool { return !candidate.hasMembers })
@@ -162,21 +186,33 @@ func (m *Monitor) advanceToView(run *evaluation) error {
 	return nil
 }
 
-// advanceWallet moves a wallet to the successor of its cohort. A wallet that may have a new event takes no verdict from there.
-func (m *Monitor) advanceWallet(index int) {
-	wallet := &m.wallets[index]
-	wallet.cohort = wallet.cohort.successor
+// findKnownOutcome returns the outcome of a wallet without a proven event, unless it needs a search.
+func (w *monitoredWallet) findKnownOutcome(head requiredHead) (_ outcome, isKnown bool) {
 	switch {
-	case wallet.cohort == nil, wallet.isPending() && wallet.cursor != wallet.cohort.getCursor():
-		m.enqueueWallet(index, registry.CoverageChange)
-		return
-	case wallet.cursor != wallet.cohort.getCursor():
-		m.recordVerdict(wallet, wallet.cohort.outcome, nil)
+	case head.isRefused():
+		return explainReason(head.refusal), true
+	case w.cohort == nil:
+		return outcome{}, false
+	default:
+		return w.cohort.outcome, !w.isLowerBound || w.cohort.kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN
 	}
-	wallet.cohort.hasMembers = true
 }
 
-// searchQueuedWallets updates the first wallets whose coverage may have changed. An abandoned one goes to the end of the queue.
+// resolveWallet records the verdict of a wallet whose events are current, or queues its search.
+func (m *Monitor) resolveWallet(run *evaluation, index int) {
+	wallet := &m.wallets[index]
+	if wallet.hasEvent {
+		return
+	}
+	if decided, isKnown := wallet.findKnownOutcome(run.head); isKnown {
+		wallet.pendingSince = m.elapsedTime
+		m.recordVerdict(wallet, decided, nil)
+	} else {
+		m.enqueueWallet(index, searchQueue)
+	}
+}
+
+// searchQueuedWallets updates the first wallets of searchQueue. An abandoned one goes to the end of the queue.
 func (m *Monitor) searchQueuedWallets(ctx context.Context, run *evaluation) error {
 	startTime, yield, nextCheck := time.Now(), run.yield, updateDuration
 	run.yield = func() error {
@@ -187,63 +223,78 @@ func (m *Monitor) searchQueuedWallets(ctx context.Context, run *evaluation) erro
 		}
 		return yield()
 	}
-	for range min(len(m.queues[registry.CoverageChange]), walletsPerUpdate) {
-		index := int(m.queues[registry.CoverageChange][0])
-		err := m.updateWallet(ctx, run, &m.wallets[index])
-		if err != nil && !errors.Is(err, errSearchAbandoned) && apierror.ReasonOf(err) != apierror.Overloaded {
+	for range min(len(m.queues[searchQueue]), walletsPerUpdate) {
+		err := m.updateWallet(ctx, run, &m.wallets[m.queues[searchQueue][0]])
+		if errors.Is(err, errSearchAbandoned) || apierror.ReasonOf(err) == apierror.Overloaded {
+			m.queues[searchQueue] = append(m.queues[searchQueue][1:], m.queues[searchQueue][0])
+			return nil
+		}
+		if err != nil {
 			return err
 		}
-		if m.dequeueWallet(registry.CoverageChange); err != nil {
-			m.enqueueWallet(index, registry.CoverageChange)
-		}
-		if err != nil || time.Since(startTime) > updateDuration {
+		if m.dequeueWallet(searchQueue); time.Since(startTime) > updateDuration {
 			break
 		}
 	}
 	return nil
 }
 
+// withdrawOutdatedVerdicts replaces the clean verdicts that have been pending for maxPendingDuration. Any other is safe to keep.
+func (m *Monitor) withdrawOutdatedVerdicts() {
+	for _, queue := range m.queues {
+		for _, index := range queue {
+			if wallet := &m.wallets[index]; wallet.cursor == cleanCursor && m.elapsedTime-wallet.pendingSince > maxPendingDuration {
+				m.recordVerdict(wallet, explainReason(bcrv1.VerdictReason_VERDICT_REASON_STREAM_BEHIND), nil)
+			}
+		}
+	}
+}
+
 // mayHaveNewEvent reports whether a wallet may have an event that the subscriber lacks, in view or after it.
 func (m *Monitor) mayHaveNewEvent(view *registry.View) bool {
 	return slices.ContainsFunc(m.wallets, func(wallet monitoredWallet) bool {
-		return wallet.isQueued[registry.EventChange] || view.MayHaveChanged(wallet.slots, registry.EventChange, view.CommitIndex())
+		return wallet.isQueued[eventQueue] || view.MayHaveChanged(wallet.slots, registry.EventChange, view.CommitIndex())
 	})
 }
 
-// updateEvent records the latest proven event of wallet, and reports whether there is one.
-func (m *Monitor) updateEvent(ctx context.Context, run *evaluation, wallet *monitoredWallet) (hasEvent bool, _ error) {
+// updateEvent records the latest proven event of wallet, if there is one.
+func (m *Monitor) updateEvent(ctx context.Context, run *evaluation, wallet *monitoredWallet) error {
 	proven, err := run.findEvent(ctx, wallet.address)
-	if proven == nil || err != nil {
-		return false, err
-	}
-	wallet.cohort = nil
-	m.recordVerdict(wallet, explainReason(bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN), proven)
-	return true, nil
-}
-
-// updateWallet reads the events and the claims of wallet, and records its verdict.
-func (m *Monitor) updateWallet(ctx context.Context, run *evaluation, wallet *monitoredWallet) error {
-	if hasEvent, err := m.updateEvent(ctx, run, wallet); hasEvent || err != nil {
-		return err
-	}
-	key, err := run.findCohortKey(wallet.address)
 	if err != nil {
 		return err
 	}
-	for i := range run.walletSpans {
-		wallet.claimsEndHeight = max(wallet.claimsEndHeight, run.walletSpans[i].ThroughHeight+1)
+	if wallet.hasEvent = proven != nil; wallet.hasEvent {
+		wallet.cohort = nil
+		m.recordVerdict(wallet, explainReason(bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN), proven)
 	}
-	wallet.cohort = run.joinCohort(m.cohorts, key)
-	m.recordVerdict(wallet, wallet.cohort.outcome, nil)
 	return nil
 }
 
-// getCursor returns the cursor of a verdict without an event.
-func (o outcome) getCursor() uint64 { return uint64(o.reason) + 1 }
+// updateWallet reads the events of wallet, searches its claims if that is still necessary, and records its verdict.
+func (m *Monitor) updateWallet(ctx context.Context, run *evaluation, wallet *monitoredWallet) error {
+	if err := m.updateEvent(ctx, run, wallet); err != nil || wallet.hasEvent {
+		return err
+	}
+	decided, isKnown := wallet.findKnownOutcome(run.head)
+	if !isKnown {
+		key, err := run.findCohortKey(wallet.address)
+		if err != nil {
+			return err
+		}
+		for i := range run.walletSpans {
+			wallet.claimsEndHeight = max(wallet.claimsEndHeight, run.walletSpans[i].ThroughHeight+1)
+		}
+		wallet.cohort, wallet.isLowerBound = run.joinCohort(m.cohorts, key), false
+		decided = wallet.cohort.outcome
+	}
+	wallet.pendingSince = m.elapsedTime
+	m.recordVerdict(wallet, decided, nil)
+	return nil
+}
 
 // recordVerdict adds wallet to the changes, unless the subscriber has its verdict. proven may be nil.
 func (m *Monitor) recordVerdict(wallet *monitoredWallet, decided outcome, proven *registry.ProvenEvent) {
-	cursor := decided.getCursor()
+	cursor := uint64(decided.reason) + cleanCursor
 	if proven != nil {
 		// The cursor fits a signed 64-bit column, and differs from that of every other reason.
 		cursor = xxhash.Sum64(proven.Event.AppendPacked(nil))>>1 | 1<<62

@@ -53,6 +53,10 @@ func (s *subscriber) receiveResponse(t require.TestingT, view *registry.View, no
 	s.evaluator.RecordHead(view, now)
 	response, err := s.monitor.Update(context.Background(), view, &s.policy, now)
 	require.NoError(t, err)
+	return s.applyChanges(t, response), int(response.GetPendingCount())
+}
+
+func (s *subscriber) applyChanges(t require.TestingT, response *bcrv1.StreamVerdictsResponse) (changedCount int) {
 	for _, change := range response.GetChanges() {
 		for _, wallet := range change.GetWallets() {
 			require.NotEqual(t, s.latest[wallet].GetCursor(), change.GetCursor(), "the change repeats the previous one")
@@ -60,7 +64,7 @@ func (s *subscriber) receiveResponse(t require.TestingT, view *registry.View, no
 			changedCount++
 		}
 	}
-	return changedCount, int(response.GetPendingCount())
+	return changedCount
 }
 
 // checkAllVerdicts receives responses until no wallet is pending, and compares each wallet with its full verdict.
@@ -146,7 +150,7 @@ func TestMonitorReportsExactlyTheChangesOfFullVerdicts(t *testing.T) {
 		t.Repeat(actions)
 	})
 	t.Log("verdicts checked:", reasonCounts)
-	require.Len(t, reasonCounts, len(bcrv1.VerdictReason_name)-3, "a stream always confirms its head, and this one needs no attestors and has no block in the future")
+	require.Len(t, reasonCounts, len(bcrv1.VerdictReason_name)-4, "a stream always confirms its head, and this one needs no attestors, has no block in the future and is never behind")
 }
 
 // TestMonitorEvaluatesNoUnchangedWallet relies on the limit of an update: more evaluations would leave wallets pending.

@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -202,4 +205,30 @@ func TestSeriesDoesNotCoverDataSlotsOfALowAddress(t *testing.T) {
 	requireVerdict(t, clean, noReason, verdicts[0])
 	requireVerdict(t, unknown, historyUnclaimed, verdicts[1])
 	require.Equal(t, state.NewFilter(dataTerm).ToProto(), verdicts[1].GetGaps()[0].GetTerms())
+}
+
+func TestSplitBlockIsCleanOnlyWhileAllItsPartsAreSwept(t *testing.T) {
+	state, now, other := registrytest.New(t, designateWatcher), time.Now(), registrytest.DeriveWallet(0)
+	state.AddBlocks(10)
+	state.AddSeries(0)
+	state.Seal(state.NewSeriesClaim(0, 9))
+	reportSweep(state, true)
+	state.AdvanceClock(registrytest.WindowMs)
+	state.AddBlocks(1, slices.Repeat([]ledger.Event{ledgertest.NewEvent(registrytest.Liquidation, other)}, 5000)...)
+	sealPart := func(fromLogIndex, endLogIndex uint32, omitted ...ledger.Position) *registry.Seal {
+		statement := state.NewSeriesClaim(10, 10)
+		statement.FromLogIndex, statement.EndLogIndex = fromLogIndex, endLogIndex
+		return state.Seal(statement, omitted...)
+	}
+	lender := newLender(t, state, state.Chain.Header(10).Timestamp, now)
+	omitted := ledger.Position{Height: 10, LogIndex: 7}
+	first := sealPart(0, 3000, omitted)
+	reportSweep(state, true)
+	lender.requireReason(t, state, now, tailUnclaimed)
+	sealPart(3000, 0)
+	lender.requireReason(t, state, now, tailUnswept)
+	reportSweep(state, true)
+	lender.requireReason(t, state, now, noReason)
+	require.Nil(t, state.Refute(first, omitted).Err)
+	lender.requireReason(t, state, now, tailUnclaimed)
 }

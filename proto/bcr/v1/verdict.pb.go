@@ -99,6 +99,9 @@ const (
 	VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED VerdictReason = 10
 	// Unknown: the last swept block is dated over 60 s after the lender's clock, so its age is not known.
 	VerdictReason_VERDICT_REASON_HEAD_IN_FUTURE VerdictReason = 11
+	// Unknown, only in StreamVerdicts: the wallet was clean, and has awaited its evaluation for over 5 s. A proven event is
+	// still reported at once.
+	VerdictReason_VERDICT_REASON_STREAM_BEHIND VerdictReason = 12
 	// Unknown: claims reach the head, but it is older than max_head_age_ms.
 	VerdictReason_VERDICT_REASON_HEAD_TOO_OLD VerdictReason = 5
 	// Unknown: no claim that meets the policy covers the gaps, which precede the target.
@@ -121,6 +124,7 @@ var (
 		4:  "VERDICT_REASON_HEAD_UNCONFIRMED",
 		10: "VERDICT_REASON_SOURCE_UNCONFIRMED",
 		11: "VERDICT_REASON_HEAD_IN_FUTURE",
+		12: "VERDICT_REASON_STREAM_BEHIND",
 		5:  "VERDICT_REASON_HEAD_TOO_OLD",
 		6:  "VERDICT_REASON_HISTORY_UNCLAIMED",
 		7:  "VERDICT_REASON_TAIL_UNCLAIMED",
@@ -135,6 +139,7 @@ var (
 		"VERDICT_REASON_HEAD_UNCONFIRMED":    4,
 		"VERDICT_REASON_SOURCE_UNCONFIRMED":  10,
 		"VERDICT_REASON_HEAD_IN_FUTURE":      11,
+		"VERDICT_REASON_STREAM_BEHIND":       12,
 		"VERDICT_REASON_HEAD_TOO_OLD":        5,
 		"VERDICT_REASON_HISTORY_UNCLAIMED":   6,
 		"VERDICT_REASON_TAIL_UNCLAIMED":      7,
@@ -829,7 +834,7 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x12VERDICT_KIND_CLEAN\x10\x01\x12\x1d\n" +
 	"\x19VERDICT_KIND_EVENTS_FOUND\x10\x02\x12\x18\n" +
 	"\x14VERDICT_KIND_PENDING\x10\x03\x12\x18\n" +
-	"\x14VERDICT_KIND_UNKNOWN\x10\x04*\xae\x03\n" +
+	"\x14VERDICT_KIND_UNKNOWN\x10\x04*\xd0\x03\n" +
 	"\rVerdictReason\x12\x1e\n" +
 	"\x1aVERDICT_REASON_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bVERDICT_REASON_EVENT_PROVEN\x10\x01\x12\x19\n" +
@@ -838,7 +843,8 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x1fVERDICT_REASON_HEAD_UNCONFIRMED\x10\x04\x12%\n" +
 	"!VERDICT_REASON_SOURCE_UNCONFIRMED\x10\n" +
 	"\x12!\n" +
-	"\x1dVERDICT_REASON_HEAD_IN_FUTURE\x10\v\x12\x1f\n" +
+	"\x1dVERDICT_REASON_HEAD_IN_FUTURE\x10\v\x12 \n" +
+	"\x1cVERDICT_REASON_STREAM_BEHIND\x10\f\x12\x1f\n" +
 	"\x1bVERDICT_REASON_HEAD_TOO_OLD\x10\x05\x12$\n" +
 	" VERDICT_REASON_HISTORY_UNCLAIMED\x10\x06\x12!\n" +
 	"\x1dVERDICT_REASON_TAIL_UNCLAIMED\x10\a\x12\x1f\n" +
