@@ -6,15 +6,19 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
 
@@ -45,6 +49,53 @@ func BenchmarkSealAndFinalize(b *testing.B) {
 	}
 	b.ReportMetric(load.longestTick.Seconds()*1000, "ms/longest-tick")
 	b.ReportMetric(float64(load.state.Store.GetSizeBytes())/float64(load.state.View().LastSequence()), "disk-bytes/claim")
+}
+
+// BenchmarkUpgradeAndRestart migrates the spans of -retained claims of rules version 2, restarts the store, and times the
+// first verdicts, which have the distribution of the claims.
+func BenchmarkUpgradeAndRestart(b *testing.B) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	load := newStandardLoad(b)
+	for load.state.RulesVersion = 2; load.claimCount < max(*retainedCount, 100_000); {
+		load.applyBatch()
+	}
+	load.state.AdvanceClock(ticksPerWindow * 100)
+	load.measureUpgradeAndRestart()
+}
+
+func (l *standardLoad) measureUpgradeAndRestart() {
+	const migratedPerTick, verdictCount = 2048, 10_000
+	b, state := l.b, l.state
+	var tickTime, longestTick time.Duration
+	state.RulesVersion = statemachine.RulesVersion
+	for range state.View().LastSequence()/migratedPerTick + 1 {
+		duration := l.measureCall(func() { state.Tick(0) })
+		tickTime, longestTick = tickTime+duration, max(longestTick, duration)
+	}
+	b.ReportMetric(float64(tickTime)/float64(state.View().LastSequence()), "migration-ns/claim")
+	b.ReportMetric(longestTick.Seconds()*1000, "ms/longest-tick")
+
+	require.NoError(b, state.Store.Sync())
+	state.Restart(func() {})
+	evaluator := verdict.NewEvaluator(nil) // No event is revoked.
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 9}
+	durations := make([]time.Duration, verdictCount)
+	for i := range durations {
+		start := time.Now()
+		_, err := evaluator.Evaluate(b.Context(), state.View(), required, start, l.drawWallet())
+		durations[i] = time.Since(start)
+		require.NoError(b, err)
+	}
+	slices.Sort(durations)
+	for unit, index := range map[string]int{"p50": verdictCount / 2, "p99": verdictCount * 99 / 100, "max": verdictCount - 1} {
+		b.ReportMetric(durations[index].Seconds()*1000, "ms/verdict-"+unit)
+	}
+}
+
+// drawWallet has a Zipf exponent of 0.8, which the fifth power gives.
+func (l *standardLoad) drawWallet() common.Address {
+	return registrytest.DeriveWallet(int(scaleWalletCount * math.Pow(l.random.Float64(), 5)))
 }
 
 // drawStandardMemberCount follows the mix of workloads/standard.json.
@@ -92,8 +143,7 @@ func newStandardLoad(b *testing.B) *standardLoad {
 func (l *standardLoad) applyBatch() (claims []*claim.Claim) {
 	entries := l.state.BuildSealEntries(l.state.NewClaim(0, 9), claimsPerBatch, func(statement *claim.Claim) {
 		statement.Account = registrytest.DeriveWallet(^l.random.IntN(loadAccountCount))
-		// The fifth power gives a Zipf exponent of 0.8.
-		statement.Subject = new(registrytest.DeriveWallet(int(scaleWalletCount * math.Pow(l.random.Float64(), 5))))
+		statement.Subject = new(l.drawWallet())
 		statement.MemberCount, statement.WindowMs = drawStandardMemberCount(l.random), ticksPerWindow*100
 		claims = append(claims, statement)
 	})

@@ -69,6 +69,15 @@ func BenchmarkThirdPartyClaims(b *testing.B) {
 			state.AdvanceClock(1 << 20)
 			measureVerdicts(b, "final", state, required, func() {})
 			measureVerdicts(b, "after each new claim", state, required, func() { sealOneHeightClaims(state, required.Filter, 1, edit) })
+
+			definition, statement := state.NewSeriesDefinition(), state.NewSeriesClaim(0, state.Chain.Head())
+			definition.Filter, definition.FirstHeight, statement.Filter = required.Filter, new(uint64), required.Filter
+			state.MustApply(registry.EncodeAddSeries(definition))
+			state.Seal(statement)
+			state.AdvanceClock(registrytest.WindowMs)
+			if last := measureVerdicts(b, "clean", state, required, func() {}); last != nil {
+				requireVerdict(b, clean, noReason, last)
+			}
 		})
 	}
 }

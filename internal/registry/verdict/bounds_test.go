@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -38,6 +39,15 @@ var thirdPartyPatterns = map[string]claimEditor{
 			terms = append(terms, statement.Filter.Terms()[termIndex])
 		}
 		statement.Filter, _ = claim.NewFilter(terms) // The terms of a filter are valid.
+	},
+	"nested partial filter": func(_ uint64, statement *claim.Claim) {
+		statement.FromHeight, statement.Bond = 0, 2_000_000
+		statement.Filter, _ = claim.NewFilter(statement.Filter.Terms()[:1])
+	},
+	// No bound of a group excludes these from a search, so this is the worst case.
+	"alternating partial filters": func(index uint64, statement *claim.Claim) {
+		statement.FromHeight, statement.Bond = 0, 2_000_000
+		statement.Filter, _ = claim.NewFilter(statement.Filter.Terms()[index%2:][:1])
 	},
 }
 
@@ -220,4 +230,39 @@ func TestOwnPartialClaimsCountAfterThoseOfAThirdParty(t *testing.T) {
 	requireVerdict(t, clean, noReason, getVerdict(t, state, required))
 	actual, _ := readHistory(t, state, &required, registrytest.Borrower, 10)
 	require.True(t, actual.isComplete)
+}
+
+func TestLargeEvaluationsAreLimitedUnlessTheCallerLimitsThem(t *testing.T) {
+	const claimCount, maxLargeCount = 20_000, 8
+	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
+	state.AddBlocks(1)
+	required := &verdict.Policy{Filter: getNeverLiquidated(t)}
+	sealOneHeightClaims(state, required.Filter, claimCount, func(index uint64, statement *claim.Claim) {
+		thirdPartyPatterns["alternating partial filters"](index, statement)
+		statement.ThroughHeight = 0
+	})
+	evaluate := func(ctx context.Context, onYield func()) error {
+		_, err := evaluator.Evaluate(verdict.WithYield(ctx, func() error { onYield(); return nil }), state.View(), required, time.Now(), registrytest.Borrower)
+		return err
+	}
+	var totalYieldCount int
+	require.NoError(t, evaluate(t.Context(), func() { totalYieldCount++ }))
+	require.Greater(t, totalYieldCount, claimCount/128)
+	// Each evaluation starts the next when it is almost complete.
+	var nestEvaluations func(depth int)
+	nestEvaluations = func(depth int) {
+		if depth == maxLargeCount {
+			require.ErrorIs(t, evaluate(t.Context(), func() {}), verdict.ErrLargeEvaluation)
+			require.NoError(t, evaluate(verdict.WithoutSizeLimit(t.Context()), func() {}))
+			return
+		}
+		yieldCount := 0
+		require.NoError(t, evaluate(t.Context(), func() {
+			if yieldCount++; yieldCount == totalYieldCount-2 {
+				nestEvaluations(depth + 1)
+			}
+		}))
+		require.GreaterOrEqual(t, yieldCount, totalYieldCount-2)
+	}
+	nestEvaluations(0)
 }

@@ -17,7 +17,18 @@ const (
 	maxSmallSpanCount, maxLargeEvaluations = 1 << 14, 8
 )
 
-type yieldKey struct{}
+// ErrLargeEvaluation refuses an evaluation that needs much memory while too many others do. See WithoutSizeLimit.
+var ErrLargeEvaluation = apierror.New(apierror.Overloaded, "%d other requests are reading more than %d claims of a wallet", maxLargeEvaluations, maxSmallSpanCount)
+
+type (
+	yieldKey     struct{}
+	unlimitedKey struct{}
+)
+
+// WithoutSizeLimit exempts the Evaluator's calls under ctx from ErrLargeEvaluation. The caller bounds their concurrency.
+func WithoutSizeLimit(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unlimitedKey{}, true)
+}
 
 // WithYield makes the Evaluator's calls under ctx call yield several times a millisecond, and fail with its error.
 func WithYield(ctx context.Context, yield func() error) context.Context {
@@ -38,7 +49,7 @@ type evaluation struct {
 	yield     func() error
 	workCount int
 	// isLarge reports that the evaluation holds a unit of largeEvaluations.
-	isLarge bool
+	isLarge, isUnlimited bool
 
 	// These describe the selected wallet. spanCount includes the children of groups.
 	seriesSpans, walletSpans []span
@@ -66,7 +77,7 @@ func (e *Evaluator) beginEvaluation(ctx context.Context, view *registry.View, re
 	}
 	return &evaluation{
 		Evaluator: e, view: view, policy: required, reader: reader, allTerms: newFullTermSet(len(required.Filter.Terms())),
-		query: query, yield: yield, series: e.lastSeries.Load(),
+		query: query, yield: yield, series: e.lastSeries.Load(), isUnlimited: ctx.Value(unlimitedKey{}) != nil,
 	}, nil
 }
 
@@ -118,9 +129,9 @@ func (e *evaluation) loadChildren(parent *span) (_ []span, err error) {
 }
 
 func (e *evaluation) appendSpan(spans *[]span, stored *registry.Span) error {
-	if e.spanCount++; e.spanCount > maxSmallSpanCount && !e.isLarge {
+	if e.spanCount++; e.spanCount > maxSmallSpanCount && !e.isLarge && !e.isUnlimited {
 		if e.isLarge = e.largeEvaluations.TryAcquire(1); !e.isLarge {
-			return apierror.New(apierror.Overloaded, "%d other requests are reading more than %d claims of a wallet", maxLargeEvaluations, maxSmallSpanCount)
+			return ErrLargeEvaluation
 		}
 	}
 	*spans = append(*spans, span{Span: *stored})

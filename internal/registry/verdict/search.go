@@ -65,6 +65,16 @@ func (p *path) getTermFrontier(termIndex int) frontier {
 	return p.partials[termIndex].getEnd()
 }
 
+// lacksTermThrough reports whether the coverage of one of terms ends before height.
+func (p *path) lacksTermThrough(terms *termSet, height uint64) bool {
+	for termIndex := range terms.listTerms {
+		if p.getTermFrontier(termIndex).nextHeight <= height {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *span) getEnd() frontier {
 	return frontier{nextHeight: s.ThroughHeight + 1, lastTimestamp: s.ThroughTimestamp, hasCoverage: true}
 }
@@ -79,8 +89,8 @@ func (p *path) addSpan(added *span, termCount int, hasAllTerms bool) {
 			p.partials = make([]*partialSpan, termCount)
 		}
 		partial := &partialSpan{span: added}
-		for termIndex := range termCount {
-			if added.terms.hasTerm(termIndex) && added.ThroughHeight >= p.getTermFrontier(termIndex).nextHeight {
+		for termIndex := range added.terms.listTerms {
+			if added.ThroughHeight >= p.getTermFrontier(termIndex).nextHeight {
 				p.partials[termIndex] = partial
 			}
 		}
@@ -218,7 +228,7 @@ func (s *search) examineSpan(next *span) error {
 		return nil
 	}
 	terms, err := s.findTerms(next)
-	if err != nil || terms.isEmpty() {
+	if err != nil || !s.lacksTermThrough(terms, next.ThroughHeight) {
 		return err
 	}
 	isCoverage, err := s.isCoverage(next)

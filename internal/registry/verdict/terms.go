@@ -24,6 +24,17 @@ func (s *termSet) hasTerm(index int) bool { return s[index/64]&(1<<(index%64)) !
 
 func (s *termSet) isEmpty() bool { return *s == termSet{} }
 
+// listTerms yields the indexes in s in ascending order.
+func (s *termSet) listTerms(yield func(index int) bool) {
+	for word, terms := range s {
+		for ; terms != 0; terms &= terms - 1 {
+			if !yield(word*64 + bits.TrailingZeros64(terms)) {
+				return
+			}
+		}
+	}
+}
+
 // getFirstTerm returns the lowest index in s, which must not be empty.
 func (s *termSet) getFirstTerm() int {
 	word := slices.IndexFunc(s[:], func(terms uint64) bool { return terms != 0 })
