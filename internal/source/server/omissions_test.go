@@ -66,6 +66,22 @@ func TestProveEventsReturnsLastRemainingMatchOfEachTerm(t *testing.T) {
 	require.Equal(t, []ledger.Position{{LogIndex: 2}, {LogIndex: 0}}, fixture.verifyProofs(t, response.GetProofs()))
 }
 
+func TestProveEventsWithLatestOnlyReturnsOneProof(t *testing.T) {
+	fixture := newFixture(t, []ledger.Event{dataMatch, topicMatch, unrelated})
+	response, err := fixture.ProveEvents(t.Context(), &bcrv1.ProveEventsRequest{Scope: fixture.scope.ToProto(), LatestOnly: true})
+	require.NoError(t, err)
+	require.Equal(t, []ledger.Position{{LogIndex: 1}}, fixture.verifyProofs(t, response.GetProofs()))
+}
+
+func TestProveEventsStaysWithinTheLogIndexesOfASplitBlock(t *testing.T) {
+	fixture := newFixture(t, []ledger.Event{dataMatch, topicMatch, topicMatch, topicMatch})
+	scope := fixture.scope
+	scope.Subject, scope.FromLogIndex, scope.EndLogIndex = nil, 1, 3
+	response, err := fixture.ProveEvents(t.Context(), &bcrv1.ProveEventsRequest{Scope: scope.ToProto()})
+	require.NoError(t, err)
+	require.Equal(t, []ledger.Position{{LogIndex: 2}}, fixture.verifyProofs(t, response.GetProofs()))
+}
+
 func TestProveEventsRejectsInvalidRequest(t *testing.T) {
 	fixture := newFixture(t, nil, nil)
 	wholeChain, firstBlock := fixture.scope.ToProto(), fixture.scope.ToProto()
