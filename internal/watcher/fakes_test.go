@@ -70,10 +70,14 @@ type fakeSource struct {
 	chain         *ledgertest.Chain
 	isWithholding atomic.Bool
 	requestCount  atomic.Int64
+	// latestOnlyCount counts the requests with latest_only.
+	latestOnlyCount atomic.Int64
 }
 
 func (f *fakeSource) ProveEvents(_ context.Context, request *bcrv1.ProveEventsRequest) (*bcrv1.ProveEventsResponse, error) {
-	f.requestCount.Add(1)
+	if f.requestCount.Add(1); request.GetLatestOnly() {
+		f.latestOnlyCount.Add(1)
+	}
 	response := &bcrv1.ProveEventsResponse{}
 	scope, err := claim.ScopeFromProto(request.GetScope())
 	if err != nil || f.isWithholding.Load() {

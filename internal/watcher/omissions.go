@@ -26,6 +26,8 @@ type omissionFinder struct {
 	positions  claim.Positions
 	// excluded has the positions of the members and of the omissions that are stored, in ascending order.
 	excluded []ledger.Position
+	// isLatestOnly requests one proof from a block, instead of one for each term.
+	isLatestOnly bool
 }
 
 // readClaim reads a claim from any replica that has applied its seal. A status of open may be stale.
@@ -150,6 +152,7 @@ func (f *omissionFinder) proveBlock(ctx context.Context, height uint64) ([]*bcrv
 		Scope:              scope.ToEncodedProto(),
 		CheckpointHeight:   f.checkpoint.Height,
 		ExcludedLogIndexes: index.ListLogIndexes(f.excluded, height),
+		LatestOnly:         f.isLatestOnly,
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()

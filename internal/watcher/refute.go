@@ -22,6 +22,7 @@ func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
 	if finder.status != statusOpen {
 		return outcome{status: finder.status}
 	}
+	finder.isLatestOnly = true
 	proofs, err := finder.proveLatestOmissions(ctx)
 	if err != nil {
 		return outcome{err: err}

@@ -236,6 +236,16 @@ func TestLiquidationBehindASettlementBecomesEvidence(t *testing.T) {
 	}
 }
 
+func TestRefutationRequestsOneProofAndEvidenceRequestsOneForEachTerm(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.sealClaim(statusOpen, 4)
+		f.startWatcher()
+		f.requireOutcome(1, 1)
+		require.EqualValues(f, 1, f.source.latestOnlyCount.Load())
+		require.EqualValues(f, 3, f.source.requestCount.Load())
+	})
+}
+
 func TestRestartResumesAtTheOldestUnresolvedClaim(t *testing.T) {
 	for name, test := range map[string]struct {
 		change           func(*fixture)
