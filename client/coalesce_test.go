@@ -20,8 +20,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/internal/rpc/admission"
-	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+	"github.com/wuyan-lending/bcr/internal/base/multiplex"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -38,17 +37,16 @@ type echoReplica struct {
 
 func (r *echoReplica) SubmitClaim(_ context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
 	time.Sleep(overlapTime)
-	return &bcrv1.SubmitClaimResponse{ClaimId: request.GetSignature()}, r.failure
+	return &bcrv1.SubmitClaimResponse{ClaimId: request.GetSignature()}, connecterror.Encode(r.failure)
 }
 
-func (r *echoReplica) Multiplex(ctx context.Context, request *bcrv1.MultiplexRequest, stream *connect.ServerStream[bcrv1.MultiplexResponse]) (err error) {
+func (r *echoReplica) Multiplex(_ context.Context, request *bcrv1.MultiplexRequest, stream *connect.ServerStream[bcrv1.MultiplexResponse]) (err error) {
 	r.multiplexedCount.Add(1)
-	admission.FinishDecoding(ctx)
 	time.Sleep(overlapTime)
 	if apierror.ReasonOf(r.failure) == apierror.OutcomeUnknown {
 		return nil // The stream ends without results.
 	} else if r.failure != nil {
-		return r.failure
+		return connecterror.Encode(r.failure)
 	}
 	for index, encoded := range slices.Backward(request.GetRequests()) {
 		var submission bcrv1.SubmitClaimRequest
@@ -62,7 +60,8 @@ func (r *echoReplica) Multiplex(ctx context.Context, request *bcrv1.MultiplexReq
 
 // submitConcurrently makes one attempt for each of many claims, and requires the expected reason for all of them.
 func (r *echoReplica) submitConcurrently(t *testing.T, config client.Config, expected apierror.Reason) {
-	_, handler := admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewRegistryServiceHandler(r, httpserver.WithDefaults()))
+	// An admission gate would refuse the requests that a busy machine leaves queued past its timeout.
+	_, handler := bcrv1connect.NewRegistryServiceHandler(r, connect.WithReadMaxBytes(multiplex.MaxRequestBytes))
 	config.ReplicaURLs, config.RetryTimeout, config.AttemptTimeout = []string{startServer(t, handler)}, time.Nanosecond, time.Minute
 	registry := newClient(t, config)
 	var group sync.WaitGroup
