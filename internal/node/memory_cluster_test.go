@@ -38,9 +38,9 @@ type memoryCluster struct {
 	*testCluster
 	network memnet.Network
 	urls    []string
-	// stopReplica[i] shuts down the replica at urls[i].
-	stopReplica []func()
-	httpClient  *http.Client
+	// stopReplica[i] shuts down the replica at urls[i], and startReplica[i] starts it again.
+	stopReplica, startReplica []func()
+	httpClient                *http.Client
 }
 
 // runOnInjectedTime runs test in a synctest bubble. That needs a process of its own, because libraries keep channels and
@@ -76,12 +76,15 @@ func startMemoryCluster(t *testing.T, config node.Config) *memoryCluster {
 	config.Dial = func(ctx context.Context, _ uint64, address string) (net.Conn, error) {
 		return c.network.DialContext(ctx, "tcp", address)
 	}
-	for _, replica := range replicas {
+	c.stopReplica = make([]func(), len(replicas))
+	for index, replica := range replicas {
 		config := config
 		config.DataDirectory, config.FS = c.Layout.ReplicaDirectory(replica.ID), vfs.NewMem()
-		stop := load.StartTask(t.Context(), func(ctx context.Context) { assert.NoError(t, node.Run(ctx, config)) })
-		t.Cleanup(stop)
-		c.stopReplica = append(c.stopReplica, stop)
+		c.startReplica = append(c.startReplica, func() {
+			c.stopReplica[index] = load.StartTask(t.Context(), func(ctx context.Context) { assert.NoError(t, node.Run(ctx, config)) })
+			t.Cleanup(c.stopReplica[index])
+		})
+		c.startReplica[index]()
 	}
 	c.key, c.httpClient = devnettest.LoadFundedKey(t, c.Cluster), &http.Client{Transport: &http.Transport{DialContext: c.network.DialContext}}
 	c.client = c.newClient(client.Config{ReplicaURLs: c.urls, DialContext: c.network.DialContext, RetryTimeout: waitTimeout})

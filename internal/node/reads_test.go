@@ -12,9 +12,11 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/node"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 func TestGetBodyReturnsTheCompressedMembers(t *testing.T) {
@@ -206,6 +208,31 @@ func TestReplicaWithoutAQuorumServesOnlyWeakReads(t *testing.T) {
 	require.NoError(t, readClaim(&bcrv1.Consistency{Level: &bcrv1.Consistency_Stale{Stale: true}}))
 	require.NoError(t, readClaim(&bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: sealed.GetCommitIndex()}}))
 	require.True(t, apierror.IsRetryable(readClaim(&bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: 1 << 40}})))
+}
+
+func TestReadThatAReplicaCannotServeIsRefusedWithoutWaiting(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		replica := bcrv1connect.NewRegistryServiceClient(cluster.httpClient, cluster.urls[0])
+		requireRefusal := func(expected apierror.Reason, consistency *bcrv1.Consistency) {
+			startTime := time.Now()
+			_, err := replica.GetRegistry(t.Context(), &bcrv1.GetRegistryRequest{Consistency: consistency})
+			requireReason(t, expected, connecterror.Decode(err))
+			require.Less(t, time.Since(startTime), 10*time.Millisecond) // A few round trips of memnet.
+		}
+		futureIndex := &bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: 1 << 40}}
+		for _, stop := range cluster.stopReplica[2:] {
+			stop()
+		}
+		time.Sleep(2 * time.Second)
+		requireRefusal(apierror.NoQuorum, futureIndex)
+
+		cluster.stopReplica[0]()
+		cluster.startReplica[0]()
+		time.Sleep(time.Second)
+		for _, consistency := range []*bcrv1.Consistency{nil, futureIndex, {Level: &bcrv1.Consistency_MinCommitIndex{}}, {Level: &bcrv1.Consistency_Stale{Stale: true}}} {
+			requireRefusal(apierror.Recovering, consistency)
+		}
+	})
 }
 
 func TestGetBlockTimesConvertsBetweenHeightsAndTimes(t *testing.T) {
