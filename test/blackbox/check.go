@@ -14,8 +14,10 @@ import (
 type checker struct {
 	report
 	state
-	operations []*operation
-	chain      *chain
+	// operations lacks the requests for head confirmations.
+	operations    []*operation
+	chain         *chain
+	confirmations confirmations
 
 	replicaCount int
 	// requiresSweep means that the sweep threshold was positive in every reading.
@@ -35,6 +37,8 @@ type checker struct {
 	bodies map[string][]byte
 	// attempts has the attempts of each write, by getWriteKey.
 	attempts map[string][]*operation
+	// upgradeTimes has the time at which each replica first reported its last release, if it reported another before.
+	upgradeTimes map[int]time.Duration
 	// knownIndex is the highest commit index that any response had shown at each time.
 	knownIndex timeline[time.Duration, uint64]
 }
@@ -48,16 +52,26 @@ func checkHistory(operations []*operation) (*report, error) {
 	c := &checker{
 		report:            report{map[rule]int{}, map[rule][]string{}, map[string]int{}},
 		state:             newState(),
-		operations:        operations,
 		chain:             groundTruth,
 		requiresSweep:     true,
 		attempts:          map[string][]*operation{},
 		seriesDefinitions: map[uint64]*bcrv1.SeriesDefinition{},
 		seriesSpans:       map[uint64][]span{},
 		bodies:            map[string][]byte{},
+		upgradeTimes:      map[int]time.Duration{},
 		windowStarts:      map[string]uint64{},
 	}
+	var confirmationProbes []*operation
+	for i, op := range operations {
+		op.line = i + 1
+		if _, ok := op.Request.Message.(*bcrv1.ConfirmHeadRequest); ok {
+			confirmationProbes = append(confirmationProbes, op)
+		} else {
+			op.index, c.operations = len(c.operations), append(c.operations, op)
+		}
+	}
 	c.indexOperations()
+	c.indexConfirmations(confirmationProbes)
 	for _, decision := range c.mergeFeeds() {
 		c.applyDecision(decision)
 	}
@@ -75,8 +89,8 @@ func checkHistory(operations []*operation) (*report, error) {
 
 func (c *checker) indexOperations() {
 	var readings []*operation
-	for i, op := range c.operations {
-		op.line = i + 1
+	versions := map[int]string{}
+	for _, op := range c.operations {
 		c.coverage[describeOutcome(op)]++
 		c.coverage["protocol "+protocolNames[op.Protocol]]++
 		c.replicaCount = max(c.replicaCount, op.Replica+1)
@@ -107,6 +121,11 @@ func (c *checker) indexOperations() {
 			}
 		case *bcrv1.GetBodyResponse:
 			c.bodies[op.Request.Message.(*bcrv1.GetBodyRequest).GetClaimId()] = response.GetBody()
+		case *bcrv1.GetReplicaStatusResponse:
+			if previous, ok := versions[op.Replica]; ok && previous != response.GetVersion() {
+				c.upgradeTimes[op.Replica] = op.Start
+			}
+			versions[op.Replica] = response.GetVersion()
 		case *bcrv1.SignerSet:
 			c.genesisSigners = response
 		}

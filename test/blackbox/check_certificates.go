@@ -159,7 +159,7 @@ func (c *checker) checkCertifiedVerdict(op *operation, policy *bcrv1.CertifiedPo
 
 // hasSupersededSigners reports whether the first certificate that was requested after op has later signers than books.
 func (c *checker) hasSupersededSigners(op *operation, books []*bcrv1.Certificate) bool {
-	for _, later := range c.operations[op.line:] {
+	for _, later := range c.operations[op.index+1:] {
 		if response, ok := later.Response.Message.(*bcrv1.CertifyVerdictResponse); ok && later.Start > op.End {
 			return response.GetCertificate().GetSignerSet().GetSequence() > books[0].GetSignerSet().GetSequence()
 		}

@@ -29,7 +29,7 @@ func isProbe(op *operation) bool {
 func (c *checker) findOutages() []outage {
 	probeStarts := make([]timeline[time.Duration, time.Duration], c.replicaCount)
 	for _, op := range c.operations {
-		if isProbe(op) {
+		if isProbe(op) && op.Replica >= 0 {
 			probeStarts[op.Replica] = probeStarts[op.Replica].appendValue(op.End, op.Start)
 		}
 	}

@@ -28,7 +28,7 @@ type state struct {
 	totals           timeline[uint64, claimTotals]
 	// checkpoints has the checkpoints that seals and GetRegistry name, by height.
 	checkpoints map[uint64]*bcrv1.Checkpoint
-	// seriesClaims has the claims of every series, in ascending order of their first height.
+	// seriesClaims has the claims of every series, in ascending order of series id, and then of their start.
 	seriesClaims []*claimState
 	// seriesClaimsByEvent has those in whose scope an event is.
 	seriesClaimsByEvent map[*event][]*claimState
@@ -84,9 +84,24 @@ func (s *claimState) getHeights() heightRange {
 	return heightRange{s.getScope().GetFromHeight(), s.getScope().GetThroughHeight()}
 }
 
+// getBoundaries returns the start and the end of the claim's scope.
+func (s *claimState) getBoundaries() (from, end boundary) {
+	scope := s.getScope()
+	from, end = boundary{scope.GetFromHeight(), scope.GetFromLogIndex()}, boundary{scope.GetThroughHeight(), scope.GetEndLogIndex()}
+	if end.logIndex == 0 {
+		end.height++
+	}
+	return from, end
+}
+
 // selectEvents returns the events in the scope of claim.
 func (c *checker) selectEvents(claim *claimState) []*event {
-	return c.chain.selectMatches(claim.getScope().GetSubject(), decodeFilter(claim.encodedFilter), claim.getHeights())
+	from, end := claim.getBoundaries()
+	return slices.DeleteFunc(c.chain.selectMatches(claim.getScope().GetSubject(), decodeFilter(claim.encodedFilter), claim.getHeights()),
+		func(item *event) bool {
+			start := boundary{item.height, item.logIndex}
+			return start.compare(from) < 0 || start.compare(end) >= 0
+		})
 }
 
 // isSealedAt is false for a nil claim.

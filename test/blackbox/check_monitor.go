@@ -124,20 +124,31 @@ func (c *checker) checkChange(op *operation, wallet *monitoredWallet, change *bc
 func (c *checker) checkMonitoredBook(op *operation, m *monitor, start time.Duration, sampled []*monitoredWallet) {
 	required := c.boundRequiredEnd(m.request.GetPolicy(), start, m.index)
 	var missed, falselyClean []string
+	var cleanAddress string
 	for address, wallet := range m.wallets {
 		latest, reported := wallet.findLatestProven(m.index), wallet.lastChange.GetEvent()
 		if wallet.lastChange == nil || latest != nil && (reported == nil || latest.comparePosition(reported.GetPosition()) != 0) {
 			missed = append(missed, address)
 		}
-		if wallet.lastChange.GetKind() == kindClean && c.hasEventBelow(wallet.matches, required.lower) {
-			falselyClean = append(falselyClean, address)
+		if wallet.lastChange.GetKind() == kindClean {
+			cleanAddress = max(cleanAddress, address)
+			if c.hasEventBelow(wallet.matches, required.lower) {
+				falselyClean = append(falselyClean, address)
+			}
 		}
+	}
+	if cleanAddress != "" {
+		e := c.evaluatePolicy(cleanAddress, m.request.GetPolicy(), m.index)
+		c.checkCleanIsConfirmed(op, start, e.boundSweptEnd().upper)
 	}
 	c.expect(ruleStreamMissesNone, op, len(missed) == 0, "%d wallets lack their latest event: %.200s", len(missed), fmt.Sprint(missed))
 	c.expect(ruleCleanIsTrue, op, len(falselyClean) == 0, "%.200s have a matching event below height %d", fmt.Sprint(falselyClean), required.lower)
 	for _, wallet := range sampled {
 		if reason := wallet.lastChange.GetReason(); reason != reasonEventProven {
 			e := c.evaluatePolicy(wallet.address, m.request.GetPolicy(), m.index)
+			if reason == reasonSourceUnconfirmed {
+				c.checkUnconfirmed(op, start, e, required)
+			}
 			c.expect(ruleStreamVerdict, op,
 				e.allowsReason(reason, required, e.boundSweptEnd()) || reason == reasonSourceUnconfirmed ||
 					reason == reasonHeadUnconfirmed && op.End-start >= defaultMaxLag,

@@ -8,20 +8,30 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+const maxSeriesMatchCount = 4000
+
 // applySeriesSeal checks a claim against its series, and adds it to c.seriesClaims.
 func (c *checker) applySeriesSeal(claim *claimState) {
 	signed, index, heights := claim.seal.GetClaim(), claim.seal.GetSealIndex(), claim.getHeights()
 	definition := c.seriesDefinitions[claim.seal.GetSeriesId()]
-	overlaps := slices.ContainsFunc(c.listSpans(c.seriesClaims, index), func(other span) bool {
-		return other.seal.GetSeriesId() == claim.seal.GetSeriesId() && other.from <= heights.through && heights.from <= other.through
+	from, end := claim.getBoundaries()
+	overlaps := slices.ContainsFunc(c.seriesClaims, func(other *claimState) bool {
+		otherFrom, otherEnd := other.getBoundaries()
+		return other.seal.GetSeriesId() == claim.seal.GetSeriesId() && otherFrom.compare(end) < 0 && from.compare(otherEnd) < 0 &&
+			c.findStage(other, index) != stageAbsent
 	})
+	if from.logIndex != 0 || end.logIndex != 0 {
+		c.coverage["series claims of a part of a block"]++
+	}
 	c.expect(ruleSeriesSeal, nil,
-		!overlaps && signed.GetScope().GetSubject() == "" && heights.through <= claim.seal.GetCheckpoint().GetHeight() &&
+		!overlaps && signed.GetMemberCount() <= maxSeriesMatchCount && signed.GetScope().GetSubject() == "" && heights.through <= claim.seal.GetCheckpoint().GetHeight() &&
 			signed.GetBond() == definition.GetBond() && signed.GetWindowMs() == definition.GetWindowMs() &&
 			bytes.Equal(claim.encodedFilter, encodeFilter(definition.GetFilter())),
 		"claim %s of heights %v does not fit its series; it overlaps another: %t", claim.seal.GetClaimId(), heights, overlaps)
-	position, _ := slices.BinarySearchFunc(c.seriesClaims, heights.from,
-		func(other *claimState, from uint64) int { return cmp.Compare(other.getHeights().from, from) })
+	position, _ := slices.BinarySearchFunc(c.seriesClaims, from, func(other *claimState, from boundary) int {
+		otherFrom, _ := other.getBoundaries()
+		return cmp.Or(cmp.Compare(other.seal.GetSeriesId(), claim.seal.GetSeriesId()), otherFrom.compare(from))
+	})
 	c.seriesClaims = slices.Insert(c.seriesClaims, position, claim)
 	if slices.Contains(c.readings.getLast().GetDesignatedAccounts().GetKeepers(), signed.GetAuthorization().GetAccount()) {
 		c.expect(ruleKeeperHonest, nil, !claim.isFalse, "claim %s omits an event", claim.seal.GetClaimId())
@@ -57,14 +67,17 @@ func (c *checker) checkWalletHistory(op *operation, request *bcrv1.GetHistoryReq
 	e := c.evaluatePolicy(request.GetWallet(), request.GetPolicy(), op.getCommitIndex())
 	all := heightRange{e.heights.from, maxHeight}
 	complete := subtractRanges(all, findGaps(selectStage(e.eligible, stageFinal), all, e.terms...))
-	var actual, expected []*event
+	var actual []*event
 	for _, item := range response.GetEvents() {
 		actual = append(actual, c.chain.findEvent(item.GetEvent()))
 	}
-	for _, heights := range complete {
-		expected = append(expected, c.chain.selectMatches(request.GetWallet(), e.terms, heights)...)
-	}
-	expected = slices.DeleteFunc(expected, func(item *event) bool { return c.mayBeConcealed(item) && !slices.Contains(actual, item) })
+	expected := slices.DeleteFunc(c.chain.selectMatches(request.GetWallet(), e.terms, all), func(item *event) bool {
+		isComplete := slices.ContainsFunc(complete, func(heights heightRange) bool { return heights.from <= item.height && item.height <= heights.through })
+		if op.Start < c.upgradeTimes[op.Replica] && !slices.Contains(actual, item) { // v0.3.0 lists only the members of final claims.
+			return !isComplete || c.mayBeConcealed(item)
+		}
+		return (!isComplete || c.mayBeConcealed(item)) && !c.isAnyProvenAt(request.GetWallet(), e.terms, []*event{item}, op.getCommitIndex())
+	})
 	c.expect(ruleHistoryRead, op,
 		slices.Equal(convertRanges(response.GetCompleteRanges()), complete) && slices.Equal(actual, expected) &&
 			response.GetEventCount() == uint64(len(actual)),

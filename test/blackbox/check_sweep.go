@@ -72,6 +72,7 @@ func (s *claimState) matchesRecord(record sweepRecord, filter []byte) bool {
 	return bytes.Equal(filter, s.encodedFilter) && record == sweepRecord{
 		memberCount: uint64(s.seal.GetClaim().GetMemberCount()), sequence: s.seal.GetSequence(),
 		sealIndex: s.seal.GetSealIndex(), fromHeight: scope.GetFromHeight(), throughHeight: scope.GetThroughHeight(),
+		fromLogIndex: uint64(scope.GetFromLogIndex()), endLogIndex: uint64(scope.GetEndLogIndex()),
 		subject: scope.GetSubject(), filterID: record.filterID, deadlineClockMs: record.deadlineClockMs,
 	}
 }
@@ -99,7 +100,7 @@ func (c *checker) checkSweepProgress(op *operation, response *bcrv1.StreamSweepR
 // findMaxIndex bounds the commit index that any replica had applied when op ended, by the next linearizable read.
 // A stream that is catching up reports a lower index than its replica's.
 func (c *checker) findMaxIndex(op *operation) uint64 {
-	for _, later := range c.operations[op.line:] {
+	for _, later := range c.operations[op.index+1:] {
 		if consistency, isRead := later.getConsistency(); isRead && consistency == nil &&
 			later.isSuccess() && later.Start > op.End {
 			return later.getCommitIndex()

@@ -15,8 +15,8 @@ import (
 
 // recordedHistoryPath is a run without faults. To record it again:
 //
-//	bcr dev --watchers 0 --sweep-threshold 0 --source-arg=--{blocks=20,events-per-block=30,wallets=40,liquidated-share=0.5,block-interval=200ms}
-//	go run . -duration 7s -rate 9 -blocks 10 -wallets 60 && gunzip < history.jsonl.gz | gzip -9 > testdata/history.jsonl.gz
+//	bcr dev --gateways 1 --watchers 0 --sweep-threshold 0 --source-arg=--{blocks=20,events-per-block=30,wallets=40,liquidated-share=0.5,block-interval=200ms}
+//	go run . -duration 7s -rate 9 -blocks 10 -wallets 60 -seed 2 && gunzip < history.jsonl.gz | gzip -9 > testdata/history.jsonl.gz
 const recordedHistoryPath = "testdata/history.jsonl.gz"
 
 // tampering is applied to each operation of the recorded history.
@@ -24,12 +24,16 @@ type tampering func(*operation)
 
 var readRecordedHistory = sync.OnceValues(func() ([]*operation, error) { return readHistory(recordedHistoryPath) })
 
-func checkTamperedHistory(t *testing.T, tamper tampering) *report {
+// checkTamperedHistory replaces the recorded requests for head confirmations with probes, if there are any.
+func checkTamperedHistory(t *testing.T, tamper tampering, probes ...*operation) *report {
 	t.Helper()
 	recorded, err := readRecordedHistory()
 	require.NoError(t, err)
-	var operations []*operation
+	operations := probes
 	for _, original := range recorded {
+		if _, ok := original.Request.Message.(*bcrv1.ConfirmHeadRequest); ok && len(probes) > 0 {
+			continue
+		}
 		op := new(*original)
 		op.Request.Message, op.Response.Message = proto.Clone(op.Request.Message), proto.Clone(op.Response.Message)
 		tamper(op)
@@ -341,6 +345,11 @@ func TestCompoundRulesDetectEachDefect(t *testing.T) {
 			}
 		})},
 		{"sealed claim refused", ruleValidAccepted, refuseResponses[*bcrv1.SubmitClaimResponse](bcrv1.Reason_REASON_INSUFFICIENT_FUNDS, false)},
+		{"seal after a conclusive refusal", ruleRefusalHolds, func(op *operation) {
+			if op.Replica == 3 && op.isSuccess() && getWriteKey(op) != "" {
+				op.Response.Message, op.Error = &bcrv1.ErrorDetail{Reason: bcrv1.Reason_REASON_OUTCOME_UNKNOWN, Conclusive: true}, "refused"
+			}
+		}},
 		{"unnamed series", ruleVerdictCoverage, editCoverage(func(coverage *bcrv1.Coverage) { coverage.SeriesIds = nil })},
 		{"overstated final height", ruleVerdictHeights, editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.FinalHeight++ })},
 		{"CLEAN without its tail", ruleVerdictRead, editCleanVerdicts(func(verdict *bcrv1.Verdict) { *verdict.RequiredHeight = *verdict.SweptHeight + 1 })},

@@ -158,6 +158,9 @@ func (c *checker) checkVerdict(op *operation, wallet string, policy *bcrv1.Polic
 	if verdict.GetKind() == kindClean {
 		end := max(required.lower, sweptEnd, e.heights.through+1)
 		c.expect(ruleCleanIsTrue, op, !c.hasEventBelow(matches, end), "%s has a matching event below height %d", wallet, end)
+		if !hasThroughHeight(policy) {
+			c.checkCleanIsConfirmed(op, op.Start, sweptEnd)
+		}
 	}
 	// Only the policies with a now_timestamp are past max_head_age.
 	isHeadTooOld := policy.GetNowTimestamp() != 0
@@ -166,8 +169,9 @@ func (c *checker) checkVerdict(op *operation, wallet string, policy *bcrv1.Polic
 	switch {
 	case reason == reasonEventProven || verdict.GetEvent() != nil || c.isAnyProvenAt(wallet, e.terms, matches, index):
 		isJustified = reason == reasonEventProven && c.isProvenMatch(wallet, matches, verdict, index)
-	case reason == reasonSourceUnconfirmed: // A replica that has just restarted has no confirmation.
+	case reason == reasonSourceUnconfirmed:
 		isJustified = !hasThroughHeight(policy)
+		c.checkUnconfirmed(op, op.Start, e, required)
 	case reason == reasonHeadUnconfirmed:
 		isJustified = !hasThroughHeight(policy) && (consistency != nil || op.End-op.Start >= getMaxLag(policy))
 	case isHeadTooOld && reason != reasonHistoryUnclaimed && reason != reasonTailUnclaimed:

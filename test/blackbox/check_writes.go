@@ -12,7 +12,7 @@ import (
 )
 
 // checkAttempts checks the write key, which took effect at index. One of its attempts must be valid, not
-// refused, and sent before index was known to be committed; and none may have got a stored refusal.
+// refused, and sent before index was known to be committed; and none may have got a stored or conclusive refusal.
 func (c *checker) checkAttempts(key string, index uint64) {
 	attempts := c.attempts[key]
 	if len(attempts) == 0 {
@@ -21,8 +21,10 @@ func (c *checker) checkAttempts(key string, index uint64) {
 	hasCause := slices.ContainsFunc(attempts, func(op *operation) bool {
 		return op.Forgery == "" && !op.isRefusal() && c.knownIndex.getAt(op.Start) < index
 	})
-	hasStoredRefusal := slices.ContainsFunc(attempts, func(op *operation) bool { return op.getErrorDetail().GetStored() })
-	c.expect(ruleRefusalHolds, attempts[0], hasCause && !hasStoredRefusal, "write %s took effect at %d", key, index)
+	hasConclusiveRefusal := slices.ContainsFunc(attempts, func(op *operation) bool {
+		return op.getErrorDetail().GetStored() || op.getErrorDetail().GetConclusive()
+	})
+	c.expect(ruleRefusalHolds, attempts[0], hasCause && !hasConclusiveRefusal, "write %s took effect at %d", key, index)
 }
 
 // checkErrors checks that failures are explicit. A timeout is excused if a probe of the replica failed meanwhile.

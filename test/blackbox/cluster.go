@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,9 +53,14 @@ type method[Request, Response proto.Message] func(registry, context.Context, Req
 
 // cluster holds the clients, and records their operations. It is safe for concurrent use.
 type cluster struct {
-	replicas  [][len(protocolNames)]registry
-	source    bcrv1connect.SourceServiceClient
-	startTime time.Time
+	replicas [][len(protocolNames)]registry
+	gateways [][len(protocolNames)]registry
+	// gatewayURLs and httpClient serve the readiness probes of the gateways.
+	gatewayURLs        []string
+	httpClient         *http.Client
+	sources            []bcrv1connect.SourceServiceClient
+	sourceRequestCount atomic.Uint64
+	startTime          time.Time
 	// recentIndex is the commit index of the latest successful response, other than of StreamSweep.
 	recentIndex  atomic.Uint64
 	lastStreamID atomic.Uint64
@@ -64,7 +70,8 @@ type cluster struct {
 	operations []*operation
 }
 
-func connectCluster(genesisPath, sourceURL string) (*cluster, error) {
+func connectCluster(cfg config) (*cluster, error) {
+	genesisPath := cfg.genesisPath
 	content, err := os.ReadFile(genesisPath)
 	if err != nil {
 		return nil, fmt.Errorf("read -genesis: %w", err)
@@ -85,19 +92,35 @@ func connectCluster(genesisPath, sourceURL string) (*cluster, error) {
 	}
 	http1, http2 := newHTTP1Client(roots), newHTTP2Client(roots)
 	fastClient := fastVerdictClient{verdicts: newHTTP1Client(roots), others: http1}
-	c := &cluster{source: bcrv1connect.NewSourceServiceClient(http2, sourceURL), startTime: time.Now()}
+	connectProtocols := func(url string) [len(protocolNames)]registry {
+		return [...]registry{
+			newRegistry(http2, url),
+			newRegistry(http2, url, connect.WithGRPC()),
+			newRegistry(http2, url, connect.WithProtoJSON()),
+			newRegistry(http1, url, connect.WithProtoJSON()),
+			newRegistry(fastClient, url),
+		}
+	}
+	c := &cluster{gatewayURLs: splitURLs(cfg.gatewayURLs), httpClient: http2, startTime: time.Now()}
 	for _, replica := range genesis.Replicas {
-		c.replicas = append(c.replicas, [...]registry{
-			newRegistry(http2, replica.ClientURL),
-			newRegistry(http2, replica.ClientURL, connect.WithGRPC()),
-			newRegistry(http2, replica.ClientURL, connect.WithProtoJSON()),
-			newRegistry(http1, replica.ClientURL, connect.WithProtoJSON()),
-			newRegistry(fastClient, replica.ClientURL),
-		})
+		c.replicas = append(c.replicas, connectProtocols(replica.ClientURL))
+	}
+	for _, url := range c.gatewayURLs {
+		c.gateways = append(c.gateways, connectProtocols(url))
+	}
+	for _, url := range splitURLs(cfg.sourceURLs) {
+		c.sources = append(c.sources, bcrv1connect.NewSourceServiceClient(http2, url))
+	}
+	if len(c.sources) == 0 {
+		return nil, errors.New("-source has no URL")
 	}
 	signers := &bcrv1.SignerSet{Signers: slices.Sorted(maps.Values(genesis.Signers))}
 	c.endOperation(endpoint{cluster: c, replica: sourceIndex}.beginOperation(signers), signers, nil)
 	return c, nil
+}
+
+func splitURLs(list string) []string {
+	return strings.FieldsFunc(list, func(character rune) bool { return character == ',' })
 }
 
 func newHTTP1Client(roots *x509.CertPool) *http.Client {
@@ -167,7 +190,12 @@ type endpoint struct {
 	forgery  string
 }
 
-func (e endpoint) getClient() registry { return e.cluster.replicas[e.replica][e.protocol] }
+func (e endpoint) getClient() registry {
+	if e.replica <= firstGatewayIndex {
+		return e.cluster.gateways[firstGatewayIndex-e.replica][e.protocol]
+	}
+	return e.cluster.replicas[e.replica][e.protocol]
+}
 
 func (e endpoint) beginOperation(request proto.Message) *operation {
 	return &operation{
@@ -193,7 +221,7 @@ func sendOnce[Request, Response proto.Message](
 	return response, op
 }
 
-// sendWithRetry resends request to each replica in turn until the answer is definitive or ctx ends.
+// sendWithRetry sends request to an endpoint, and then to each replica in turn until the answer is definitive or ctx ends.
 func sendWithRetry[Request, Response proto.Message](
 	ctx context.Context, to endpoint, call method[Request, Response], request Request,
 ) Response {
@@ -202,7 +230,7 @@ func sendWithRetry[Request, Response proto.Message](
 		if op.isDefinitive() || !sleepFor(ctx, delay) {
 			return response
 		}
-		to.replica = (to.replica + 1) % len(to.cluster.replicas)
+		to.replica = max(to.replica+1, 0) % len(to.cluster.replicas)
 	}
 }
 
@@ -224,6 +252,29 @@ func (c *cluster) probeReplica(ctx context.Context, replica int) {
 		sendOnce(probeContext, to, registry.GetReplicaStatus, &bcrv1.GetReplicaStatusRequest{})
 		cancel()
 	}
+}
+
+// probeGateway records the gateway's /readyz in the form of a replica's status, until ctx ends.
+func (c *cluster) probeGateway(ctx context.Context, gateway int) {
+	for sleepFor(ctx, retryInterval/2) {
+		op := endpoint{cluster: c, replica: firstGatewayIndex - gateway}.beginOperation(&bcrv1.GetReplicaStatusRequest{})
+		isReady, err := c.getReadiness(ctx, c.gatewayURLs[gateway])
+		c.endOperation(op, &bcrv1.GetReplicaStatusResponse{Ready: isReady}, err)
+	}
+}
+
+func (c *cluster) getReadiness(ctx context.Context, url string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
+	if err != nil {
+		return false, err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return false, err
+	}
+	return response.StatusCode == http.StatusOK, response.Body.Close()
 }
 
 // sleepFor returns false if ctx ends before duration elapses.

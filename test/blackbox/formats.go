@@ -206,8 +206,12 @@ func packPositions(members []*event) []byte {
 type sweepRecord struct {
 	memberCount, sequence, sealIndex, filterID uint64
 	fromHeight, throughHeight, deadlineClockMs uint64
+	fromLogIndex, endLogIndex                  uint64
 	subject                                    string
 }
+
+// splitRecordFlag, in the first varint of a sweep record, announces its log indexes.
+const splitRecordFlag = 1 << 20
 
 // decodeSweepRecords decodes the records that follow previous. It reports false if packed is malformed.
 func decodeSweepRecords(packed []byte, previous sweepRecord) (records []sweepRecord, isValid bool) {
@@ -225,9 +229,12 @@ func decodeSweepRecords(packed []byte, previous sweepRecord) (records []sweepRec
 			previous = sweepRecord{}
 		}
 		record := sweepRecord{
-			memberCount: header / 4, sequence: readDelta(previous.sequence), sealIndex: readDelta(previous.sealIndex),
+			memberCount: header &^ splitRecordFlag / 4, sequence: readDelta(previous.sequence), sealIndex: readDelta(previous.sealIndex),
 			filterID: readVarint(), fromHeight: readVarint(), throughHeight: readDelta(previous.throughHeight),
 			deadlineClockMs: readDelta(previous.deadlineClockMs),
+		}
+		if header&splitRecordFlag != 0 {
+			record.fromLogIndex, record.endLogIndex = readVarint(), readVarint()
 		}
 		if hasSubject {
 			if len(packed) < common.AddressLength {
@@ -282,11 +289,16 @@ func computeClaimID(claim *bcrv1.Claim) string {
 	}
 	const fieldTypes = "bytes32 sourceId,uint64 fromHeight,uint64 throughHeight,bool hasSubject,address subject," +
 		"bytes32 filterHash,uint64 bond,uint64 windowMs,uint32 memberCount,bytes32 membersRoot"
-	return hashTypedData("Claim", fieldTypes, claim.GetAuthorization(),
+	typeName, logIndexTypes, logIndexes := "Claim", "", []byte(nil)
+	if scope.GetFromLogIndex() != 0 || scope.GetEndLogIndex() != 0 {
+		typeName, logIndexTypes = "SplitClaim", ",uint32 fromLogIndex,uint32 endLogIndex"
+		logIndexes = slices.Concat(encodeWord(uint64(scope.GetFromLogIndex())), encodeWord(uint64(scope.GetEndLogIndex())))
+	}
+	return hashTypedData(typeName, fieldTypes+logIndexTypes, claim.GetAuthorization(),
 		parseWord(scope.GetSourceId()), encodeWord(scope.GetFromHeight()), encodeWord(scope.GetThroughHeight()),
 		encodeWord(hasSubject), parseWord(scope.GetSubject()), hashBytes(encodeFilter(scope.GetFilter())),
 		encodeWord(claim.GetBond()), encodeWord(claim.GetWindowMs()),
-		encodeWord(uint64(claim.GetMemberCount())), parseWord(claim.GetMembersRoot()))
+		encodeWord(uint64(claim.GetMemberCount())), parseWord(claim.GetMembersRoot()), logIndexes)
 }
 
 func computeTransferID(transfer *bcrv1.Transfer) string {

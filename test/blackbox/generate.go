@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
+	"google.golang.org/protobuf/proto"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -45,6 +46,15 @@ func pickElement[Element any](random *rand.Rand, elements []Element) Element {
 
 func (s *scenario) pickEndpoint() endpoint {
 	return endpoint{cluster: s.cluster, replica: s.random.IntN(len(s.replicas)), protocol: s.random.IntN(len(protocolNames))}
+}
+
+// pickWriteEndpoint returns a gateway for half of the claims, if there is one.
+func (s *scenario) pickWriteEndpoint(request proto.Message) endpoint {
+	to := s.pickEndpoint()
+	if _, isClaim := request.(*bcrv1.SubmitClaimRequest); isClaim && len(s.gateways) > 0 && s.random.IntN(2) == 0 {
+		to.replica = firstGatewayIndex - s.random.IntN(len(s.gateways))
+	}
+	return to
 }
 
 func (s *scenario) pickConsistency() *bcrv1.Consistency {

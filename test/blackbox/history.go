@@ -22,8 +22,10 @@ import (
 
 // operation is one attempt of a request, or one message of a stream.
 type operation struct {
-	// Replica is the index of the replica in genesis, or sourceIndex.
+	// Replica is the index of the replica in genesis, sourceIndex, or firstGatewayIndex less the index of a gateway.
 	Replica int `json:"replica"`
+	// Source is the index of the source that a ConfirmHead request went to.
+	Source int `json:"source,omitempty"`
 	// Protocol is an index of protocolNames.
 	Protocol int `json:"protocol,omitempty"`
 	// StreamID is shared by the messages of one StreamSweep call, or of one subscriber of StreamVerdicts.
@@ -40,12 +42,15 @@ type operation struct {
 	// IsServerError means that the server sent Error, not the transport.
 	IsServerError bool `json:"is_server_error,omitempty"`
 
-	// line is the line number in the history file.
-	line int
+	// line is the line number in the history file, and index that in checker.operations.
+	line, index int
 }
 
 // sourceIndex is the Replica of a request to the source, and of the signers of the genesis file.
 const sourceIndex = -1
+
+// firstGatewayIndex is the Replica of a request to the first gateway.
+const firstGatewayIndex = -2
 
 func (o *operation) isSuccess() bool { return o.Error == "" }
 

@@ -7,13 +7,16 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -68,6 +71,12 @@ func runLoad(ctx context.Context, cfg config) ([]*operation, error) {
 		observers.Go(func() { l.followFeed(observerContext, replica, replica%2, 0) })
 		observers.Go(func() { l.followSweep(observerContext, replica, replica%2, 0) })
 	}
+	for gateway := range l.gateways {
+		observers.Go(func() { l.probeGateway(observerContext, gateway) })
+	}
+	for index := range l.sources {
+		observers.Go(func() { l.probeConfirmations(observerContext, index) })
+	}
 	observers.Go(func() { l.sampleSweeps(observerContext, rand.New(rand.NewPCG(cfg.seed, 0))) })
 	observers.Go(func() { l.followLiquidations(observerContext) })
 	var monitors sync.WaitGroup
@@ -89,7 +98,9 @@ func runLoad(ctx context.Context, cfg config) ([]*operation, error) {
 	l.readForeignBodies(ctx)
 	l.readBackFeeds(context.WithoutCancel(ctx), cfg.drainTimeout, l.followSweep)
 	head := l.readBackFeeds(context.WithoutCancel(ctx), cfg.drainTimeout, l.followFeed)
-	err = l.fetchBlocks(context.WithoutCancel(ctx), l.chain.getEndHeight(), head)
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cfg.drainTimeout)
+	defer cancel()
+	err = l.fetchBlocks(ctx, l.chain.getEndHeight(), head)
 	return l.operations, err
 }
 
@@ -100,7 +111,7 @@ func prepareLoad(ctx context.Context, cfg config) (*load, error) {
 		return nil, fmt.Errorf("read -key: %w", err)
 	}
 	l := &load{funded: newAccount(key)}
-	if l.cluster, err = connectCluster(cfg.genesisPath, cfg.sourceURL); err != nil {
+	if l.cluster, err = connectCluster(cfg); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, cfg.drainTimeout)
@@ -112,27 +123,46 @@ func prepareLoad(ctx context.Context, cfg config) (*load, error) {
 		return nil, errors.New("no replica reported a checkpoint within -drain-timeout")
 	}
 	l.clockMs.Store(l.initial.GetClockMs())
-	l.series = findSeries(sendWithRetry(ctx, endpoint{cluster: l.cluster}, registry.ListSeries, &bcrv1.ListSeriesRequest{}))
-	if l.series == nil {
-		return nil, fmt.Errorf("the registry has no active series named %s", builtinName)
-	}
 	if err := l.fetchChain(ctx, cfg.blockCount); err != nil {
 		return nil, err
 	}
+	l.series = l.findSeries(sendWithRetry(ctx, endpoint{cluster: l.cluster}, registry.ListSeries, &bcrv1.ListSeriesRequest{}))
+	if l.series == nil {
+		return nil, fmt.Errorf("the registry has no active series with the filter of %s", builtinName)
+	}
 	l.book = l.chain.selectBook(int(cfg.walletCount))
+	if cfg.bookPath == "" {
+		return l, nil
+	}
+	content, err := os.ReadFile(cfg.bookPath)
+	if err != nil {
+		return nil, fmt.Errorf("read -book: %w", err)
+	}
+	l.book = slices.Compact(slices.Sorted(slices.Values(append(l.book, strings.Fields(strings.ToLower(string(content)))...))))
 	return l, nil
+}
+
+// recordSourceCall sends request to each source in turn until one answers or ctx ends, and records the answer.
+func recordSourceCall[Request, Response proto.Message](
+	ctx context.Context, c *cluster, call sourceMethod[Request, Response], request Request,
+) (response Response, err error) {
+	op := endpoint{cluster: c, replica: sourceIndex}.beginOperation(request)
+	if retryUntil(ctx, func() bool {
+		response, err = callSource(ctx, c, call, request)
+		return err == nil
+	}) {
+		c.endOperation(op, response, nil)
+	}
+	return response, err
 }
 
 // fetchBlocks records the source's blocks from height through head.
 func (l *load) fetchBlocks(ctx context.Context, height, head uint64) error {
 	for height <= head {
-		request := &bcrv1.GetBlocksRequest{FromHeight: height, ThroughHeight: head}
-		op := endpoint{cluster: l.cluster, replica: sourceIndex}.beginOperation(request)
-		response, err := l.source.GetBlocks(ctx, request)
+		response, err := recordSourceCall(ctx, l.cluster, source.GetBlocks, &bcrv1.GetBlocksRequest{FromHeight: height, ThroughHeight: head})
 		if err != nil {
 			return fmt.Errorf("get block %d from -source: %w", height, err)
 		}
-		l.endOperation(op, response, nil)
 		height += uint64(len(response.GetBlocks()))
 	}
 	return nil
@@ -140,7 +170,7 @@ func (l *load) fetchBlocks(ctx context.Context, height, head uint64) error {
 
 // fetchChain records the source's latest blockCount attested blocks and its filter for builtinName, and sets l.chain.
 func (l *load) fetchChain(ctx context.Context, blockCount uint64) error {
-	source, head := endpoint{cluster: l.cluster, replica: sourceIndex}, l.initial.GetCheckpoint().GetHeight()
+	head := l.initial.GetCheckpoint().GetHeight()
 	if err := l.fetchBlocks(ctx, max(head-min(head, blockCount-1), l.initial.GetSource().GetFirstHeight()), head); err != nil {
 		return err
 	}
@@ -148,12 +178,10 @@ func (l *load) fetchChain(ctx context.Context, blockCount uint64) error {
 		Authorization: l.buildAuthorization(l.funded),
 		Scope:         &bcrv1.Scope{Subject: l.funded.address, FromHeight: head, ThroughHeight: head},
 	}}
-	op := source.beginOperation(request)
-	response, err := l.source.PrepareClaim(ctx, request)
+	_, err := recordSourceCall(ctx, l.cluster, source.PrepareClaim, request)
 	if err != nil {
 		return fmt.Errorf("get the filter %s from -source: %w", builtinName, err)
 	}
-	l.endOperation(op, response, nil)
 	l.chain, err = decodeChain(l.operations)
 	return err
 }

@@ -4,6 +4,7 @@
 // It is written from the documentation and shares only the generated protobuf packages with the product,
 // so a bug in the product's encodings, client or harness cannot hide itself here. It injects no faults.
 // It must be able to reach every running replica, because it counts an unreachable majority as an outage.
+// It must also reach every source that a replica reaches, and a replica that is ready must reach those that it reaches.
 // The registry needs a never-liquidated series with a keeper, and -blocks blocks from the last 22 hours.
 package main
 
@@ -19,7 +20,9 @@ import (
 
 type config struct {
 	genesisPath  string
-	sourceURL    string
+	sourceURLs   string
+	gatewayURLs  string
+	bookPath     string
 	keyPath      string
 	historyPath  string
 	duration     time.Duration
@@ -34,7 +37,9 @@ type config struct {
 func main() {
 	var cfg config
 	flag.StringVar(&cfg.genesisPath, "genesis", os.Getenv("BCR_GENESIS"), "genesis `file`, with the replicas and their CA")
-	flag.StringVar(&cfg.sourceURL, "source", os.Getenv("BCR_SOURCE"), "`URL` of the source")
+	flag.StringVar(&cfg.sourceURLs, "source", os.Getenv("BCR_SOURCE"), "comma-separated `URLs` of all sources")
+	flag.StringVar(&cfg.gatewayURLs, "gateway", os.Getenv("BCR_GATEWAY"), "comma-separated `URLs` of gateways, which get half of the claims")
+	flag.StringVar(&cfg.bookPath, "book", "", "`file` with further wallets to monitor, one on each line")
 	flag.StringVar(&cfg.keyPath, "key", os.Getenv("BCR_KEY"), "key `file` of a funded account")
 	flag.StringVar(&cfg.historyPath, "history", "history.jsonl.gz", "`file` for the recorded operations")
 	flag.DurationVar(&cfg.duration, "duration", time.Minute, "duration of the load")

@@ -77,10 +77,10 @@ func TestPromisesHoldWhenLeaderIsKilled(t *testing.T) {
 	devProcessID, sourceURL := startDevCluster(t, directory)
 	cfg := config{
 		genesisPath: filepath.Join(directory, "genesis.json"), keyPath: filepath.Join(directory, "funded.key"),
-		sourceURL: sourceURL, historyPath: filepath.Join(directory, "history.jsonl.gz"),
+		sourceURLs: sourceURL, historyPath: filepath.Join(directory, "history.jsonl.gz"),
 		duration: 3 * time.Second, drainTimeout: time.Minute, seed: 1, rate: 20, blockCount: 100, walletCount: 1000,
 	}
-	observer, err := connectCluster(cfg.genesisPath, sourceURL)
+	observer, err := connectCluster(cfg)
 	require.NoError(t, err)
 
 	group, ctx := errgroup.WithContext(t.Context())

@@ -67,16 +67,19 @@ const (
 	ruleErrorDetail     rule = "P5 an error has a reason other than INTERNAL"
 	ruleTransportError  rule = "P5 a transport error occurs only within 1 s of a replica not being ready"
 	ruleAlwaysAnswered  rule = "P5 a responsive replica answers every request"
-	ruleHistoryRead     rule = "P5 a history has the chain's events at exactly the heights of final claims"
+	ruleHistoryRead     rule = "P5 a history has every proven event, and the chain's events at the heights of final claims"
 
-	ruleCleanIsTrue    rule = "P6 a CLEAN wallet has no event through the head that was attested max_lag before the read"
-	ruleRequiredHeight rule = "P6 the required height is attested, and at least the head of max_lag before the read"
-	ruleVerdictHeights rule = "P6 the final and swept heights are those of final and swept claims"
-	ruleHeadAge        rule = "P6 a head older than max_head_age gives UNKNOWN"
-	ruleSeriesSeal     rule = "P6 a series claim has the filter, bond and window of its series, and overlaps no other"
-	ruleSeriesRead     rule = "P6 the heights and gaps of a series equal the replay at its commit index"
-	ruleKeeperHonest   rule = "P6 a designated keeper bonds no false claim"
-	ruleCleanAgain     rule = "P6 every replica gives a current CLEAN at the end"
+	ruleCleanIsTrue        rule = "P6 a CLEAN wallet has no event through the head that was attested max_lag before the read"
+	ruleRequiredHeight     rule = "P6 the required height is attested, and at least the head of max_lag before the read"
+	ruleVerdictHeights     rule = "P6 the final and swept heights are those of final and swept claims"
+	ruleHeadAge            rule = "P6 a head older than max_head_age gives UNKNOWN"
+	ruleCleanConfirmed     rule = "P6 a CLEAN reaches a head that the threshold of attestors could confirm in the 30 s before the read"
+	ruleUnconfirmed        rule = "P6 SOURCE_UNCONFIRMED is given only by a replica that may lack the confirmations"
+	ruleConfirmationSigned rule = "P6 a head confirmation signs its nonce, and an attestor's heads never go back"
+	ruleSeriesSeal         rule = "P6 a series claim has the filter, bond and window of its series, and overlaps no other"
+	ruleSeriesRead         rule = "P6 the heights and gaps of a series equal the replay at its commit index"
+	ruleKeeperHonest       rule = "P6 a designated keeper bonds no false claim"
+	ruleCleanAgain         rule = "P6 every replica gives a current CLEAN at the end"
 
 	ruleCertificateSigned    rule = "Certificates have canonical signatures of a majority of their signer set"
 	ruleSignerSuccession     rule = "Certificates link their signer set to genesis"
@@ -118,6 +121,9 @@ func (r *report) expect(checked rule, op *operation, holds bool, format string, 
 // describeOutcome returns the method and result of op.
 func describeOutcome(op *operation) string {
 	name := strings.TrimSuffix(string(proto.MessageName(op.Request.Message).Name()), "Request")
+	if op.Replica <= firstGatewayIndex {
+		name += " at a gateway"
+	}
 	switch detail := op.getErrorDetail(); {
 	case op.isSuccess():
 		return name + " succeeded"

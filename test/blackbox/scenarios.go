@@ -45,10 +45,10 @@ func sendWithDuplicates[Request, Response proto.Message](
 	var duplicates sync.WaitGroup
 	defer duplicates.Wait()
 	for range pickElement(s.random, []int{0, 0, 2}) {
-		to := s.pickEndpoint()
+		to := s.pickWriteEndpoint(request)
 		duplicates.Go(func() { sendOnce(ctx, to, call, request) })
 	}
-	return sendWithRetry(ctx, s.pickEndpoint(), call, request)
+	return sendWithRetry(ctx, s.pickWriteEndpoint(request), call, request)
 }
 
 // sealClaim submits a claim of the funded account and returns its record, or nil if it is not sealed.
@@ -75,7 +75,7 @@ func (s *scenario) proveAtSource(ctx context.Context, request *bcrv1.SubmitClaim
 	defer cancel()
 	draft := proto.CloneOf(request.GetClaim())
 	draft.MemberCount, draft.MembersRoot = 0, ""
-	prepared, err := s.source.PrepareClaim(ctx, &bcrv1.PrepareClaimRequest{Claim: draft, CompressMembers: true, OmitTypedData: true})
+	prepared, err := callSource(ctx, s.cluster, source.PrepareClaim, &bcrv1.PrepareClaimRequest{Claim: draft, CompressMembers: true, OmitTypedData: true})
 	if err == nil && int(request.GetClaim().GetMemberCount()) == len(s.chain.selectEvents(draft.GetScope())) {
 		request.ProvenMembers = prepared.GetProvenMembers()
 	}
@@ -114,7 +114,7 @@ func (s *scenario) proveEvent(ctx context.Context, sealed *bcrv1.SealedClaim, ta
 		}
 	}
 	retryUntil(ctx, func() bool {
-		if response, err := s.source.ProveEvents(ctx, request); err == nil && len(response.GetProofs()) > 0 {
+		if response, err := callSource(ctx, s.cluster, source.ProveEvents, request); err == nil && len(response.GetProofs()) > 0 {
 			proof = response.GetProofs()[0]
 		}
 		return proof != nil
@@ -271,7 +271,7 @@ func (s *scenario) runForgedClaim(ctx context.Context) {
 	if forgery == alteredEncoding {
 		request.ProvenMembers = s.flipBit(request.GetProvenMembers())
 	}
-	sendWithRetry(ctx, s.pickEndpoint().withForgery(forgery), registry.SubmitClaim, request)
+	sendWithRetry(ctx, s.pickWriteEndpoint(request).withForgery(forgery), registry.SubmitClaim, request)
 	s.sendUnauthorizedWrites(ctx)
 	s.sendForgedAttestations(ctx)
 }
@@ -295,7 +295,7 @@ func (s *scenario) sendUnauthorizedWrites(ctx context.Context) {
 	claim.Claim.Authorization, transfer.Transfer.Authorization = authorization, authorization
 	claim.Signature = s.funded.signDigest(computeClaimID(claim.GetClaim()))
 	transfer.Signature = s.funded.signDigest(computeTransferID(transfer.GetTransfer()))
-	sendOnce(ctx, s.pickEndpoint().withForgery(forgery), registry.SubmitClaim, claim)
+	sendOnce(ctx, s.pickWriteEndpoint(claim).withForgery(forgery), registry.SubmitClaim, claim)
 	sendOnce(ctx, s.pickEndpoint().withForgery(forgery), registry.SubmitTransfer, transfer)
 }
 
@@ -337,13 +337,19 @@ func (s *scenario) runOverdraft(ctx context.Context) {
 	}
 }
 
-// runWritesWithoutRetry sends each replica a transfer once, so no retry hides the effect of a refused one.
+// runWritesWithoutRetry sends each replica a transfer and each gateway a claim once, so no retry hides the effect of a refused one.
 func (s *scenario) runWritesWithoutRetry(ctx context.Context) {
 	var group sync.WaitGroup
 	for replica := range s.replicas {
 		request := s.buildTransfer(s.funded, generateAddress(), s.pickBond())
 		group.Go(func() {
 			sendOnce(ctx, endpoint{cluster: s.cluster, replica: replica}, registry.SubmitTransfer, request)
+		})
+	}
+	for gateway := range s.gateways {
+		request := s.buildClaim(s.funded, s.buildScope(generateAddress(), s.pickMatch().term), nil)
+		group.Go(func() {
+			sendOnce(ctx, endpoint{cluster: s.cluster, replica: firstGatewayIndex - gateway}, registry.SubmitClaim, request)
 		})
 	}
 	group.Wait()

@@ -13,9 +13,9 @@ import (
 const meanLiquidationAge = 20
 
 // findSeries returns the active series of the built-in filter, or nil.
-func findSeries(response *bcrv1.ListSeriesResponse) *bcrv1.Series {
+func (l *load) findSeries(response *bcrv1.ListSeriesResponse) *bcrv1.Series {
 	for _, series := range response.GetSeries() {
-		if series.GetDefinition().GetName() == builtinName && !series.GetRetired() {
+		if slices.Equal(decodeFilter(encodeFilter(series.GetDefinition().GetFilter())), l.chain.builtinTerms) && !series.GetRetired() {
 			return series
 		}
 	}
@@ -25,7 +25,7 @@ func findSeries(response *bcrv1.ListSeriesResponse) *bcrv1.Series {
 // followLiquidations adds the wallets that new source blocks liquidate to l.liquidated, until ctx ends.
 func (l *load) followLiquidations(ctx context.Context) {
 	for height := l.chain.getEndHeight(); sleepFor(ctx, retryInterval); {
-		response, err := l.source.GetBlocks(ctx, &bcrv1.GetBlocksRequest{FromHeight: height, ThroughHeight: height})
+		response, err := callSource(ctx, l.cluster, source.GetBlocks, &bcrv1.GetBlocksRequest{FromHeight: height, ThroughHeight: height})
 		latest := newChain()
 		if err != nil || latest.addBlock(response.GetBlocks()[0]) != nil {
 			continue
@@ -45,9 +45,11 @@ func (s *scenario) runUntrustedKeeper(ctx context.Context) {
 	listed, _ := sendOnce(ctx, s.pickEndpoint(), registry.ListSeries, &bcrv1.ListSeriesRequest{})
 	listed, _ = sendOnce(ctx, s.pickEndpoint(), registry.ListSeries,
 		&bcrv1.ListSeriesRequest{AfterCheckpointHeight: new(listed.GetCheckpoint().GetHeight())})
-	series, scope := findSeries(listed), s.buildScope("", s.chain.builtinTerms...)
+	series, scope := s.findSeries(listed), s.buildScope("", s.chain.builtinTerms...)
 	scope.FromHeight, scope.ThroughHeight = series.GetTipHeight()+1, listed.GetCheckpoint().GetHeight()
+	scope.FromLogIndex = series.GetTipLogIndex()
 	if gaps := series.GetGaps(); len(gaps) > 0 {
+		scope.FromLogIndex, scope.EndLogIndex = gaps[0].GetFromLogIndex(), gaps[0].GetEndLogIndex()
 		scope.FromHeight, scope.ThroughHeight = gaps[0].GetFromHeight(), gaps[0].GetThroughHeight()
 	}
 	if scope.GetFromHeight() > scope.GetThroughHeight() || scope.GetFromHeight() < s.chain.firstHeight {
@@ -64,7 +66,8 @@ func (s *scenario) runUntrustedKeeper(ctx context.Context) {
 	sealed := s.getClaim(ctx, response.GetClaimId())
 	var omissions *bcrv1.FindOmissionsResponse
 	retryUntil(ctx, func() bool {
-		omissions, _ = s.source.FindOmissions(ctx, &bcrv1.FindOmissionsRequest{Scope: scope, CheckpointHeight: sealed.GetCheckpoint().GetHeight()})
+		omissions, _ = callSource(ctx, s.cluster, source.FindOmissions,
+			&bcrv1.FindOmissionsRequest{Scope: scope, CheckpointHeight: sealed.GetCheckpoint().GetHeight()})
 		return omissions != nil
 	})
 	if proofs := omissions.GetProofs(); len(proofs) > 0 && sleepFor(ctx, time.Duration(s.random.Int64N(int64(2*time.Second)))) {

@@ -21,6 +21,16 @@ const (
 // heightRange is inclusive.
 type heightRange struct{ from, through uint64 }
 
+// boundary is the point just before the event with logIndex in the block at height.
+type boundary struct {
+	height   uint64
+	logIndex uint32
+}
+
+func (b boundary) compare(other boundary) int {
+	return cmp.Or(cmp.Compare(b.height, other.height), cmp.Compare(b.logIndex, other.logIndex))
+}
+
 // stage is the progress of a claim at a commit index. The feed shows no watermarks, so whether an open claim is swept
 // is bounded by the readings of GetRegistry before and after that index.
 type stage int
@@ -75,16 +85,45 @@ func hasPassed(reading *bcrv1.GetRegistryResponse, sealIndex uint64, isSeriesCla
 	return passedCount >= reading.GetSweepThreshold()
 }
 
-// listSpans returns the coverage of claims at index.
+// listSpans returns the coverage of claims at index. A block that claims share needs all its parts, and has the stage of the weakest.
 func (c *checker) listSpans(claims []*claimState, index uint64) (spans []span) {
+	// The claims of one series so far cover the block of part.end from its start to there.
+	var part struct {
+		seriesID uint64
+		end      boundary
+		stage    stage
+	}
 	for _, claim := range claims {
-		next := span{claim.getHeights(), claim.seal, claim.terms, c.findStage(claim, index)}
-		if last := len(spans) - 1; last >= 0 && next.seal.GetSeriesId() != 0 && spans[last].seal.GetSeriesId() == next.seal.GetSeriesId() &&
-			spans[last].stage == next.stage && spans[last].through+1 == next.from {
-			spans[last].through = next.through
-		} else if next.stage != stageAbsent {
-			spans = append(spans, next)
+		current := c.findStage(claim, index)
+		if current == stageAbsent {
+			continue
 		}
+		from, end := claim.getBoundaries()
+		if from.logIndex > 0 {
+			if part.end != from || part.seriesID != claim.seal.GetSeriesId() {
+				part.stage = stageAbsent
+			}
+			if part.end, part.stage = end, min(part.stage, current); end.height == from.height {
+				continue
+			}
+			spans = appendSpan(spans, span{heightRange{from.height, from.height}, claim.seal, claim.terms, part.stage})
+			from.height++
+		}
+		if from.height < end.height {
+			spans = appendSpan(spans, span{heightRange{from.height, end.height - 1}, claim.seal, claim.terms, current})
+		}
+		part.seriesID, part.end, part.stage = claim.seal.GetSeriesId(), end, current
+	}
+	return spans
+}
+
+// appendSpan merges next into the last of spans if they are adjacent in one series and stage.
+func appendSpan(spans []span, next span) []span {
+	if last := len(spans) - 1; last >= 0 && next.seal.GetSeriesId() != 0 && spans[last].seal.GetSeriesId() == next.seal.GetSeriesId() &&
+		spans[last].stage == next.stage && spans[last].through+1 == next.from {
+		spans[last].through = next.through
+	} else if next.stage != stageAbsent {
+		spans = append(spans, next)
 	}
 	return spans
 }
