@@ -4,13 +4,17 @@ import (
 	"context"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -41,6 +45,49 @@ func TestLastPageOfAHistoryHasTheTotals(t *testing.T) {
 	request.PageToken, request.PageSize = nil, 2001
 	_, err = cluster.client.GetHistory(t.Context(), request)
 	requireReason(t, apierror.LimitExceeded, err)
+}
+
+func TestTrueClaimsOfAThirdPartyWorsenNeitherVerdictNorHistory(t *testing.T) {
+	t.Parallel()
+	const partialCount, oneHeightCount, throughHeight, workerCount = 3500, 1024, 3000, 64
+	cluster, terms := startCluster(t), []claim.Term{testTerm}
+	for i := range byte(99) {
+		terms = append(terms, claim.Term{Contract: common.Address{0xc1, i}, Topic0: testTerm.Topic0, Slot: claim.Topic1})
+	}
+	newFilter := func(selected ...claim.Term) *claim.Filter {
+		filter, err := claim.NewFilter(slices.Clone(selected))
+		assert.NoError(t, err)
+		return filter
+	}
+	sealClaim := func(filter *claim.Filter, fromHeight, throughHeight uint64) {
+		draft := cluster.draftClaim(inlineHistory)
+		draft.Filter, draft.FromHeight, draft.ThroughHeight, draft.WindowMs = filter, fromHeight, throughHeight, minWindowMs
+		draft.proven = getChain().ProveMembers(&draft.Claim)
+		request, _ := draft.signRequest()
+		_, err := cluster.client.SubmitClaim(t.Context(), request)
+		assert.NoError(t, err)
+	}
+	runConcurrently(workerCount, func(worker int) {
+		for i := worker; i < partialCount; i += workerCount {
+			sealClaim(newFilter(terms[1+i%99]), 0, throughHeight/2)
+		}
+		for i := uint64(worker); i < oneHeightCount; i += workerCount {
+			sealClaim(newFilter(terms[:50]...), 2*i, 2*i)
+		}
+	})
+	sealClaim(newFilter(terms[:50]...), 0, throughHeight)
+	sealClaim(newFilter(terms[50:]...), 0, throughHeight)
+	cluster.waitUntil(func() bool { return cluster.getRegistry().GetOpenClaimCount() == 0 })
+
+	required := &bcrv1.Policy{Filter: newFilter(terms...).ToProto(), Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: throughHeight}}
+	actual, err := cluster.client.GetFullHistory(t.Context(), &bcrv1.GetHistoryRequest{Wallet: inlineHistory.wallet.Hex(), Policy: required})
+	require.NoError(t, err)
+	require.Len(t, actual.GetEvents(), int(inlineHistory.eventCount))
+	require.True(t, actual.GetComplete())
+	required.FirstHeight = inlineHistory.eventCount + 1
+	response, err := cluster.client.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{Wallet: inlineHistory.wallet.Hex(), Policy: required})
+	require.NoError(t, err)
+	require.Equal(t, bcrv1.VerdictKind_VERDICT_KIND_CLEAN, response.GetVerdict().GetKind())
 }
 
 func TestVerdictStreamsOfOneHostLeaveCapacityForAnother(t *testing.T) {
