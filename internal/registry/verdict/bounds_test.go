@@ -8,11 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -233,7 +236,7 @@ func TestOwnPartialClaimsCountAfterThoseOfAThirdParty(t *testing.T) {
 }
 
 func TestLargeEvaluationsAreLimitedUnlessTheCallerLimitsThem(t *testing.T) {
-	const claimCount, maxLargeCount = 20_000, 8
+	const claimCount, maxLargeCount = 20_000, 2
 	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
 	state.AddBlocks(1)
 	required := &verdict.Policy{Filter: getNeverLiquidated(t)}
@@ -265,4 +268,29 @@ func TestLargeEvaluationsAreLimitedUnlessTheCallerLimitsThem(t *testing.T) {
 		require.GreaterOrEqual(t, yieldCount, totalYieldCount-2)
 	}
 	nestEvaluations(0)
+}
+
+func TestSpanLimitFailsNeitherACleanVerdictNorAStream(t *testing.T) {
+	state, evaluator, now := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers), time.Now()
+	evaluator.SetMaxSpanCount(1000)
+	state.AddBlocks(2000)
+	required := &verdict.Policy{Filter: getNeverLiquidated(t), TargetHeight: 1999}
+	sealOneHeightClaims(state, required.Filter, 2000, thirdPartyPatterns["alternating partial filters"])
+	state.AdvanceClock(registrytest.WindowMs)
+	_, err := evaluator.Evaluate(t.Context(), state.View(), &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}, now, registrytest.Borrower)
+	require.Equal(t, apierror.LimitExceeded, apierror.ReasonOf(err))
+	lender := newSubscriber(t, *required, []common.Address{registrytest.Borrower, common.MaxAddress})
+	lender.evaluator.SetMaxSpanCount(1000)
+	lender.receiveResponse(t, state.View(), now)
+	changedCount, pendingCount := lender.receiveResponse(t, state.View(), now)
+	require.Equal(t, []int{1, 1}, []int{changedCount, pendingCount})
+
+	definition, statement := state.NewSeriesDefinition(), state.NewSeriesClaim(0, 1999)
+	definition.Filter, definition.FirstHeight, statement.Filter = required.Filter, new(uint64), required.Filter
+	state.MustApply(registry.EncodeAddSeries(definition))
+	state.Seal(statement)
+	state.AdvanceClock(registrytest.WindowMs)
+	actual := readLinearizably(t, evaluator, state, required, registrytest.Borrower)
+	requireVerdict(t, clean, noReason, actual)
+	require.Equal(t, (registrytest.Bond+1)/2, actual.GetCoverage().GetBurnIfRefuted())
 }

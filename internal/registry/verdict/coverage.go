@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -37,8 +38,10 @@ func (e *evaluation) findMaxFirstBond() (maxBond uint64) {
 
 // maximizeBond returns the highest minimum bond with which the spans of longest's selection reach the policy's target, as
 // longest does. Another claim can only raise it. The returned path reaches the target with such bonds, and ends where longest ends.
+// If the search needs half of maxSpanCount, the bond is a lower bound, so that the verdict does not fail.
 func (e *evaluation) maximizeBond(longest *search) (path, uint64, error) {
 	best, low, high := longest.path, longest.findMinBond(), e.findMaxFirstBond()
+	e.reservedSpanCount = e.maxSpanCount / 2
 	// A search that prefers high bonds usually finds the result, so every other step of the binary search tests low+1.
 	for stepCount := 0; low < high; stepCount++ {
 		probe := longest.selection
@@ -50,6 +53,8 @@ func (e *evaluation) maximizeBond(longest *search) (path, uint64, error) {
 			err = candidate.extendPath(e.policy.isReachedBy)
 		}
 		switch {
+		case apierror.ReasonOf(err) == apierror.LimitExceeded:
+			high = low
 		case err != nil:
 			return path{}, 0, err
 		case e.policy.isReachedBy(candidate.frontier):
@@ -58,7 +63,7 @@ func (e *evaluation) maximizeBond(longest *search) (path, uint64, error) {
 			high = probe.minBond - 1
 		}
 	}
-	if best.frontier == longest.frontier {
+	if e.reservedSpanCount = 0; best.frontier == longest.frontier {
 		return best, low, nil
 	}
 	extended, err := e.findLongestPath(best, longest.selection)

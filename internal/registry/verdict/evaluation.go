@@ -14,7 +14,9 @@ const (
 	// workPerYield is about 0.1 ms of work, whose unit is the examination of one span.
 	workPerYield = 128
 	// An evaluation is large once it holds maxSmallSpanCount spans of a wallet, about 3 MB.
-	maxSmallSpanCount, maxLargeEvaluations = 1 << 14, 8
+	maxSmallSpanCount, maxLargeEvaluations = 1 << 14, 2
+	// defaultMaxSpanCount bounds the memory of an evaluation to about 200 MB.
+	defaultMaxSpanCount = 1 << 20
 )
 
 // ErrLargeEvaluation refuses an evaluation that needs much memory while too many others do. See WithoutSizeLimit.
@@ -54,6 +56,8 @@ type evaluation struct {
 	// These describe the selected wallet. spanCount includes the children of groups.
 	seriesSpans, walletSpans []span
 	spanCount                int
+	// reservedSpanCount is the part of maxSpanCount that the current search must leave to later ones.
+	reservedSpanCount int
 
 	// These are the results of the latest selectSeries and buildGapFilter.
 	series        *seriesCoverage
@@ -120,15 +124,21 @@ func (e *evaluation) loadSpans(wallet common.Address, minSeriesStage registry.St
 }
 
 // loadChildren returns the spans that parent summarizes, or nil if it is no group.
-func (e *evaluation) loadChildren(parent *span) (_ []span, err error) {
+func (e *evaluation) loadChildren(parent *span) ([]span, error) {
 	if parent.IsGroup() && parent.children == nil {
-		parent.children = make([]span, 0, registry.GroupSize)
-		err = e.reader.VisitChildren(&parent.Span, func(stored *registry.Span) error { return e.appendSpan(&parent.children, stored) })
+		children := make([]span, 0, registry.GroupSize)
+		if err := e.reader.VisitChildren(&parent.Span, func(stored *registry.Span) error { return e.appendSpan(&children, stored) }); err != nil {
+			return nil, err
+		}
+		parent.children = children
 	}
-	return parent.children, err
+	return parent.children, nil
 }
 
 func (e *evaluation) appendSpan(spans *[]span, stored *registry.Span) error {
+	if e.spanCount+e.reservedSpanCount >= e.maxSpanCount {
+		return apierror.New(apierror.LimitExceeded, "the evaluation of the policy needs more than %d claims of the wallet", e.maxSpanCount)
+	}
 	if e.spanCount++; e.spanCount > maxSmallSpanCount && !e.isLarge && !e.isUnlimited {
 		if e.isLarge = e.largeEvaluations.TryAcquire(1); !e.isLarge {
 			return ErrLargeEvaluation

@@ -225,7 +225,7 @@ func (m *Monitor) searchQueuedWallets(ctx context.Context, run *evaluation) erro
 	}
 	for range min(len(m.queues[searchQueue]), walletsPerUpdate) {
 		err := m.updateWallet(ctx, run, &m.wallets[m.queues[searchQueue][0]])
-		if errors.Is(err, errSearchAbandoned) || apierror.ReasonOf(err) == apierror.Overloaded {
+		if reason := apierror.ReasonOf(err); errors.Is(err, errSearchAbandoned) || reason == apierror.Overloaded || reason == apierror.LimitExceeded {
 			m.queues[searchQueue] = append(m.queues[searchQueue][1:], m.queues[searchQueue][0])
 			return nil
 		}

@@ -32,6 +32,7 @@ type Evaluator struct {
 	eventQueries     *lru.Cache[common.Hash, registry.EventQuery]
 	overlaps         overlapCache
 	largeEvaluations *semaphore.Weighted
+	maxSpanCount     int
 	lastSeries       atomic.Pointer[seriesCoverage]
 	heads            headTracker
 	loadMembers      MemberLoader
@@ -40,7 +41,9 @@ type Evaluator struct {
 // NewEvaluator returns an Evaluator with empty caches. No verdict with a tail is clean before a call of RecordHead.
 func NewEvaluator(loadMembers MemberLoader) *Evaluator {
 	eventQueries, _ := lru.New[common.Hash, registry.EventQuery](maxCachedEventQueries) // Fails only for a size below 1.
-	return &Evaluator{eventQueries: eventQueries, largeEvaluations: semaphore.NewWeighted(maxLargeEvaluations), loadMembers: loadMembers}
+	return &Evaluator{
+		eventQueries: eventQueries, largeEvaluations: semaphore.NewWeighted(maxLargeEvaluations), maxSpanCount: defaultMaxSpanCount, loadMembers: loadMembers,
+	}
 }
 
 // Evaluate returns the verdicts on wallets, in the same order. The lag of the head is measured back from now.
