@@ -1,5 +1,7 @@
 # Bounded verdicts
 
+[wallet-record.md](wallet-record.md) replaced the envelopes and their cache.
+
 ## Problem
 
 A verdict read and named every claim of its chain. 365 renewals took it from 3.7 µs and 120 bytes to 237 µs and 25 kB, and

@@ -1,6 +1,6 @@
 # How a verdict finds a wallet's claims
 
-[bounded-verdicts.md](bounded-verdicts.md) replaced the evaluation described here. The keys are unchanged.
+[wallet-record.md](wallet-record.md) replaced the evaluation and the keys of claims that are described here.
 
 ## Problem
 
