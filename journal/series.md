@@ -48,6 +48,8 @@ repair fails for a range with many events. So a disproved claim reserves the ser
 
 ## Oversized blocks
 
+[split-blocks.md](split-blocks.md) replaced this design.
+
 A skip never makes a verdict wrong, since the block stays uncovered, but an unproven skip would deny `CLEAN` to every wallet. Letting designated
 keepers skip would make them trusted. Instead the proof is a claim whose verified members exceed half the cap in one block: it is refused, and
 the replica commits the skip. Half the cap is also the size from which a claim is full, so every cut before a block that does not fit is accepted.

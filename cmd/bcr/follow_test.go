@@ -53,7 +53,7 @@ type followedBook struct {
 func startFollowedBook(t testing.TB, config devnet.Config, walletCount int) *followedBook {
 	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
 	require.NoError(t, err)
-	config.KeeperCount, config.SourceArgs = 1, append(config.SourceArgs, "--blocks=200")
+	config.KeeperCount, config.SourceArgs = max(1, config.KeeperCount), append(config.SourceArgs, "--blocks=200")
 	config.Series = []claim.SeriesDefinition{{Name: "book", Filter: builtin.Filter, Bond: 1_000_000, WindowMs: 1000, FirstHeight: new(uint64)}}
 	f := &followedBook{
 		Cluster: devnettest.Start(t, config), t: t, directory: t.TempDir(), filter: builtin.Filter,
@@ -200,12 +200,15 @@ func TestFollowReportsANewLoanOfALiquidatedWallet(t *testing.T) {
 	require.Regexp(t, `^time,.*\n.*,EVENTS_FOUND,.*first-loan\r?\n.*,EVENTS_FOUND,.*second-loan\r?\n$`, string(output))
 }
 
-// followLargeBlocks liquidates 25,000 wallets of a followed book in each of blockCount consecutive blocks. It checks that
-// each is reported, and that no other row appears until the blocks are final. It returns the time until the last alert.
-func followLargeBlocks(t testing.TB, blockCount int, blockInterval string) time.Duration {
+// followLargeBlocks liquidates 25,000 wallets of a followed book in each of blockCount consecutive blocks, and calls
+// injectFault after half of the alerts. It checks that each wallet is reported, and that no other row appears until the blocks
+// are final. It returns the time until the last alert.
+func followLargeBlocks(t testing.TB, blockCount int, blockInterval string, injectFault func(*devnet.Cluster)) time.Duration {
 	const blockEventCount = 25_000
 	eventCount := blockCount * blockEventCount
-	config := devnet.Config{ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1, SourceArgs: []string{"--block-interval", blockInterval}}
+	config := devnet.Config{
+		ReplicaCount: 3, WatcherCount: 3, DesignatedCount: 3, SweepThreshold: 2, KeeperCount: 2, SourceArgs: []string{"--block-interval", blockInterval},
+	}
 	f := startFollowedBook(t, config, eventCount+1)
 	getWallet := func(index int) common.Address { return common.HexToAddress(fmt.Sprintf("0xb1%038x", index)) }
 	var rows bytes.Buffer
@@ -226,6 +229,8 @@ func followLargeBlocks(t testing.TB, blockCount int, blockInterval string) time.
 	firstHeight, err := f.AddEvents(t.Context(), events...)
 	require.NoError(t, err)
 	startTime := time.Now()
+	f.waitForRows("EVENTS_FOUND", eventCount/2+1)
+	injectFault(f.Cluster)
 	f.waitForRows("EVENTS_FOUND", eventCount)
 	duration := time.Since(startTime)
 
@@ -246,19 +251,21 @@ func followLargeBlocks(t testing.TB, blockCount int, blockInterval string) time.
 	require.Equal(t, eventCount+1, bytes.Count(output, []byte(",CLEAN,")))
 	require.Equal(t, eventCount, f.eventRowCount)
 	require.Equal(t, "CLEAN", f.verdicts[eventCount+1])
+	report, err := runBinary(t.Context(), devnettest.BuildBinary(t), devnettest.ListClientVariables(f.Cluster), "audit")
+	require.NoError(t, err, report)
 	return duration
 }
 
-// The blocks have the interval of the simulated chain.
 func TestLargeBlocksInterruptNoCleanAndLoseNoAlert(t *testing.T) {
+	killKeeper := func(cluster *devnet.Cluster) { cluster.Keepers[0].Kill() }
 	for _, blockCount := range []int{1, 20} {
-		t.Run(fmt.Sprint(blockCount), func(t *testing.T) { t.Log(followLargeBlocks(t, blockCount, "1s")) })
+		t.Run(fmt.Sprint(blockCount), func(t *testing.T) { followLargeBlocks(t, blockCount, "1s", killKeeper) })
 	}
 }
 
 // BenchmarkLargeBlocks has 20 blocks that arrive almost together, as those of one finalized epoch of Ethereum do.
 func BenchmarkLargeBlocks(b *testing.B) {
-	b.ReportMetric(followLargeBlocks(b, 20, "50ms").Seconds(), "last-alert-s")
+	b.ReportMetric(followLargeBlocks(b, 20, "50ms", func(*devnet.Cluster) {}).Seconds(), "last-alert-s")
 }
 
 // BenchmarkFollowBook measures the time from when GetVerdict shows a change until the output file has its last row.

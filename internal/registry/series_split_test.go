@@ -1,6 +1,9 @@
 package registry_test
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,8 +11,10 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 func newSplitClaim(state *registrytest.Registry, fromHeight uint64, fromLogIndex uint32, throughHeight uint64, endLogIndex uint32) *claim.Claim {
@@ -101,4 +106,106 @@ func TestBlockSkippedByAnEarlierReleaseBecomesAGap(t *testing.T) {
 	reportSweep(state, 0, 1)
 	state.AdvanceClock(windowMs)
 	requireRanges(t, state, "final 0-25")
+}
+
+// modelPart is a claim of TestSplitCoverageAgreesWithAModel.
+type modelPart struct {
+	claim.Range
+	seal                      *registry.Seal
+	omitted                   []ledger.Position
+	isSwept, hasWindowElapsed bool
+}
+
+// getModelStage returns the lowest stage of the ascending parts that cover the block at height.
+func getModelStage(parts []*modelPart, height uint64) (stage registry.Stage, isCovered bool) {
+	next, stage := claim.Bound{Height: height}, registry.StageFinal
+	for _, part := range parts {
+		if next.Height != height || next.IsBefore(part.From) || !next.IsBefore(part.End) {
+			continue
+		}
+		switch next = part.End; {
+		case !part.isSwept:
+			stage = registry.StageOpen
+		case !part.hasWindowElapsed:
+			stage = min(stage, registry.StageSwept)
+		}
+	}
+	return stage, next.Height > height
+}
+
+func TestSplitCoverageAgreesWithAModel(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			state, random := newSeriesRegistry(t), rand.New(rand.NewPCG(seed, 0))
+			var events []claim.Bound
+			for i, eventCount := range []int{9000, 1, 2500, 0, 4100, 7000, 2} {
+				state.AddBlocks(1, newLiquidations(0, eventCount)...)
+				for logIndex := range eventCount {
+					events = append(events, claim.Bound{Height: uint64(21 + i), LogIndex: uint32(logIndex)})
+				}
+			}
+			const endHeight = 28
+			var parts []*modelPart
+			sealPart := func() {
+				index, unclaimed := 0, claim.Range{End: claim.Bound{Height: endHeight}}
+				for ; index < len(parts) && (parts[index].From == unclaimed.From || random.IntN(3) == 0); index++ {
+					unclaimed.From = parts[index].End
+				}
+				if index < len(parts) {
+					unclaimed.End = parts[index].From
+				}
+				first, _ := slices.BinarySearchFunc(events, unclaimed.From, claim.Bound.Compare)
+				if end := first + claim.MaxBlockMatches + 2 + random.IntN(claim.MaxBlockMatches-1); end < len(events) {
+					unclaimed.End = unclaimed.Clamp(events[end])
+				}
+				statement := state.NewSeriesClaim(0, 0)
+				if statement.SetRange(unclaimed); unclaimed.IsEmpty() || !statement.IsSplit() {
+					return
+				}
+				part := &modelPart{Range: unclaimed}
+				if first < len(events) && events[first].IsBefore(unclaimed.End) && random.IntN(2) == 0 {
+					part.omitted = []ledger.Position{state.Chain.ProveEvent(ledger.Position{Height: events[first].Height, LogIndex: events[first].LogIndex}, endHeight-1).Event.Position}
+				}
+				part.seal = state.Seal(statement, part.omitted...)
+				parts = slices.Insert(parts, index, part)
+			}
+			for range 60 {
+				switch action := random.IntN(8); {
+				case action < 4 || len(parts) == 0:
+					sealPart()
+				case action < 6:
+					if index := random.IntN(len(parts)); parts[index].omitted != nil && (!parts[index].isSwept || !parts[index].hasWindowElapsed) {
+						require.Nil(t, state.Refute(parts[index].seal, parts[index].omitted[0]).Err)
+						parts = slices.Delete(parts, index, index+1)
+					}
+				case action == 6:
+					reportSeriesSweep(state, 0, 1)
+					state.AdvanceClock(1)
+					for _, part := range parts {
+						part.isSwept = true
+					}
+				default:
+					state.AdvanceClock(windowMs)
+					for _, part := range parts {
+						part.hasWindowElapsed = true
+					}
+				}
+				expected, actual := map[uint64]registry.Stage{}, map[uint64]registry.Stage{}
+				for height := range uint64(endHeight) {
+					if stage, isCovered := getModelStage(parts, height); isCovered {
+						expected[height] = stage
+					}
+				}
+				for _, covered := range getCoverage(t, state).Ranges {
+					require.Equal(t, state.Chain.Header(covered.ThroughHeight).Timestamp, covered.ThroughTimestamp)
+					for height := covered.FromHeight; height <= covered.ThroughHeight; height++ {
+						require.NotContains(t, actual, height)
+						actual[height] = covered.Stage
+					}
+				}
+				require.Equal(t, expected, actual)
+			}
+		})
+	}
 }

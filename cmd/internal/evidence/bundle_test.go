@@ -87,6 +87,22 @@ func TestModifiedBundleIsInvalid(t *testing.T) {
 	}
 }
 
+func TestEventOfAnotherPartOfTheBlockRefutesNoSplitClaim(t *testing.T) {
+	chain, bundle := newBundle(t)
+	statement, err := claim.FromProto(bundle.GetClaim())
+	require.NoError(t, err)
+	statement.Subject = nil
+	for endLogIndex, isValid := range map[uint32]bool{omittedPosition.LogIndex: false, omittedPosition.LogIndex + 1: true} {
+		statement.EndLogIndex = endLogIndex
+		bundle.ClaimId, bundle.Claim = statement.ID().Hex(), statement.ToProto()
+		if _, err := evidence.Verify(bundle, chain.Source, chain.Attestors); isValid {
+			require.NoError(t, err)
+		} else {
+			require.Equal(t, apierror.OutOfScope, apierror.ReasonOf(err))
+		}
+	}
+}
+
 func FuzzVerify(f *testing.F) {
 	chain, valid := newBundle(f)
 	f.Add(protojson.Format(valid))

@@ -3,7 +3,6 @@
 import { activityNames } from "./catalog.js";
 import { assessClaim, assessRange } from "./coverage.js";
 import { createElement, formatHeights, formatInteger } from "./elements.js";
-import { listSeriesGaps } from "./series.js";
 
 const legend = {
   FINAL: "Final",
@@ -125,7 +124,7 @@ function buildSeriesRow(series, evaluation) {
   const blocks = formatHeights({ fromHeight: definition.firstHeight ?? 0, throughHeight: tipHeight });
   return [
     `Series ${definition.name}, blocks ${blocks}. Counts? ${use.text}`,
-    [...bars, ...listSeriesGaps(series).map(buildGapBar)],
+    [...bars, ...series.gaps.map(buildGapBar)],
   ];
 }
 

@@ -76,9 +76,11 @@ export function formatInteger(value = 0) {
   return BigInt(value).toLocaleString("en-US");
 }
 
-/** @param {{ fromHeight: string | number, throughHeight: string | number }} range */
-export function formatHeights({ fromHeight, throughHeight }) {
-  return formatInteger(fromHeight) + (fromHeight === throughHeight ? "" : ` to ${formatInteger(throughHeight)}`);
+/** @param {{ fromHeight: string | number, throughHeight: string | number, fromLogIndex?: number, endLogIndex?: number }} range */
+export function formatHeights({ fromHeight, throughHeight, fromLogIndex, endLogIndex }) {
+  const first = formatInteger(fromHeight) + (fromLogIndex ? ` (log ${formatInteger(fromLogIndex)})` : "");
+  const last = formatInteger(throughHeight) + (endLogIndex ? ` (log ${formatInteger(endLogIndex - 1)})` : "");
+  return first === last ? first : `${first} to ${last}`;
 }
 
 /** @param {string | number} milliseconds */

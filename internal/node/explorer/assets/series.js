@@ -19,7 +19,7 @@ export function renderSeriesList(allSeries) {
       ...[firstHeight, series.finalHeight, series.sweptHeight, series.tipHeight].map((height) =>
         height ? formatInteger(height) : "none",
       ),
-      listSeriesGaps(series).map(formatHeights).join("; ") || "none",
+      series.gaps.map(formatHeights).join("; ") || "none",
       formatInteger(bond),
       formatDuration(windowMs),
     ];
@@ -29,9 +29,4 @@ export function renderSeriesList(allSeries) {
     createNote("A series claims each new block for all wallets at once, which keeps verdicts current."),
     createTable(["Series", "First block", "Final to", "Checked to", "Claimed to", "Gaps", "Bond per claim", "Window"], rows),
   );
-}
-
-/** Returns the ranges below its tip that series does not cover, ascending. @param {Series} series */
-export function listSeriesGaps({ gaps }) {
-  return gaps;
 }
