@@ -168,16 +168,15 @@ func (c *testCluster) getRegistry() *bcrv1.GetRegistryResponse {
 	return state
 }
 
-// waitUntilSwept returns the latest series once it is swept through height without a gap.
-func (c *testCluster) waitUntilSwept(height uint64) (series *bcrv1.Series) {
+// waitUntilSwept waits until the latest series is swept through height without a gap.
+func (c *testCluster) waitUntilSwept(height uint64) {
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		listed, err := c.registry.ListSeries(c.t.Context(), &bcrv1.ListSeriesRequest{})
 		require.NoError(t, err)
-		series = listed.GetSeries()[len(listed.GetSeries())-1]
+		series := listed.GetSeries()[len(listed.GetSeries())-1]
 		require.GreaterOrEqual(t, series.GetSweptHeight(), height)
 		require.Empty(t, series.GetGaps())
 	}, waitTimeout, pollInterval)
-	return series
 }
 
 func (c *testCluster) waitForNewBlocks(blockCount uint64) {

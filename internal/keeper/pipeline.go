@@ -46,7 +46,7 @@ func (w *worker) claimRanges(ctx context.Context, current task) error {
 		lastSealed = sealed
 		next.Authorization = w.newAuthorization(current.state, time.Since(startTime))
 		group.Go(func() error {
-			proven, err := w.proveMembers(ctx, current.state, next)
+			proven, err := w.proveMembers(ctx, next)
 			if err != nil {
 				return fmt.Errorf("prove heights %s: %w", next.GetRange(), err)
 			}
@@ -109,7 +109,7 @@ type provenClaim struct {
 	source  client.Source
 }
 
-func (k *keeper) proveMembers(ctx context.Context, state *snapshot, next draft) (provenClaim, error) {
+func (k *keeper) proveMembers(ctx context.Context, next draft) (provenClaim, error) {
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
 	if next.MembersRoot = claim.EmptyMembersRoot; next.MemberCount == 0 {

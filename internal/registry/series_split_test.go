@@ -133,78 +133,97 @@ func getModelStage(parts []*modelPart, height uint64) (stage registry.Stage, isC
 	return stage, next.Height > height
 }
 
+// splitModel is a series of split claims over the blocks below modelEndHeight.
+type splitModel struct {
+	state  *registrytest.Registry
+	random *rand.Rand
+	events []claim.Bound
+	parts  []*modelPart
+}
+
+const modelEndHeight = 28
+
+// sealPart claims the start of a random unclaimed range. Half of the claims omit their first event.
+func (m *splitModel) sealPart() {
+	index, unclaimed := 0, claim.Range{End: claim.Bound{Height: modelEndHeight}}
+	for ; index < len(m.parts) && (m.parts[index].From == unclaimed.From || m.random.IntN(3) == 0); index++ {
+		unclaimed.From = m.parts[index].End
+	}
+	if index < len(m.parts) {
+		unclaimed.End = m.parts[index].From
+	}
+	first, _ := slices.BinarySearchFunc(m.events, unclaimed.From, claim.Bound.Compare)
+	if end := first + claim.MaxBlockMatches + 2 + m.random.IntN(claim.MaxBlockMatches-1); end < len(m.events) {
+		unclaimed.End = unclaimed.Clamp(m.events[end])
+	}
+	statement := m.state.NewSeriesClaim(0, 0)
+	if statement.SetRange(unclaimed); unclaimed.IsEmpty() || !statement.IsSplit() {
+		return
+	}
+	part := &modelPart{Range: unclaimed}
+	if first < len(m.events) && m.events[first].IsBefore(unclaimed.End) && m.random.IntN(2) == 0 {
+		position := ledger.Position{Height: m.events[first].Height, LogIndex: m.events[first].LogIndex}
+		part.omitted = []ledger.Position{m.state.Chain.ProveEvent(position, modelEndHeight-1).Event.Position}
+	}
+	part.seal = m.state.Seal(statement, part.omitted...)
+	m.parts = slices.Insert(m.parts, index, part)
+}
+
+func (m *splitModel) applyRandomAction(t *testing.T) {
+	switch action := m.random.IntN(8); {
+	case action < 4 || len(m.parts) == 0:
+		m.sealPart()
+	case action < 6:
+		index := m.random.IntN(len(m.parts))
+		if part := m.parts[index]; part.omitted != nil && (!part.isSwept || !part.hasWindowElapsed) {
+			require.Nil(t, m.state.Refute(part.seal, part.omitted[0]).Err)
+			m.parts = slices.Delete(m.parts, index, index+1)
+		}
+	case action == 6:
+		reportSeriesSweep(m.state, 0, 1)
+		m.state.AdvanceClock(1)
+		for _, part := range m.parts {
+			part.isSwept = true
+		}
+	default:
+		m.state.AdvanceClock(windowMs)
+		for _, part := range m.parts {
+			part.hasWindowElapsed = true
+		}
+	}
+}
+
+func (m *splitModel) requireAgreement(t *testing.T) {
+	expected, actual := map[uint64]registry.Stage{}, map[uint64]registry.Stage{}
+	for height := range uint64(modelEndHeight) {
+		if stage, isCovered := getModelStage(m.parts, height); isCovered {
+			expected[height] = stage
+		}
+	}
+	for _, covered := range getCoverage(t, m.state).Ranges {
+		require.Equal(t, m.state.Chain.Header(covered.ThroughHeight).Timestamp, covered.ThroughTimestamp)
+		for height := covered.FromHeight; height <= covered.ThroughHeight; height++ {
+			require.NotContains(t, actual, height)
+			actual[height] = covered.Stage
+		}
+	}
+	require.Equal(t, expected, actual)
+}
+
 func TestSplitCoverageAgreesWithAModel(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			state, random := newSeriesRegistry(t), rand.New(rand.NewPCG(seed, 0))
-			var events []claim.Bound
+			model := splitModel{state: newSeriesRegistry(t), random: rand.New(rand.NewPCG(seed, 0))}
 			for i, eventCount := range []int{9000, 1, 2500, 0, 4100, 7000, 2} {
-				state.AddBlocks(1, newLiquidations(0, eventCount)...)
+				model.state.AddBlocks(1, newLiquidations(0, eventCount)...)
 				for logIndex := range eventCount {
-					events = append(events, claim.Bound{Height: uint64(21 + i), LogIndex: uint32(logIndex)})
+					model.events = append(model.events, claim.Bound{Height: uint64(21 + i), LogIndex: uint32(logIndex)})
 				}
-			}
-			const endHeight = 28
-			var parts []*modelPart
-			sealPart := func() {
-				index, unclaimed := 0, claim.Range{End: claim.Bound{Height: endHeight}}
-				for ; index < len(parts) && (parts[index].From == unclaimed.From || random.IntN(3) == 0); index++ {
-					unclaimed.From = parts[index].End
-				}
-				if index < len(parts) {
-					unclaimed.End = parts[index].From
-				}
-				first, _ := slices.BinarySearchFunc(events, unclaimed.From, claim.Bound.Compare)
-				if end := first + claim.MaxBlockMatches + 2 + random.IntN(claim.MaxBlockMatches-1); end < len(events) {
-					unclaimed.End = unclaimed.Clamp(events[end])
-				}
-				statement := state.NewSeriesClaim(0, 0)
-				if statement.SetRange(unclaimed); unclaimed.IsEmpty() || !statement.IsSplit() {
-					return
-				}
-				part := &modelPart{Range: unclaimed}
-				if first < len(events) && events[first].IsBefore(unclaimed.End) && random.IntN(2) == 0 {
-					part.omitted = []ledger.Position{state.Chain.ProveEvent(ledger.Position{Height: events[first].Height, LogIndex: events[first].LogIndex}, endHeight-1).Event.Position}
-				}
-				part.seal = state.Seal(statement, part.omitted...)
-				parts = slices.Insert(parts, index, part)
 			}
 			for range 60 {
-				switch action := random.IntN(8); {
-				case action < 4 || len(parts) == 0:
-					sealPart()
-				case action < 6:
-					if index := random.IntN(len(parts)); parts[index].omitted != nil && (!parts[index].isSwept || !parts[index].hasWindowElapsed) {
-						require.Nil(t, state.Refute(parts[index].seal, parts[index].omitted[0]).Err)
-						parts = slices.Delete(parts, index, index+1)
-					}
-				case action == 6:
-					reportSeriesSweep(state, 0, 1)
-					state.AdvanceClock(1)
-					for _, part := range parts {
-						part.isSwept = true
-					}
-				default:
-					state.AdvanceClock(windowMs)
-					for _, part := range parts {
-						part.hasWindowElapsed = true
-					}
-				}
-				expected, actual := map[uint64]registry.Stage{}, map[uint64]registry.Stage{}
-				for height := range uint64(endHeight) {
-					if stage, isCovered := getModelStage(parts, height); isCovered {
-						expected[height] = stage
-					}
-				}
-				for _, covered := range getCoverage(t, state).Ranges {
-					require.Equal(t, state.Chain.Header(covered.ThroughHeight).Timestamp, covered.ThroughTimestamp)
-					for height := covered.FromHeight; height <= covered.ThroughHeight; height++ {
-						require.NotContains(t, actual, height)
-						actual[height] = covered.Stage
-					}
-				}
-				require.Equal(t, expected, actual)
+				model.applyRandomAction(t)
+				model.requireAgreement(t)
 			}
 		})
 	}

@@ -122,10 +122,7 @@ function buildSeriesRow(series, evaluation) {
   const use = assessRange({ ...definition, throughHeight: tipHeight }, evaluation);
   const bars = listStageBars(Number(definition.firstHeight), series).flatMap((bar) => splitBar(bar, use));
   const blocks = formatHeights({ fromHeight: definition.firstHeight ?? 0, throughHeight: tipHeight });
-  return [
-    `Series ${definition.name}, blocks ${blocks}. Counts? ${use.text}`,
-    [...bars, ...series.gaps.map(buildGapBar)],
-  ];
+  return [`Series ${definition.name}, blocks ${blocks}. Counts? ${use.text}`, [...bars, ...series.gaps.map(buildGapBar)]];
 }
 
 /** @param {Bar} bar @param {Range} axis */
