@@ -34,7 +34,7 @@ func Example_borrower() {
 	ctx := context.Background()
 	registry, account, source := connectClients()
 
-	filter := must(policy.GetBuiltin(policy.NeverLiquidated)).Filter
+	filter := must(registry.LoadPolicy(ctx, policy.NeverLiquidated)).Filter
 	for _, seal := range must(account.ClaimHistory(ctx, source, client.History{Wallet: account.Address(), Filter: filter, Bond: 1000})) {
 		settled := must(registry.WaitForSettlement(ctx, seal.GetClaimId()))
 		fmt.Println(settled.GetStatus(), settled.GetSettlement().GetReturnedAmount())
@@ -47,7 +47,7 @@ func Example_lender() {
 	defer startDevCluster()()
 	registry, _, _ := connectClients()
 
-	required := must(policy.GetBuiltin(policy.NeverLiquidated))
+	required := must(registry.LoadPolicy(context.Background(), policy.NeverLiquidated))
 	required.MinBond = 1000
 	request := &bcrv1.GetVerdictRequest{Wallet: liquidatedWallet.Hex(), Policy: required.ToProtoAtTime(time.Now())}
 	verdict := must(registry.GetVerdict(context.Background(), request)).GetVerdict()

@@ -59,6 +59,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The registry is frozen until the operator names new attestors.
+      - alert: BcrPolicyUpgradeOutstanding
+        expr: min by (job) (bcr_policy_upgrade_outstanding) == 1
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: A built-in policy has a newer version, whose added markets do not count until bcr policy upgrade.
       - alert: BcrCheckpointStale
         expr: max by (job) (changes(bcr_checkpoint_height[20m])) == 0
         for: 10m

@@ -9,6 +9,7 @@ tests:
       - {series: 'up{job="bcr-watcher"}', values: "1x40"}
       - {series: bcr_clock_seconds, values: "0+59x40"}
       - {series: bcr_frozen, values: "0x40"}
+      - {series: bcr_policy_upgrade_outstanding, values: "1x40"}
       - {series: bcr_link_blocking, values: "0x40"}
       - {series: bcr_head_age_seconds, values: "1150x40"}
       - {series: bcr_checkpoint_height, values: "0x12 32x12 64x12 96x12"}
@@ -108,3 +109,13 @@ tests:
       - {series: bcr_keeper_ready, values: "1x12"}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 2m, exp_samples: []}
+
+  - name: a policy upgrade that is outstanding for 2 hours raises an alert until it is done
+    interval: 1m
+    input_series:
+      - {series: bcr_policy_upgrade_outstanding, values: "1x125 0x5"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname="BcrPolicyUpgradeOutstanding", alertstate="firing"})
+        eval_time: 122m
+        exp_samples: [{labels: '{alertname="BcrPolicyUpgradeOutstanding"}', value: 1}]
+      - {expr: 'ALERTS{alertname="BcrPolicyUpgradeOutstanding"}', eval_time: 128m, exp_samples: []}

@@ -1,12 +1,14 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // Release is a release of bcr that changed the built-in policies.
@@ -16,12 +18,18 @@ type Release struct {
 	Date string
 }
 
-// NewestDate is the Date of the last of ListReleases.
-const NewestDate = "2027-01-09"
+// The dates of ListReleases.
+const (
+	DateV020 = "2027-01-07"
+	DateV030 = "2027-01-08"
+	DateV040 = "2027-01-09"
+	// NewestDate is that of the last one.
+	NewestDate = DateV040
+)
 
 // ListReleases returns the releases, oldest first. v0.1.0 had the policies of v0.2.0.
 func ListReleases() []Release {
-	return []Release{{"v0.2.0", "2027-01-07"}, {"v0.3.0", "2027-01-08"}, {"v0.4.0", NewestDate}}
+	return []Release{{"v0.2.0", DateV020}, {"v0.3.0", DateV030}, {"v0.4.0", DateV040}}
 }
 
 // Catalog resolves the names of built-in policies. NAME@DATE always means the same filter on Chain, and each version
@@ -33,6 +41,11 @@ type Catalog struct {
 	Date string
 }
 
+// GetRegistryCatalog returns the catalog of the registry that answered with state. A replica of v0.3.0 states no date.
+func GetRegistryCatalog(state *bcrv1.GetRegistryResponse) Catalog {
+	return Catalog{Chain: Chain(state.GetSource().GetChainId()), Date: cmp.Or(state.GetPolicyDate(), DateV030)}
+}
+
 // ListBuiltins returns one policy for each protocol of the chain, and then NeverLiquidated, Borrows and Repayments.
 func (c Catalog) ListBuiltins() (builtins []Policy) {
 	listing := c.Chain.getListing()
@@ -40,6 +53,13 @@ func (c Catalog) ListBuiltins() (builtins []Policy) {
 		builtins = append(builtins, selectVersion(listing.versions[name], c.Date))
 	}
 	return builtins
+}
+
+// ListOutdated returns those of ListBuiltins that have a newer version.
+func (c Catalog) ListOutdated() []Policy {
+	return slices.DeleteFunc(c.ListBuiltins(), func(builtin Policy) bool {
+		return builtin.Date == selectVersion(c.Chain.getListing().versions[builtin.Name], "").Date
+	})
 }
 
 func selectVersion(versions []Policy, date string) Policy {

@@ -62,6 +62,15 @@ func (c Catalog) Load(nameOrPath string) (Policy, error) {
 	return policy, nil
 }
 
+// LoadForSource is Load for a source or registry of c.Chain, and refuses a policy of another chain.
+func (c Catalog) LoadForSource(nameOrPath string) (Policy, error) {
+	loaded, err := c.Load(nameOrPath)
+	if err != nil {
+		return loaded, err
+	}
+	return loaded, CheckChain(uint64(c.Chain), loaded.ChainID, loaded.Filter)
+}
+
 // Parse reads a policy in YAML or JSON. It is strict, because a filter that matches nothing would make every
 // wallet CLEAN. A file without chain_id includes the built-in policies of c.
 func (c Catalog) Parse(content []byte) (Policy, error) {

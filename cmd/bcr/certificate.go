@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,7 +45,8 @@ func bindTrustFlags(command *cobra.Command) *trustFlags {
 	return f
 }
 
-func (f *trustFlags) loadRequirements(command *cobra.Command) (required certificate.Requirements, _ error) {
+// loadRequirements returns the requirements with bare policy names resolved under policyDate.
+func (f *trustFlags) loadRequirements(command *cobra.Command, policyDate string) (required certificate.Requirements, _ error) {
 	initial, err := f.loadGenesis()
 	switch {
 	case err != nil:
@@ -54,7 +56,7 @@ func (f *trustFlags) loadRequirements(command *cobra.Command) (required certific
 	case f.maxCertificateAge < time.Second:
 		return required, fmt.Errorf("--max-certificate-age must be at least 1s, got %s", f.maxCertificateAge)
 	}
-	lenderPolicy, err := loadChainPolicy(initial.Source.ChainID, f.nameOrPath)
+	lenderPolicy, err := policy.Catalog{Chain: policy.Chain(initial.Source.ChainID), Date: policyDate}.LoadForSource(f.nameOrPath)
 	if err != nil {
 		return required, err
 	}
@@ -70,11 +72,54 @@ func (f *trustFlags) loadRequirements(command *cobra.Command) (required certific
 	return required, err
 }
 
+// listRequirements returns the requirements for each version that the policy can have in this registry, oldest first.
+// A registry's policy date only advances, so its genesis file gives the oldest.
+func (f *trustFlags) listRequirements(command *cobra.Command) (candidates []certificate.Requirements, _ error) {
+	initial, err := f.loadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	oldestDate := policy.DateV030
+	for _, series := range initial.Series {
+		if builtin, found := policy.Chain(initial.Source.ChainID).FindVersion(series.Filter.Hash()); found && builtin.Name == policy.NeverLiquidated {
+			oldestDate = builtin.Date
+			break
+		}
+	}
+	for _, release := range policy.ListReleases() {
+		if release.Date < oldestDate {
+			continue
+		}
+		required, err := f.loadRequirements(command, release.Date)
+		if err != nil {
+			return nil, err
+		}
+		candidates = append(candidates, required)
+	}
+	return slices.CompactFunc(candidates, func(a, b certificate.Requirements) bool { return a.PolicyHash == b.PolicyHash }), nil
+}
+
+// loadCurrentRequirements asks the registry for its policy date, unless the result does not depend on that.
+func (f *trustFlags) loadCurrentRequirements(command *cobra.Command) (certificate.Requirements, error) {
+	candidates, err := f.listRequirements(command)
+	if err != nil {
+		return certificate.Requirements{}, err
+	}
+	if len(candidates) == 1 {
+		return candidates[0], nil
+	}
+	state, err := f.fetchRegistry(command.Context())
+	if err != nil {
+		return certificate.Requirements{}, fmt.Errorf("get the registry's version of %s (NAME@DATE needs no registry): %w", f.nameOrPath, err)
+	}
+	return f.loadRequirements(command, policy.GetRegistryCatalog(state).Date)
+}
+
 func newCertificateRequirementsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "requirements", Short: "Print, as JSON, the values that another verifier or a contract needs", Args: cobra.NoArgs}
 	flags := bindTrustFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		required, err := flags.loadRequirements(command)
+		required, err := flags.loadCurrentRequirements(command)
 		if err != nil {
 			return err
 		}
@@ -101,15 +146,17 @@ Give the policy flags with which it was requested. The exit code is that of bcr 
 	wallet := command.Flags().String("wallet", "", "the `address` that the certificate must be about (default: every wallet in it)")
 	now := command.Flags().Time("at", time.Time{}, []string{time.RFC3339}, "check the age as of this RFC 3339 `time`, such as that of a past loan (default: now)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		required, err := flags.loadRequirements(command)
+		candidates, err := flags.listRequirements(command)
 		if err != nil {
 			return err
 		}
-		required.Now = *now
 		signed, leaves, err := loadCertificate(command, arguments[0], *wallet)
 		if err != nil {
 			return err
 		}
+		isCertified := func(candidate certificate.Requirements) bool { return candidate.PolicyHash == signed.Policy.Hash() }
+		required := candidates[max(slices.IndexFunc(candidates, isCertified), 0)]
+		required.Now = *now
 		if signed.Verdict == nil {
 			err = signed.VerifyBook(required, leaves)
 		} else {
@@ -145,6 +192,9 @@ func printCertificateReport(command *cobra.Command, signed *certificate.Certific
 	}
 	text += fmt.Sprintf("\nSigned by %d of %d replicas in registry epoch %d and attestor epoch %d",
 		len(signed.Signatures), len(signed.SignerSet.Signers), signed.RegistryEpoch, signed.AttestorEpoch)
+	if builtin, found := policy.Chain(signed.ChainID).FindVersion(signed.Policy.FilterHash); found {
+		text += "\nPolicy " + builtin.Version
+	}
 	if err := printResult(command, report, text); err != nil {
 		return err
 	}

@@ -87,24 +87,11 @@ func (f *policyFlags) bindPolicy(command *cobra.Command) {
 	command.Flags().Uint64Var(&f.firstHeight, "first-height", 0, "`height` at which coverage starts (default: the policy's)")
 }
 
-// loadPolicy returns the policy for the registry's chain.
+// loadPolicy returns the policy for the registry's chain and policy date.
 func (f *policyFlags) loadPolicy(command *cobra.Command, registry *client.Client) (policy.Policy, error) {
-	state, err := registry.GetRegistry(command.Context(), newStaleRegistryRequest())
-	if err != nil {
-		return policy.Policy{}, err
-	}
-	loaded, err := loadChainPolicy(state.GetSource().GetChainId(), f.nameOrPath)
+	loaded, err := registry.LoadPolicy(command.Context(), f.nameOrPath)
 	overrideIfSet(command, "first-height", &loaded.FirstHeight, f.firstHeight)
 	return loaded, err
-}
-
-// loadChainPolicy returns a built-in policy of a source's chain, or a policy file that suits that chain.
-func loadChainPolicy(sourceChainID uint64, nameOrPath string) (policy.Policy, error) {
-	loaded, err := policy.Chain(sourceChainID).Load(nameOrPath)
-	if err != nil {
-		return loaded, err
-	}
-	return loaded, policy.CheckChain(sourceChainID, loaded.ChainID, loaded.Filter)
 }
 
 // overrideIfSet stores value in target if the command line has the named flag.

@@ -28,6 +28,10 @@ type clusterFlags struct {
 func (f *clusterFlags) bindFlags(command *cobra.Command) {
 	f.connectionFlags.bindFlags(command)
 	bindJSONFlag(command)
+	f.bindToken(command)
+}
+
+func (f *clusterFlags) bindToken(command *cobra.Command) {
 	command.PersistentFlags().StringVar(&f.tokenPath, "token-file", "", "`file` with the operator's token (BCR_TOKEN_FILE)")
 	f.tokenPath = os.Getenv("BCR_TOKEN_FILE") // Not the flag's default, which --help prints.
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,19 +19,21 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+const policyDateTimeout = 2 * time.Second
+
 func init() { registerCommand(newPolicyCommand) }
 
 func newPolicyCommand() *cobra.Command {
-	command := &cobra.Command{Use: "policy", Short: "Show built-in policies and check policy files"}
+	command := &cobra.Command{Use: "policy", Short: "Show, check and upgrade policies"}
 	bindJSONFlag(command)
-	var chain policy.Chain
+	var flags catalogFlags
 	list := &cobra.Command{
 		Use:   "list",
 		Short: "List the built-in policies",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			list := new(cliv1.PolicyList)
-			for _, builtin := range chain.ListBuiltins() {
+			for _, builtin := range flags.loadCatalog(command).ListBuiltins() {
 				list.Policies = append(list.Policies, builtin.ToReport())
 			}
 			return printResult(command, list, display.FormatPolicyList(list))
@@ -41,7 +44,7 @@ func newPolicyCommand() *cobra.Command {
 		Short: "Check a policy and show every term of its filter",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			loaded, err := chain.Load(args[0])
+			loaded, err := flags.loadCatalog(command).Load(args[0])
 			if err != nil {
 				return err
 			}
@@ -49,10 +52,32 @@ func newPolicyCommand() *cobra.Command {
 		},
 	}
 	for _, offline := range []*cobra.Command{list, show} {
-		offline.Flags().Uint64Var((*uint64)(&chain), "chain-id", uint64(policy.Mainnet), "`id` of the chain whose built-in policies to use")
+		flags.bindFlags(offline)
+		offline.Flags().Uint64Var((*uint64)(&flags.chain), "chain-id", uint64(policy.Mainnet), "`id` of the chain whose built-in policies to use")
 	}
-	command.AddCommand(list, show, newPolicyCheckCommand())
+	command.AddCommand(list, show, newPolicyCheckCommand(), newPolicyUpgradeCommand())
 	return command
+}
+
+type catalogFlags struct {
+	connectionFlags
+	chain policy.Chain
+}
+
+// loadCatalog has the policy date of the registry if one is configured and answers, and otherwise the newest versions.
+func (f *catalogFlags) loadCatalog(command *cobra.Command) policy.Catalog {
+	catalog := policy.Catalog{Chain: f.chain}
+	if f.genesisPath == "" && len(f.registryURLs) == 0 {
+		return catalog
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), policyDateTimeout)
+	defer cancel()
+	if state, err := f.fetchRegistry(ctx); err != nil {
+		command.PrintErrf("Bare names mean their newest versions here, because the registry's policy date is unknown: %v\n", err)
+	} else {
+		catalog.Date = policy.GetRegistryCatalog(state).Date
+	}
+	return catalog
 }
 
 type policyCheckFlags struct {
@@ -94,7 +119,7 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, args []string) er
 		return err
 	}
 	identity, _, identityErr := ledger.SourceFromProto(state.GetSource())
-	loaded, policyErr := loadChainPolicy(identity.ChainID, args[0])
+	loaded, policyErr := policy.Catalog{Chain: policy.Chain(identity.ChainID)}.LoadForSource(args[0])
 	if err := cmp.Or(identityErr, policyErr); err != nil {
 		return err
 	}

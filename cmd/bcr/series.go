@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	"github.com/wuyan-lending/bcr/cmd/internal/successor"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -54,31 +56,40 @@ func newAddSeriesCommand(flags *clusterFlags) *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:   "add",
-		Short: "Register a series for a policy's filter, or lower the first height of that series",
+		Short: "Register a series for a policy's filter, add terms to that series, or lower its first height",
 		Example: `  bcr series add --policy never-liquidated
   bcr series add --policy lender.yaml --name book --first-height 0`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			state, err := flags.fetchRegistry(command.Context())
+			registry, token, err := flags.newOperatorClient()
 			if err != nil {
 				return err
 			}
-			loaded, err := loadChainPolicy(state.GetSource().GetChainId(), policyName)
+			defer registry.Close()
+			state, err := registry.GetRegistry(command.Context(), &bcrv1.GetRegistryRequest{})
 			if err != nil {
 				return err
 			}
-			limits, err := claim.LimitsFromProto(state.GetLimits())
-			if err != nil {
+			loaded, policyErr := policy.GetRegistryCatalog(state).LoadForSource(policyName)
+			limits, limitsErr := claim.LimitsFromProto(state.GetLimits())
+			listed, listErr := registry.ListSeries(command.Context(), &bcrv1.ListSeriesRequest{})
+			active, _, parseErr := successor.ParseDefinitions(listed)
+			if err := cmp.Or(policyErr, limitsErr, listErr, parseErr); err != nil {
 				return err
 			}
+			loaded.Name = cmp.Or(name, loaded.Name)
 			definition := provision.DefineSeries(loaded, limits)
-			definition.Name = cmp.Or(name, definition.Name)
+			if predecessors := active.ListPredecessors(loaded.Name, loaded.Filter); len(predecessors) > 0 {
+				definition = defineSuccessor(loaded.Name, loaded, predecessors[0])
+			}
 			overrideIfSet(command, "bond", &definition.Bond, bond)
 			overrideIfSet(command, "window", &definition.WindowMs, uint64(window.Milliseconds()))
 			overrideIfSet(command, "first-height", &definition.FirstHeight, &firstHeight)
-			request := &bcrv1.AddSeriesRequest{Definition: definition.ToProto()}
-			summary := "Active series: " + display.FormatSeriesDefinition(request.GetDefinition())
-			return callAdmin(command, flags, summary, bcrv1connect.AdminServiceClient.AddSeries, request)
+			planned, err := active.PlanAddition(definition, loaded.FirstHeight)
+			if err != nil {
+				return err
+			}
+			return addSeries(command, registry.NewAdmin(token), planned)
 		},
 	}
 	command.Flags().StringVar(&policyName, "policy", policy.NeverLiquidated, "a built-in policy's name, or a policy `file`")
@@ -88,6 +99,21 @@ func newAddSeriesCommand(flags *clusterFlags) *cobra.Command {
 	command.Flags().DurationVar(&window, "window", 0, "challenge window of each claim (default: the shortest that the policy and registry accept)")
 	command.Flags().Uint64Var(&firstHeight, "first-height", 0, "`height` at which coverage starts (default: the latest checkpoint's)")
 	return command
+}
+
+func addSeries(command *cobra.Command, admin bcrv1connect.AdminServiceClient, planned successor.Definitions) (err error) {
+	var response *bcrv1.AddSeriesResponse
+	var lines []string
+	for _, definition := range planned {
+		if response, err = admin.AddSeries(command.Context(), &bcrv1.AddSeriesRequest{Definition: definition.ToProto()}); err != nil {
+			return err
+		}
+		lines = append(lines, fmt.Sprintf("Active series: %s (commit index %d)", display.FormatSeriesDefinition(definition.ToProto()), response.GetCommitIndex()))
+	}
+	if len(planned) > 1 {
+		lines = append(lines, "The added terms count once they are final. bcr policy upgrade waits for that, and retires the history series.")
+	}
+	return printResult(command, response, strings.Join(lines, "\n"))
 }
 
 func newRetireSeriesCommand(flags *clusterFlags) *cobra.Command {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -91,6 +92,9 @@ func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Cl
 	if err != nil {
 		return err
 	}
+	if f.shouldFollow && lenderPolicy.Version != "" { // The replicas then apply a policy upgrade to the running streams.
+		requirement.Builtin, requirement.Filter = f.nameOrPath, nil
+	}
 	if f.walletsPath != "" {
 		return f.underwriteBook(command, registry, requirement)
 	}
@@ -99,7 +103,7 @@ func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Cl
 		return err
 	}
 	eventTimestamp := fetchEventTimestamp(command.Context(), registry, response.GetVerdict().GetEvent())
-	if err := printResult(command, response, display.FormatVerdict(response, lenderPolicy.Name, eventTimestamp)); err != nil {
+	if err := printResult(command, response, display.FormatVerdict(response, cmp.Or(lenderPolicy.Version, lenderPolicy.Name), eventTimestamp)); err != nil {
 		return err
 	}
 	return requireClean(response.GetVerdict().GetKind())

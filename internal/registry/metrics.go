@@ -48,14 +48,17 @@ var (
 		"Attested heights of an active series that no claim of at least this stage covers.", []string{"series", "stage"}, nil)
 	seriesRetractionsDescription = prometheus.NewDesc("bcr_series_retractions_total",
 		"Times that an active series has lost coverage to a refutation, late evidence or an unfreeze.", []string{"series"}, nil)
+	policyUpgradeDescription = prometheus.NewDesc("bcr_policy_upgrade_outstanding",
+		"1 if the bare name of a built-in policy means an earlier version than this release's newest, else 0.", nil, nil)
 )
 
-// seriesCollector exports the coverage of each active series.
+// seriesCollector exports the coverage of each active series, and whether a policy upgrade is outstanding.
 type seriesCollector struct{ store *Store }
 
 func (seriesCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- seriesLagDescription
 	descriptions <- seriesRetractionsDescription
+	descriptions <- policyUpgradeDescription
 }
 
 // Collect exports nothing if storage has failed, so that the scrape still reports that failure.
@@ -65,6 +68,9 @@ func (c seriesCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	defer view.Release()
+	if catalog, err := view.GetPolicyCatalog(); err == nil {
+		metrics <- prometheus.MustNewConstMetric(policyUpgradeDescription, prometheus.GaugeValue, float64(min(len(catalog.ListOutdated()), 1)))
+	}
 	coverages, _ := view.ListSeriesCoverage()
 	for i, coverage := range coverages {
 		if coverage.IsRetired {

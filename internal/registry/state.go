@@ -76,6 +76,8 @@ type settings struct {
 	designated       claim.DesignatedAccounts
 	// awaitsCheckpoint is set from a restore until the next checkpoint.
 	awaitsCheckpoint bool
+	// policyDate is empty until recordPolicyDate.
+	policyDate string
 }
 
 // isRevoked reports whether an unfreeze withdrew what attestorEpoch attested at height.
@@ -114,6 +116,7 @@ func (s *settings) toProto() *registrypb.Settings {
 		Watermarks:       s.watermarks,
 		SeriesWatermarks: s.seriesWatermarks,
 		AwaitsCheckpoint: s.awaitsCheckpoint,
+		PolicyDate:       s.policyDate,
 	}
 	// An empty message would change the bytes that entries of earlier rules versions store.
 	if len(s.designated.Keepers)+len(s.designated.Relays) > 0 {
@@ -137,6 +140,7 @@ func settingsFromProto(message *registrypb.Settings) (*settings, error) {
 		watermarks:       message.GetWatermarks(),
 		seriesWatermarks: message.GetSeriesWatermarks(),
 		awaitsCheckpoint: message.GetAwaitsCheckpoint(),
+		policyDate:       message.GetPolicyDate(),
 	}
 	var sourceErr, limitsErr, sweepErr, designatedErr, checkpointErr error
 	s.designated, designatedErr = claim.DesignatedAccountsFromProto(message.GetDesignatedAccounts())

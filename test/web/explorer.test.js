@@ -53,7 +53,13 @@ test("a current series is healthy when other claims fill the scanned page", asyn
 
 test("a verdict has its meaning, policy, time and next step in view", async (context) => {
   const page = await openPage(context, cleanWallet);
-  const texts = [/^CLEAN$/, /no liquidation .* through block .* UTC/, /Next step: Check/, "never-liquidated on chain 1", "As of"];
+  const texts = [
+    /^CLEAN$/,
+    /no liquidation .* through block .* UTC/,
+    /Next step: Check/,
+    /never-liquidated@[\d-]+ on chain 1/,
+    "As of",
+  ];
   for (const text of [...texts, /^[\d,]+, \d+ s old$/, "Already returned"]) await waitForTextInView(page, text);
   await waitForSection(page, "What never-liquidated covers", /Ethereum mainnet.*reviewed on 20.*does not cover.*Maker/);
   await waitForBar(page, /Series never-liquidated.* Counts\? Yes/, "Final:");

@@ -1,4 +1,4 @@
-// Command catalog prints the built-in policies and the names of their events as a TypeScript module.
+// Command catalog prints every version of the built-in policies, oldest first, and the names of their events as a TypeScript module.
 package main
 
 import (
@@ -13,7 +13,7 @@ import (
 )
 
 const moduleFormat = `import type { JsonValue } from "@bufbuild/protobuf";
-export const catalog: { policies: JsonValue[]; eventNames: Record<string, string> } = %s;
+export const catalog: { policies: JsonValue[]; newestDate: string; eventNames: Record<string, string> } = %s;
 `
 
 func main() {
@@ -21,13 +21,15 @@ func main() {
 	eventNames := make(map[string]string)
 	for _, chain := range []policy.Chain{policy.Mainnet, policy.OPMainnet, policy.Base, policy.Arbitrum} {
 		for _, builtin := range chain.ListBuiltins() {
-			policies = append(policies, json.RawMessage(protojson.Format(builtin.ToReport())))
+			for _, version := range chain.ListVersions(builtin.Name) {
+				policies = append(policies, json.RawMessage(protojson.Format(version.ToReport())))
+			}
 			for _, group := range builtin.Filter.Groups() {
 				eventNames[hexfield.FormatAddress(group.Contract)+" "+group.Topic0.Hex()] = policy.NameEvent(group.Contract, group.Topic0)
 			}
 		}
 	}
-	encoded, err := json.Marshal(map[string]any{"policies": policies, "eventNames": eventNames})
+	encoded, err := json.Marshal(map[string]any{"policies": policies, "newestDate": policy.NewestDate, "eventNames": eventNames})
 	if err != nil {
 		log.Fatal(err)
 	}

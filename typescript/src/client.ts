@@ -8,7 +8,7 @@ import { type Certificate, CertificateService } from "./generated/bcr/v1/certifi
 import type { SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
 import { type ListClaimsRequestSchema, RegistryService } from "./generated/bcr/v1/registry_pb.js";
 import type { Policy, Verdict } from "./generated/bcr/v1/verdict_pb.js";
-import { applyLocalClock } from "./policy.js";
+import { applyLocalClock, getBuiltinPolicy, getPolicyDate } from "./policy.js";
 
 /** Keeps a response of the largest verdicts within a replica's limit. */
 const verdictBatchSize = 2000;
@@ -52,6 +52,12 @@ export class Client {
       fromSequence = page.nextSequence;
     } while (fromSequence > 0n);
     return claims;
+  }
+
+  /** Returns a built-in policy of the registry's chain. The registry chooses the version of a bare name. */
+  async getPolicy(reference: string, options?: CallOptions): Promise<Policy> {
+    const state = await this.registry.getRegistry({}, options);
+    return getBuiltinPolicy(reference, state.source?.chainId ?? 0n, getPolicyDate(state));
   }
 
   /** A linearizable read, with ages on the local clock. */

@@ -2,7 +2,7 @@ import { fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { concat, getAddress, type Hex, hexToBytes, isHash, numberToHex, sha256 } from "viem";
 import { RegistryError } from "./errors.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
-import { EventMark } from "./generated/bcr/v1/registry_pb.js";
+import { EventMark, type GetRegistryResponse } from "./generated/bcr/v1/registry_pb.js";
 import type { Clause, Event, Filter } from "./generated/bcr/v1/types_pb.js";
 import { type Policy, PolicySchema } from "./generated/bcr/v1/verdict_pb.js";
 import { catalog } from "./generated/catalog.js";
@@ -19,17 +19,39 @@ export function parsePolicy(json: JsonValue): Policy {
   return fromJson(PolicySchema, json);
 }
 
-/** Each policy has its filter, so its meaning does not depend on the release of a replica or source. */
-export function listBuiltinPolicies(chainId: bigint): Policy[] {
+function listVersions(chainId: bigint): Policy[] {
   return catalog.policies.map(parsePolicy).filter((policy) => policy.chainId === BigInt(chainId));
 }
 
-export function getBuiltinPolicy(name: string, chainId: bigint): Policy {
-  const policies = listBuiltinPolicies(chainId);
-  const policy = policies.find((candidate) => candidate.name === name);
-  if (policy) return policy;
-  const names = policies.map((candidate) => candidate.name).join(", ") || "it has none";
-  throw new RegistryError(Reason.INVALID_ARGUMENT, `"${name}" is not a built-in policy of chain ${chainId} (${names})`);
+/**
+ * Returns the newest version of each built-in policy that is not after policyDate, or its first. Each has its filter, so
+ * its meaning does not depend on the release of a replica or source.
+ */
+export function listBuiltinPolicies(chainId: bigint, policyDate = catalog.newestDate): Policy[] {
+  if (policyDate > catalog.newestDate) {
+    const message = `the policy date is ${policyDate}, but this package has only the policies through ${catalog.newestDate}: upgrade it`;
+    throw new RegistryError(Reason.FAILED_PRECONDITION, message);
+  }
+  const selected = new Map<string, Policy>();
+  for (const version of listVersions(chainId)) {
+    if (!selected.has(version.name) || version.date <= policyDate) selected.set(version.name, version);
+  }
+  return [...selected.values()];
+}
+
+/** reference is NAME@DATE, or a bare name for its version in listBuiltinPolicies. */
+export function getBuiltinPolicy(reference: string, chainId: bigint, policyDate?: string): Policy {
+  const hasDate = reference.includes("@");
+  const policies = hasDate ? listVersions(chainId) : listBuiltinPolicies(chainId, policyDate);
+  const references = policies.map(({ name, date }) => (hasDate ? `${name}@${date}` : name));
+  if (references.includes(reference)) return policies[references.indexOf(reference)];
+  const choices = references.join(", ") || "it has none";
+  throw new RegistryError(Reason.INVALID_ARGUMENT, `"${reference}" is not a built-in policy of chain ${chainId} (${choices})`);
+}
+
+/** Returns the date that selects a registry's versions. A replica of v0.3.0 states none. */
+export function getPolicyDate({ policyDate }: GetRegistryResponse): string {
+  return policyDate || "2027-01-08";
 }
 
 /** Returns policy with the local clock, unless it has a nowTimestamp. */

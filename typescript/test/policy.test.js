@@ -22,3 +22,14 @@ test("the filter hash ignores order, repetition and letter case", () => {
 test("an unknown policy name is an error that lists the names", () => {
   assert.throws(() => getBuiltinPolicy("aave", 1n), /not a built-in policy of chain 1 .*aave-v3/);
 });
+
+test("a bare name has the version of the policy date, and NAME@DATE has its own", () => {
+  const countTerms = (reference, policyDate) => getBuiltinPolicy(reference, 1n, policyDate).termCount;
+  assert.deepEqual(
+    ["2027-01-07", "2027-01-08", undefined].map((date) => countTerms("never-liquidated", date)),
+    [53, 75, 78],
+  );
+  assert.equal(countTerms("never-liquidated@2027-01-08", "2099-01-01"), 75);
+  assert.throws(() => countTerms("never-liquidated", "2099-01-01"), /upgrade it/);
+  assert.throws(() => countTerms("never-liquidated@2020-01-01"), /never-liquidated@2027-01-07/);
+});

@@ -57,6 +57,8 @@ type result struct {
 	RequiredHeight   string `json:"required_height,omitempty"`
 	BondsReturned    *bool  `json:"bonds_returned,omitempty"`
 	ChainID          string `json:"chain_id,omitempty"`
+	// PolicyVersion is only in JSON Lines.
+	PolicyVersion string `json:"policy_version,omitempty"`
 	// Input maps each of Format.KeptColumns to its cell. Only JSON Lines uses it.
 	Input map[string]string `json:"input,omitempty"`
 
@@ -90,6 +92,7 @@ func newResult(commitIndex uint64, verdict *bcrv1.Verdict) result {
 		FinalHeight:    display.FormatOptionalHeight(verdict.FinalHeight),
 		SweptHeight:    display.FormatOptionalHeight(verdict.SweptHeight),
 		RequiredHeight: display.FormatOptionalHeight(verdict.RequiredHeight),
+		PolicyVersion:  verdict.GetPolicyVersion(),
 		kind:           verdict.GetKind(),
 	}
 	if verdict.GetChainId() != 0 {

@@ -6,6 +6,7 @@ import {
   Client,
   createSource,
   type GetBalanceResponse,
+  getPolicyDate,
   hashFilter,
   type Limits,
   listBuiltinPolicies,
@@ -123,8 +124,9 @@ export class Session {
   }
 
   async #loadPolicies(): Promise<void> {
-    const { source, limits } = await this.client.registry.getRegistry({});
-    const builtins = listBuiltinPolicies(source?.chainId ?? 0n);
+    const state = await this.client.registry.getRegistry({});
+    const { source, limits } = state;
+    const builtins = listBuiltinPolicies(source?.chainId ?? 0n, getPolicyDate(state));
     const candidates = [
       ...(this.config.policies ?? []).map(parsePolicy),
       ...builtins.filter(({ name }) => name === defaultPolicyName),

@@ -2,12 +2,15 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
+	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -72,6 +75,26 @@ func (s *Server) AddSeries(ctx context.Context, request *bcrv1.AddSeriesRequest)
 func (s *Server) RetireSeries(ctx context.Context, request *bcrv1.RetireSeriesRequest) (*bcrv1.RetireSeriesResponse, error) {
 	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeRetireSeries(request.GetName()))
 	return &bcrv1.RetireSeriesResponse{CommitIndex: uint64(result.CommitIndex)}, err
+}
+
+// SetPolicyDate implements AdminService.
+func (s *Server) SetPolicyDate(ctx context.Context, request *bcrv1.SetPolicyDateRequest) (*bcrv1.SetPolicyDateResponse, error) {
+	date := request.GetPolicyDate()
+	if !slices.ContainsFunc(policy.ListReleases(), func(release policy.Release) bool { return release.Date == date }) {
+		return nil, apierror.New(apierror.InvalidArgument, "policy_date %.20q is not that of a release; this replica's newest is %s", date, policy.NewestDate)
+	}
+	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodePolicyDate(date))
+	return &bcrv1.SetPolicyDateResponse{CommitIndex: uint64(result.CommitIndex)}, err
+}
+
+// GetPolicyCatalog returns the built-in policies under the policy date of the local state.
+func (s *Server) GetPolicyCatalog() (policy.Catalog, error) {
+	view, err := s.config.State.View()
+	if err != nil {
+		return policy.Catalog{}, err
+	}
+	defer view.Release()
+	return view.GetPolicyCatalog()
 }
 
 // SetDesignatedAccounts implements AdminService.

@@ -64,6 +64,8 @@ type Config struct {
 	Replica   Replica
 	Transport *transport.Transport
 	Gate      *admission.Gate
+	// ParsePolicy validates a policy, and resolves its bare name.
+	ParsePolicy func(*bcrv1.Policy) (*verdict.Policy, error)
 }
 
 // Certifier proposes and signs certificates. It is safe for concurrent use.

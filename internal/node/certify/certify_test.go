@@ -45,9 +45,10 @@ func certifyWithReads(t *testing.T, kinds ...bcrv1.VerdictKind) error {
 	}
 	gate := admission.NewGate(admission.Config{})
 	gate.WrapProcedure(verdictMethod, false, nil)
+	parsePolicy := func(message *bcrv1.Policy) (*verdict.Policy, error) { return verdict.ResolvePolicy(view, message, time.Now()) }
 	var certifiers []*Certifier
 	for i, endpoint := range transporttest.NewCluster(t, len(kinds)) {
-		certifiers = append(certifiers, New(Config{&initial, keys[i], fixedReplica{view: view, kind: kinds[i]}, endpoint, gate}))
+		certifiers = append(certifiers, New(Config{&initial, keys[i], fixedReplica{view: view, kind: kinds[i]}, endpoint, gate, parsePolicy}))
 	}
 	_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
 		_, err := certifiers[0].CertifyWallets(ctx, &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()}, []common.Address{{1}}, false)

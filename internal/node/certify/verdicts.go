@@ -11,7 +11,6 @@ import (
 	"github.com/wuyan-lending/bcr/certificate"
 	"github.com/wuyan-lending/bcr/internal/node/certify/certifypb"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
@@ -71,7 +70,7 @@ func (c *Certifier) readVerdicts(ctx context.Context, message *bcrv1.Policy, wal
 	if err := admission.ReserveMemory(ctx, len(wallets)*bytesPerWallet+2*proto.Size(message)); err != nil {
 		return nil, nil, err
 	}
-	required, err := verdict.PolicyFromProto(message, c.config.Genesis.Source, time.Now())
+	required, err := c.config.ParsePolicy(message)
 	if err != nil {
 		return nil, nil, err
 	}

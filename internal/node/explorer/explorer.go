@@ -19,7 +19,7 @@ const contentSecurityPolicy = "default-src 'self'; connect-src *; img-src data:;
 var assets embed.FS
 
 // Register serves the explorer at / and its files under /explorer/.
-func Register(mux *http.ServeMux, chainID uint64) {
+func Register(mux *http.ServeMux, getCatalog func() (policy.Catalog, error)) {
 	mux.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 		http.ServeFileFS(response, request, assets, "assets/index.html")
@@ -28,8 +28,13 @@ func Register(mux *http.ServeMux, chainID uint64) {
 		http.ServeFileFS(response, request, assets, "assets/"+request.PathValue("name"))
 	})
 	mux.HandleFunc("GET /explorer/catalog.json", func(response http.ResponseWriter, _ *http.Request) {
+		builtins, err := getCatalog()
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		response.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(response).Encode(buildCatalog(policy.Chain(chainID))) // A write fails only if the client is gone.
+		_ = json.NewEncoder(response).Encode(buildCatalog(builtins)) // A write fails only if the client is gone.
 	})
 }
 
@@ -40,14 +45,14 @@ type catalog struct {
 	EventNames map[string]string `json:"eventNames"`
 }
 
-func buildCatalog(chain policy.Chain) catalog {
+func buildCatalog(builtins policy.Catalog) catalog {
 	result := catalog{Policies: []*bcrv1.Policy{}, EventNames: make(map[string]string)}
-	for _, builtin := range chain.ListBuiltins() {
+	for _, builtin := range builtins.ListBuiltins() {
 		result.Policies = append(result.Policies, &bcrv1.Policy{
 			Name: builtin.Name, Description: builtin.Description, Date: builtin.Date, Exclusions: builtin.Exclusions, Filter: builtin.Filter.ToProto(),
 		})
 	}
-	for _, protocol := range chain.ListProtocols() {
+	for _, protocol := range builtins.Chain.ListProtocols() {
 		for _, contract := range protocol.Contracts {
 			for _, event := range protocol.Events {
 				result.EventNames[hexfield.FormatAddress(contract)+" "+event.Topic0.Hex()] = policy.NameEvent(contract, event.Topic0)

@@ -13,7 +13,7 @@ import (
 
 func sendRequest(method, path string) *httptest.ResponseRecorder {
 	mux, response := http.NewServeMux(), httptest.NewRecorder()
-	explorer.Register(mux, uint64(policy.Base))
+	explorer.Register(mux, func() (policy.Catalog, error) { return policy.Catalog{Chain: policy.Base}, nil })
 	mux.ServeHTTP(response, httptest.NewRequest(method, path, nil))
 	return response
 }

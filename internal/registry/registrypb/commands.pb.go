@@ -45,6 +45,7 @@ type Command struct {
 	//	*Command_DesignatedAccounts
 	//	*Command_OversizedBlock
 	//	*Command_SignerChange
+	//	*Command_PolicyDate
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -249,6 +250,15 @@ func (x *Command) GetSignerChange() *SignerChange {
 	return nil
 }
 
+func (x *Command) GetPolicyDate() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PolicyDate); ok {
+			return x.PolicyDate
+		}
+	}
+	return ""
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -327,6 +337,10 @@ type Command_SignerChange struct {
 	SignerChange *SignerChange `protobuf:"bytes,20,opt,name=signer_change,json=signerChange,proto3,oneof"`
 }
 
+type Command_PolicyDate struct {
+	PolicyDate string `protobuf:"bytes,40,opt,name=policy_date,json=policyDate,proto3,oneof"`
+}
+
 func (*Command_Seal) isCommand_Kind() {}
 
 func (*Command_Refutation) isCommand_Kind() {}
@@ -362,6 +376,8 @@ func (*Command_DesignatedAccounts) isCommand_Kind() {}
 func (*Command_OversizedBlock) isCommand_Kind() {}
 
 func (*Command_SignerChange) isCommand_Kind() {}
+
+func (*Command_PolicyDate) isCommand_Kind() {}
 
 // Seal is a claim whose signature and members the proposer has verified.
 type Seal struct {
@@ -911,7 +927,7 @@ var File_bcr_internal_registry_v1_commands_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\n" +
-	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xdc\b\n" +
+	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xff\b\n" +
 	"\aCommand\x124\n" +
 	"\x04seal\x18\x01 \x01(\v2\x1e.bcr.internal.registry.v1.SealH\x00R\x04seal\x12D\n" +
 	"\n" +
@@ -936,7 +952,9 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\rretire_series\x18\x0e \x01(\tH\x00R\fretireSeries\x12M\n" +
 	"\x13designated_accounts\x18\x0f \x01(\v2\x1a.bcr.v1.DesignatedAccountsH\x00R\x12designatedAccounts\x12S\n" +
 	"\x0foversized_block\x18\x10 \x01(\v2(.bcr.internal.registry.v1.OversizedBlockH\x00R\x0eoversizedBlock\x12M\n" +
-	"\rsigner_change\x18\x14 \x01(\v2&.bcr.internal.registry.v1.SignerChangeH\x00R\fsignerChangeB\x06\n" +
+	"\rsigner_change\x18\x14 \x01(\v2&.bcr.internal.registry.v1.SignerChangeH\x00R\fsignerChange\x12!\n" +
+	"\vpolicy_date\x18( \x01(\tH\x00R\n" +
+	"policyDateB\x06\n" +
 	"\x04kind\"\xa8\x04\n" +
 	"\x04Seal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12\x1f\n" +
@@ -1078,6 +1096,7 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 		(*Command_DesignatedAccounts)(nil),
 		(*Command_OversizedBlock)(nil),
 		(*Command_SignerChange)(nil),
+		(*Command_PolicyDate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

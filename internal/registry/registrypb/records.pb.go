@@ -45,8 +45,10 @@ type Settings struct {
 	DesignatedAccounts *v1.DesignatedAccounts `protobuf:"bytes,12,opt,name=designated_accounts,json=designatedAccounts,proto3" json:"designated_accounts,omitempty"`
 	// No checkpoint has been committed since the state was restored from a backup.
 	AwaitsCheckpoint bool `protobuf:"varint,13,opt,name=awaits_checkpoint,json=awaitsCheckpoint,proto3" json:"awaits_checkpoint,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Empty until the first seal or added series under rules version 3.
+	PolicyDate    string `protobuf:"bytes,40,opt,name=policy_date,json=policyDate,proto3" json:"policy_date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -168,6 +170,13 @@ func (x *Settings) GetAwaitsCheckpoint() bool {
 		return x.AwaitsCheckpoint
 	}
 	return false
+}
+
+func (x *Settings) GetPolicyDate() string {
+	if x != nil {
+		return x.PolicyDate
+	}
+	return ""
 }
 
 // Revocation withdraws what the epochs before attestor_epoch attested above last_good_height.
@@ -1127,7 +1136,7 @@ var File_bcr_internal_registry_v1_records_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xdd\x04\n" +
+	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xfe\x04\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\fR\n" +
 	"registryId\x12%\n" +
@@ -1146,7 +1155,9 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"watermarks\x12+\n" +
 	"\x11series_watermarks\x18\v \x03(\x04R\x10seriesWatermarks\x12K\n" +
 	"\x13designated_accounts\x18\f \x01(\v2\x1a.bcr.v1.DesignatedAccountsR\x12designatedAccounts\x12+\n" +
-	"\x11awaits_checkpoint\x18\r \x01(\bR\x10awaitsCheckpoint\"\x88\x01\n" +
+	"\x11awaits_checkpoint\x18\r \x01(\bR\x10awaitsCheckpoint\x12\x1f\n" +
+	"\vpolicy_date\x18( \x01(\tR\n" +
+	"policyDate\"\x88\x01\n" +
 	"\n" +
 	"Revocation\x12%\n" +
 	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12(\n" +

@@ -66,6 +66,9 @@ type evaluation struct {
 }
 
 func (e *Evaluator) beginEvaluation(ctx context.Context, view *registry.View, required *Policy) (*evaluation, error) {
+	if err := required.checkPolicyDate(view); err != nil {
+		return nil, err
+	}
 	reader, err := view.NewWalletReader()
 	if err != nil {
 		return nil, err

@@ -6,8 +6,11 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
@@ -37,6 +40,10 @@ type Policy struct {
 	startTime      time.Time
 	// IgnoresSeries restricts coverage to the claims on the wallet.
 	IgnoresSeries bool
+	// version is NAME@DATE if Filter is that of a built-in policy.
+	version string
+	// policyDate is empty unless the registry's policy date selected Filter.
+	policyDate string
 }
 
 // minTargetTimestamp is not 0, which would select TargetHeight as the end of the gaps.
@@ -61,6 +68,9 @@ func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time)
 		MinBond:     message.GetMinBond(),
 		MinWindowMs: message.GetMinWindowMs(),
 	}
+	if builtin, isBuiltin := policy.Chain(source.ChainID).FindVersion(filter.Hash()); isBuiltin {
+		required.version = builtin.Version
+	}
 	required.startTimestamp, required.startTime = cmp.Or(message.GetNowTimestamp(), uint64(now.Unix())), now
 	switch target := message.GetTarget().(type) {
 	case *bcrv1.Policy_ThroughHeight:
@@ -78,6 +88,37 @@ func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time)
 	required.AdvanceClock(now)
 	required.TargetTimestamp = cmp.Or(required.fixedTimestamp, required.TargetTimestamp)
 	return required, nil
+}
+
+// ResolvePolicy is PolicyFromProto with the version that view selects for the bare name of a built-in policy.
+func ResolvePolicy(view *registry.View, message *bcrv1.Policy, now time.Time) (*Policy, error) {
+	if name := message.GetBuiltin(); name == "" || strings.Contains(name, "@") {
+		return PolicyFromProto(message, view.Source(), now)
+	}
+	catalog, catalogErr := view.GetPolicyCatalog()
+	builtin, builtinErr := catalog.GetBuiltin(message.GetBuiltin())
+	if err := cmp.Or(catalogErr, builtinErr); err != nil {
+		return nil, err
+	}
+	message = proto.CloneOf(message)
+	message.Builtin = builtin.Version
+	required, err := PolicyFromProto(message, view.Source(), now)
+	if err == nil {
+		required.policyDate = catalog.Date
+	}
+	return required, err
+}
+
+// checkPolicyDate returns a retryable error if p is a bare name that was resolved under another date than that of view.
+func (p *Policy) checkPolicyDate(view *registry.View) error {
+	if p.policyDate == "" {
+		return nil
+	}
+	catalog, err := view.GetPolicyCatalog()
+	if err == nil && catalog.Date != p.policyDate {
+		return apierror.New(apierror.Unavailable, "the registry's policy date changed from %s to %s: repeat the request", p.policyDate, catalog.Date)
+	}
+	return err
 }
 
 // AdvanceClock sets the timestamps that the lender gave as ages. now is on the clock that PolicyFromProto received. Only

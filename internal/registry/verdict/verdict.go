@@ -79,7 +79,7 @@ func (e *Evaluator) evaluatePage(
 	slices.SortFunc(order, func(i, j int) int { return wallets[i].Cmp(wallets[j]) })
 	verdicts := make([]*bcrv1.Verdict, len(wallets))
 	for _, i := range order {
-		verdicts[i] = &bcrv1.Verdict{Wallet: hexfield.FormatAddress(wallets[i]), Frozen: view.IsFrozen(), ChainId: view.Source().ChainID}
+		verdicts[i] = &bcrv1.Verdict{Wallet: hexfield.FormatAddress(wallets[i]), Frozen: view.IsFrozen(), ChainId: view.Source().ChainID, PolicyVersion: required.version}
 		decided, err := run.evaluateWallet(ctx, wallets[i], page, verdicts[i])
 		if err != nil {
 			return nil, err

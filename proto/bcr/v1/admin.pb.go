@@ -637,6 +637,94 @@ func (x *AddSeriesResponse) GetCommitIndex() uint64 {
 	return 0
 }
 
+type SetPolicyDateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PolicyDate    string                 `protobuf:"bytes,1,opt,name=policy_date,json=policyDate,proto3" json:"policy_date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPolicyDateRequest) Reset() {
+	*x = SetPolicyDateRequest{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPolicyDateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPolicyDateRequest) ProtoMessage() {}
+
+func (x *SetPolicyDateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPolicyDateRequest.ProtoReflect.Descriptor instead.
+func (*SetPolicyDateRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetPolicyDateRequest) GetPolicyDate() string {
+	if x != nil {
+		return x.PolicyDate
+	}
+	return ""
+}
+
+type SetPolicyDateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPolicyDateResponse) Reset() {
+	*x = SetPolicyDateResponse{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPolicyDateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPolicyDateResponse) ProtoMessage() {}
+
+func (x *SetPolicyDateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPolicyDateResponse.ProtoReflect.Descriptor instead.
+func (*SetPolicyDateResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SetPolicyDateResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 type RetireSeriesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -646,7 +734,7 @@ type RetireSeriesRequest struct {
 
 func (x *RetireSeriesRequest) Reset() {
 	*x = RetireSeriesRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	mi := &file_bcr_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +746,7 @@ func (x *RetireSeriesRequest) String() string {
 func (*RetireSeriesRequest) ProtoMessage() {}
 
 func (x *RetireSeriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	mi := &file_bcr_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +759,7 @@ func (x *RetireSeriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSeriesRequest.ProtoReflect.Descriptor instead.
 func (*RetireSeriesRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetireSeriesRequest) GetName() string {
@@ -690,7 +778,7 @@ type RetireSeriesResponse struct {
 
 func (x *RetireSeriesResponse) Reset() {
 	*x = RetireSeriesResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	mi := &file_bcr_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +790,7 @@ func (x *RetireSeriesResponse) String() string {
 func (*RetireSeriesResponse) ProtoMessage() {}
 
 func (x *RetireSeriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	mi := &file_bcr_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +803,7 @@ func (x *RetireSeriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSeriesResponse.ProtoReflect.Descriptor instead.
 func (*RetireSeriesResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetireSeriesResponse) GetCommitIndex() uint64 {
@@ -734,7 +822,7 @@ type SetDesignatedAccountsRequest struct {
 
 func (x *SetDesignatedAccountsRequest) Reset() {
 	*x = SetDesignatedAccountsRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[16]
+	mi := &file_bcr_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +834,7 @@ func (x *SetDesignatedAccountsRequest) String() string {
 func (*SetDesignatedAccountsRequest) ProtoMessage() {}
 
 func (x *SetDesignatedAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[16]
+	mi := &file_bcr_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +847,7 @@ func (x *SetDesignatedAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDesignatedAccountsRequest.ProtoReflect.Descriptor instead.
 func (*SetDesignatedAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetDesignatedAccountsRequest) GetAccounts() *DesignatedAccounts {
@@ -778,7 +866,7 @@ type SetDesignatedAccountsResponse struct {
 
 func (x *SetDesignatedAccountsResponse) Reset() {
 	*x = SetDesignatedAccountsResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[17]
+	mi := &file_bcr_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +878,7 @@ func (x *SetDesignatedAccountsResponse) String() string {
 func (*SetDesignatedAccountsResponse) ProtoMessage() {}
 
 func (x *SetDesignatedAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[17]
+	mi := &file_bcr_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +891,7 @@ func (x *SetDesignatedAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDesignatedAccountsResponse.ProtoReflect.Descriptor instead.
 func (*SetDesignatedAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetDesignatedAccountsResponse) GetCommitIndex() uint64 {
@@ -823,7 +911,7 @@ type UnfreezeRequest struct {
 
 func (x *UnfreezeRequest) Reset() {
 	*x = UnfreezeRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[18]
+	mi := &file_bcr_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +923,7 @@ func (x *UnfreezeRequest) String() string {
 func (*UnfreezeRequest) ProtoMessage() {}
 
 func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[18]
+	mi := &file_bcr_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +936,7 @@ func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfreezeRequest.ProtoReflect.Descriptor instead.
 func (*UnfreezeRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UnfreezeRequest) GetAttestors() *AttestorSet {
@@ -874,7 +962,7 @@ type UnfreezeResponse struct {
 
 func (x *UnfreezeResponse) Reset() {
 	*x = UnfreezeResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[19]
+	mi := &file_bcr_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +974,7 @@ func (x *UnfreezeResponse) String() string {
 func (*UnfreezeResponse) ProtoMessage() {}
 
 func (x *UnfreezeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[19]
+	mi := &file_bcr_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +987,7 @@ func (x *UnfreezeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfreezeResponse.ProtoReflect.Descriptor instead.
 func (*UnfreezeResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UnfreezeResponse) GetCommitIndex() uint64 {
@@ -919,7 +1007,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[20]
+	mi := &file_bcr_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1019,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[20]
+	mi := &file_bcr_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1032,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VouchRequest) GetReplicaId() uint64 {
@@ -963,7 +1051,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[21]
+	mi := &file_bcr_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1063,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[21]
+	mi := &file_bcr_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1076,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VouchResponse) GetCommitIndex() uint64 {
@@ -1006,7 +1094,7 @@ type PinStateRequest struct {
 
 func (x *PinStateRequest) Reset() {
 	*x = PinStateRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[22]
+	mi := &file_bcr_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1106,7 @@ func (x *PinStateRequest) String() string {
 func (*PinStateRequest) ProtoMessage() {}
 
 func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[22]
+	mi := &file_bcr_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1119,7 @@ func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateRequest.ProtoReflect.Descriptor instead.
 func (*PinStateRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type PinStateResponse struct {
@@ -1043,7 +1131,7 @@ type PinStateResponse struct {
 
 func (x *PinStateResponse) Reset() {
 	*x = PinStateResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[23]
+	mi := &file_bcr_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1143,7 @@ func (x *PinStateResponse) String() string {
 func (*PinStateResponse) ProtoMessage() {}
 
 func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[23]
+	mi := &file_bcr_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1156,7 @@ func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateResponse.ProtoReflect.Descriptor instead.
 func (*PinStateResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PinStateResponse) GetCommitIndex() uint64 {
@@ -1088,7 +1176,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[24]
+	mi := &file_bcr_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1188,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[24]
+	mi := &file_bcr_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1201,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStateHashRequest) GetCommitIndex() uint64 {
@@ -1133,7 +1221,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[25]
+	mi := &file_bcr_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1233,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[25]
+	mi := &file_bcr_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1246,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStateHashResponse) GetCommitIndex() uint64 {
@@ -1183,7 +1271,7 @@ type StreamBackupRequest struct {
 
 func (x *StreamBackupRequest) Reset() {
 	*x = StreamBackupRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[26]
+	mi := &file_bcr_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1283,7 @@ func (x *StreamBackupRequest) String() string {
 func (*StreamBackupRequest) ProtoMessage() {}
 
 func (x *StreamBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[26]
+	mi := &file_bcr_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1296,7 @@ func (x *StreamBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBackupRequest.ProtoReflect.Descriptor instead.
 func (*StreamBackupRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type StreamBackupResponse struct {
@@ -1225,7 +1313,7 @@ type StreamBackupResponse struct {
 
 func (x *StreamBackupResponse) Reset() {
 	*x = StreamBackupResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[27]
+	mi := &file_bcr_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1325,7 @@ func (x *StreamBackupResponse) String() string {
 func (*StreamBackupResponse) ProtoMessage() {}
 
 func (x *StreamBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[27]
+	mi := &file_bcr_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1338,7 @@ func (x *StreamBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBackupResponse.ProtoReflect.Descriptor instead.
 func (*StreamBackupResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamBackupResponse) GetChunk() []byte {
@@ -1295,7 +1383,7 @@ type BackupReport struct {
 
 func (x *BackupReport) Reset() {
 	*x = BackupReport{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[28]
+	mi := &file_bcr_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1395,7 @@ func (x *BackupReport) String() string {
 func (*BackupReport) ProtoMessage() {}
 
 func (x *BackupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[28]
+	mi := &file_bcr_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1408,7 @@ func (x *BackupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
 func (*BackupReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackupReport) GetRegistryId() string {
@@ -1395,6 +1483,11 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"definition\x18\x01 \x01(\v2\x18.bcr.v1.SeriesDefinitionR\n" +
 	"definition\"6\n" +
 	"\x11AddSeriesResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"7\n" +
+	"\x14SetPolicyDateRequest\x12\x1f\n" +
+	"\vpolicy_date\x18\x01 \x01(\tR\n" +
+	"policyDate\":\n" +
+	"\x15SetPolicyDateResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\")\n" +
 	"\x13RetireSeriesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
@@ -1436,7 +1529,7 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vclaim_count\x18\x04 \x01(\x04R\n" +
 	"claimCount\x12(\n" +
-	"\x10open_claim_count\x18\x05 \x01(\x04R\x0eopenClaimCount2\x92\b\n" +
+	"\x10open_claim_count\x18\x05 \x01(\x04R\x0eopenClaimCount2\xe0\b\n" +
 	"\fAdminService\x12C\n" +
 	"\n" +
 	"AddReplica\x12\x19.bcr.v1.AddReplicaRequest\x1a\x1a.bcr.v1.AddReplicaResponse\x12L\n" +
@@ -1446,7 +1539,8 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\x0eSetSweepQuorum\x12\x1d.bcr.v1.SetSweepQuorumRequest\x1a\x1e.bcr.v1.SetSweepQuorumResponse\x12@\n" +
 	"\tSetLimits\x12\x18.bcr.v1.SetLimitsRequest\x1a\x19.bcr.v1.SetLimitsResponse\x12@\n" +
 	"\tAddSeries\x12\x18.bcr.v1.AddSeriesRequest\x1a\x19.bcr.v1.AddSeriesResponse\x12I\n" +
-	"\fRetireSeries\x12\x1b.bcr.v1.RetireSeriesRequest\x1a\x1c.bcr.v1.RetireSeriesResponse\x12d\n" +
+	"\fRetireSeries\x12\x1b.bcr.v1.RetireSeriesRequest\x1a\x1c.bcr.v1.RetireSeriesResponse\x12L\n" +
+	"\rSetPolicyDate\x12\x1c.bcr.v1.SetPolicyDateRequest\x1a\x1d.bcr.v1.SetPolicyDateResponse\x12d\n" +
 	"\x15SetDesignatedAccounts\x12$.bcr.v1.SetDesignatedAccountsRequest\x1a%.bcr.v1.SetDesignatedAccountsResponse\x12=\n" +
 	"\bUnfreeze\x12\x17.bcr.v1.UnfreezeRequest\x1a\x18.bcr.v1.UnfreezeResponse\x124\n" +
 	"\x05Vouch\x12\x14.bcr.v1.VouchRequest\x1a\x15.bcr.v1.VouchResponse\x12=\n" +
@@ -1466,7 +1560,7 @@ func file_bcr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_admin_proto_rawDescData
 }
 
-var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_bcr_v1_admin_proto_goTypes = []any{
 	(*AddReplicaRequest)(nil),             // 0: bcr.v1.AddReplicaRequest
 	(*AddReplicaResponse)(nil),            // 1: bcr.v1.AddReplicaResponse
@@ -1482,36 +1576,38 @@ var file_bcr_v1_admin_proto_goTypes = []any{
 	(*SetLimitsResponse)(nil),             // 11: bcr.v1.SetLimitsResponse
 	(*AddSeriesRequest)(nil),              // 12: bcr.v1.AddSeriesRequest
 	(*AddSeriesResponse)(nil),             // 13: bcr.v1.AddSeriesResponse
-	(*RetireSeriesRequest)(nil),           // 14: bcr.v1.RetireSeriesRequest
-	(*RetireSeriesResponse)(nil),          // 15: bcr.v1.RetireSeriesResponse
-	(*SetDesignatedAccountsRequest)(nil),  // 16: bcr.v1.SetDesignatedAccountsRequest
-	(*SetDesignatedAccountsResponse)(nil), // 17: bcr.v1.SetDesignatedAccountsResponse
-	(*UnfreezeRequest)(nil),               // 18: bcr.v1.UnfreezeRequest
-	(*UnfreezeResponse)(nil),              // 19: bcr.v1.UnfreezeResponse
-	(*VouchRequest)(nil),                  // 20: bcr.v1.VouchRequest
-	(*VouchResponse)(nil),                 // 21: bcr.v1.VouchResponse
-	(*PinStateRequest)(nil),               // 22: bcr.v1.PinStateRequest
-	(*PinStateResponse)(nil),              // 23: bcr.v1.PinStateResponse
-	(*GetStateHashRequest)(nil),           // 24: bcr.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),          // 25: bcr.v1.GetStateHashResponse
-	(*StreamBackupRequest)(nil),           // 26: bcr.v1.StreamBackupRequest
-	(*StreamBackupResponse)(nil),          // 27: bcr.v1.StreamBackupResponse
-	(*BackupReport)(nil),                  // 28: bcr.v1.BackupReport
-	(*Replica)(nil),                       // 29: bcr.v1.Replica
-	(*SweepQuorum)(nil),                   // 30: bcr.v1.SweepQuorum
-	(*Limits)(nil),                        // 31: bcr.v1.Limits
-	(*SeriesDefinition)(nil),              // 32: bcr.v1.SeriesDefinition
-	(*DesignatedAccounts)(nil),            // 33: bcr.v1.DesignatedAccounts
-	(*AttestorSet)(nil),                   // 34: bcr.v1.AttestorSet
+	(*SetPolicyDateRequest)(nil),          // 14: bcr.v1.SetPolicyDateRequest
+	(*SetPolicyDateResponse)(nil),         // 15: bcr.v1.SetPolicyDateResponse
+	(*RetireSeriesRequest)(nil),           // 16: bcr.v1.RetireSeriesRequest
+	(*RetireSeriesResponse)(nil),          // 17: bcr.v1.RetireSeriesResponse
+	(*SetDesignatedAccountsRequest)(nil),  // 18: bcr.v1.SetDesignatedAccountsRequest
+	(*SetDesignatedAccountsResponse)(nil), // 19: bcr.v1.SetDesignatedAccountsResponse
+	(*UnfreezeRequest)(nil),               // 20: bcr.v1.UnfreezeRequest
+	(*UnfreezeResponse)(nil),              // 21: bcr.v1.UnfreezeResponse
+	(*VouchRequest)(nil),                  // 22: bcr.v1.VouchRequest
+	(*VouchResponse)(nil),                 // 23: bcr.v1.VouchResponse
+	(*PinStateRequest)(nil),               // 24: bcr.v1.PinStateRequest
+	(*PinStateResponse)(nil),              // 25: bcr.v1.PinStateResponse
+	(*GetStateHashRequest)(nil),           // 26: bcr.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),          // 27: bcr.v1.GetStateHashResponse
+	(*StreamBackupRequest)(nil),           // 28: bcr.v1.StreamBackupRequest
+	(*StreamBackupResponse)(nil),          // 29: bcr.v1.StreamBackupResponse
+	(*BackupReport)(nil),                  // 30: bcr.v1.BackupReport
+	(*Replica)(nil),                       // 31: bcr.v1.Replica
+	(*SweepQuorum)(nil),                   // 32: bcr.v1.SweepQuorum
+	(*Limits)(nil),                        // 33: bcr.v1.Limits
+	(*SeriesDefinition)(nil),              // 34: bcr.v1.SeriesDefinition
+	(*DesignatedAccounts)(nil),            // 35: bcr.v1.DesignatedAccounts
+	(*AttestorSet)(nil),                   // 36: bcr.v1.AttestorSet
 }
 var file_bcr_v1_admin_proto_depIdxs = []int32{
-	29, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
-	30, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
-	31, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
-	32, // 3: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
-	33, // 4: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
-	34, // 5: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
-	28, // 6: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
+	31, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
+	32, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
+	33, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
+	34, // 3: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
+	35, // 4: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
+	36, // 5: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
+	30, // 6: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
 	0,  // 7: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
 	2,  // 8: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
 	4,  // 9: bcr.v1.AdminService.RevokeGateway:input_type -> bcr.v1.RevokeGatewayRequest
@@ -1519,29 +1615,31 @@ var file_bcr_v1_admin_proto_depIdxs = []int32{
 	8,  // 11: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
 	10, // 12: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
 	12, // 13: bcr.v1.AdminService.AddSeries:input_type -> bcr.v1.AddSeriesRequest
-	14, // 14: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
-	16, // 15: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
-	18, // 16: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
-	20, // 17: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
-	22, // 18: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
-	24, // 19: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
-	26, // 20: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
-	1,  // 21: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
-	3,  // 22: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
-	5,  // 23: bcr.v1.AdminService.RevokeGateway:output_type -> bcr.v1.RevokeGatewayResponse
-	7,  // 24: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
-	9,  // 25: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
-	11, // 26: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
-	13, // 27: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
-	15, // 28: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
-	17, // 29: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
-	19, // 30: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
-	21, // 31: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
-	23, // 32: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
-	25, // 33: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
-	27, // 34: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
-	21, // [21:35] is the sub-list for method output_type
-	7,  // [7:21] is the sub-list for method input_type
+	16, // 14: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
+	14, // 15: bcr.v1.AdminService.SetPolicyDate:input_type -> bcr.v1.SetPolicyDateRequest
+	18, // 16: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
+	20, // 17: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
+	22, // 18: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
+	24, // 19: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
+	26, // 20: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
+	28, // 21: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
+	1,  // 22: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
+	3,  // 23: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
+	5,  // 24: bcr.v1.AdminService.RevokeGateway:output_type -> bcr.v1.RevokeGatewayResponse
+	7,  // 25: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
+	9,  // 26: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
+	11, // 27: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
+	13, // 28: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
+	17, // 29: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
+	15, // 30: bcr.v1.AdminService.SetPolicyDate:output_type -> bcr.v1.SetPolicyDateResponse
+	19, // 31: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
+	21, // 32: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
+	23, // 33: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
+	25, // 34: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
+	27, // 35: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
+	29, // 36: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
+	22, // [22:37] is the sub-list for method output_type
+	7,  // [7:22] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1560,7 +1658,7 @@ func file_bcr_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_admin_proto_rawDesc), len(file_bcr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1345,8 +1345,10 @@ type GetRegistryResponse struct {
 	ClaimCount         uint64              `protobuf:"varint,11,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
 	OpenClaimCount     uint64              `protobuf:"varint,12,opt,name=open_claim_count,json=openClaimCount,proto3" json:"open_claim_count,omitempty"`
 	DesignatedAccounts *DesignatedAccounts `protobuf:"bytes,13,opt,name=designated_accounts,json=designatedAccounts,proto3" json:"designated_accounts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The bare name of a built-in policy means its newest version that is not after this date, as YYYY-MM-DD.
+	PolicyDate    string `protobuf:"bytes,20,opt,name=policy_date,json=policyDate,proto3" json:"policy_date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRegistryResponse) Reset() {
@@ -1468,6 +1470,13 @@ func (x *GetRegistryResponse) GetDesignatedAccounts() *DesignatedAccounts {
 		return x.DesignatedAccounts
 	}
 	return nil
+}
+
+func (x *GetRegistryResponse) GetPolicyDate() string {
+	if x != nil {
+		return x.PolicyDate
+	}
+	return ""
 }
 
 type ListSeriesRequest struct {
@@ -4639,7 +4648,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0fWatcherProgress\x12\x18\n" +
 	"\awatcher\x18\x01 \x01(\tR\awatcher\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12.\n" +
-	"\x13series_commit_index\x18\x03 \x01(\x04R\x11seriesCommitIndex\"\xcc\x04\n" +
+	"\x13series_commit_index\x18\x03 \x01(\x04R\x11seriesCommitIndex\"\xed\x04\n" +
 	"\x13GetRegistryResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\tR\n" +
@@ -4658,7 +4667,9 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\vclaim_count\x18\v \x01(\x04R\n" +
 	"claimCount\x12(\n" +
 	"\x10open_claim_count\x18\f \x01(\x04R\x0eopenClaimCount\x12K\n" +
-	"\x13designated_accounts\x18\r \x01(\v2\x1a.bcr.v1.DesignatedAccountsR\x12designatedAccounts\"\xa3\x01\n" +
+	"\x13designated_accounts\x18\r \x01(\v2\x1a.bcr.v1.DesignatedAccountsR\x12designatedAccounts\x12\x1f\n" +
+	"\vpolicy_date\x18\x14 \x01(\tR\n" +
+	"policyDate\"\xa3\x01\n" +
 	"\x11ListSeriesRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12;\n" +
 	"\x17after_checkpoint_height\x18\x02 \x01(\x04H\x00R\x15afterCheckpointHeight\x88\x01\x01B\x1a\n" +

@@ -178,7 +178,7 @@ func (VerdictReason) EnumDescriptor() ([]byte, []int) {
 // Policy is what a lender requires of a wallet's claims. `bcr policy show --json` prints one.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The name of a built-in filter, such as "never-liquidated". Set this or filter.
+	// A built-in filter, such as "never-liquidated@2027-01-09". The registry chooses the version of a bare name. Set this or filter.
 	Builtin     string  `protobuf:"bytes,1,opt,name=builtin,proto3" json:"builtin,omitempty"`
 	Filter      *Filter `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	FirstHeight uint64  `protobuf:"varint,3,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
@@ -620,8 +620,10 @@ type Verdict struct {
 	GapsTruncated bool `protobuf:"varint,14,opt,name=gaps_truncated,json=gapsTruncated,proto3" json:"gaps_truncated,omitempty"`
 	// The timestamp of the block at swept_height, in Unix seconds.
 	SweptTimestamp uint64 `protobuf:"varint,15,opt,name=swept_timestamp,json=sweptTimestamp,proto3" json:"swept_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// NAME@DATE, if the policy's filter is that of a built-in policy.
+	PolicyVersion string `protobuf:"bytes,16,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
@@ -759,6 +761,13 @@ func (x *Verdict) GetSweptTimestamp() uint64 {
 	return 0
 }
 
+func (x *Verdict) GetPolicyVersion() string {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return ""
+}
+
 var File_bcr_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_verdict_proto_rawDesc = "" +
@@ -808,7 +817,7 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x0ebonds_returned\x18\t \x01(\bR\rbondsReturned\"X\n" +
 	"\x03Gap\x12$\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0e.bcr.v1.FilterR\x05terms\x12+\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\xe2\x04\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\x89\x05\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.bcr.v1.VerdictKindR\x04kind\x12,\n" +
@@ -825,7 +834,8 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x06reason\x18\f \x01(\x0e2\x15.bcr.v1.VerdictReasonR\x06reason\x12\x16\n" +
 	"\x06remedy\x18\r \x01(\tR\x06remedy\x12%\n" +
 	"\x0egaps_truncated\x18\x0e \x01(\bR\rgapsTruncated\x12'\n" +
-	"\x0fswept_timestamp\x18\x0f \x01(\x04R\x0esweptTimestampB\x0f\n" +
+	"\x0fswept_timestamp\x18\x0f \x01(\x04R\x0esweptTimestamp\x12%\n" +
+	"\x0epolicy_version\x18\x10 \x01(\tR\rpolicyVersionB\x0f\n" +
 	"\r_final_heightB\x0f\n" +
 	"\r_swept_heightB\x12\n" +
 	"\x10_required_height*\x96\x01\n" +

@@ -130,7 +130,7 @@ export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofL
         `${nameEvent(event)} in block ${formatInteger(event.position.height)} (${formatTimestamp(eventTimestamp)}, ${describeAge(eventTimestamp, nowTimestamp)})`,
       Proof: proofLink,
       Missing: gaps.length > 0 ? `${gapsTruncated ? "some of " : ""}blocks ${gaps.map(describeGap).join("\n")}` : undefined,
-      Policy: `${policy.name} on chain ${chainId}`,
+      Policy: `${evaluation.verdict.policyVersion || policy.name} on chain ${chainId}`,
       "Last block": sweptHeight && `${formatInteger(sweptHeight)}, ${describeAge(sweptTimestamp, nowTimestamp)}`,
       "As of": formatTimestamp(nowTimestamp),
       Required: `${minimums}, from block ${formatInteger(firstHeight)}`,

@@ -54,6 +54,9 @@ const (
 	// AdminServiceRetireSeriesProcedure is the fully-qualified name of the AdminService's RetireSeries
 	// RPC.
 	AdminServiceRetireSeriesProcedure = "/bcr.v1.AdminService/RetireSeries"
+	// AdminServiceSetPolicyDateProcedure is the fully-qualified name of the AdminService's
+	// SetPolicyDate RPC.
+	AdminServiceSetPolicyDateProcedure = "/bcr.v1.AdminService/SetPolicyDate"
 	// AdminServiceSetDesignatedAccountsProcedure is the fully-qualified name of the AdminService's
 	// SetDesignatedAccounts RPC.
 	AdminServiceSetDesignatedAccountsProcedure = "/bcr.v1.AdminService/SetDesignatedAccounts"
@@ -85,6 +88,8 @@ type AdminServiceClient interface {
 	// Registers a series. If an active one has the same name, filter, bond and window, it only lowers its first height.
 	AddSeries(context.Context, *v1.AddSeriesRequest) (*v1.AddSeriesResponse, error)
 	RetireSeries(context.Context, *v1.RetireSeriesRequest) (*v1.RetireSeriesResponse, error)
+	// Advances GetRegistryResponse.policy_date. It does not check that series cover the terms which this adds.
+	SetPolicyDate(context.Context, *v1.SetPolicyDateRequest) (*v1.SetPolicyDateResponse, error)
 	SetDesignatedAccounts(context.Context, *v1.SetDesignatedAccountsRequest) (*v1.SetDesignatedAccountsResponse, error)
 	// Ends a freeze with a new attestor epoch.
 	Unfreeze(context.Context, *v1.UnfreezeRequest) (*v1.UnfreezeResponse, error)
@@ -157,6 +162,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RetireSeries")),
 			connect.WithClientOptions(opts...),
 		),
+		setPolicyDate: connect.NewClient[v1.SetPolicyDateRequest, v1.SetPolicyDateResponse](
+			httpClient,
+			baseURL+AdminServiceSetPolicyDateProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetPolicyDate")),
+			connect.WithClientOptions(opts...),
+		),
 		setDesignatedAccounts: connect.NewClient[v1.SetDesignatedAccountsRequest, v1.SetDesignatedAccountsResponse](
 			httpClient,
 			baseURL+AdminServiceSetDesignatedAccountsProcedure,
@@ -206,6 +217,7 @@ type adminServiceClient struct {
 	setLimits             *connect.Client[v1.SetLimitsRequest, v1.SetLimitsResponse]
 	addSeries             *connect.Client[v1.AddSeriesRequest, v1.AddSeriesResponse]
 	retireSeries          *connect.Client[v1.RetireSeriesRequest, v1.RetireSeriesResponse]
+	setPolicyDate         *connect.Client[v1.SetPolicyDateRequest, v1.SetPolicyDateResponse]
 	setDesignatedAccounts *connect.Client[v1.SetDesignatedAccountsRequest, v1.SetDesignatedAccountsResponse]
 	unfreeze              *connect.Client[v1.UnfreezeRequest, v1.UnfreezeResponse]
 	vouch                 *connect.Client[v1.VouchRequest, v1.VouchResponse]
@@ -286,6 +298,15 @@ func (c *adminServiceClient) RetireSeries(ctx context.Context, req *v1.RetireSer
 	return nil, err
 }
 
+// SetPolicyDate calls bcr.v1.AdminService.SetPolicyDate.
+func (c *adminServiceClient) SetPolicyDate(ctx context.Context, req *v1.SetPolicyDateRequest) (*v1.SetPolicyDateResponse, error) {
+	response, err := c.setPolicyDate.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetDesignatedAccounts calls bcr.v1.AdminService.SetDesignatedAccounts.
 func (c *adminServiceClient) SetDesignatedAccounts(ctx context.Context, req *v1.SetDesignatedAccountsRequest) (*v1.SetDesignatedAccountsResponse, error) {
 	response, err := c.setDesignatedAccounts.CallUnary(ctx, connect.NewRequest(req))
@@ -350,6 +371,8 @@ type AdminServiceHandler interface {
 	// Registers a series. If an active one has the same name, filter, bond and window, it only lowers its first height.
 	AddSeries(context.Context, *v1.AddSeriesRequest) (*v1.AddSeriesResponse, error)
 	RetireSeries(context.Context, *v1.RetireSeriesRequest) (*v1.RetireSeriesResponse, error)
+	// Advances GetRegistryResponse.policy_date. It does not check that series cover the terms which this adds.
+	SetPolicyDate(context.Context, *v1.SetPolicyDateRequest) (*v1.SetPolicyDateResponse, error)
 	SetDesignatedAccounts(context.Context, *v1.SetDesignatedAccountsRequest) (*v1.SetDesignatedAccountsResponse, error)
 	// Ends a freeze with a new attestor epoch.
 	Unfreeze(context.Context, *v1.UnfreezeRequest) (*v1.UnfreezeResponse, error)
@@ -418,6 +441,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RetireSeries")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceSetPolicyDateHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceSetPolicyDateProcedure,
+		svc.SetPolicyDate,
+		connect.WithSchema(adminServiceMethods.ByName("SetPolicyDate")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceSetDesignatedAccountsHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceSetDesignatedAccountsProcedure,
 		svc.SetDesignatedAccounts,
@@ -472,6 +501,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceAddSeriesHandler.ServeHTTP(w, r)
 		case AdminServiceRetireSeriesProcedure:
 			adminServiceRetireSeriesHandler.ServeHTTP(w, r)
+		case AdminServiceSetPolicyDateProcedure:
+			adminServiceSetPolicyDateHandler.ServeHTTP(w, r)
 		case AdminServiceSetDesignatedAccountsProcedure:
 			adminServiceSetDesignatedAccountsHandler.ServeHTTP(w, r)
 		case AdminServiceUnfreezeProcedure:
@@ -523,6 +554,10 @@ func (UnimplementedAdminServiceHandler) AddSeries(context.Context, *v1.AddSeries
 
 func (UnimplementedAdminServiceHandler) RetireSeries(context.Context, *v1.RetireSeriesRequest) (*v1.RetireSeriesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.RetireSeries is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetPolicyDate(context.Context, *v1.SetPolicyDateRequest) (*v1.SetPolicyDateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.SetPolicyDate is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) SetDesignatedAccounts(context.Context, *v1.SetDesignatedAccountsRequest) (*v1.SetDesignatedAccountsResponse, error) {

@@ -1,0 +1,74 @@
+package successor
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+var previousCatalog = policy.Catalog{Chain: policy.Mainnet, Date: policy.DateV030}
+
+func defineSeries(t *testing.T, name, included string, bond uint64) claim.SeriesDefinition {
+	parsed, err := previousCatalog.Parse([]byte("include: [" + included + "]"))
+	require.NoError(t, err)
+	return claim.SeriesDefinition{Name: name, Filter: parsed.Filter, Bond: bond, WindowMs: 1000}
+}
+
+func describeUpgrade(t *testing.T, active Definitions) (planned Definitions, descriptions []string) {
+	planned, err := active.PlanUpgrade(previousCatalog)
+	require.NoError(t, err)
+	for _, series := range planned {
+		descriptions = append(descriptions, fmt.Sprintf("%s %d %d %t", series.Name, len(series.Filter.Terms()), series.Bond, series.FirstHeight != nil))
+	}
+	return planned, descriptions
+}
+
+func TestUpgradeExtendsEachAffectedSeriesAndSharesEqualHistory(t *testing.T) {
+	_, actual := describeUpgrade(t, Definitions{
+		defineSeries(t, "all", "never-liquidated", 5), defineSeries(t, "unaffected", "spark", 5),
+		defineSeries(t, "curve", "crvusd", 5), defineSeries(t, "bonded", "crvusd", 9),
+	})
+	require.Equal(t, []string{
+		"all.v2.history 3 5 true", "all.v2 78 5 false", "all.v2.history 3 5 true", "curve.v2 9 5 false", "bonded.v2.history 3 9 true", "bonded.v2 9 9 false",
+	}, actual)
+}
+
+func TestInterruptedUpgradeAddsNoFurtherSeries(t *testing.T) {
+	active := Definitions{defineSeries(t, "all", "never-liquidated", 5)}
+	planned, expected := describeUpgrade(t, active)
+	_, actual := describeUpgrade(t, slices.Concat(active, planned[:1]))
+	require.Equal(t, expected, actual)
+	_, actual = describeUpgrade(t, slices.Concat(active, planned))
+	require.Equal(t, expected[1:], actual)
+}
+
+func TestAdditionContinuesFromTheNewestSuccessor(t *testing.T) {
+	active := Definitions{defineSeries(t, "book.v2", "spark", 5)}
+	planned, err := active.PlanAddition(defineSeries(t, "book", "spark, crvusd", 5), 7)
+	require.NoError(t, err)
+	require.Equal(t, []string{"book.v3.history", "book.v3"}, []string{planned[0].Name, planned[1].Name})
+	require.Equal(t, uint64(7), *planned[0].FirstHeight)
+	require.Equal(t, defineSeries(t, "", "crvusd", 5).Filter.Hash(), planned[0].Filter.Hash())
+}
+
+func TestCoverageIsMissingUntilHistoryMeetsTheSuccessor(t *testing.T) {
+	for expected, edit := range map[string]func(history, next *bcrv1.Series){
+		"": func(_, _ *bcrv1.Series) {},
+		"series a.v2.history is not final through height 50": func(history, _ *bcrv1.Series) { history.FinalHeight = new(uint64(49)) },
+		"series a.v2.history has a gap at height 3":          func(history, _ *bcrv1.Series) { history.Gaps = []*bcrv1.EventRange{{FromHeight: 3}} },
+		"series a.v2 is not final through height 50":         func(_, next *bcrv1.Series) { next.FinalHeight = nil },
+		"series a.v2 is not swept through the checkpoint":    func(_, next *bcrv1.Series) { next.SweptHeight = new(uint64(59)) },
+		"series a.v2 is not active":                          func(_, next *bcrv1.Series) { next.Retired = true },
+	} {
+		history := &bcrv1.Series{Definition: &bcrv1.SeriesDefinition{Name: "a.v2.history"}, FinalHeight: new(uint64(50))}
+		next := &bcrv1.Series{Definition: &bcrv1.SeriesDefinition{Name: "a.v2", FirstHeight: new(uint64(50))}, FinalHeight: new(uint64(50)), SweptHeight: new(uint64(60))}
+		edit(history, next)
+		require.Equal(t, expected, Definitions{{Name: "a.v2"}}.DescribeMissingCoverage(&bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{history, next}}, 60))
+	}
+}
