@@ -54,7 +54,9 @@ func startFollowedBook(t testing.TB, config devnet.Config, walletCount int) *fol
 	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
 	require.NoError(t, err)
 	config.KeeperCount, config.SourceArgs = max(1, config.KeeperCount), append(config.SourceArgs, "--blocks=200")
-	config.Series = []claim.SeriesDefinition{{Name: "book", Filter: builtin.Filter, Bond: 1_000_000, WindowMs: 1000, FirstHeight: new(uint64)}}
+	if config.Series == nil {
+		config.Series = []claim.SeriesDefinition{{Name: "book", Filter: builtin.Filter, Bond: 1_000_000, WindowMs: 1000, FirstHeight: new(uint64)}}
+	}
 	f := &followedBook{
 		Cluster: devnettest.Start(t, config), t: t, directory: t.TempDir(), filter: builtin.Filter,
 		verdicts: make([]string, 1+walletCount), verdictCounts: make(map[string]int),

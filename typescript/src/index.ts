@@ -17,4 +17,12 @@ export * from "./generated/bcr/v1/verdict_pb.js";
 export * from "./genesis.js";
 export type { Members } from "./members.js";
 export type { ClaimPlan, ClaimTerms, PreparedClaim, Source } from "./plan.js";
-export { getBuiltinPolicy, getEventMark, getEventName, getPolicyDate, hashFilter, listBuiltinPolicies, parsePolicy } from "./policy.js";
+export {
+  getBuiltinPolicy,
+  getEventMark,
+  getEventName,
+  getPolicyDate,
+  hashFilter,
+  listBuiltinPolicies,
+  parsePolicy,
+} from "./policy.js";

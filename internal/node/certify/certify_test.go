@@ -45,10 +45,9 @@ func certifyWithReads(t *testing.T, kinds ...bcrv1.VerdictKind) error {
 	}
 	gate := admission.NewGate(admission.Config{})
 	gate.WrapProcedure(verdictMethod, false, nil)
-	parsePolicy := func(message *bcrv1.Policy) (*verdict.Policy, error) { return verdict.ResolvePolicy(view, message, time.Now()) }
 	var certifiers []*Certifier
 	for i, endpoint := range transporttest.NewCluster(t, len(kinds)) {
-		certifiers = append(certifiers, New(Config{&initial, keys[i], fixedReplica{view: view, kind: kinds[i]}, endpoint, gate, parsePolicy}))
+		certifiers = append(certifiers, New(Config{&initial, keys[i], fixedReplica{view: view, kind: kinds[i]}, endpoint, gate, newPolicyParser(view)}))
 	}
 	_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
 		_, err := certifiers[0].CertifyWallets(ctx, &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()}, []common.Address{{1}}, false)
@@ -71,7 +70,7 @@ func TestSignerRefusesTheFalseUnknownOfAProposerWithAWrongClock(t *testing.T) {
 	gate.WrapProcedure(verdictMethod, false, nil)
 	key, initial := crypto.ToECDSAUnsafe(crypto.Keccak256()), *state.Config.Genesis
 	initial.Signers = genesis.Signers{1: crypto.PubkeyToAddress(key.PublicKey)}
-	signer := New(Config{&initial, key, fixedReplica{view: state.View(), kind: clean}, transporttest.NewCluster(t, 1)[0], gate})
+	signer := New(Config{&initial, key, fixedReplica{view: state.View(), kind: clean}, transporttest.NewCluster(t, 1)[0], gate, newPolicyParser(state.View())})
 	checkProposal := func(kind bcrv1.VerdictKind, clockOffset time.Duration) error {
 		_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
 			_, err := signer.checkVerdicts(ctx, &certifypb.Proposal{
@@ -100,4 +99,10 @@ func TestOnlyOneSuccessorOfASignerSetCommits(t *testing.T) {
 	require.NotNil(t, state.Apply(encodeChange(1, 3)).Err)
 	state.MustApply(encodeChange(1, 2))
 	state.MustApply(encodeChange(2, 1))
+}
+
+func newPolicyParser(view *registry.View) func(*bcrv1.Policy) (*verdict.Policy, error) {
+	return func(message *bcrv1.Policy) (*verdict.Policy, error) {
+		return verdict.ResolvePolicy(view, message, time.Now())
+	}
 }
