@@ -20,6 +20,8 @@ const (
 	evidenceDelayFactor = 10
 	// maxBackupRefutations is the largest concurrency of a watcher's backup refutations.
 	maxBackupRefutations = 32
+	// maxQueueOffset exceeds the time that a saturated watcher takes to refute a claim and see that in the feed.
+	maxQueueOffset = 500 * time.Millisecond
 )
 
 // backupPacer paces a watcher's backup refutations: those of claims that its replica assigned to another subscriber.
@@ -58,4 +60,16 @@ func (p *backupPacer) recordResult(disputed sealedClaim, isWon bool) {
 	} else if !disputed.isAssigned {
 		p.concurrency = min(2*p.concurrency, maxBackupRefutations)
 	}
+}
+
+// designation is a watcher's index in the registry's list of designated watchers.
+type designation struct{ index, watcherCount uint64 }
+
+// getQueueOffset returns how much later than its age a refutation is ordered in the watcher's queue. Each claim has an offset of 0 at
+// exactly one designated watcher, so under a backlog they divide the refutations instead of each attempting all of them.
+func (d *designation) getQueueOffset(sequence uint64) time.Duration {
+	if d == nil {
+		return 0
+	}
+	return maxQueueOffset * time.Duration((sequence+d.index)%d.watcherCount) / time.Duration(max(1, d.watcherCount-1))
 }

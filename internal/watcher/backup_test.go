@@ -1,11 +1,13 @@
 package watcher_test
 
 import (
+	"crypto/ecdsa"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -117,6 +119,29 @@ func TestDesignatedWatcherRefutesABurstWithoutWaitingForTheAssignedWatchers(t *t
 		}
 		time.Sleep(600 * time.Millisecond)
 		require.Len(f, readLocked(f.registry, &f.registry.refuted), claimCount)
+	})
+}
+
+func TestDesignatedWatchersDivideABacklogOfRefutations(t *testing.T) {
+	const claimCount = 2000
+	runWithFixture(t, func(f *fixture) {
+		f.registry.commitLatency, f.registry.assignsToAll, f.registry.designated = 100*time.Millisecond, true, nil
+		var keys []*ecdsa.PrivateKey
+		for number := range byte(3) {
+			keys = append(keys, crypto.ToECDSAUnsafe(common.Hash{1 + number}.Bytes()))
+			f.registry.designated = append(f.registry.designated, crypto.PubkeyToAddress(keys[number].PublicKey).Hex())
+		}
+		for _, key := range keys {
+			f.config.Key, f.config.Payee = key, crypto.PubkeyToAddress(key.PublicKey)
+			f.startWatcher()
+		}
+		time.Sleep(time.Second)
+		for range claimCount {
+			f.sealClaim(statusOpen, 2)
+		}
+		time.Sleep(time.Second)
+		require.Len(f, readLocked(f.registry, &f.registry.refuted), claimCount)
+		require.Less(f, f.registry.refutationCount.Load(), int64(claimCount*3/2))
 	})
 }
 

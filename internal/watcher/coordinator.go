@@ -192,7 +192,7 @@ func (c *coordinator) scheduleRefutation(disputed sealedClaim) {
 	switch {
 	case disputed.isAssigned:
 	case c.sweeper.isSeries && c.sweeper.Key != nil: // Default verdicts wait for its series watermark.
-	case c.sweeper.isDesignated.Load():
+	case c.sweeper.designation.Load() != nil:
 		refutation.startTime = time.Now().Add(c.pacer.getDesignatedDelay(disputed.Sequence))
 	default:
 		refutation.kind = backupRefutation
@@ -242,6 +242,8 @@ func (c *coordinator) enqueueTask(waiting *task) {
 	priority := waiting.firstSequence
 	if c.sweeper.Key == nil && waiting.kind != settledWork {
 		priority = waiting.deadlineClockMs + uint64(c.pacer.getRank(waiting.firstSequence)*deadlineSpreadMs)
+	} else if waiting.kind.isRefutation() {
+		priority = uint64(waiting.creationTime.Add(c.sweeper.designation.Load().getQueueOffset(waiting.firstSequence)).UnixNano())
 	}
 	c.queues[waiting.kind].insertTask(&waiting.queueEntry, waiting, priority)
 }
@@ -259,7 +261,7 @@ func (c *coordinator) startTasks(ctx context.Context) {
 	for kind := range taskKindCount {
 		for len(c.queues[kind]) > 0 && c.canStart(kind) {
 			started := c.queues[kind].popTask()
-			started.holdsWatermark = c.sweeper.isDesignated.Load() && len(c.openTasks) > 0 && c.openTasks[0].task == started
+			started.holdsWatermark = c.sweeper.designation.Load() != nil && len(c.openTasks) > 0 && c.openTasks[0].task == started
 			c.runningCounts[kind]++
 			c.workers.Go(func() {
 				result := started.run(c.sweeper, ctx, started)

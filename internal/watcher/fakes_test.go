@@ -106,7 +106,7 @@ type fakeClaim struct {
 type fakeRegistry struct {
 	checkpoint                     ledger.Checkpoint
 	filter                         *claim.Filter
-	designated                     string
+	designated                     []string
 	commitLatency, evidenceLatency time.Duration
 	lacksQuorum                    atomic.Bool
 	refutationCount                atomic.Int64
@@ -122,6 +122,8 @@ type fakeRegistry struct {
 	// assignedCount is the number of claims that were sent to a subscriber.
 	assignedCount  int
 	claimReadCount int
+	// assignsToAll stands for subscribers that are each alone on their replica.
+	assignsToAll bool
 }
 
 // readLocked returns the value of one of the registry's fields.
@@ -171,6 +173,9 @@ func (f *fakeRegistry) readResponse(firstSequence uint64, isSeriesOnly bool) *bc
 			response.Records = claim.AppendSweepRecords(response.Records, []claim.SweepRecord{sealed.record})
 		}
 	}
+	if f.assignsToAll {
+		f.assignedCount = 0
+	}
 	if !isSeriesOnly {
 		response.AssignedCount = uint32(max(0, int(lastSequence)-max(f.assignedCount, int(firstSequence)-1)))
 		f.assignedCount = max(f.assignedCount, int(lastSequence))
@@ -179,8 +184,12 @@ func (f *fakeRegistry) readResponse(firstSequence uint64, isSeriesOnly bool) *bc
 }
 
 func (f *fakeRegistry) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
-	progress := &bcrv1.WatcherProgress{Watcher: f.designated, CommitIndex: readLocked(f, &f.watermark), SeriesCommitIndex: readLocked(f, &f.seriesWatermark)}
-	return &bcrv1.GetRegistryResponse{RegistryId: registryID.Hex(), DesignatedWatchers: []*bcrv1.WatcherProgress{progress}}, nil
+	response := &bcrv1.GetRegistryResponse{RegistryId: registryID.Hex()}
+	for _, address := range readLocked(f, &f.designated) {
+		progress := &bcrv1.WatcherProgress{Watcher: address, CommitIndex: readLocked(f, &f.watermark), SeriesCommitIndex: readLocked(f, &f.seriesWatermark)}
+		response.DesignatedWatchers = append(response.DesignatedWatchers, progress)
+	}
+	return response, nil
 }
 
 func (f *fakeRegistry) GetClaim(_ context.Context, request *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {

@@ -70,7 +70,7 @@ func TestReadinessNeedsAFlowingFeed(t *testing.T) {
 func TestUndesignatedKeyIsLoggedOnce(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		var output strings.Builder
-		f.config.Logger, f.registry.designated = slog.New(slog.NewTextHandler(&output, nil)), wallet.Hex()
+		f.config.Logger, f.registry.designated = slog.New(slog.NewTextHandler(&output, nil)), []string{wallet.Hex()}
 		stop := f.startWatcher()
 		time.Sleep(time.Minute)
 		stop()

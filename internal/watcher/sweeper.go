@@ -33,8 +33,8 @@ type sweeper struct {
 	summary          atomic.Pointer[backlogSummary]
 	watermark        atomic.Pointer[pendingWatermark]
 	watermarkChanges chan struct{}
-	// isDesignated is whether the registry named the watcher's key when reportWatermarks last asked.
-	isDesignated atomic.Bool
+	// designation is nil unless the registry named the watcher's key when reportWatermarks last asked.
+	designation atomic.Pointer[designation]
 	// statusReads limits the reads of claims that no index can count yet.
 	statusReads *rate.Limiter
 }

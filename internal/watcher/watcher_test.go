@@ -65,7 +65,7 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 		require.NoError(t, err)
 		payee := crypto.PubkeyToAddress(key.PublicKey)
 		f := &fixture{T: t, chain: chain, source: &fakeSource{chain: chain}}
-		f.registry = &fakeRegistry{checkpoint: chain.SignCheckpoint(headHeight).Checkpoint, filter: filter, designated: payee.Hex(), epoch: 1}
+		f.registry = &fakeRegistry{checkpoint: chain.SignCheckpoint(headHeight).Checkpoint, filter: filter, designated: []string{payee.Hex()}, epoch: 1}
 		f.config = watcher.Config{
 			Genesis:  &genesis.Genesis{RegistryID: registryID, Source: chain.Source},
 			Registry: f.registry,

@@ -25,11 +25,11 @@ type pendingWatermark struct{ registryEpoch, commitIndex uint64 }
 func (s *sweeper) reportWatermarks(ctx context.Context) error {
 	backoff := wait.Backoff{Min: minRetryDelay, Max: watermarkInterval}
 	for ctx.Err() == nil {
-		reported, isDesignated, err := s.readWatermark(ctx)
+		reported, designated, err := s.readWatermark(ctx)
 		if err == nil {
-			s.isDesignated.Store(isDesignated)
+			s.designation.Store(designated)
 		}
-		if isDesignated {
+		if designated != nil {
 			err = s.reportUntil(ctx, reported, time.After(designationInterval))
 		} else if err == nil {
 			s.undesignatedWarning.Do(func() {
@@ -46,18 +46,19 @@ func (s *sweeper) reportWatermarks(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (s *sweeper) readWatermark(ctx context.Context) (commitIndex uint64, isDesignated bool, err error) {
+func (s *sweeper) readWatermark(ctx context.Context) (commitIndex uint64, _ *designation, _ error) {
 	registry, err := s.readRegistry(ctx)
-	for _, designated := range registry.GetDesignatedWatchers() {
-		switch {
-		case common.HexToAddress(designated.GetWatcher()) != s.Payee:
+	watchers := registry.GetDesignatedWatchers()
+	for index, progress := range watchers {
+		switch designated := (&designation{uint64(index), uint64(len(watchers))}); {
+		case common.HexToAddress(progress.GetWatcher()) != s.Payee:
 		case s.isSeries:
-			return designated.GetSeriesCommitIndex(), true, nil
+			return progress.GetSeriesCommitIndex(), designated, nil
 		default:
-			return designated.GetCommitIndex(), true, nil
+			return progress.GetCommitIndex(), designated, nil
 		}
 	}
-	return 0, false, err
+	return 0, nil, err
 }
 
 // reportUntil sends each watermark that passes more claims than reported, until timeout fires.
