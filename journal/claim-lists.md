@@ -29,3 +29,14 @@ old claim, so it also counts them. A bucket that it has not passed is scanned as
 ## Limits
 
 A list by `subject` or `account` uses the address index, and not the counts. `series_id` does not distinguish between series.
+
+## Cost
+
+`BenchmarkSealAndFinalize` with 300,000 claims, three alternating runs on a busy shared machine, in µs for each claim:
+
+| | Seal | Tick |
+|---|---|---|
+| Without the counts | 16.2, 16.1, 16.0 | 2.06, 2.17, 2.00 |
+| With them | 17.6, 15.8, 15.3 | 2.34, 2.14, 2.12 |
+
+The difference in seals is noise. A tick may cost 0.1 µs more for each claim. The disk holds 1,154 bytes a claim in both.
