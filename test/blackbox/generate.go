@@ -163,7 +163,7 @@ func (s *scenario) pickPolicy(claim *bcrv1.Claim, scope *bcrv1.Scope) *bcrv1.Pol
 		policy.Target = &bcrv1.Policy_ThroughTimestamp{ThroughTimestamp: s.chain.timestamps[scope.GetThroughHeight()]}
 	}
 	if slices.Equal(listTerms(scope.GetFilter()), s.chain.builtinTerms) {
-		policy.Builtin, policy.Filter = builtinName, nil
+		policy.Builtin, policy.Filter = s.builtinName, nil
 	}
 	return policy
 }

@@ -16,7 +16,7 @@ import (
 
 // buildDefaultPolicy sets only the first height, to the lowest that both the chain and the series have.
 func (l *load) buildDefaultPolicy() *bcrv1.Policy {
-	return &bcrv1.Policy{Builtin: builtinName, FirstHeight: max(l.chain.firstHeight, l.series.GetDefinition().GetFirstHeight())}
+	return &bcrv1.Policy{Builtin: l.builtinName, FirstHeight: max(l.chain.firstHeight, l.series.GetDefinition().GetFirstHeight())}
 }
 
 // pickCurrentPolicy returns the default policy, in half of the cases with one change.

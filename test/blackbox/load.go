@@ -28,14 +28,14 @@ const (
 	scenariosPerBurst   = 49
 	readBackConcurrency = 32
 	monitorCount        = 3
-	builtinName         = "never-liquidated"
 )
 
 // load is the state that the scenarios of a run share.
 type load struct {
 	*cluster
-	chain  *chain
-	funded account
+	chain       *chain
+	funded      account
+	builtinName string
 	// initial is the registry's state before the first scenario.
 	initial *bcrv1.GetRegistryResponse
 	// clockMs is a recent reading of the challenge clock.
@@ -110,7 +110,7 @@ func prepareLoad(ctx context.Context, cfg config) (*load, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read -key: %w", err)
 	}
-	l := &load{funded: newAccount(key)}
+	l := &load{funded: newAccount(key), builtinName: cfg.builtinName}
 	if l.cluster, err = connectCluster(cfg); err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func prepareLoad(ctx context.Context, cfg config) (*load, error) {
 	}
 	l.series = l.findSeries(sendWithRetry(ctx, endpoint{cluster: l.cluster}, registry.ListSeries, &bcrv1.ListSeriesRequest{}))
 	if l.series == nil {
-		return nil, fmt.Errorf("the registry has no active series with the filter of %s", builtinName)
+		return nil, fmt.Errorf("the registry has no active series with the filter of %s", l.builtinName)
 	}
 	l.book = l.chain.selectBook(int(cfg.walletCount))
 	if cfg.bookPath == "" {
@@ -174,13 +174,13 @@ func (l *load) fetchChain(ctx context.Context, blockCount uint64) error {
 	if err := l.fetchBlocks(ctx, max(head-min(head, blockCount-1), l.initial.GetSource().GetFirstHeight()), head); err != nil {
 		return err
 	}
-	request := &bcrv1.PrepareClaimRequest{Builtin: builtinName, Claim: &bcrv1.Claim{
+	request := &bcrv1.PrepareClaimRequest{Builtin: l.builtinName, Claim: &bcrv1.Claim{
 		Authorization: l.buildAuthorization(l.funded),
 		Scope:         &bcrv1.Scope{Subject: l.funded.address, FromHeight: head, ThroughHeight: head},
 	}}
 	_, err := recordSourceCall(ctx, l.cluster, source.PrepareClaim, request)
 	if err != nil {
-		return fmt.Errorf("get the filter %s from -source: %w", builtinName, err)
+		return fmt.Errorf("get the filter %s from -source: %w", l.builtinName, err)
 	}
 	l.chain, err = decodeChain(l.operations)
 	return err

@@ -5,7 +5,7 @@
 // so a bug in the product's encodings, client or harness cannot hide itself here. It injects no faults.
 // It must be able to reach every running replica, because it counts an unreachable majority as an outage.
 // It must also reach every source that a replica reaches, and a replica that is ready must reach those that it reaches.
-// The registry needs a never-liquidated series with a keeper, and -blocks blocks from the last 22 hours.
+// The registry needs a series of -policy with a keeper, and -blocks blocks from the last 22 hours.
 package main
 
 import (
@@ -22,6 +22,7 @@ type config struct {
 	genesisPath  string
 	sourceURLs   string
 	gatewayURLs  string
+	builtinName  string
 	bookPath     string
 	keyPath      string
 	historyPath  string
@@ -40,6 +41,7 @@ func main() {
 	flag.StringVar(&cfg.sourceURLs, "source", os.Getenv("BCR_SOURCE"), "comma-separated `URLs` of all sources")
 	flag.StringVar(&cfg.gatewayURLs, "gateway", os.Getenv("BCR_GATEWAY"), "comma-separated `URLs` of gateways, which get half of the claims")
 	flag.StringVar(&cfg.bookPath, "book", "", "`file` with further wallets to monitor, one on each line")
+	flag.StringVar(&cfg.builtinName, "policy", "never-liquidated", "`name` of a built-in policy whose terms do not change during the run")
 	flag.StringVar(&cfg.keyPath, "key", os.Getenv("BCR_KEY"), "key `file` of a funded account")
 	flag.StringVar(&cfg.historyPath, "history", "history.jsonl.gz", "`file` for the recorded operations")
 	flag.DurationVar(&cfg.duration, "duration", time.Minute, "duration of the load")

@@ -77,7 +77,7 @@ func TestPromisesHoldWhenLeaderIsKilled(t *testing.T) {
 	devProcessID, sourceURL := startDevCluster(t, directory)
 	cfg := config{
 		genesisPath: filepath.Join(directory, "genesis.json"), keyPath: filepath.Join(directory, "funded.key"),
-		sourceURLs: sourceURL, historyPath: filepath.Join(directory, "history.jsonl.gz"),
+		sourceURLs: sourceURL, builtinName: "never-liquidated", historyPath: filepath.Join(directory, "history.jsonl.gz"),
 		duration: 3 * time.Second, drainTimeout: time.Minute, seed: 1, rate: 20, blockCount: 100, walletCount: 1000,
 	}
 	observer, err := connectCluster(cfg)
