@@ -102,7 +102,10 @@ func (l *sharedList[Element]) pickRecent(random *rand.Rand, meanAge float64) (pi
 func (s *scenario) pickMatch() match {
 	for {
 		if matches := pickElement(s.random, s.chain.events).listMatches(); len(matches) > 1 {
-			return pickElement(s.random, matches[1:])
+			// A scope has two terms, whose events must fit one claim.
+			if picked := pickElement(s.random, matches[1:]); len(s.chain.byMatch[picked]) < maxMemberCount/2 {
+				return picked
+			}
 		}
 	}
 }
