@@ -52,7 +52,7 @@ test("a killed replica gives no verdict, and offers the same question on the oth
   await waitForOutage(page);
   await saveScreenshot(page, "explorer outage");
   await page.getByRole("link", { name: "Replica 2" }).click();
-  await waitForSection(page, "Verdict", /^CLEAN.*aave-v3 on chain 1/);
+  await waitForSection(page, "Verdict", /^CLEAN.*aave-v3@[\d-]+ on chain 1/);
 });
 
 test("a paused replica gives no verdict until it resumes", async (context) => {

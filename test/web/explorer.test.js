@@ -208,7 +208,7 @@ test("a changed policy removes the earlier verdict at once", async (context) => 
   await page.getByRole("combobox").selectOption("borrows");
   assert.equal(await page.getByRole("region").count(), 0);
   releaseVerdict();
-  await waitForSection(page, "Verdict", /^UNKNOWN.*borrows on chain 1/);
+  await waitForSection(page, "Verdict", /^UNKNOWN.*borrows@[\d-]+ on chain 1/);
   await waitForSection(page, "Coverage", "Counts? No: another policy");
 });
 
