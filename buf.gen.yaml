@@ -10,4 +10,4 @@ plugins:
   - local: [go, tool, protoc-gen-go-vtproto]
     out: .
     opt: [module=github.com/wuyan-lending/bcr, features=unmarshal_unsafe]
-    types: [bcr.internal.registry.v1.Seal]
+    types: [bcr.internal.registry.v1.Seal, bcr.internal.replication.v1.Payload]

@@ -23,7 +23,9 @@ func newGatewayCommand() *cobra.Command {
 		Long: "Run a gateway from a directory that bcr init gateway wrote. It verifies the signatures and proofs of claims,\n" +
 			"and passes them to the replicas in batches. It holds no state, so it can be stopped at any time.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return gateway.Run(command.Context(), config) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runWithHeapBallast(func() error { return gateway.Run(command.Context(), config) })
+		},
 	}
 	command.Flags().StringVar(&config.DataDirectory, "data-dir", "", "the gateway's `directory`, written by bcr init gateway")
 	cliflag.BindListener(command.Flags(), &config.Listener, "")

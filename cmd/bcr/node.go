@@ -17,7 +17,9 @@ func newNodeCommand() *cobra.Command {
 		Long: "Run a replica from a directory that bcr init wrote. It listens on the addresses given there.\n" +
 			"On SIGTERM it hands over leadership and finishes the requests in progress.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return node.Run(command.Context(), config) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runWithHeapBallast(func() error { return node.Run(command.Context(), config) })
+		},
 	}
 	cliflag.BindNode(command.Flags(), &config)
 	return command

@@ -49,7 +49,7 @@ type appliedEntry struct {
 	result any
 }
 
-// decodedEntry is the content of a log entry.
+// decodedEntry is the content of a log entry, whose memory it shares.
 type decodedEntry struct {
 	payload           *pb.Payload
 	changesMembership bool
@@ -65,7 +65,7 @@ func decodeEntry(entry *raftpb.Entry) decodedEntry {
 		}
 		data, decoded.changesMembership = confChange.GetContext(), true
 	}
-	if proto.Unmarshal(data, decoded.payload) != nil {
+	if decoded.payload.UnmarshalVTUnsafe(data) != nil {
 		return decodedEntry{}
 	}
 	return decoded

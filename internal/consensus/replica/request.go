@@ -13,7 +13,7 @@ import (
 type Priority = core.Priority
 
 const (
-	// PriorityNormal is for every command but refutations.
+	// PriorityNormal is for every command but refutations and watermarks.
 	PriorityNormal = core.PriorityNormal
 	// PriorityRefutation commands enter the log ahead of normal ones and of ticks.
 	PriorityRefutation = core.PriorityRefutation

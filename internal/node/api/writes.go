@@ -70,7 +70,9 @@ func (s *Server) ReportSweep(ctx context.Context, request *bcrv1.ReportSweepRequ
 	if err := verifySignature(ctx, &watermark, request.GetSignature()); err != nil {
 		return nil, err
 	}
-	result, err := s.submitUnbonded(ctx, newNormalWrite(registry.EncodeWatermark(&watermark)))
+	write := newNormalWrite(registry.EncodeWatermark(&watermark))
+	write.priority = replica.PriorityRefutation // Behind queued seals, it would make the watchers appear slow.
+	result, err := s.submitUnbonded(ctx, write)
 	if err != nil {
 		return nil, err
 	}

@@ -19,11 +19,13 @@ const writesPerBuffer = 8
 type bufferedFile struct {
 	file segmentedFile
 
-	// mutex guards the next three fields. The bytes from bufferStart to size are in buffer, each at its offset modulo the
-	// length of buffer. Those from writtenSize on are not overwritten, so writeBuffer reads them without the lock.
-	mutex             sync.RWMutex
-	buffer            []byte
-	bufferStart, size int64
+	// The bytes from bufferStart to size are in buffer, each at its offset modulo the length of buffer. mutex guards
+	// bufferStart, which never passes writtenSize. An append fills the rest of buffer without the lock, so that it rarely
+	// waits for a reader.
+	mutex       sync.RWMutex
+	buffer      []byte
+	bufferStart int64
+	size        atomic.Int64
 
 	// writeMutex serializes writes to file, and guards writeErr, which is permanent.
 	writeMutex  sync.Mutex
@@ -34,7 +36,8 @@ type bufferedFile struct {
 
 // setSize makes size the offset of the next append. It must precede every append and every concurrent call.
 func (f *bufferedFile) setSize(size int64) {
-	f.bufferStart, f.size = size, size
+	f.bufferStart = size
+	f.size.Store(size)
 	f.writtenSize.Store(size)
 }
 
@@ -48,20 +51,32 @@ func (f *bufferedFile) appendBytes(content []byte) error {
 	capacity := int64(len(f.buffer))
 	writeSize := capacity / writesPerBuffer
 	for chunk := range slices.Chunk(content, int(writeSize)) {
-		start, end := f.size, f.size+int64(len(chunk))
-		if end-f.writtenSize.Load() > capacity {
-			if err := f.writeBuffer(); err != nil {
+		start := f.getSize()
+		end := start + int64(len(chunk))
+		if end-f.bufferStart > capacity {
+			if err := f.evictBytes(writeSize); err != nil {
 				return err
 			}
 		}
-		f.mutex.Lock()
 		copy(f.buffer, chunk[copy(f.getBufferAt(start), chunk):])
-		f.bufferStart, f.size = max(f.bufferStart, end-capacity), end
-		f.mutex.Unlock()
+		f.size.Store(end)
 		if start/writeSize != end/writeSize {
 			f.writers.Go(func() { _ = f.writeBuffer() }) // The next sync returns the error.
 		}
 	}
+	return nil
+}
+
+// evictBytes frees the oldest byteCount bytes of the buffer, once they are in the file.
+func (f *bufferedFile) evictBytes(byteCount int64) error {
+	if f.bufferStart+byteCount > f.writtenSize.Load() {
+		if err := f.writeBuffer(); err != nil {
+			return err
+		}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.bufferStart += byteCount
 	return nil
 }
 
@@ -92,17 +107,13 @@ func (f *bufferedFile) syncFile() error {
 	return err
 }
 
-func (f *bufferedFile) getSize() int64 {
-	f.mutex.RLock()
-	defer f.mutex.RUnlock()
-	return f.size
-}
+func (f *bufferedFile) getSize() int64 { return f.size.Load() }
 
 // readBytes returns a copy of the size bytes at offset. A range outside the file is corruption.
 func (f *bufferedFile) readBytes(offset, size int64) ([]byte, error) {
 	content := make([]byte, size)
 	f.mutex.RLock()
-	isInFile, unbufferedSize := offset >= 0 && offset <= f.size-size, min(max(f.bufferStart-offset, 0), size)
+	isInFile, unbufferedSize := offset >= 0 && offset <= f.getSize()-size, min(max(f.bufferStart-offset, 0), size)
 	if buffered := content[unbufferedSize:]; isInFile {
 		copy(buffered[copy(buffered, f.getBufferAt(offset+unbufferedSize)):], f.buffer)
 	}

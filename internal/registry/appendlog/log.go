@@ -123,7 +123,7 @@ func (l *Log) PadThrough(sequence uint64) (err error) {
 func (l *Log) appendNext(value []byte) error {
 	l.lastSequence++
 	entry := l.entry[:]
-	binary.BigEndian.PutUint64(entry, uint64(l.values.size))
+	binary.BigEndian.PutUint64(entry, uint64(l.values.getSize()))
 	binary.BigEndian.PutUint32(entry[sizeOffset:], uint32(len(value)))
 	binary.BigEndian.PutUint32(entry[checksumOffset:], computeChecksum(l.lastSequence, entry, value))
 	if err := l.values.appendBytes(value); err != nil {
