@@ -43,7 +43,7 @@ of 32 cores with a load average of 75 to 130 from other work, so the times are o
 |---|---|
 | 1, with one watcher and one keeper | 0.8 s |
 | 20, one a second, with one watcher and one keeper | 19.8 s, so the series keeps pace |
-| 20 within one second (`BenchmarkLargeBlocks`) | 8.4, 10.1 and 11.7 s |
+| 20 within one second (`BenchmarkLargeBlocks`) | 8.4, 10.1 and 11.7 s; at a load average of 15 to 30, 6.2, 6.3 and 7.9 s |
 
 The burst is bound by the seals of one series, which are in order: 125 claims at 35 to 185 ms each. The count took 1 s, and proofs overlap the seals. So a
 checkpoint with about 500,000 matches is near the default `max_lag` of 10 s. A larger one gives `UNKNOWN` until the keepers have caught up. Overlapping

@@ -42,7 +42,13 @@ func TestSeriesLifecycle(t *testing.T) {
 		require.EqualValues(t, claim.MaxSeriesMatches, draft.MemberCount)
 		runConcurrently(3, func(index int) {
 			request, _ := draft.signRequest()
-			if _, err := cluster.newClientFrom(index).SubmitClaim(ctx, request); err == nil {
+			// After a failover, the refusal does not resolve the earlier attempt: a refutation could reopen the range.
+			sender := cluster.newClientFrom(index)
+			_, err := sender.SubmitClaim(ctx, request)
+			for resendCount := 0; resendCount < 3 && apierror.ReasonOf(err) == apierror.OutcomeUnknown; resendCount++ {
+				_, err = sender.SubmitClaim(ctx, request)
+			}
+			if err == nil {
 				winnerCount.Add(1)
 			} else {
 				assert.Equal(t, apierror.FailedPrecondition, apierror.ReasonOf(err), err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -23,8 +24,23 @@ func newSplitClaim(state *registrytest.Registry, fromHeight uint64, fromLogIndex
 	return statement
 }
 
+// listSeriesLags returns bcr_series_lag_heights for the stages final, open and swept.
+func listSeriesLags(t *testing.T, metrics *prometheus.Registry) (lags []float64) {
+	families, err := metrics.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == "bcr_series_lag_heights" {
+			for _, metric := range family.GetMetric() {
+				lags = append(lags, metric.GetGauge().GetValue())
+			}
+		}
+	}
+	return lags
+}
+
 func TestSplitBlockHasTheStageOfItsWeakestPart(t *testing.T) {
-	state := newSeriesRegistry(t)
+	metrics := prometheus.NewRegistry()
+	state := newSeriesRegistry(t, func(config *registry.Config) { config.Metrics = metrics })
 	state.AddBlocks(1, newLiquidations(0, 7000)...)
 	state.AddBlocks(4)
 	requireCoverage := func(expected string) {
@@ -46,6 +62,7 @@ func TestSplitBlockHasTheStageOfItsWeakestPart(t *testing.T) {
 	reportSeriesSweep(state, 0, 1)
 	state.Seal(newSplitClaim(state, 21, 6000, 25, 0))
 	requireCoverage("swept 0-20, open 21-21, open 22-25")
+	require.Equal(t, []float64{26, 0, 5}, listSeriesLags(t, metrics))
 
 	requireRefusal(t, apierror.OutOfScope, state.Refute(middle, members[0]))
 	requireRefusal(t, apierror.OutOfScope, state.Refute(middle, members[len(members)-1]))
@@ -53,12 +70,14 @@ func TestSplitBlockHasTheStageOfItsWeakestPart(t *testing.T) {
 	reportSeriesSweep(state, 0, 1)
 	state.AdvanceClock(windowMs)
 	requireCoverage("final 0-20, final 22-25")
+	require.Equal(t, []float64{1, 1, 1}, listSeriesLags(t, metrics))
 	listed, err := state.View().ListSeries()
 	require.NoError(t, err)
 	require.Equal(t, middle.Claim.GetRange(), claim.RangeFromProto(listed.GetSeries()[0].GetGaps()[0]))
 
 	state.Seal(newSplitClaim(state, 21, 3000, 21, 6000))
 	requireCoverage("final 0-20, open 21-21, final 22-25")
+	require.Equal(t, []float64{1, 0, 1}, listSeriesLags(t, metrics))
 	reportSeriesSweep(state, 0, 1)
 	state.AdvanceClock(windowMs)
 	requireCoverage("final 0-25")
