@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,16 +48,20 @@ func TestShortStallOfTheSweepRefusesNoSeal(t *testing.T) {
 func TestSealRateFollowsTheLeadingWatcher(t *testing.T) {
 	const offeredRate = 1000
 	for name, test := range map[string]struct{ sweepRate, expectedRate uint64 }{
-		"fast watcher":      {5000, offeredRate},
-		"slow watcher":      {500, 500},
-		"very slow watcher": {50, 50},
-		"dead watcher":      {0, offeredRate},
+		"fast watcher":         {5000, offeredRate},
+		"slow watcher":         {500, 500},
+		"very slow watcher":    {50, 50},
+		"watcher at the floor": {10, 10},
+		"dead watcher":         {0, offeredRate},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			const seconds = 100
+			const seconds = 50
 			throttle, filter := newSealThrottle(), newNumberedFilter(t, 0, 1)
-			var sealCount, watermark uint64
-			for i := range seconds * offeredRate {
+			var sealCount, watermark, warmUpCount uint64
+			for i := range 2 * seconds * offeredRate {
+				if i == seconds*offeredRate {
+					warmUpCount = sealCount
+				}
 				if i%(offeredRate/10) == 0 {
 					watermark = min(watermark+test.sweepRate/10, sealCount)
 				}
@@ -65,7 +70,7 @@ func TestSealRateFollowsTheLeadingWatcher(t *testing.T) {
 				}
 				time.Sleep(time.Second / offeredRate)
 			}
-			require.InEpsilon(t, test.expectedRate, sealCount/seconds, 0.1, name)
+			require.InEpsilon(t, test.expectedRate, (sealCount-warmUpCount)/seconds, 0.1, name)
 		})
 	}
 }
@@ -87,6 +92,60 @@ func TestClaimsAreSweptWithinTwoSecondsWhenSealsOutpaceTheSweep(t *testing.T) {
 			time.Sleep(time.Second / offeredRate)
 		}
 	})
+}
+
+// simulateSweep offers seals for 30 s. Every 100 ms, getWatermark returns how many of the seals are swept. The results are the
+// number of seals that were refused or delayed, and the longest wait of a seal for the watermark from measuredFrom on.
+func simulateSweep(
+	t *testing.T, offeredRate int, measuredFrom time.Duration, getWatermark func(elapsed time.Duration, sealTimes []time.Duration, watermark int) int,
+) (throttledCount int, maxLag time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle, filter, startTime := newSealThrottle(), newNumberedFilter(t, 0, 1), time.Now()
+		var sealTimes []time.Duration
+		for i, watermark := 1, 0; i <= 30*offeredRate; i++ {
+			elapsed := time.Since(startTime)
+			delay, err := throttle.admitSeal(filter, registry.CommitIndex(1+len(sealTimes)), registry.CommitIndex(1+watermark))
+			if err == nil {
+				sealTimes = append(sealTimes, elapsed+delay)
+			}
+			if err != nil || delay > 0 {
+				throttledCount++
+			}
+			if i%(offeredRate/10) == 0 {
+				if watermark < len(sealTimes) && elapsed >= measuredFrom {
+					maxLag = max(maxLag, elapsed-sealTimes[watermark])
+				}
+				watermark = min(getWatermark(elapsed, sealTimes, watermark), len(sealTimes))
+			}
+			time.Sleep(time.Second / time.Duration(offeredRate))
+		}
+	})
+	return throttledCount, maxLag
+}
+
+func TestSweepWithAConstantDelayThrottlesNoSealFromTheStartAndThroughAnElection(t *testing.T) {
+	const electionStart, electionEnd = 10 * time.Second, 10500 * time.Millisecond
+	for _, delay := range []time.Duration{700 * time.Millisecond, 800 * time.Millisecond, 900 * time.Millisecond} {
+		throttledCount, _ := simulateSweep(t, 2000, 0, func(elapsed time.Duration, sealTimes []time.Duration, watermark int) int {
+			isInElection := func(moment time.Duration) bool { return moment >= electionStart && moment < electionEnd }
+			if isInElection(elapsed) || isInElection(elapsed-delay) { // Neither watermarks nor seals commit.
+				return watermark
+			}
+			sweptCount, _ := slices.BinarySearch(sealTimes, elapsed-delay)
+			return sweptCount
+		})
+		require.Zero(t, throttledCount, delay)
+	}
+}
+
+func TestLagDoesNotOscillateWhenSealsFarOutpaceTheSweep(t *testing.T) {
+	const sweepRate = 500
+	// At the higher rates, the first backlog is long before the lag shows it.
+	for offeredRate, measuredFrom := range map[int]time.Duration{800: 0, 1000: 0, 3000: 10 * time.Second, 10_000: 20 * time.Second} {
+		_, maxLag := simulateSweep(t, offeredRate, measuredFrom, func(_ time.Duration, _ []time.Duration, watermark int) int { return watermark + sweepRate/10 })
+		t.Logf("offered rate %d: lag %v", offeredRate, maxLag)
+		require.Less(t, maxLag, 2*time.Second, offeredRate)
+	}
 }
 
 func TestFloodOfLargeFiltersIsLimitedAndSparesOtherClaims(t *testing.T) {
