@@ -11,8 +11,9 @@ import (
 //	key:   filter id, ^through height, from height, sequence
 //	value: bond, window, through timestamp, attestor epoch, checkpoint height, claim id
 //
-// Under version 3, ticks move those spans into the wallets' records in seal order, while verdicts read both formats.
+// Under version 3, ticks copy those spans into the wallets' records in seal order, while verdicts read both formats.
 // New claims get the legacy format until the migration reaches them, because a record grows only at its end.
+// A copied span is ignored, but not deleted: a verdict would step over the tombstones. See journal/wallet-record.md.
 const (
 	legacySpanKeySize  = walletHeaderSize + 4*numberSize
 	legacySpanIDOffset = 5 * numberSize
@@ -49,6 +50,10 @@ func (w *walletCursor) visitLegacySpans(visit SpanVisitor) error {
 			if key == nil {
 				break
 			}
+			sequence := Sequence(readNumber(key, 3))
+			if sequence <= w.source.migratedThrough {
+				continue
+			}
 			w.decoded = Span{
 				ClaimID: common.Hash(value[legacySpanIDOffset:]), isContiguous: true,
 				HasMembers: true, // Only the claim's record tells.
@@ -56,7 +61,7 @@ func (w *walletCursor) visitLegacySpans(visit SpanVisitor) error {
 				MaxBond: readNumber(value, 0), MaxWindowMs: readNumber(value, 1), ThroughTimestamp: readNumber(value, 2),
 				minAttestorEpoch: readNumber(value, 3), maxCheckpointHeight: readNumber(value, 4),
 			}
-			if err := w.visitDecodedClaim(Sequence(readNumber(key, 3)), visit); err != nil {
+			if err := w.visitDecodedClaim(sequence, visit); err != nil {
 				return err
 			}
 		}
@@ -106,13 +111,6 @@ func (t *transaction) migrateSpans() error {
 
 func (t *transaction) migrateSpan(subject common.Address, stored storedClaim) error {
 	span := newSpan(stored)
-	switch {
-	case stored.settlement == nil:
-		t.deleteUniqueKey(makeLegacySpanKey(subject, stored, StageOpen))
-	case stored.isCoverage():
-		t.deleteUniqueKey(makeLegacySpanKey(subject, stored, StageFinal))
-	default:
-		span.isContiguous = false
-	}
+	span.isContiguous = stored.settlement == nil || stored.isCoverage()
 	return t.appendToRecord(subject, span)
 }
