@@ -55,16 +55,18 @@ type tracker struct {
 	mutex         sync.Mutex
 	unfreezeEpoch uint64
 	heads         map[signedHead]*headState
-	// lowest caches the result of findQuorum for cachedChain, which is nil after a change of heads.
-	lowest      *quorum
-	cachedChain *chain
+	// lowest caches the result of findQuorum while isLowestCached. Verdicts read it far more often than it changes.
+	lowest         *quorum
+	isLowestCached bool
+	// comparedChain is the chain with whose checkpoint every head has been compared, or nil.
+	comparedChain *chain
 }
 
 // enterEpoch discards all confirmations at an unfreeze. It reports whether current follows the latest known unfreeze,
 // and requires t.mutex.
 func (t *tracker) enterEpoch(current chain) bool {
 	if current.unfreezeEpoch > t.unfreezeEpoch || t.heads == nil {
-		t.unfreezeEpoch, t.heads, t.cachedChain = current.unfreezeEpoch, make(map[signedHead]*headState), nil
+		t.unfreezeEpoch, t.heads, t.isLowestCached = current.unfreezeEpoch, make(map[signedHead]*headState), false
 	}
 	return current.unfreezeEpoch == t.unfreezeEpoch
 }
@@ -79,11 +81,16 @@ func (t *tracker) addConfirmation(current chain, set ledger.AttestorSet, confirm
 	maps.DeleteFunc(t.heads, func(_ signedHead, state *headState) bool { return !isFresh(state.issuedAt, issuedAt) })
 	head := signedHead{[ed25519.PublicKeySize]byte(confirmation.PublicKey), set.Epoch, set.Threshold, confirmation.Height, confirmation.HeaderHash}
 	if state := t.heads[head]; state == nil {
-		t.heads[head] = &headState{issuedAt: issuedAt}
+		t.heads[head], t.comparedChain = &headState{issuedAt: issuedAt}, nil
 	} else if issuedAt.After(state.issuedAt) {
 		state.issuedAt = issuedAt
+		t.invalidateAbove(head.height)
 	}
-	t.cachedChain = nil
+}
+
+// invalidateAbove discards the cached quorum if a head at height can be part of a lower one. It requires t.mutex.
+func (t *tracker) invalidateAbove(height uint64) {
+	t.isLowestCached = t.isLowestCached && t.lowest != nil && t.lowest.height <= height
 }
 
 // listUncheckedHeights returns the heights under the checkpoint at which a head has yet to be compared with the chain.
@@ -115,13 +122,16 @@ func (t *tracker) recordHeader(current chain, height uint64, headerHash common.H
 // compareHeads accepts the heads at height that have headerHash, and discards the others. It requires t.mutex.
 func (t *tracker) compareHeads(height uint64, headerHash common.Hash) {
 	for head, state := range t.heads {
-		if head.height == height {
-			if state.isOnChain = head.headerHash == headerHash; !state.isOnChain {
-				delete(t.heads, head)
-			}
+		switch {
+		case head.height != height:
+		case head.headerHash != headerHash:
+			delete(t.heads, head)
+			t.isLowestCached = false
+		case !state.isOnChain:
+			state.isOnChain = true
+			t.invalidateAbove(height)
 		}
 	}
-	t.cachedChain = nil
 }
 
 // findConfirmedHeight returns the lowest height through which a tail on current is confirmed at now.
@@ -131,24 +141,26 @@ func (t *tracker) findConfirmedHeight(current chain, now time.Time) (height uint
 	if !t.enterEpoch(current) {
 		return 0, false
 	}
-	if t.cachedChain == nil || *t.cachedChain != current || t.lowest != nil && !isFresh(t.lowest.issuedAt, now) {
+	if t.comparedChain == nil || *t.comparedChain != current {
 		t.compareHeads(current.checkpoint.Height, current.checkpoint.HeaderHash)
-		t.lowest, t.cachedChain = t.findQuorum(current.checkpoint.Height, now), new(current)
+		t.comparedChain = new(current)
 	}
-	if t.lowest == nil {
+	if !t.isLowestCached || t.lowest != nil && !isFresh(t.lowest.issuedAt, now) {
+		t.lowest, t.isLowestCached = t.findQuorum(now), true
+	}
+	if t.lowest == nil || t.lowest.height > current.checkpoint.Height {
 		return 0, false
 	}
 	return t.lowest.height, true
 }
 
-// findQuorum returns the quorum with the lowest height up to maxHeight, or nil. Its attestors are of one epoch. It
-// requires t.mutex.
-func (t *tracker) findQuorum(maxHeight uint64, now time.Time) *quorum {
+// findQuorum returns the quorum with the lowest height, or nil. Its attestors are of one epoch. It requires t.mutex.
+func (t *tracker) findQuorum(now time.Time) *quorum {
 	type attestorTimes map[[ed25519.PublicKeySize]byte]time.Time
 	timesByEpoch := make(map[uint64]attestorTimes)
 	for _, head := range slices.SortedFunc(maps.Keys(t.heads), func(a, b signedHead) int { return cmp.Compare(a.height, b.height) }) {
 		state := t.heads[head]
-		if !state.isOnChain || !isFresh(state.issuedAt, now) || head.height > maxHeight {
+		if !state.isOnChain || !isFresh(state.issuedAt, now) {
 			continue
 		}
 		if timesByEpoch[head.attestorEpoch] == nil {
