@@ -18,7 +18,8 @@ const (
 	// GroupSize is the number of the children of a group.
 	GroupSize = 16
 	// A seal only writes its span. One in sealsPerGrouping also reads the record, and groups the spans that follow it.
-	sealsPerGrouping = 32
+	// A higher number spares the apply thread, and leaves a verdict more spans to read: see journal/wallet-record.md.
+	sealsPerGrouping = 64
 	// maxGroupedClaims bounds the work of that seal.
 	maxGroupedClaims = 64 * GroupSize
 

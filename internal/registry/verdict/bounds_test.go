@@ -294,3 +294,56 @@ func TestSpanLimitFailsNeitherACleanVerdictNorAStream(t *testing.T) {
 	requireVerdict(t, clean, noReason, actual)
 	require.Equal(t, (registrytest.Bond+1)/2, actual.GetCoverage().GetBurnIfRefuted())
 }
+
+func TestGroupOfRenewalsCountsOnlyFromTheFrontierAndWithTheWindow(t *testing.T) {
+	state, filter := registrytest.New(t), getNeverLiquidated(t)
+	state.AddBlocks(1000)
+	sealOneHeightClaims(state, filter, 1000, func(index uint64, statement *claim.Claim) {
+		if index == 100 {
+			statement.WindowMs--
+		}
+	})
+	state.AdvanceClock(registrytest.WindowMs)
+	actual := getVerdict(t, state, verdict.Policy{Filter: filter, TargetHeight: 999, MinWindowMs: registrytest.WindowMs})
+	require.Equal(t, []*bcrv1.HeightRange{{FromHeight: 100, ThroughHeight: 100}}, actual.GetGaps()[0].GetRanges())
+	require.EqualValues(t, 997, getVerdict(t, state, verdict.Policy{Filter: filter, FirstHeight: 3, TargetHeight: 999}).GetCoverage().GetClaimCount())
+}
+
+// TestGapsOfManyTermsStaySmallAndComplete gives each of the first terms of a policy gaps of its own.
+func TestGapsOfManyTermsStaySmallAndComplete(t *testing.T) {
+	const throughHeight = 199
+	terms := make([]claim.Term, 60)
+	for i := range terms {
+		terms[i] = claim.Term{Contract: registrytest.DeriveWallet(i), Topic0: common.BytesToHash(registrytest.DeriveWallet(^i).Bytes()), Slot: claim.Topic1}
+	}
+	for _, expected := range []struct {
+		claimedTermCount, claimCount, gapCount int
+		isTruncated                            bool
+	}{{1, 1, 2, false}, {1, 15, 2, false}, {1, 40, 2, true}, {3, 40, 1, true}, {30, 1, 1, true}} {
+		state := registrytest.New(t)
+		state.AddBlocks(throughHeight + 1)
+		var seals []*registry.Seal
+		for termIndex, term := range terms[:expected.claimedTermCount] {
+			for i := range expected.claimCount {
+				statement := state.NewClaim(uint64(1+termIndex+4*i), uint64(1+termIndex+4*i))
+				statement.Filter = state.NewFilter(term)
+				seals = append(seals, state.Seal(statement))
+			}
+		}
+		actual := getVerdict(t, state, verdict.Policy{Filter: state.NewFilter(terms[:expected.claimedTermCount+20]...), TargetHeight: throughHeight})
+		require.Less(t, getJSONSize(t, actual), 4096)
+		require.Len(t, actual.GetGaps(), expected.gapCount, expected)
+		require.Equal(t, expected.isTruncated, actual.GetGapsTruncated(), expected)
+		for _, gap := range actual.GetGaps() {
+			gapTerms := terms
+			if gap.GetTerms() != nil {
+				filter, err := claim.FilterFromProto(gap.GetTerms())
+				require.NoError(t, err)
+				gapTerms = filter.Terms()
+			}
+			for height := range uint64(throughHeight + 1) {
+				require.True(t, containsHeight(gap.GetRanges(), height) || isCovered(seals, gapTerms[0], height))
+			}
+		}
+	}
+}

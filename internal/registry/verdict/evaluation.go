@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"context"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -37,6 +38,11 @@ func WithYield(ctx context.Context, yield func() error) context.Context {
 	return context.WithValue(ctx, yieldKey{}, yield)
 }
 
+// spanBuffer has room for the record of most wallets.
+type spanBuffer [128]span
+
+var spanBuffers = sync.Pool{New: func() any { return new(spanBuffer) }}
+
 // evaluation applies one policy to one wallet after another. One goroutine owns it, and must call releaseResources.
 type evaluation struct {
 	*Evaluator
@@ -51,11 +57,13 @@ type evaluation struct {
 	yield     func() error
 	workCount int
 	// isLarge reports that the evaluation holds a unit of largeEvaluations.
-	isLarge, isUnlimited bool
+	isLarge     bool
+	isUnlimited func() bool
 
 	// These describe the selected wallet. spanCount includes the children of groups.
 	seriesSpans, walletSpans []span
 	spanCount                int
+	spanBuffer               *spanBuffer
 	// reservedSpanCount is the part of maxSpanCount that the current search must leave to later ones.
 	reservedSpanCount int
 
@@ -82,13 +90,16 @@ func (e *Evaluator) beginEvaluation(ctx context.Context, view *registry.View, re
 	if !hasYield {
 		yield = ctx.Err
 	}
+	buffer := spanBuffers.Get().(*spanBuffer)
 	return &evaluation{
 		Evaluator: e, view: view, policy: required, reader: reader, allTerms: newFullTermSet(len(required.Filter.Terms())),
-		query: query, yield: yield, series: e.lastSeries.Load(), isUnlimited: ctx.Value(unlimitedKey{}) != nil,
+		query: query, yield: yield, series: e.lastSeries.Load(),
+		isUnlimited: func() bool { return ctx.Value(unlimitedKey{}) != nil }, spanBuffer: buffer, walletSpans: buffer[:0],
 	}, nil
 }
 
 func (e *evaluation) releaseResources() {
+	spanBuffers.Put(e.spanBuffer)
 	if e.reader.Close(); e.isLarge {
 		e.largeEvaluations.Release(1)
 	}
@@ -142,7 +153,7 @@ func (e *evaluation) appendSpan(spans *[]span, stored *registry.Span) error {
 	if e.spanCount+e.reservedSpanCount >= e.maxSpanCount {
 		return apierror.New(apierror.LimitExceeded, "the evaluation of the policy needs more than %d claims of the wallet", e.maxSpanCount)
 	}
-	if e.spanCount++; e.spanCount > maxSmallSpanCount && !e.isLarge && !e.isUnlimited {
+	if e.spanCount++; e.spanCount > maxSmallSpanCount && !e.isLarge && !e.isUnlimited() {
 		if e.isLarge = e.largeEvaluations.TryAcquire(1); !e.isLarge {
 			return ErrLargeEvaluation
 		}

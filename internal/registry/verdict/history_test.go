@@ -11,7 +11,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -121,4 +123,44 @@ func TestScatteredClaimsOfAThirdPartyHideNoEventOfAHistory(t *testing.T) {
 	actual, pageCount := readHistory(t, state, required, registrytest.Borrower, 10)
 	require.Equal(t, []ledger.Position{{Height: 2 * claimCount}}, actual.positions)
 	require.Equal(t, []int{claimCount + 1, 2}, []int{len(actual.heights), pageCount})
+}
+
+func TestHistoryHasEveryMemberOfAClaimThatEndsAtThePage(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(3, liquidation, liquidation, liquidation)
+	for height := range uint64(3) {
+		state.Seal(state.NewClaim(height, height))
+	}
+	state.AdvanceClock(registrytest.WindowMs)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 2}
+	for pageSize := 1; pageSize <= 9; pageSize++ {
+		actual, _ := readHistory(t, state, required, registrytest.Borrower, pageSize)
+		require.Len(t, slices.Compact(actual.positions), 9)
+	}
+	evaluator := verdict.NewEvaluator(loadInlineMembers)
+	for pageSize, expected := range map[int]*uint64{8: nil, 9: new(uint64(2))} {
+		page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, ledger.Position{}, pageSize)
+		require.NoError(t, err)
+		require.Equal(t, expected, page.TargetHeight)
+	}
+}
+
+func TestHistoryLoadsOnlyTheBodiesThatItNeeds(t *testing.T) {
+	state, other := registrytest.New(t), claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic1}
+	state.AddBlocks(5, liquidation, ledgertest.NewEvent(other, registrytest.Borrower))
+	for _, height := range []uint64{0, 2, 2, 3} {
+		state.Seal(state.NewClaim(height, height))
+	}
+	statement := state.NewClaim(0, 4)
+	statement.Filter = state.NewFilter(other)
+	state.Seal(statement)
+	loadCount := 0
+	evaluator := verdict.NewEvaluator(func(ctx context.Context, body registry.Body) (claim.Members, error) {
+		loadCount++
+		return loadInlineMembers(ctx, body)
+	})
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), FirstHeight: 1, TargetHeight: 2}
+	page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, ledger.Position{}, 10)
+	require.NoError(t, err)
+	require.Equal(t, []int{1, 1}, []int{len(page.Events), loadCount})
 }

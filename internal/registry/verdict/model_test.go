@@ -99,7 +99,7 @@ func (m *model) sealClaims(t *rapid.T) {
 
 // sealRenewals seals enough claims on one wallet to form groups. Most are adjacent and equal, so some groups count as a whole.
 func (m *model) sealRenewals(t *rapid.T) {
-	const renewalCount = 3 * registry.GroupSize
+	const renewalCount = 4 * registry.GroupSize
 	if m.RulesVersion == 2 || m.Chain.Head() > renewalCount {
 		t.Skip("no group would form, or the model is slow enough")
 	}

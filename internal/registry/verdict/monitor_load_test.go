@@ -136,3 +136,51 @@ func TestRefusedSearchIsRepeatedAndOtherErrorsEndTheUpdate(t *testing.T) {
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
 	book.checkAllVerdicts(t, book.state.View(), book.now)
 }
+
+func TestMonitorThatIsBehindKeepsOtherVerdicts(t *testing.T) {
+	book := newCleanBook(t)
+	book.startBacklog()
+	book.checkAllVerdicts(t, book.state.View(), book.now)
+	book.sealThirdPartyClaims()
+	book.receiveAfter(0)
+	require.Positive(t, book.receiveAfter(time.Minute))
+	require.Zero(t, book.countReason(streamBehind))
+}
+
+// startSlowSearch returns a subscriber of the borrower, whose search yields over 100 times, and of the watcher.
+func startSlowSearch(t *testing.T) (*registrytest.Registry, *subscriber) {
+	state, filter := registrytest.New(t), getNeverLiquidated(t)
+	state.AddBlocks(5000, ledgertest.NewEvent(filter.Terms()[2], registrytest.Watcher))
+	sealOneHeightClaims(state, filter, 5000, thirdPartyPatterns["alternating partial filters"])
+	return state, newSubscriber(t, verdict.Policy{Filter: filter}, []common.Address{registrytest.Borrower, common.MaxAddress, registrytest.Watcher})
+}
+
+func TestSlowSearchIsAbandoned(t *testing.T) {
+	for name, hasEvent := range map[string]bool{"for a new event": true, "after three seconds": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			state, lender := startSlowSearch(t)
+			view, err := state.Store.View()
+			require.NoError(t, err)
+			defer view.Release()
+			yieldCount, delay := 0, 1100*time.Millisecond
+			if hasEvent {
+				statement := state.NewClaim(0, 0)
+				statement.Subject, statement.Filter, delay = &registrytest.Watcher, lender.policy.Filter, 110*time.Millisecond
+				state.Seal(statement)
+			}
+			ctx := verdict.WithYield(t.Context(), func() error {
+				if yieldCount++; yieldCount <= 3 {
+					time.Sleep(delay)
+				}
+				return nil
+			})
+			response, err := lender.monitor.Update(ctx, view, &lender.policy, time.Now())
+			require.NoError(t, err)
+			require.LessOrEqual(t, yieldCount, 3)
+			require.GreaterOrEqual(t, int(response.GetPendingCount()), 2)
+			lender.applyChanges(t, response)
+			lender.checkAllVerdicts(t, state.View(), time.Now())
+		})
+	}
+}

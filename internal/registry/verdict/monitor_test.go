@@ -221,6 +221,12 @@ func TestMonitorRefusesAnInvalidSetOfWallets(t *testing.T) {
 		_, err := evaluator.NewMonitor(wallets, []uint64{0, 0})
 		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
 	}
+	for _, wallets := range [][]common.Address{nil, {{1}, {2}, {1}}} {
+		_, err := evaluator.NewMonitor(wallets, nil)
+		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
+	}
+	_, err := evaluator.NewMonitor([]common.Address{{2}, {1}}, nil)
+	require.NoError(t, err)
 }
 
 func TestMonitorFollowsTheSweepOfAClaimOnTheWallet(t *testing.T) {
@@ -237,4 +243,20 @@ func TestMonitorFollowsTheSweepOfAClaimOnTheWallet(t *testing.T) {
 	requireVerdict(t, clean, noReason, lender.checkAllVerdicts(t, state.View(), now)[0])
 	state.MustApply(registry.EncodeSweepQuorum(claim.SweepQuorum{Watchers: []common.Address{{1}}, Threshold: 1}))
 	requireVerdict(t, pending, tailUnswept, lender.checkAllVerdicts(t, state.View(), now)[0])
+}
+
+func TestMonitorKeepsAClaimOnTheHeightThatASeriesLoses(t *testing.T) {
+	state, now := registrytest.New(t), time.Now()
+	state.AddBlocks(10)
+	state.AddSeries(0)
+	state.Seal(state.NewSeriesClaim(0, 9))
+	state.AddBlocks(1, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Watcher))
+	omitted := ledger.Position{Height: 10}
+	seal := state.Seal(state.NewSeriesClaim(10, 10), omitted)
+	state.Seal(state.NewClaim(10, 10))
+	state.AdvanceClock(registrytest.WindowMs)
+	lender := newLender(t, state, state.Chain.Header(10).Timestamp, now)
+	lender.requireReason(t, state, now, noReason)
+	require.Nil(t, state.SubmitEvidence(seal, omitted).Err)
+	lender.requireReason(t, state, now, noReason)
 }

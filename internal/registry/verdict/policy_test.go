@@ -95,3 +95,19 @@ func TestNonstandardFilterNeedsAnOverride(t *testing.T) {
 		}
 	}
 }
+
+func TestPolicyKeepsItsTargetAndFirstHeight(t *testing.T) {
+	now := time.Unix(100_000, 0)
+	parse := func(message *bcrv1.Policy) *verdict.Policy {
+		message.Builtin = "spark"
+		actual, err := verdict.PolicyFromProto(message, mainnet, now)
+		require.NoError(t, err)
+		return actual
+	}
+	require.EqualValues(t, ledger.MaxHeight, parse(&bcrv1.Policy{Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: ledger.MaxHeight}}).TargetHeight)
+	require.EqualValues(t, 7, parse(&bcrv1.Policy{FirstHeight: 7}).FirstHeight)
+	fixed := parse(&bcrv1.Policy{Target: &bcrv1.Policy_ThroughTimestamp{ThroughTimestamp: 500}, MaxAgeMs: 1000})
+	require.EqualValues(t, 500, fixed.TargetTimestamp)
+	fixed.AdvanceClock(now)
+	require.EqualValues(t, 99_999, fixed.TargetTimestamp)
+}

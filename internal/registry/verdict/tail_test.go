@@ -232,3 +232,49 @@ func TestSplitBlockIsCleanOnlyWhileAllItsPartsAreSwept(t *testing.T) {
 	require.Nil(t, state.Refute(first, omitted).Err)
 	lender.requireReason(t, state, now, tailUnclaimed)
 }
+
+func TestSeriesOfOtherTermsDoesNotCoverALowAddress(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(10)
+	state.AddSeries(0)
+	state.Seal(state.NewSeriesClaim(0, 9))
+	state.AdvanceClock(registrytest.WindowMs)
+	other := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic1}
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation, other), TargetHeight: 9}
+	requireVerdict(t, unknown, historyUnclaimed, readLinearizably(t, verdict.NewEvaluator(loadInlineMembers), state, required, common.Address{19: 1}))
+}
+
+func TestOldHeadOfASeriesIsReportedForAWalletWithoutHistory(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(10)
+	state.AddSeries(9)
+	state.Seal(state.NewSeriesClaim(9, 9))
+	required := withTail
+	required.MinHeadTimestamp = state.Chain.Header(9).Timestamp + 1
+	requireVerdict(t, unknown, headTooOld, getVerdict(t, state, required))
+	state.AddBlocks(1)
+	requireVerdict(t, unknown, historyUnclaimed, getVerdict(t, state, required))
+}
+
+func TestHeadsDoNotCrossAnUnfreeze(t *testing.T) {
+	state, evaluator, now := newCleanRegistry(t), verdict.NewEvaluator(loadInlineMembers), time.Now()
+	earlierView, err := state.Store.View()
+	require.NoError(t, err)
+	defer earlierView.Release()
+	evaluator.RecordHead(earlierView, now)
+	state.Freeze()
+	state.Unfreeze(9)
+	state.AddBlocks(1)
+	requireVerdict(t, unknown, headUnconfirmed, readStale(t, evaluator, state, withTail, now))
+	evaluator.RecordHead(state.View(), now)
+	evaluator.RecordHead(earlierView, now)
+	requireVerdict(t, unknown, tailUnclaimed, readStale(t, evaluator, state, withTail, now))
+}
+
+func TestSlowReadOfAHigherHeadDoesNotHideAConfirmedOne(t *testing.T) {
+	state, evaluator, start := newCleanRegistry(t), verdict.NewEvaluator(loadInlineMembers), time.Now()
+	evaluator.RecordHead(state.View(), start.Add(maxLag))
+	state.AddBlocks(1)
+	evaluator.RecordHead(state.View(), start)
+	requireVerdict(t, clean, noReason, readStale(t, evaluator, state, withTail, start.Add(maxLag+1)))
+}

@@ -2,6 +2,8 @@ package verdict_test
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -183,4 +185,94 @@ func TestBatchKeepsTheOrderOfWalletsAndOmitsFullGapTerms(t *testing.T) {
 		require.Equal(t, expected, verdicts[i].GetKind())
 	}
 	require.Nil(t, verdicts[0].GetGaps()[0].GetTerms())
+}
+
+func TestWalletWithoutCoverageIsNotCleanForATargetBelowTheFirstHeight(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(10)
+	requireVerdict(t, unknown, historyUnclaimed, getVerdict(t, state, verdict.Policy{FirstHeight: 5}))
+}
+
+func TestCollidingFiltersDoNotShareTheirTerms(t *testing.T) {
+	const cacheSize = 1 << 16
+	state, evaluator := newCleanRegistry(t), verdict.NewEvaluator(loadInlineMembers)
+	claimed := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 9}
+	requireVerdict(t, clean, noReason, readLinearizably(t, evaluator, state, claimed, registrytest.Borrower))
+	newFilter := func(index int) *claim.Filter {
+		return state.NewFilter(claim.Term{Contract: registrytest.DeriveWallet(index), Topic0: common.Hash{1}, Slot: claim.Topic1})
+	}
+	// Filter 1 is the borrower's, so the last of these has its slot.
+	index, other := 0, registrytest.DeriveWallet(0)
+	state.ReplayEntries(state.BuildSealEntries(state.NewClaim(0, 9), cacheSize, func(statement *claim.Claim) {
+		if index++; index == cacheSize {
+			statement.Subject = &other
+		} else {
+			statement.Subject = &common.MaxAddress
+		}
+		statement.Filter = newFilter(index)
+	}))
+	requireVerdict(t, unknown, historyUnclaimed, readLinearizably(t, evaluator, state, claimed, other))
+
+	requireVerdict(t, clean, noReason, readLinearizably(t, evaluator, state, claimed, registrytest.Borrower))
+	colliding := &verdict.Policy{Filter: newFilter(0), TargetHeight: 9}
+	for index = 1; [2]byte(colliding.Filter.Hash().Bytes()) != [2]byte(claimed.Filter.Hash().Bytes()); index++ {
+		colliding.Filter = newFilter(index)
+	}
+	requireVerdict(t, unknown, historyUnclaimed, readLinearizably(t, evaluator, state, colliding, registrytest.Borrower))
+}
+
+func TestEveryTermOfALargePolicyNeedsCoverage(t *testing.T) {
+	for _, termCount := range []int{63, 64, 65, 128, 129, claim.MaxTerms} {
+		state, terms := registrytest.New(t), make([]claim.Term, termCount)
+		state.AddBlocks(1)
+		for i := range terms {
+			terms[i] = claim.Term{Contract: registrytest.DeriveWallet(i), Topic0: common.Hash{1}, Slot: claim.Topic1}
+		}
+		required := verdict.Policy{Filter: state.NewFilter(terms...), OmitFullGapTerms: true}
+		sealTerms := func(selected []claim.Term) *bcrv1.Verdict {
+			statement := state.NewClaim(0, 0)
+			statement.Filter = state.NewFilter(selected...)
+			state.Seal(statement)
+			state.AdvanceClock(registrytest.WindowMs)
+			return getVerdict(t, state, required)
+		}
+		terms = required.Filter.Terms()
+		require.Equal(t, state.NewFilter(terms[termCount-1]).ToProto(), sealTerms(terms[:termCount-1]).GetGaps()[0].GetTerms())
+		require.EqualValues(t, 1, sealTerms(terms).GetCoverage().GetClaimCount())
+	}
+}
+
+func TestCoverageNamesEachSeriesOnceAndAtMostSixteen(t *testing.T) {
+	state, terms := registrytest.New(t), getNeverLiquidated(t).Terms()[:17]
+	state.AddBlocks(5)
+	state.AddBlocks(5)
+	for i, term := range terms {
+		definition := state.NewSeriesDefinition()
+		definition.Name, definition.Filter, definition.FirstHeight = fmt.Sprint("series-", i), state.NewFilter(term), new(uint64)
+		state.MustApply(registry.EncodeAddSeries(definition))
+		for _, heights := range [][2]uint64{{0, 4}, {5, 9}} {
+			state.AdvanceClock(registrytest.WindowMs)
+			statement := state.NewSeriesClaim(heights[0], heights[1])
+			statement.Filter = definition.Filter
+			state.Seal(statement)
+		}
+		state.MustApply(registry.EncodeRetireSeries(definition.Name)) // At most 16 are active.
+	}
+	for termCount, isTruncated := range map[int]bool{16: false, 17: true} {
+		coverage := getVerdict(t, state, verdict.Policy{Filter: state.NewFilter(terms[:termCount]...), TargetHeight: 9}).GetCoverage()
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(coverage.GetSeriesIds()))), 16)
+		require.Equal(t, isTruncated, coverage.GetIdsTruncated())
+	}
+	gaps, err := verdict.NewEvaluator(loadInlineMembers).GetGaps(t.Context(), state.View(),
+		&verdict.Policy{Filter: state.NewFilter(terms[0]), TargetHeight: 9, IgnoresSeries: true}, registrytest.Borrower, nil)
+	require.NoError(t, err)
+	require.Equal(t, []*bcrv1.HeightRange{{ThroughHeight: 9}}, gaps)
+}
+
+func TestClaimsAreListedWhateverTheTail(t *testing.T) {
+	state := newCleanRegistry(t)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1, MaxLag: maxLag}
+	coverage, err := verdict.NewEvaluator(loadInlineMembers).ListClaims(t.Context(), state.View(), required, registrytest.Borrower, verdict.Page{Size: 10})
+	require.NoError(t, err)
+	require.Len(t, coverage.GetClaimIds(), 1)
 }
