@@ -90,27 +90,28 @@ func (t *transaction) migrateSpans() error {
 	loader := t.newClaimLoader()
 	defer loader.closeCursors()
 	maxCount := min(baseMigratedPerTick+t.counters.LastSequence-t.counters.StartedThrough, maxMigratedPerTick)
-	last := min(t.migratedThrough+maxCount, t.counters.LastSequence)
-	for sequence := t.migratedThrough + 1; sequence <= last; sequence++ {
+	migrated := sequenceRange{t.migratedThrough + 1, min(t.migratedThrough+maxCount, t.counters.LastSequence)}
+	for sequence := migrated.first; sequence <= migrated.last; sequence++ {
 		stored, err := loader.loadClaim(sequence)
-		if subject := getSubject(stored.record); err == nil && subject != nil {
-			err = t.migrateSpan(*subject, stored)
-		}
 		if err != nil {
 			return err
+		}
+		if subject := getSubject(stored.record); subject != nil {
+			t.migrateSpan(*subject, stored)
 		}
 		t.migratedThrough = sequence
 		t.countMigratedClaim(stored)
 	}
-	if last == t.counters.LastSequence {
-		last = allMigrated
+	if migrated.last == t.counters.LastSequence {
+		t.setMigratedThrough(allMigrated)
+	} else {
+		t.setMigratedThrough(migrated.last)
 	}
-	t.setMigratedThrough(last)
-	return nil
+	return t.groupSampledWallets(migrated)
 }
 
-func (t *transaction) migrateSpan(subject common.Address, stored storedClaim) error {
+func (t *transaction) migrateSpan(subject common.Address, stored storedClaim) {
 	span := newSpan(stored)
 	span.isContiguous = stored.settlement == nil || stored.isCoverage()
-	return t.appendToRecord(subject, span)
+	t.putClaimSpan(subject, span)
 }

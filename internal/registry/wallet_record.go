@@ -2,11 +2,14 @@ package registry
 
 import (
 	"bytes"
+	"errors"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 )
 
 // The claims on a wallet are the leaves of an append-only forest, in seal order. GroupSize claims form a group, GroupSize
@@ -17,11 +20,12 @@ import (
 const (
 	// GroupSize is the number of the children of a group.
 	GroupSize = 16
-	// A seal only writes its span. One in sealsPerGrouping also reads the record, and groups the spans that follow it.
+	// A seal only writes its span. For one in sealsPerGrouping, the next tick reads the record and groups the spans that follow it.
 	// A higher number spares the apply thread, and leaves a verdict more spans to read: see journal/wallet-record.md.
 	sealsPerGrouping = 64
-	// maxGroupedClaims bounds the work of that seal.
-	maxGroupedClaims = 64 * GroupSize
+	// maxGroupedClaims bounds that work for one wallet. It exceeds the seals between two ticks.
+	maxGroupedClaims    = 512 * GroupSize
+	groupingReaderCount = 4
 
 	noClaimLimit = math.MaxInt
 )
@@ -30,45 +34,86 @@ func makeChildrenKey(wallet common.Address, group *Span) []byte {
 	return childrenSection.appendKey(make([]byte, 0, matchKeySize), wallet, group.ClaimCount, uint64(group.LastSequence))
 }
 
-// appendToRecord adds the span of a claim that follows every claim in the record of wallet.
-func (t *transaction) appendToRecord(wallet common.Address, span Span) error {
-	t.putClaimSpan(wallet, span)
-	// The sample is the same on every replica, and a sender who wants to avoid it must predict all three numbers.
-	var buffer [3 * numberSize]byte
-	if xxhash.Sum64(appendNumbers(buffer[:0], uint64(span.LastSequence), uint64(t.counters.CommitIndex), uint64(t.counters.ClockMs)))%sealsPerGrouping != 0 {
-		return nil
-	}
-	return t.groupClaims(wallet)
+// grouping is the groups of a wallet's record, and new groups of the claims that follow it.
+type grouping struct {
+	cursor         walletCursor
+	groups, merged []Span
 }
 
-// groupClaims moves the claims that follow the record of wallet into groups.
-func (t *transaction) groupClaims(wallet common.Address) error {
-	recordKey := recordSection.appendKey(nil, wallet)
-	iterator, err := t.tables.NewIter(&pebble.IterOptions{LowerBound: recordKey, UseL6Filters: true})
+// groupSampledWallets moves claims into groups, for a sample of the subjects of sequences. Those wallets are mostly not
+// cached, so it reads them concurrently.
+func (t *transaction) groupSampledWallets(sequences sequenceRange) error {
+	wallets, err := t.sampleSubjects(sequences)
 	if err != nil {
-		return t.database.recordFailure(err)
+		return err
 	}
-	defer iterator.Close()
-	cursor := walletCursor{source: &t.reader, iterator: iterator, wallet: wallet}
-	var groups []Span
-	groupedThrough, err := cursor.visitGroups(bytes.Clone(recordKey), func(group *Span) error {
-		groups = append(groups, *group)
+	groupings := make([]grouping, len(wallets))
+	var readers errgroup.Group
+	for first := range min(groupingReaderCount, len(wallets)) {
+		iterator, err := t.tables.NewIter(&pebble.IterOptions{LowerBound: walletTable.makeKey(), UseL6Filters: true})
+		if err != nil {
+			return errors.Join(readers.Wait(), t.database.recordFailure(err))
+		}
+		defer iterator.Close()
+		readers.Go(func() (err error) {
+			for i := first; i < len(wallets) && err == nil; i += groupingReaderCount {
+				groupings[i].cursor = walletCursor{source: &t.reader, iterator: iterator, wallet: wallets[i]}
+				err = groupings[i].readClaims(t.counters.LastSequence)
+			}
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return err
+	}
+	for i, next := range groupings {
+		for _, added := range next.merged {
+			next.groups = t.appendGroup(wallets[i], next.groups, added)
+		}
+		if len(next.merged) > 0 {
+			t.putSpans(recordSection.appendKey(nil, wallets[i]), next.groups...)
+		}
+	}
+	return nil
+}
+
+// sampleSubjects returns the distinct subjects of one in sealsPerGrouping of sequences, in ascending order.
+func (t *transaction) sampleSubjects(sequences sequenceRange) (wallets []common.Address, _ error) {
+	loader := t.newClaimLoader()
+	defer loader.closeCursors()
+	for sequence := sequences.first; sequence <= sequences.last; sequence++ {
+		// The sample is the same on every replica, and a sender who wants to avoid it must predict all three numbers.
+		var buffer [3 * numberSize]byte
+		if xxhash.Sum64(appendNumbers(buffer[:0], uint64(sequence), uint64(t.counters.CommitIndex), uint64(t.counters.ClockMs)))%sealsPerGrouping != 0 {
+			continue
+		}
+		record, err := loader.loadRecord(sequence)
+		if err != nil {
+			return nil, err
+		}
+		if subject := getSubject(record); subject != nil {
+			wallets = append(wallets, *subject)
+		}
+	}
+	slices.SortFunc(wallets, common.Address.Cmp)
+	return slices.Compact(wallets), nil
+}
+
+func (g *grouping) readClaims(lastSequence Sequence) error {
+	groupedThrough, err := g.cursor.visitGroups(recordSection.appendKey(nil, g.cursor.wallet), func(group *Span) error {
+		g.groups = append(g.groups, *group)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	claims, isChanged := make([]Span, 0, GroupSize), false
-	err = cursor.visitClaims(sequenceRange{groupedThrough + 1, t.counters.LastSequence}, maxGroupedClaims, func(span *Span) error {
+	claims := make([]Span, 0, GroupSize)
+	return g.cursor.visitClaims(sequenceRange{groupedThrough + 1, lastSequence}, maxGroupedClaims, func(span *Span) error {
 		if claims = append(claims, *span); len(claims) == GroupSize {
-			groups, claims, isChanged = t.appendGroup(wallet, groups, mergeSpans(claims)), claims[:0], true
+			g.merged, claims = append(g.merged, mergeSpans(claims)), claims[:0]
 		}
 		return nil
 	})
-	if isChanged {
-		t.putSpans(recordKey, groups...)
-	}
-	return err
 }
 
 // appendGroup appends added to the groups of a record, and replaces GroupSize equal groups with their parent.

@@ -27,6 +27,7 @@ const (
 	filePrefix = "index-"
 	// maxQueuedTableCount bounds the memory while the disk is slow. Add blocks when it is reached.
 	maxQueuedTableCount = 3
+	maxKeyCount         = 8
 )
 
 // Config configures an Index.
@@ -36,7 +37,7 @@ type Config struct {
 	Directory string
 	// The log holds the sequences after BaseSequence and through LastSequence. BaseSequence never changes.
 	BaseSequence, LastSequence uint64
-	// TableEntryCount is the number of entries at which a table is full. An entry takes about 50 bytes of memory.
+	// TableEntryCount is the number of entries at which a table is full. An entry takes about 30 bytes of memory.
 	TableEntryCount int
 	// ReportFailure receives the error of a background write, after which Add fails.
 	ReportFailure func(error)
@@ -47,9 +48,10 @@ type Config struct {
 type Index struct {
 	config Config
 
-	// tablesMutex is never held during I/O. The last table is the only one that changes.
+	// tablesMutex is never held during I/O. The last table, current, is the only one that changes.
 	tablesMutex sync.RWMutex
 	tables      []*table
+	current     *table
 	// runsMutex is held while runs are searched. The runs are consecutive, and a table is removed after its run is added.
 	runsMutex sync.RWMutex
 	runs      []*run
@@ -72,7 +74,7 @@ func Open(config Config) (_ *Index, indexedSequence uint64, _ error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, x.Close())
 	}
-	x.tables = []*table{newTable(indexedSequence+1, 0, 0)}
+	x.appendTable(indexedSequence + 1)
 	x.workers.Go(func() { runWorker(ctx, x, x.fullTables, x.flushTable) })
 	x.workers.Go(func() { runWorker(ctx, x, x.mergeDue, x.mergeRuns) })
 	x.SetDurableSequence(config.LastSequence)
@@ -126,22 +128,16 @@ func runWorker[Task any](ctx context.Context, x *Index, tasks <-chan Task, work 
 	}
 }
 
-// Add indexes the next sequence under keys, of which there is at least one. They must be distinct.
+// Add indexes the next sequence under keys, of which there are from 1 to maxKeyCount. They must be distinct.
 func (x *Index) Add(sequence uint64, keys ...uint64) error {
-	x.tablesMutex.Lock()
-	current := x.tables[len(x.tables)-1]
+	current := x.current
 	for _, key := range keys {
 		current.addEntry(entry{key, sequence})
 	}
-	current.last = sequence
-	x.tablesMutex.Unlock()
-	if len(current.entries) < x.config.TableEntryCount {
+	if current.last = sequence; current.entryCount < x.config.TableEntryCount {
 		return nil
 	}
-	next := newTable(sequence+1, len(current.entries)+2*len(keys), len(current.newest))
-	x.tablesMutex.Lock()
-	x.tables = append(x.tables, next)
-	x.tablesMutex.Unlock()
+	x.appendTable(sequence + 1)
 	select {
 	case x.fullTables <- current:
 		return nil
@@ -150,8 +146,15 @@ func (x *Index) Add(sequence uint64, keys ...uint64) error {
 	}
 }
 
+func (x *Index) appendTable(firstSequence uint64) {
+	x.current = newTable(firstSequence, x.config.TableEntryCount+maxKeyCount)
+	x.tablesMutex.Lock()
+	defer x.tablesMutex.Unlock()
+	x.tables = append(x.tables, x.current)
+}
+
 func (x *Index) flushTable(ctx context.Context, full *table) error {
-	created := &run{sequenceRange: full.sequenceRange, entryCount: uint64(len(full.entries))}
+	created := &run{sequenceRange: full.sequenceRange, entryCount: uint64(full.entryCount)}
 	err := x.config.writeRun(ctx, created, func(writer *runWriter) error {
 		for _, next := range full.sortEntries() {
 			if err := writer.addEntry(ctx, next); err != nil {
@@ -246,7 +249,7 @@ func (x *Index) ListSequences(query Query) (_ []uint64, err error) {
 	var newer, older []uint64
 	x.tablesMutex.RLock()
 	for _, next := range iterateInOrder(x.tables, query.IsDescending) {
-		if query.needsRange(next.sequenceRange, len(newer)) {
+		if len(newer) < query.MaxCount && next.first <= query.LastSequence {
 			newer = next.appendMatches(newer, query)
 		}
 	}

@@ -1,35 +1,57 @@
 package hashindex
 
-import "slices"
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+)
 
 // table holds the entries of the newest sequences in memory. It has no pointers for the garbage collector to follow.
+// Its size is fixed, so readers need no lock beside its one writer.
 type table struct {
+	// Until the table is full, only the writer may use last and entryCount.
 	sequenceRange
+	entryCount int
 	// entries is in sequence order. The entries of one key form a list from the newest to the oldest, whose links are
-	// indexes plus 1: newest has the start of each list, and previous[i] follows entries[i].
+	// indexes plus 1: slots is a hash table with the start of each list, and previous[i] follows entries[i].
 	entries  []entry
 	previous []int32
-	newest   map[uint64]int32
+	slots    []atomic.Int32
 }
 
-func newTable(firstSequence uint64, expectedEntryCount, expectedKeyCount int) *table {
+var slotSeed = maphash.MakeSeed()
+
+func newTable(firstSequence uint64, capacity int) *table {
 	return &table{
 		sequenceRange: sequenceRange{firstSequence, firstSequence - 1},
-		entries:       make([]entry, 0, expectedEntryCount),
-		previous:      make([]int32, 0, expectedEntryCount),
-		newest:        make(map[uint64]int32, expectedKeyCount),
+		entries:       make([]entry, capacity),
+		previous:      make([]int32, capacity),
+		slots:         make([]atomic.Int32, 1<<bits.Len(uint(capacity*3/2))),
+	}
+}
+
+// findSlot returns the slot of key with its link, or else the empty slot that key would take.
+func (t *table) findSlot(key uint64) (*atomic.Int32, int32) {
+	for index := maphash.Comparable(slotSeed, key); ; index++ {
+		slot := &t.slots[index&uint64(len(t.slots)-1)]
+		if link := slot.Load(); link == 0 || t.entries[link-1].key == key {
+			return slot, link
+		}
 	}
 }
 
 func (t *table) addEntry(added entry) {
-	t.entries, t.previous = append(t.entries, added), append(t.previous, t.newest[added.key])
-	t.newest[added.key] = int32(len(t.entries))
+	slot, link := t.findSlot(added.key)
+	t.entries[t.entryCount], t.previous[t.entryCount] = added, link
+	t.entryCount++
+	slot.Store(int32(t.entryCount))
 }
 
 // appendMatches appends the sequences that query selects, in its order, until dst has query.MaxCount.
 func (t *table) appendMatches(dst []uint64, query Query) []uint64 {
 	start := len(dst)
-	for link := t.newest[query.Key]; link != 0 && t.entries[link-1].sequence >= query.FirstSequence; link = t.previous[link-1] {
+	for _, link := t.findSlot(query.Key); link != 0 && t.entries[link-1].sequence >= query.FirstSequence; link = t.previous[link-1] {
 		if query.IsDescending && len(dst) == query.MaxCount {
 			break
 		}
@@ -47,7 +69,7 @@ func (t *table) appendMatches(dst []uint64, query Query) []uint64 {
 // slices.SortFunc, and keeps the entries of one key in sequence order.
 func (t *table) sortEntries() []entry {
 	const digitBits = 11
-	sorted, scratch := slices.Clone(t.entries), make([]entry, len(t.entries))
+	sorted, scratch := slices.Clone(t.entries[:t.entryCount]), make([]entry, t.entryCount)
 	for shift := 0; shift < 64; shift += digitBits {
 		var starts [1<<digitBits + 1]int32
 		for _, next := range sorted {
