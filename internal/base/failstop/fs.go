@@ -1,6 +1,12 @@
 package failstop
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+)
 
 // guardedFS reports the first write error to its guard, hides it from Pebble, and discards every later write.
 type guardedFS struct {
@@ -18,6 +24,12 @@ func (g *Guard) attemptWrite(write func() error) {
 func (f guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	wrapped := guardedFile{File: vfs.NewMemFile(nil), guard: f.guard}
 	f.guard.attemptWrite(func() error {
+		// Pebble syncs the directory only after the marker that names a new manifest, so a crash could keep just the marker.
+		if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+			if err := filesystem.SyncDirectory(f.FS.OpenDir, f.PathDir(name)); err != nil {
+				return err
+			}
+		}
 		file, err := f.FS.Create(name, category)
 		if err == nil {
 			wrapped.File = file
