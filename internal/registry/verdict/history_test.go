@@ -164,3 +164,20 @@ func TestHistoryLoadsOnlyTheBodiesThatItNeeds(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int{1, 1}, []int{len(page.Events), loadCount})
 }
+
+func TestHistoryPageLoadsABoundedNumberOfBodies(t *testing.T) {
+	const claimCount, pageSize = 2500, 10
+	state, loadCount := registrytest.New(t), 0
+	state.AddBlocks(claimCount, liquidation)
+	for height := range uint64(claimCount) {
+		state.Seal(state.NewClaim(height, height))
+	}
+	evaluator := verdict.NewEvaluator(func(ctx context.Context, body registry.Body) (claim.Members, error) {
+		loadCount++
+		return loadInlineMembers(ctx, body)
+	})
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}
+	page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, ledger.Position{Height: 1000}, pageSize)
+	require.NoError(t, err)
+	require.Equal(t, []int{pageSize, pageSize + 1}, []int{len(page.Events), loadCount})
+}

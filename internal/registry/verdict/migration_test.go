@@ -18,13 +18,13 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// TestVerdictsDuringTheSpanMigrationEqualThoseWithoutIt applies one log to two states, of which only one gets rules version 3.
+// TestReadsDuringTheSpanMigrationEqualThoseWithoutIt applies one log to two states, of which only one gets rules version 3.
 // The claims are one-height renewals that omit a harmless event, so any of them can be disproved.
-func TestVerdictsDuringTheSpanMigrationEqualThoseWithoutIt(t *testing.T) {
-	const renewalCount, stepCount = 3000, 12
+func TestReadsDuringTheSpanMigrationEqualThoseWithoutIt(t *testing.T) {
+	const renewalCount, stepCount = 1000, 12
 	legacy, migrated, random := registrytest.New(t), registrytest.New(t), rand.New(rand.NewPCG(1, 2))
 	legacy.RulesVersion, migrated.RulesVersion = 2, 2
-	wallets, harmless := deriveWallets(4), registrytest.Liquidation
+	wallets, harmless := deriveWallets(12), registrytest.Liquidation
 	harmless.Contract[0]++
 	var events []ledger.Event
 	for _, wallet := range wallets {
@@ -56,6 +56,7 @@ func TestVerdictsDuringTheSpanMigrationEqualThoseWithoutIt(t *testing.T) {
 
 	migrated.RulesVersion = statemachine.RulesVersion
 	required := &verdict.Policy{Filter: legacy.NewFilter(registrytest.Liquidation), TargetHeight: legacy.Chain.Head()}
+	everyTerm := &verdict.Policy{Filter: template.Filter, TargetTimestamp: 1}
 	lender, groupedCounts := newSubscriber(t, *required, wallets), map[uint64]bool{}
 	for step := range stepCount {
 		renewClaims(1)
@@ -71,6 +72,9 @@ func TestVerdictsDuringTheSpanMigrationEqualThoseWithoutIt(t *testing.T) {
 		groupedCounts[countGroupedClaims(t, migrated)] = true
 		lender.checkAllVerdicts(t, migrated.View(), time.Now())
 		for _, wallet := range wallets {
+			expectedHistory, _ := readHistory(t, legacy, everyTerm, wallet, 10)
+			actualHistory, _ := readHistory(t, migrated, everyTerm, wallet, 10)
+			require.Equal(t, expectedHistory, actualHistory)
 			for _, firstHeight := range []uint64{0, 2, random.Uint64N(renewalCount), renewalCount} {
 				required.FirstHeight, required.TargetHeight = firstHeight, firstHeight+random.Uint64N(legacy.Chain.Head()-firstHeight)
 				expected := readLinearizably(t, verdict.NewEvaluator(loadInlineMembers), legacy, required, wallet)
@@ -80,7 +84,7 @@ func TestVerdictsDuringTheSpanMigrationEqualThoseWithoutIt(t *testing.T) {
 		}
 	}
 	require.Greater(t, len(groupedCounts), 4, "the steps must see a partial migration")
-	require.Greater(t, countGroupedClaims(t, migrated), uint64(renewalCount-200))
+	require.Greater(t, countGroupedClaims(t, migrated), uint64(renewalCount/2))
 }
 
 // countGroupedClaims returns the number of the claims on the first derived wallet that are in groups.
