@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -53,6 +52,9 @@ type Config struct {
 	// RetryTimeout is the time after which a call starts no further attempt. The last attempt of a large claim may
 	// wait up to 30 s in a replica's upload queue. Default 15 s.
 	RetryTimeout time.Duration
+	// MaxConnectionsPerReplica bounds the file descriptors of a process with many clients. Further calls wait for a
+	// connection, within AttemptTimeout. Default 2,048.
+	MaxConnectionsPerReplica int
 	// Key is the account key of a designated watcher, keeper or relay, whose requests then use the capacity that replicas
 	// reserve for it. Any other key, or nil, gets ordinary capacity. Key requires RegistryID.
 	Key *ecdsa.PrivateKey
@@ -84,16 +86,16 @@ func New(config Config) (*Client, error) {
 	if len(config.ReplicaURLs) == 0 {
 		return nil, errors.New("no replica URL is configured")
 	}
-	httpClient, err := newHTTPClient(config.CACertificate, config.DialContext)
+	httpClient, err := newHTTPClient(config.CACertificate, config.DialContext, cmp.Or(config.MaxConnectionsPerReplica, maxConnectionsPerHost))
 	if err != nil {
 		return nil, err
 	}
-	probeClient, err := newHTTPClient(config.CACertificate, config.DialContext)
+	probeClient, err := newHTTPClient(config.CACertificate, config.DialContext, maxProbeConnections)
 	if err != nil {
 		return nil, err
 	}
 	replicas := &replicaSet{
-		silence:    silenceDetector{httpClient: probeClient, startTime: time.Now(), heardAt: make([]atomic.Int64, len(config.ReplicaURLs))},
+		silence:    silenceDetector{httpClient: probeClient},
 		httpClient: httpClient, load: balancer{replicas: make([]replicaLoad, len(config.ReplicaURLs))}, resendSlots: semaphore.NewWeighted(maxResentClaims),
 	}
 	if !config.StartsAtFirstReplica {
@@ -111,6 +113,7 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("replica %w", err)
 		}
 		replicas.urls = append(replicas.urls, parsed)
+		replicas.silence.addReplica(parsed, config.DialContext == nil)
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)

@@ -37,12 +37,12 @@ const (
 // and caCertificate, a PEM certificate that may be empty. It speaks HTTP/1.1, so concurrent requests have
 // separate connections and a refutation never waits behind an upload.
 func NewHTTPClient(caCertificate string) (*http.Client, error) {
-	return newHTTPClient(caCertificate, nil)
+	return newHTTPClient(caCertificate, nil, maxConnectionsPerHost)
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-func newHTTPClient(caCertificate string, dial dialFunc) (*http.Client, error) {
+func newHTTPClient(caCertificate string, dial dialFunc, maxConnections int) (*http.Client, error) {
 	if caCertificate != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(caCertificate)) {
 		return nil, errors.New("the CA certificate is not a PEM certificate")
 	}
@@ -61,8 +61,8 @@ func newHTTPClient(caCertificate string, dial dialFunc) (*http.Client, error) {
 	return &http.Client{Transport: &http.Transport{
 		DialContext:           dial,
 		DialTLSContext:        (&tlsDialer{dialSocket: dial, loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dialConnection,
-		MaxConnsPerHost:       maxConnectionsPerHost,
-		MaxIdleConnsPerHost:   maxConnectionsPerHost,
+		MaxConnsPerHost:       maxConnections,
+		MaxIdleConnsPerHost:   maxConnections,
 		IdleConnTimeout:       idleConnectionTimeout,
 		ExpectContinueTimeout: expectContinueTimeout,
 		DisableCompression:    true,

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
+	"net/url"
 	"path"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +24,8 @@ const (
 	probeDelay = 150 * time.Millisecond
 	// probeTimeout is the time that a replica has to answer after the first of the others has.
 	probeTimeout = 200 * time.Millisecond
+	// maxProbeConnections to one replica lets a probe pass one that was lost.
+	maxProbeConnections = 2
 )
 
 var errSilent = errors.New("the replica is silent while others answer")
@@ -30,18 +35,34 @@ var errSilent = errors.New("the replica is silent while others answer")
 type silenceDetector struct {
 	// httpClient has its own connections, so that a probe never waits behind calls.
 	httpClient *http.Client
-	startTime  time.Time
-	// heardAt holds the time of each replica's last data, as a duration since startTime.
-	heardAt []atomic.Int64
+	// heardAt holds the time of each replica's last data, as a duration since processStartTime.
+	heardAt []*atomic.Int64
 	checks  singleflight.Group
 }
 
+var (
+	processStartTime = time.Now()
+	// sharedHeardAt maps a replica's URL to its element of heardAt in every client that has the default dialer. Otherwise each client of
+	// a busy process would probe a replica that is answering the others, and the probes would slow the process further.
+	sharedHeardAt sync.Map
+)
+
+func (d *silenceDetector) addReplica(replicaURL *url.URL, hasDefaultDialer bool) {
+	heardAt := new(atomic.Int64)
+	heardAt.Store(math.MinInt64)
+	if hasDefaultDialer {
+		shared, _ := sharedHeardAt.LoadOrStore(replicaURL.String(), heardAt)
+		heardAt = shared.(*atomic.Int64)
+	}
+	d.heardAt = append(d.heardAt, heardAt)
+}
+
 func (d *silenceDetector) recordData(index int64) {
-	d.heardAt[index].Store(int64(time.Since(d.startTime)))
+	d.heardAt[index].Store(int64(time.Since(processStartTime)))
 }
 
 func (d *silenceDetector) isHeardSince(index int64, cutoff time.Time) bool {
-	return time.Duration(d.heardAt[index].Load()) >= cutoff.Sub(d.startTime)
+	return time.Duration(d.heardAt[index].Load()) >= cutoff.Sub(processStartTime)
 }
 
 // cancelOnSilence returns a copy of ctx that ends with errSilent if the current replica sends nothing for delay and then

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/client"
@@ -59,6 +61,29 @@ func TestSlowCallStaysWithAReplicaThatAnswersProbes(t *testing.T) {
 	_, err := registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
 	require.NoError(t, err)
 	require.Zero(t, otherCallCount.Load())
+}
+
+func TestClientOpensAtMostMaxConnectionsPerReplica(t *testing.T) {
+	t.Parallel()
+	var dialCount atomic.Int64
+	countDial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialCount.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		time.Sleep(20 * time.Millisecond)
+		writer.Header().Set("Content-Type", "application/proto")
+	}))
+	registry := newClient(t, client.Config{ReplicaURLs: []string{url}, DialContext: countDial, MaxConnectionsPerReplica: 2, AttemptTimeout: time.Hour})
+	var calls errgroup.Group
+	for range 20 {
+		calls.Go(func() error {
+			_, err := registry.Refute(t.Context(), &bcrv1.RefuteRequest{})
+			return err
+		})
+	}
+	require.NoError(t, calls.Wait())
+	require.LessOrEqual(t, dialCount.Load(), int64(2))
 }
 
 func TestUnconfirmedVerdictIsReadFromTheOtherReplicas(t *testing.T) {

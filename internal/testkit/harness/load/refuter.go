@@ -28,9 +28,11 @@ func (d *Driver) createRefuters(config client.Config) (err error) {
 	d.refuters = make([]refuter, d.workload.RefuterCount)
 	for number := range d.refuters {
 		created := &d.refuters[number]
+		// A call keeps its slot when it fails over, so the slots alone do not bound the connections to another replica.
+		config.MaxConnectionsPerReplica = 1 + refuterConnectionCount/len(d.refuters)
 		created.payee = DerivePayee("refuter", number)
 		for range d.replicas {
-			created.connectionSlots = append(created.connectionSlots, make(chan struct{}, 1+refuterConnectionCount/len(d.refuters)))
+			created.connectionSlots = append(created.connectionSlots, make(chan struct{}, config.MaxConnectionsPerReplica))
 		}
 		if created.client, err = client.New(config); err != nil {
 			return err
