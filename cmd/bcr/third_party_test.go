@@ -34,6 +34,7 @@ type thirdParty struct {
 }
 
 func startThirdParty(t testing.TB, walletCount int) *thirdParty {
+	t.Setenv("GOMAXPROCS", "4") // The streams must outnumber a replica's workers on any machine.
 	book := startFollowedBook(t, devnet.Config{ReplicaCount: 3}, firstClaimedWallet+walletCount)
 	registry := devnettest.NewClient(t, book.Cluster)
 	return &thirdParty{book, registry, client.NewAccount(registry, devnettest.LoadFundedKey(t, book.Cluster))}
@@ -161,11 +162,11 @@ func runClaimedBook(t testing.TB, walletCount, claimsPerWallet int) (startTime, 
 }
 
 func TestExpensiveStreamsLeaveOtherWalletsClean(t *testing.T) {
-	runExpensiveStreams(t, 16, 256)
+	runExpensiveStreams(t, 512, 256)
 }
 
 func TestFollowAlertsWhileAThirdPartyClaimsItsBook(t *testing.T) {
-	runClaimedBook(t, 520, 20)
+	runClaimedBook(t, 520, 700)
 }
 
 func BenchmarkExpensiveStreams(b *testing.B) {

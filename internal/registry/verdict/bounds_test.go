@@ -285,10 +285,10 @@ func TestSpanLimitFailsNeitherACleanVerdictNorAStream(t *testing.T) {
 	changedCount, pendingCount := lender.receiveResponse(t, state.View(), now)
 	require.Equal(t, []int{1, 1}, []int{changedCount, pendingCount})
 
-	definition, statement := state.NewSeriesDefinition(), state.NewSeriesClaim(0, 1999)
-	definition.Filter, definition.FirstHeight, statement.Filter = required.Filter, new(uint64), required.Filter
+	definition := state.NewSeriesDefinition() // The claims with its filter have priority.
+	definition.Filter, definition.FirstHeight = required.Filter, new(uint64)
 	state.MustApply(registry.EncodeAddSeries(definition))
-	state.Seal(statement)
+	sealOneHeightClaims(state, required.Filter, 2000, func(_ uint64, statement *claim.Claim) { statement.Bond = registrytest.Bond })
 	state.AdvanceClock(registrytest.WindowMs)
 	actual := readLinearizably(t, evaluator, state, required, registrytest.Borrower)
 	requireVerdict(t, clean, noReason, actual)
@@ -345,5 +345,17 @@ func TestGapsOfManyTermsStaySmallAndComplete(t *testing.T) {
 				require.True(t, containsHeight(gap.GetRanges(), height) || isCovered(seals, gapTerms[0], height))
 			}
 		}
+	}
+}
+
+func TestTruncatedGapOfOneTermIsReported(t *testing.T) {
+	terms := getNeverLiquidated(t).Terms()[:3]
+	for _, term := range terms {
+		state := registrytest.New(t)
+		state.AddBlocks(200)
+		sealOneHeightClaims(state, state.NewFilter(term), 100, thirdPartyPatterns["scattered"])
+		actual := getVerdict(t, state, verdict.Policy{Filter: state.NewFilter(terms...), TargetHeight: 199})
+		require.Len(t, actual.GetGaps(), 2)
+		require.True(t, actual.GetGapsTruncated())
 	}
 }
