@@ -70,6 +70,7 @@ func sealOneHeightClaims(state *registrytest.Registry, filter *claim.Filter, cla
 			edit(index, statement)
 			index++
 		}))
+		state.Tick(0) // Ticks group the claims.
 	}
 }
 
@@ -358,4 +359,38 @@ func TestTruncatedGapOfOneTermIsReported(t *testing.T) {
 		require.Len(t, actual.GetGaps(), 2)
 		require.True(t, actual.GetGapsTruncated())
 	}
+}
+
+// TestSearchReadsOnlyTheGroupsThatItNeeds counts work by its yields, of which reading every claim would take over 150.
+func TestSearchReadsOnlyTheGroupsThatItNeeds(t *testing.T) {
+	const claimCount, maxYieldCount = 20_000, 20
+	for _, name := range []string{"adjacent", "scattered", "nested", "ascending bonds", "descending bonds", "nested partial filter"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			state, filter := registrytest.New(t), getNeverLiquidated(t)
+			state.AddBlocks(2 * claimCount)
+			sealOneHeightClaims(state, filter, claimCount, thirdPartyPatterns[name])
+			for _, creditMs := range []uint64{0, registrytest.WindowMs} {
+				state.AdvanceClock(creditMs)
+				for _, required := range []verdict.Policy{{}, {FirstHeight: claimCount / 2}, {MinBond: 1 << 30}, {MinWindowMs: 1 << 30}} {
+					yieldCount := 0
+					required.Filter, required.TargetHeight = filter, claimCount-1
+					ctx := verdict.WithYield(t.Context(), func() error { yieldCount++; return nil })
+					_, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(ctx, state.View(), &required, time.Now(), registrytest.Borrower)
+					require.NoError(t, err)
+					require.LessOrEqual(t, yieldCount, maxYieldCount)
+				}
+			}
+		})
+	}
+}
+
+func TestCoverageNamesALongClaimInsteadOfEarlierShortOnes(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(10)
+	for height := range uint64(10) {
+		state.Seal(state.NewClaim(height, height))
+	}
+	long := state.Seal(state.NewClaim(0, 9))
+	require.Equal(t, []string{long.ID.Hex()}, getVerdict(t, state, verdict.Policy{TargetHeight: 9}).GetCoverage().GetClaimIds())
 }

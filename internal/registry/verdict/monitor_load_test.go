@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -183,4 +184,14 @@ func TestSlowSearchIsAbandoned(t *testing.T) {
 			lender.checkAllVerdicts(t, state.View(), time.Now())
 		})
 	}
+}
+
+func TestUpdateBeginsNoSearchAfterItsDuration(t *testing.T) {
+	book := newCleanBook(t)
+	book.startBacklog()
+	pendingCount := book.receiveAfter(0)
+	ctx := verdict.WithYield(t.Context(), sync.OnceValue(func() error { time.Sleep(110 * time.Millisecond); return nil }))
+	response, err := book.monitor.Update(ctx, book.state.View(), &book.policy, book.now)
+	require.NoError(t, err)
+	require.Greater(t, int(response.GetPendingCount()), pendingCount-50)
 }

@@ -11,7 +11,10 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -110,4 +113,28 @@ func TestPolicyKeepsItsTargetAndFirstHeight(t *testing.T) {
 	require.EqualValues(t, 500, fixed.TargetTimestamp)
 	fixed.AdvanceClock(now)
 	require.EqualValues(t, 99_999, fixed.TargetTimestamp)
+}
+
+func TestBareNameFollowsThePolicyDateOfTheRegistry(t *testing.T) {
+	state := registrytest.New(t, func(config *registry.Config) { config.Genesis.Source.ChainID = mainnet.ChainID })
+	versions, bare := policy.Chain(mainnet.ChainID).ListVersions(policy.NeverLiquidated), &bcrv1.Policy{Builtin: policy.NeverLiquidated}
+	resolvePolicy := func(message *bcrv1.Policy) *verdict.Policy {
+		resolved, err := verdict.ResolvePolicy(state.View(), message, time.Now())
+		require.NoError(t, err)
+		return resolved
+	}
+	state.RulesVersion = 2
+	state.AddBlocks(1)
+	statement := state.NewClaim(0, 0)
+	statement.Filter = versions[0].Filter
+	state.Seal(statement)
+	state.RulesVersion = statemachine.RulesVersion
+	earlier, pinned := resolvePolicy(bare), resolvePolicy(&bcrv1.Policy{Builtin: versions[0].Version})
+	require.Equal(t, versions[0].Version, getVerdict(t, state, *earlier).GetPolicyVersion())
+
+	state.MustApply(registry.EncodePolicyDate(policy.NewestDate))
+	_, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(t.Context(), state.View(), earlier, time.Now(), registrytest.Borrower)
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+	require.Equal(t, versions[0].Version, getVerdict(t, state, *pinned).GetPolicyVersion())
+	require.Equal(t, versions[len(versions)-1].Version, getVerdict(t, state, *resolvePolicy(bare)).GetPolicyVersion())
 }
