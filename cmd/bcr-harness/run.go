@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/cmd/internal/ballast"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness"
 )
@@ -34,7 +35,11 @@ func newRunCommand() *cobra.Command {
 				return err
 			}
 			defer runner.Close()
-			report, err := runner.Run(command.Context(), config, flags.seed)
+			var report *harness.Report
+			err = ballast.RunWithBallast(func() (err error) { // The generator's garbage collection counts as latency.
+				report, err = runner.Run(command.Context(), config, flags.seed)
+				return err
+			})
 			if report == nil {
 				return err
 			}

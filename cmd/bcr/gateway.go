@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/cmd/internal/ballast"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/node/gateway"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
@@ -24,7 +25,7 @@ func newGatewayCommand() *cobra.Command {
 			"and passes them to the replicas in batches. It holds no state, so it can be stopped at any time.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runWithHeapBallast(func() error { return gateway.Run(command.Context(), config) })
+			return ballast.RunWithBallast(func() error { return gateway.Run(command.Context(), config) })
 		},
 	}
 	command.Flags().StringVar(&config.DataDirectory, "data-dir", "", "the gateway's `directory`, written by bcr init gateway")
