@@ -148,6 +148,21 @@ func TestLagDoesNotOscillateWhenSealsFarOutpaceTheSweep(t *testing.T) {
 	}
 }
 
+func TestWatermarkThatAdvancesInJumpsDoesNotRaiseTheSealRate(t *testing.T) {
+	const sweepRate = 500
+	// A watcher that works out of order has swept more than its watermark shows, until it finishes the oldest claims.
+	sweptCount := 0
+	_, maxLag := simulateSweep(t, 3*sweepRate, 10*time.Second, func(elapsed time.Duration, sealTimes []time.Duration, watermark int) int {
+		sweptCount = min(sweptCount+sweepRate/10, len(sealTimes))
+		if elapsed/(100*time.Millisecond)%9 == 0 || sweptCount == len(sealTimes) {
+			return sweptCount
+		}
+		return min(watermark+sweepRate/50, sweptCount)
+	})
+	t.Logf("lag %v", maxLag)
+	require.Less(t, maxLag, 2*time.Second)
+}
+
 func TestFloodOfLargeFiltersIsLimitedAndSparesOtherClaims(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		throttle, repeated := newSealThrottle(), newNumberedFilter(t, 0, claim.MaxTerms)
