@@ -138,6 +138,17 @@ func TestSweepWithAConstantDelayThrottlesNoSealFromTheStartAndThroughAnElection(
 	}
 }
 
+func TestDelayThatRisesWithAStepOfTheLoadThrottlesLittle(t *testing.T) {
+	const offeredRate = 2000
+	for finalDelay, maxThrottledCount := range map[time.Duration]int{700 * time.Millisecond: 0, 900 * time.Millisecond: 2 * offeredRate} {
+		throttledCount, _ := simulateSweep(t, offeredRate, 0, func(elapsed time.Duration, sealTimes []time.Duration, _ int) int {
+			sweptCount, _ := slices.BinarySearch(sealTimes, elapsed-min(finalDelay, 100*time.Millisecond+elapsed*6/10))
+			return sweptCount
+		})
+		require.LessOrEqual(t, throttledCount, maxThrottledCount, finalDelay)
+	}
+}
+
 func TestLagDoesNotOscillateWhenSealsFarOutpaceTheSweep(t *testing.T) {
 	const sweepRate = 500
 	// At the higher rates, the first backlog is long before the lag shows it.
