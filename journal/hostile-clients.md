@@ -96,6 +96,27 @@ With a whole cluster and its generator on one VM of 8 cores:
 
 On 32 cores shared with other work, three combined runs did not finish, and a fourth exhausted the generator's file descriptors.
 
+## Why false claims became final in a burst
+
+`refutation-bursts` offers 21,000 refutations a second, whatever the machine can send. On 8 cores that other work shared, 699 of 1,125 false claims became final.
+The history has no attempt for any of them within its window of 5 s: the first began 5.6 to 21 s after the seal, and took 0.24 s at the median. It had waited in the generator
+behind the losing refutations of earlier claims. v0.3.0 lost 853 on the same cores. A watcher drops its queued refutations when the feed announces the winner, but these refuters do not,
+and the workload has no watcher. Why v0.2.0 had enough capacity was not measured.
+
+The same load exposed a feedback in the Go client. Each of 280 clients took its own scheduling delay for a silent replica, probed all five on new connections, and failed over.
+
+| On 8 shared cores, one run each | False and final | Failed attempts |
+|---|---|---|
+| Before | 982 | 67,895, most for lack of file descriptors |
+| Clients of a process share what they hear, and probe on at most 2 connections | 699 | 2,114 |
+
+That was also the timeout of `hostile-all-restarts`: without descriptors the harness could not restart the designated watchers, so nothing became final.
+The shared state alone did not end it, because a refuter that failed over kept connections beyond its share. With `MaxConnectionsPerReplica` the generator peaked at 13,700 of 20,000.
+
+On 32 cores at a load average of 20, the losers' p99 was 1.1 s in the first second, in which 8,400 connections open, and 186 to 279 ms from the fourth on. One burst is 2.7% of the
+requests, so the first one sets the p99 of the run. Garbage collection was 27% of the generator's CPU time, and it now has the servers' heap ballast.
+Not built: answering a loser before Connect decodes it. Decoding and encoding are about 15% of a replica's CPU time, and it would be a second request path.
+
 ## What reproduces each failure of v0.2.0
 
 | Case | Test or workload | On v0.2.0 |
