@@ -44,7 +44,7 @@ for nobody. One watcher's attempts fell to 52% of the claims.
 The throttle began at a lag of 0.5 s, which failed in both directions. Healthy watchers on separate machines lag by 0.5 to 0.7 s at 15,000 claims a second,
 and after a step from idle the measured rate was near 0, so 1,000 to 4,000 a second were admitted for 4 s. And below 0.5 s everything was admitted, so under a real overload the lag oscillated.
 
-The throttle now starts when the lag grows fast enough to reach 1.5 s, and for the next 5 s also bounds the unswept admissions. The longest lag in the steady state, simulated:
+The throttle now starts when the lag grows fast enough to reach 1.5 s and is above 0.75 s (0.5 s in the runs above, which throttled a delay that rose to 0.7 s), and for the next 5 s also bounds the unswept admissions. The longest lag in the steady state, simulated:
 
 | Offered over sweep rate | 1.6 | 6 | 20 | 3, with a watermark that jumps |
 |---|---|---|---|---|
@@ -54,5 +54,5 @@ The throttle now starts when the lag grows fast enough to reach 1.5 s, and for t
 
 With a plain average under saturation, a delay that rises to 0.9 s with the load cost 5 s of seals. With the kept rule it costs about 1 s, and none at 0.7 s.
 
-The cost is the first backlog. Until the lag shows its trend, which takes 0.6 to 1.5 s, a replica cannot tell slow watchers from distant ones and admits everything.
+The cost is the first backlog. Until the lag shows its trend, which takes 0.75 to 1.5 s, a replica cannot tell slow watchers from distant ones and admits everything.
 At twice the sweep rate that backlog stays under 2 s. At seven times, in the last row of the first table, it took 7 s.
