@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -51,6 +52,37 @@ func TestInvalidMultiplexedCallFailsAlone(t *testing.T) {
 	require.Equal(t, apierror.LimitExceeded, reason)
 	_, reason = cluster.callMultiplex("GetRegistry", slices.Repeat([][]byte{make([]byte, multiplex.MaxCallBytes)}, 4)...)
 	require.Equal(t, apierror.LimitExceeded, reason)
+}
+
+func TestMultiplexedVerdictsKeepTheirOwnWalletPolicyAndConsistency(t *testing.T) {
+	t.Parallel()
+	cluster := startCertifyingCluster(t)
+	cleanWallet, otherWallet := emptyHistory.wallet.Hex(), inlineHistory.wallet.Hex()
+	unreachable := &bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: 1 << 40}}
+	requests := []*bcrv1.GetVerdictRequest{
+		{Wallet: cleanWallet, Policy: pastPolicy},
+		{Wallet: "malformed", Policy: pastPolicy},
+		{Wallet: cleanWallet, Policy: &bcrv1.Policy{Builtin: "missing"}},
+		{Wallet: cleanWallet, Policy: pastPolicy, Consistency: unreachable},
+		{Wallet: otherWallet, Policy: pastPolicy},
+	}
+	encoded := make([][]byte, len(requests))
+	for i, request := range requests {
+		var err error
+		encoded[i], err = proto.Marshal(request)
+		require.NoError(t, err)
+	}
+	results, reason := cluster.callMultiplex("GetVerdict", encoded...)
+	require.Zero(t, reason)
+	for index, expected := range map[int]bcrv1.VerdictKind{0: bcrv1.VerdictKind_VERDICT_KIND_CLEAN, 4: bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN} {
+		var response bcrv1.GetVerdictResponse
+		require.NoError(t, proto.Unmarshal(results[index].GetResponse(), &response))
+		require.Equal(t, expected, response.GetVerdict().GetKind())
+		require.Equal(t, strings.ToLower(requests[index].GetWallet()), response.GetVerdict().GetWallet())
+	}
+	require.Equal(t, apierror.InvalidArgument, results[1].GetError().GetDetail().GetReason())
+	require.Contains(t, results[2].GetError().GetError(), "missing")
+	require.True(t, results[3].GetError().GetDetail().GetRetryable())
 }
 
 func TestConcurrentClaimsOfOneClientGetTheirOwnResults(t *testing.T) {
