@@ -24,7 +24,7 @@ func TestOneHostsLargeEvaluationsStarveNoOtherVerdict(t *testing.T) {
 		gate := admission.NewGate(admission.Config{})
 		handler := gate.WrapProcedure(bcrv1connect.RegistryServiceGetVerdictProcedure, false, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 			attemptCount := 0
-			_, err := runEvaluation(request.Context(), func(ctx context.Context) (any, error) {
+			_, err := runEvaluation(request.Context(), func(context.Context) (any, error) {
 				if attemptCount++; request.URL.Path == "/small" {
 					return nil, nil
 				}

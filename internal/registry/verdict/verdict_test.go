@@ -263,6 +263,8 @@ func TestCoverageNamesEachSeriesOnceAndAtMostSixteen(t *testing.T) {
 		require.Len(t, slices.Compact(slices.Sorted(slices.Values(coverage.GetSeriesIds()))), 16)
 		require.Equal(t, isTruncated, coverage.GetIdsTruncated())
 	}
+	partlyOpen := getVerdict(t, state, verdict.Policy{Filter: state.NewFilter(terms[16]), TargetHeight: 9})
+	require.Equal(t, []uint64{17}, partlyOpen.GetCoverage().GetSeriesIds())
 	gaps, err := verdict.NewEvaluator(loadInlineMembers).GetGaps(t.Context(), state.View(),
 		&verdict.Policy{Filter: state.NewFilter(terms[0]), TargetHeight: 9, IgnoresSeries: true}, registrytest.Borrower, nil)
 	require.NoError(t, err)
