@@ -117,6 +117,17 @@ On 32 cores at a load average of 20, the losers' p99 was 1.1 s in the first seco
 requests, so the first one sets the p99 of the run. Garbage collection was 27% of the generator's CPU time, and it now has the servers' heap ballast.
 Not built: answering a loser before Connect decodes it. Decoding and encoding are about 15% of a replica's CPU time, and it would be a second request path.
 
+All completed runs after these changes, on 32 shared cores. No false claim became final, and every answered verdict on a clean wallet was `CLEAN`.
+
+| Workload | Cores that the generator got | Result |
+|---|---|---|
+| `hostile-all-restarts`, before the last changes of the throttle | 2.4 | Clock 85.4%, slowest refutation 3.9 s |
+| `hostile-all-restarts` | 2.6 | 97.1%, 5.2 s. A disk stalled, and the five clients behind nginx failed. |
+| `hostile-all-restarts` | 5.2 | 99.8%, 2.1 s |
+| `refutation-bursts`, without the ballast | 7.6 | p99 389 ms for winners, and 636 ms for losers |
+| `refutation-bursts` | 5.9 | 286 ms, and 362 ms |
+| `BenchmarkRefutationBurst` | | p99 843 ms |
+
 ## What reproduces each failure of v0.2.0
 
 | Case | Test or workload | On v0.2.0 |

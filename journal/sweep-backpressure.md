@@ -31,9 +31,12 @@ Single runs on 32 cores that other work shared, so the load average is given. Th
 | The first throttle below | 120 s; 45 s | 380 | 480; 379 | 3.1 s; 2.3 s | 2.5 s; 1.7 s |
 | Its rate does not jump under saturation | 45 s | 410 | 308 | 1.8 s | 1.6 s |
 | The same | 45 s; 40 s; 22 s | 570 to 740 | 101; 231; 264 | 1.9 s; 3.4 s; 3.0 s | 14.5 s; 3.7 s; 3.0 s |
-| Its rate jumps at a steady pace (kept) | 40 s | 350 | 233 | 7.1 s at the start, then 1.6 s | 6.8 s |
+| Its rate jumps at a steady pace | 40 s | 350 | 233 | 7.1 s at the start, then 1.6 s | 6.8 s |
+| It starts from a lag of 0.75 s (kept) | 120 s | 55 | 421 | 1.7 s | 1.6 s |
 
 The 14.5 s was not explained. In the run after it, one watcher never reported a watermark, and its log was not kept; neither recurred.
+
+With the kept code, at a load average of 55, `GroupsOfNewFilters` had a slowest refutation and a finalization delay of 1.4 s and 2.1 s at threshold 0, and 0.8 s and 1.0 s at threshold 2.
 
 After `latest_only`, each of three watchers attempted 80% of the refutations, in the same order, and spent half of its CPU time listing heights.
 Each claim now comes first in the queue of one designated watcher, and up to 500 ms later in the others'. Only the order changes, so an idle watcher waits
@@ -55,4 +58,4 @@ The throttle now starts when the lag grows fast enough to reach 1.5 s and is abo
 With a plain average under saturation, a delay that rises to 0.9 s with the load cost 5 s of seals. With the kept rule it costs about 1 s, and none at 0.7 s.
 
 The cost is the first backlog. Until the lag shows its trend, which takes 0.75 to 1.5 s, a replica cannot tell slow watchers from distant ones and admits everything.
-At twice the sweep rate that backlog stays under 2 s. At seven times, in the last row of the first table, it took 7 s.
+At twice the sweep rate that backlog stays under 2 s. At seven times, in the run of 40 s at a load average of 350, it took 7 s.
