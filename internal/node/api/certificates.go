@@ -63,6 +63,10 @@ func (r certifyingReplica) CommitCommand(ctx context.Context, command []byte) er
 	return err
 }
 
+func (r certifyingReplica) CancelOnRefusal(ctx context.Context) (context.Context, context.CancelFunc) {
+	return r.server.config.Replica.CancelOnRefusal(ctx)
+}
+
 func (r certifyingReplica) ListVoters() []uint64 {
 	return r.server.config.Replica.GetStatus().Membership.GetVoters()
 }

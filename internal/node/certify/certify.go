@@ -55,6 +55,8 @@ type Replica interface {
 	ReadVerdicts(ctx context.Context, policy *verdict.Policy, wallets []common.Address, read func(*registry.View) error) ([]*bcrv1.Verdict, error)
 	CommitCommand(ctx context.Context, command []byte) error
 	ListVoters() []uint64
+	// CancelOnRefusal returns a copy of ctx that ends once the replica refuses requests, as when it is cut off.
+	CancelOnRefusal(ctx context.Context) (context.Context, context.CancelFunc)
 }
 
 // Config configures a Certifier. Key is nil if Genesis has no signers; the other fields are required.
@@ -157,7 +159,9 @@ func (c *Certifier) collectSignatures(ctx context.Context, current *statement, m
 	if err != nil {
 		return nil, err
 	}
-	replies := c.callSigners(ctx, current.signers, method, request, func() ([]byte, error) { return c.signDigest(ctx, digest) })
+	callCtx, cancelCalls := c.config.Replica.CancelOnRefusal(ctx)
+	defer cancelCalls()
+	replies := c.callSigners(callCtx, current.signers, method, request, func() ([]byte, error) { return c.signDigest(ctx, digest) })
 	collected, threshold := map[common.Address]claim.Signature{}, current.SignerSet.Threshold()
 	for refusals := []error(nil); len(collected) < threshold; {
 		if len(current.signers)-len(refusals) < threshold {

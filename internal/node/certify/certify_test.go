@@ -3,6 +3,7 @@ package certify
 import (
 	"context"
 	"crypto/ecdsa"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,14 +23,31 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+// cutOff is the kind of a signer that never answers.
+const cutOff = bcrv1.VerdictKind_VERDICT_KIND_UNSPECIFIED
+
 // fixedReplica reads one kind of verdict for every wallet.
 type fixedReplica struct {
 	Replica
 	view *registry.View
 	kind bcrv1.VerdictKind
+	// losesQuorum makes it refuse requests after its read.
+	losesQuorum bool
 }
 
-func (r fixedReplica) ReadVerdicts(_ context.Context, _ *verdict.Policy, wallets []common.Address, read func(*registry.View) error) ([]*bcrv1.Verdict, error) {
+func (r fixedReplica) CancelOnRefusal(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	if r.losesQuorum {
+		cancel()
+	}
+	return ctx, cancel
+}
+
+func (r fixedReplica) ReadVerdicts(ctx context.Context, _ *verdict.Policy, wallets []common.Address, read func(*registry.View) error) ([]*bcrv1.Verdict, error) {
+	if r.kind == cutOff {
+		<-ctx.Done()
+		return nil, context.DeadlineExceeded
+	}
 	return []*bcrv1.Verdict{{Wallet: wallets[0].Hex(), Kind: r.kind}}, read(r.view)
 }
 
@@ -47,7 +65,8 @@ func certifyWithReads(t *testing.T, kinds ...bcrv1.VerdictKind) error {
 	gate.WrapProcedure(verdictMethod, false, nil)
 	var certifiers []*Certifier
 	for i, endpoint := range transporttest.NewCluster(t, len(kinds)) {
-		certifiers = append(certifiers, New(Config{&initial, keys[i], fixedReplica{view: view, kind: kinds[i]}, endpoint, gate, newPolicyParser(view)}))
+		replica := fixedReplica{view: view, kind: kinds[i], losesQuorum: slices.Contains(kinds, cutOff)}
+		certifiers = append(certifiers, New(Config{&initial, keys[i], replica, endpoint, gate, newPolicyParser(view)}))
 	}
 	_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
 		_, err := certifiers[0].CertifyWallets(ctx, &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()}, []common.Address{{1}}, false)
@@ -62,6 +81,12 @@ func TestCertificateNeedsTheOwnReadsOfAMajority(t *testing.T) {
 	err := certifyWithReads(t, clean, eventsFound, eventsFound, clean, eventsFound)
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
 	require.ErrorContains(t, err, "is VERDICT_KIND_EVENTS_FOUND")
+}
+
+func TestProposerWithoutAQuorumDoesNotWaitForTheTimeout(t *testing.T) {
+	err := certifyWithReads(t, bcrv1.VerdictKind_VERDICT_KIND_CLEAN, cutOff, cutOff)
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+	require.ErrorContains(t, err, context.Canceled.Error())
 }
 
 func TestSignerRefusesTheFalseUnknownOfAProposerWithAWrongClock(t *testing.T) {
