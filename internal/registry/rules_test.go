@@ -46,11 +46,12 @@ func applyReferenceLog(state *registrytest.Registry) {
 }
 
 func TestEachRulesVersionReproducesTheStateOfItsRelease(t *testing.T) {
-	// v0.1.0, v0.2.0 and v0.3.0 computed these hashes. A hash never changes after its release.
+	// v0.1.0 to v0.4.0 computed these hashes. A hash never changes after its release.
 	expectedHashes := []string{
 		"0x2ed8e34bebf4d7ebf92d0606fb65ae03f7c992621dce79a481f774db1868ed65",
 		"0x2da69ca8e24070700504f59cfcefa34e3a298a21acce590487662a62218ef9d9",
 		"0xa0174b94b603d6c5c21c4b16e54081cea071abc554f95563e23a33830d235042",
+		"0x93e8328f54d0808c99f266f57025c248d2dfae1bd273146ecbe99028382f21ce",
 	}
 	for version, expected := range expectedHashes {
 		state := newRegistryWithRules(t, uint32(version))
