@@ -120,8 +120,8 @@ func (s *Scope) CheckAttested(source ledger.Source, checkpointHeight uint64) err
 	)
 }
 
-// CheckSealable is CheckAttested against a registry's latest checkpoint. A source has each checkpoint before the
-// registry does, so the refusal of a range that ends just above it is retryable.
+// CheckSealable is CheckAttested against the latest checkpoint of a registry or a source. Either can have a checkpoint before
+// the other, so the refusal of a range that ends just above it is retryable.
 func (s *Scope) CheckSealable(source ledger.Source, checkpointHeight uint64) error {
 	if s.ThroughHeight > checkpointHeight && s.CheckAttested(source, checkpointHeight+maxCheckpointLag) == nil {
 		return apierror.New(apierror.HeadersMissing, "height %d is past the attested head %d", s.ThroughHeight, checkpointHeight)

@@ -205,7 +205,7 @@ func (a *Account) prepareClaim(ctx context.Context, sources *SourceSet, statemen
 	}
 	prepared, source, err := CallSources(ctx, sources, searchBlockCount, prepareWith)
 	backoff, deadline := wait.Backoff{Min: minBackoff, Max: maxBackoff}, time.Now().Add(a.client.config.RetryTimeout)
-	for apierror.ReasonOf(err) == apierror.Overloaded && time.Now().Before(deadline) && backoff.Sleep(ctx) == nil {
+	for isSourceBusyOrBehind(err) && time.Now().Before(deadline) && backoff.Sleep(ctx) == nil {
 		prepared, source, err = CallSources(ctx, sources, searchBlockCount, prepareWith)
 	}
 	if err != nil {
@@ -213,6 +213,11 @@ func (a *Account) prepareClaim(ctx context.Context, sources *SourceSet, statemen
 	}
 	statement.ThroughHeight, statement.MemberCount, statement.MembersRoot = prepared.ThroughHeight, prepared.MemberCount, prepared.MembersRoot
 	return prepared.provenMembers, source, nil
+}
+
+func isSourceBusyOrBehind(err error) bool {
+	reason := apierror.ReasonOf(err)
+	return reason == apierror.Overloaded || reason == apierror.HeadersMissing
 }
 
 // WaitForSettlement returns the claim once it is no longer open. It waits through outages until ctx ends.

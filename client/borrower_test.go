@@ -60,20 +60,23 @@ func TestClaimScopeStopsAtANeedlessSplit(t *testing.T) {
 // busySource refuses every other call.
 type busySource struct {
 	splittingSource
+	reason    apierror.Reason
 	callCount int
 }
 
 func (s *busySource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
 	if s.callCount++; s.callCount%2 == 1 {
-		return nil, apierror.New(apierror.Overloaded, "busy")
+		return nil, apierror.New(s.reason, "busy")
 	}
 	return s.splittingSource.PrepareClaim(ctx, request)
 }
 
-func TestClaimScopeRetriesAnOverloadedSource(t *testing.T) {
-	seals, err := claimThreeBlocks(t, &busySource{splittingSource: splittingSource{memberCount: 5001}})
-	require.NoError(t, err)
-	require.Len(t, seals, 3)
+func TestClaimScopeRetriesASourceThatIsOverloadedOrBehind(t *testing.T) {
+	for _, reason := range []apierror.Reason{apierror.Overloaded, apierror.HeadersMissing} {
+		seals, err := claimThreeBlocks(t, &busySource{splittingSource: splittingSource{memberCount: 5001}, reason: reason})
+		require.NoError(t, err)
+		require.Len(t, seals, 3)
+	}
 }
 
 // omittingSource leaves out every member.

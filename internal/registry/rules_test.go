@@ -46,7 +46,7 @@ func applyReferenceLog(state *registrytest.Registry) {
 }
 
 func TestEachRulesVersionReproducesTheStateOfItsRelease(t *testing.T) {
-	// v0.1.0 to v0.4.0 computed these hashes. A hash never changes after its release.
+	// The release of each version computed its hash. A hash never changes after its release.
 	expectedHashes := []string{
 		"0x2ed8e34bebf4d7ebf92d0606fb65ae03f7c992621dce79a481f774db1868ed65",
 		"0x2da69ca8e24070700504f59cfcefa34e3a298a21acce590487662a62218ef9d9",

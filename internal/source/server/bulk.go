@@ -25,7 +25,7 @@ func (s *service) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimR
 	if err := cmp.Or(err, log.CheckCovered(log.Source().FirstHeight)); err != nil {
 		return nil, err
 	}
-	if err := statement.CheckAttested(log.Source(), log.NextHeight()-1); err != nil {
+	if err := statement.CheckSealable(log.Source(), log.NextHeight()-1); err != nil {
 		return nil, err
 	}
 	provenMembers, err := s.getBulkProver(ctx).CompleteClaim(ctx, &statement, request.GetCompressMembers())

@@ -143,7 +143,8 @@ func TestPrepareClaimRejectsInvalidRequest(t *testing.T) {
 	fixture := newFixture(t, nil)
 	for expectedReason, edit := range map[apierror.Reason]func(*bcrv1.Claim){
 		apierror.InvalidArgument:  func(draft *bcrv1.Claim) { draft.Scope = nil },
-		apierror.RangeNotAttested: func(draft *bcrv1.Claim) { draft.Scope.ThroughHeight++ },
+		apierror.HeadersMissing:   func(draft *bcrv1.Claim) { draft.Scope.ThroughHeight++ },
+		apierror.RangeNotAttested: func(draft *bcrv1.Claim) { draft.Scope.ThroughHeight += 5000 },
 		apierror.WrongSource:      func(draft *bcrv1.Claim) { draft.Scope.SourceId = common.Hash{1}.Hex() },
 	} {
 		request := fixture.newPrepareRequest(0)
