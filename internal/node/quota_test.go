@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -59,8 +60,8 @@ func TestTransfersPastTheHostQuotaAreRefusedAndMoveNoFunds(t *testing.T) {
 	cluster.requireRefuted(cluster.sealFalseClaim(longWindowMs))
 }
 
+// This test is not parallel, because its transfers must outpace the quota.
 func TestTransfersDoNotUseTheEvidenceQuotaOfTheirHost(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	replica := cluster.GetReplica(1).Client
 	var omissions []*bcrv1.RefuteRequest
@@ -73,7 +74,7 @@ func TestTransfersDoNotUseTheEvidenceQuotaOfTheirHost(t *testing.T) {
 			isExhausted.Store(true)
 		}
 	})
-	cluster.waitUntil(isExhausted.Load)
+	require.Eventually(t, isExhausted.Load, 5*time.Minute, 10*time.Millisecond)
 	for _, omission := range omissions {
 		require.NoError(t, getError(cluster.client.WaitForSettlement(t.Context(), omission.GetClaimId())))
 		_, err := replica.SubmitEvidence(t.Context(), &bcrv1.SubmitEvidenceRequest{ClaimId: omission.GetClaimId(), Proof: omission.GetProof()})

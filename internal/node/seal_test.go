@@ -1,7 +1,7 @@
 package node_test
 
 import (
-	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -19,16 +19,16 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// measureDirectories returns the total size of one subdirectory of the data of all replicas.
-func (c *testCluster) measureDirectories(name string) (byteCount int64) {
+// measureBodies returns the size of the body files of all replicas. Their index is left out, because a timer flushes it.
+func (c *testCluster) measureBodies() (byteCount int64) {
 	for _, replica := range c.ListReplicas() {
-		root := filepath.Join(provision.GetDataDirectory(replica.Directory), name)
-		require.NoError(c.t, filepath.Walk(root, func(_ string, info fs.FileInfo, err error) error {
-			if err == nil {
-				byteCount += info.Size()
-			}
-			return err
-		}))
+		paths, err := filepath.Glob(filepath.Join(provision.GetDataDirectory(replica.Directory), "bodies", "*.bodies"))
+		require.NoError(c.t, err)
+		for _, path := range paths {
+			info, err := os.Stat(path)
+			require.NoError(c.t, err)
+			byteCount += info.Size()
+		}
 	}
 	return byteCount
 }
@@ -39,7 +39,7 @@ func TestUnfundedAccountStoresNothing(t *testing.T) {
 	draft := cluster.draftClaim(largestHistory)
 	draft.key = cluster.fundAccount(1)
 	draft.Authorization = cluster.newAuthorization(draft.key)
-	initialSize := cluster.measureDirectories("bodies")
+	initialSize := cluster.measureBodies()
 	for range 3 {
 		request, _ := draft.signRequest()
 		for _, err := range []error{
@@ -50,7 +50,10 @@ func TestUnfundedAccountStoresNothing(t *testing.T) {
 			require.False(t, apierror.From(err).Stored)
 		}
 	}
-	require.Equal(t, initialSize, cluster.measureDirectories("bodies"))
+	require.Equal(t, initialSize, cluster.measureBodies())
+
+	cluster.sealClaim(cluster.draftClaim(largestHistory))
+	require.Greater(t, cluster.measureBodies(), initialSize)
 }
 
 // An overdraft is not stored, so only REASON_EXPIRED ends the unknown outcome of an unfunded transfer.

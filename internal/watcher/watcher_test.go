@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -51,6 +52,8 @@ type fixture struct {
 
 // runWithFixture runs test on a simulated clock.
 func runWithFixture(t *testing.T, test func(*fixture)) {
+	// With timers that fire on several processors, the race detector can crash: https://go.dev/issue/78156.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		liquidation := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic3}
 		repayment := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{2}, Slot: claim.Topic2}
