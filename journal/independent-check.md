@@ -309,3 +309,44 @@ the decisions that v0.2.0 had served.
 
 Not checked: freezes, restores, skipped blocks, retired series, an EVM source, separate attestors, seven replicas, histories of several pages,
 the stream's 1 s latency, and overload. In the first run, a keeper that lost a race reported itself not ready 5 to 9 times, briefly.
+
+## Review of the tests changed after v0.3.0
+
+A model that wrote none of the product compared the tests at 83cf119 with those of v0.3.0.
+
+| Change | Judgment |
+|---|---|
+| `TestDecisionsDoNotDependOnTheIndexOfTheUpgrade` moves both states to rules version 3 at one entry | As strict for version 2. Looser for version 3: the migration of spans is compared only with itself. |
+| `TestOneHostsLargeScansStarveNoOtherVerdict` and `TestHistoryPageReadsABoundedNumberOfClaims` went with the summary cache | Looser. Only the scheduler's own test showed that a long task yields. |
+| The adaptive limiter's tests became those of a fixed limit | Five tested the deleted controller, and the overloading host's has a successor. That a stalled upload holds no slot has none. |
+| The throttle's slowest watcher sweeps 50 claims a second instead of 10 | A stricter expectation on an easier input: at 10, the admitted rate is off by half. Its other tests are as strict. |
+| Oversized blocks are split instead of skipped | Stricter, except that `bcr_series_lag_heights` lost its only assertion |
+| Concurrent requests for omissions read a block once, not once for each member set | Stricter |
+| Two simulations drop the leader's probe replies to force a fence | As strict. Without the drop, the crash loop still meets its limit on write gaps. |
+| `ignoresInvariants` | Only two new tests set it: one with lying peers, and one across a restore |
+| The geth test has no attestors | The same assertions on proofs. No test takes a real node's block to a signature any more. |
+| `faults.json` has gateways | As strict: every other claim still goes directly to a replica |
+| The closing-tick race runs on injected time; a history must equal the proven events | Stricter |
+| The rejoin without an election | The argument holds. It needs a candidate's term on disk before it asks for votes, which Raft does not ensure with asynchronous writes, but `deliverAfterSync` does. |
+| `test/blackbox` accepted `SOURCE_UNCONFIRMED` on any current verdict | Looser; replaced below |
+
+## Head confirmations, split blocks, gateways and hosts
+
+The same model listed what the design and the docs newly promise. It read the product's Go code for the digest and sweep record of a split
+claim, which the docs did not have yet, and for the review above.
+
+| Promise | Check |
+|---|---|
+| No `CLEAN` without a confirmation of the last 30 s | The checker asks every source for confirmations twice a second. The threshold of attestors must have answered in the 30 s before the read, with 1 s of margin, and confirmed no head above the verdict's before that. This covers certificates and streams. |
+| `SOURCE_UNCONFIRMED` means what it says | If a source gave the threshold for 4 s while the replica was ready, and the replica has not restarted since, the reason may replace only a `CLEAN` below that head. |
+| A confirmation is bound to its nonce | Its signature and header hash are valid, and an attestor's heights never go back. |
+| A block of any size is covered, and has the stage of its weakest part | The replay has log indexes in digests, sweep records, members and overlaps. The chain gets a block with 5,000 liquidations every minute, and the untrusted keeper claims parts of it falsely. |
+| A gateway changes no promise | Half of the claims, forgeries included, go through gateways, and one kind is never resent. A `conclusive` refusal forbids the write. |
+| A history lists every proven event | Equal to the replay |
+| `CLEAN` survives a minority of the hosts, an upgrade and a policy change | `test/blackbox/availability` runs the Go client once for each replica, which it prefers. Each reads a verdict and a certificate every 50 ms, and awaits one new liquidation a second by polling and by following. |
+
+The first draft of the second rule reported 2 violations after a pause of all sources: it counted a request from its start, although
+the source answered only once it resumed. A period now starts at its first answer.
+
+At a load average of 350 on 32 cores, the challenge clock once gained 0.57 s on real time, against the checked 0.5 s. The leader adds credit
+up to three tick intervals late, as in v0.3.0, and that delay shrank. Every window was whole. The limit is unchanged.
