@@ -56,3 +56,45 @@ func TestPanicFailsOnlyItsCall(t *testing.T) {
 	handler(t.Context(), calls)
 	require.Equal(t, [2]apierror.Reason{apierror.Internal, 0}, reasons)
 }
+
+// verdictOutcome has the times, since the start of its batch, of a call's response and from which it measured the head's lag.
+type verdictOutcome struct {
+	latency, headLag time.Duration
+	reason           apierror.Reason
+}
+
+// evaluateThreeCalls evaluates a batch whose second call runs evaluateSecond.
+func evaluateThreeCalls(t *testing.T, evaluateSecond func()) (outcomes [3]verdictOutcome) {
+	synctest.Test(t, func(*testing.T) {
+		startTime, calls := time.Now(), make([]verdictCall, len(outcomes))
+		for i := range calls {
+			calls[i].wallet[0] = byte(i)
+			calls[i].respond = func(_ proto.Message, err error) {
+				outcomes[i].latency, outcomes[i].reason = time.Since(startTime), apierror.ReasonOf(err)
+			}
+		}
+		evaluateCalls(calls, time.Now, func(call verdictCall, now time.Time) (*bcrv1.GetVerdictResponse, error) {
+			if outcomes[call.wallet[0]].headLag = now.Sub(startTime); call.wallet[0] == 1 {
+				evaluateSecond()
+			}
+			return &bcrv1.GetVerdictResponse{}, nil
+		})
+	})
+	return outcomes
+}
+
+func TestLargeVerdictDoesNotBlockTheRestOfItsBatch(t *testing.T) {
+	outcomes := evaluateThreeCalls(t, func() { time.Sleep(time.Minute) })
+	require.Equal(t, [3]verdictOutcome{{}, {latency: time.Minute}, {latency: maxResultDelay}}, outcomes)
+}
+
+func TestEarlierVerdictsOfABatchDoNotCountAgainstMaxLag(t *testing.T) {
+	const duration = maxResultDelay / 2
+	outcomes := evaluateThreeCalls(t, func() { time.Sleep(duration) })
+	require.Equal(t, [3]verdictOutcome{{}, {latency: duration}, {latency: duration}}, outcomes)
+}
+
+func TestPanicFailsOnlyItsVerdict(t *testing.T) {
+	outcomes := evaluateThreeCalls(t, func() { panic("injected") })
+	require.Equal(t, [3]verdictOutcome{{}, {reason: apierror.Internal}, {}}, outcomes)
+}
