@@ -90,8 +90,25 @@ func startMemoryCluster(t *testing.T, config node.Config) *memoryCluster {
 	c.client = c.newClient(client.Config{ReplicaURLs: c.urls, DialContext: c.network.DialContext, RetryTimeout: waitTimeout})
 	_, err = c.client.SubmitCheckpoint(t.Context(), &bcrv1.SubmitCheckpointRequest{Checkpoint: getChain().SignCheckpoint(getChain().Head()).ToProto()})
 	require.NoError(t, err)
+	token, err := provision.ReadOperatorToken(c.Layout.OperatorTokenPath())
+	require.NoError(t, err)
+	c.admin = c.client.NewAdmin(token)
 	c.waitForClock(500)
 	return c
+}
+
+// newDirectClient returns a client that sends each request once, to the replica at urls[index].
+func (c *memoryCluster) newDirectClient(index int) bcrv1connect.RegistryServiceClient {
+	return bcrv1connect.NewRegistryServiceClient(c.httpClient, c.urls[index], client.WithDefaults())
+}
+
+// stopFollowers shuts down followerCount followers, and returns a direct client of the leader.
+func (c *memoryCluster) stopFollowers(followerCount int) bcrv1connect.RegistryServiceClient {
+	status, err := c.client.GetReplicaStatus(c.t.Context(), &bcrv1.GetReplicaStatusRequest{})
+	require.NoError(c.t, err)
+	leaderIndex := int(status.GetLeaderId()) - 1
+	runConcurrently(followerCount, func(i int) { c.stopReplica[(leaderIndex+1+i)%len(c.urls)]() })
+	return c.newDirectClient(leaderIndex)
 }
 
 func (c *memoryCluster) dialReplica(url string) net.Conn {

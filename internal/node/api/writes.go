@@ -70,9 +70,13 @@ func (s *Server) ReportSweep(ctx context.Context, request *bcrv1.ReportSweepRequ
 	if err := verifySignature(ctx, &watermark, request.GetSignature()); err != nil {
 		return nil, err
 	}
-	write := newNormalWrite(registry.EncodeWatermark(&watermark))
-	write.priority = replica.PriorityRefutation // Behind queued seals, it would make the watchers appear slow.
-	result, err := s.submitUnbonded(ctx, write)
+	// Behind queued seals, a watermark would make the watchers appear slow. Its priority bypasses backpressure, so the key
+	// omits CommitIndex: a watcher has one proposal of each kind at a time.
+	withoutIndex := watermark
+	withoutIndex.CommitIndex = 0
+	result, err := s.submitUnbonded(ctx, unbondedWrite{
+		priority: replica.PriorityRefutation, key: sha256.Sum256(registry.EncodeWatermark(&withoutIndex)), command: registry.EncodeWatermark(&watermark),
+	})
 	if err != nil {
 		return nil, err
 	}
