@@ -205,12 +205,10 @@ func TestFollowReportsANewLoanOfALiquidatedWallet(t *testing.T) {
 // followLargeBlocks liquidates 25,000 wallets of a followed book in each of blockCount consecutive blocks, and calls
 // injectFault after half of the alerts. It checks that each wallet is reported, and that no other row appears until the blocks
 // are final. It returns the time until the last alert.
-func followLargeBlocks(t testing.TB, blockCount int, blockInterval string, injectFault func(*devnet.Cluster)) time.Duration {
+func followLargeBlocks(t testing.TB, config devnet.Config, blockCount int, blockInterval string, injectFault func(*devnet.Cluster)) time.Duration {
 	const blockEventCount = 25_000
 	eventCount := blockCount * blockEventCount
-	config := devnet.Config{
-		ReplicaCount: 3, WatcherCount: 3, DesignatedCount: 3, SweepThreshold: 2, KeeperCount: 2, SourceArgs: []string{"--block-interval", blockInterval},
-	}
+	config.ReplicaCount, config.SourceArgs = 3, []string{"--block-interval", blockInterval}
 	f := startFollowedBook(t, config, eventCount+1)
 	getWallet := func(index int) common.Address { return common.HexToAddress(fmt.Sprintf("0xb1%038x", index)) }
 	var rows bytes.Buffer
@@ -258,16 +256,23 @@ func followLargeBlocks(t testing.TB, blockCount int, blockInterval string, injec
 	return duration
 }
 
+var redundantDaemons = devnet.Config{WatcherCount: 3, DesignatedCount: 3, SweepThreshold: 2, KeeperCount: 2}
+
 func TestLargeBlocksInterruptNoCleanAndLoseNoAlert(t *testing.T) {
 	killKeeper := func(cluster *devnet.Cluster) { cluster.Keepers[0].Kill() }
 	for _, blockCount := range []int{1, 20} {
-		t.Run(fmt.Sprint(blockCount), func(t *testing.T) { followLargeBlocks(t, blockCount, "1s", killKeeper) })
+		t.Run(fmt.Sprint(blockCount), func(t *testing.T) { followLargeBlocks(t, redundantDaemons, blockCount, "1s", killKeeper) })
 	}
+}
+
+// No other watcher or keeper can hide that one stalls at a large block.
+func TestOneWatcherAndOneKeeperFollowLargeBlocks(t *testing.T) {
+	followLargeBlocks(t, devnet.Config{WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1}, 20, "1s", func(*devnet.Cluster) {})
 }
 
 // BenchmarkLargeBlocks has 20 blocks that arrive almost together, as those of one finalized epoch of Ethereum do.
 func BenchmarkLargeBlocks(b *testing.B) {
-	b.ReportMetric(followLargeBlocks(b, 20, "50ms", func(*devnet.Cluster) {}).Seconds(), "last-alert-s")
+	b.ReportMetric(followLargeBlocks(b, redundantDaemons, 20, "50ms", func(*devnet.Cluster) {}).Seconds(), "last-alert-s")
 }
 
 // BenchmarkFollowBook measures the time from when GetVerdict shows a change until the output file has its last row.

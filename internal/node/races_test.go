@@ -41,6 +41,33 @@ func TestOneOf300RefutersIsPaid(t *testing.T) {
 	require.Equal(t, burned, cluster.getSupply().GetBurned())
 }
 
+// One replica gets the connections that the harness's refuters have to three, as if they had failed over without a limit.
+func TestOneReplicaDecidesTheRefutationsOfThree(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		const claimCount, refuterCount = 21, 300
+		var refutations [claimCount]*bcrv1.RefuteRequest
+		for i := range refutations {
+			refutations[i] = cluster.sealFalseClaim(longWindowMs)
+		}
+		leader := cluster.stopFollowers(2)
+		var winnerCounts [claimCount]atomic.Int32
+		startTime := time.Now()
+		runConcurrently(claimCount*refuterCount, func(i int) {
+			refutation, payee := refutations[i%claimCount], common.Address{1, byte(i >> 8), byte(i)}.Hex()
+			_, err := leader.Refute(t.Context(), &bcrv1.RefuteRequest{ClaimId: refutation.GetClaimId(), Payee: payee, Proof: refutation.GetProof()})
+			if err == nil {
+				winnerCounts[i%claimCount].Add(1)
+			} else {
+				assert.Equal(t, apierror.ClaimSettled, apierror.ReasonOf(err), err)
+			}
+		})
+		require.Less(t, time.Since(startTime), 2*time.Second)
+		for i := range winnerCounts {
+			require.EqualValues(t, 1, winnerCounts[i].Load())
+		}
+	})
+}
+
 // The refutations are sent 1 ms apart, from 150 ms before the claims' windows close. On injected time, no load on the
 // machine can make one late.
 func TestRefutationsAroundTheClosingTickSettleOnce(t *testing.T) {

@@ -9,16 +9,16 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/internal/node"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 var testSeries = claim.SeriesDefinition{Name: "test", Filter: testFilter, Bond: testBond, WindowMs: longWindowMs, FirstHeight: new(uint64)}
 
-func (c *testCluster) draftSeriesClaim(fromHeight, throughHeight uint64, omitted ...ledger.Position) *claimDraft {
+func (c *testCluster) draftSeriesClaim(fromHeight, throughHeight uint64) *claimDraft {
 	draft := c.draftClaim(emptyHistory)
 	draft.Subject, draft.FromHeight, draft.ThroughHeight = nil, fromHeight, throughHeight
-	draft.proven = getChain().ProveMembers(&draft.Claim, omitted...)
+	draft.proven = getChain().ProveMembers(&draft.Claim)
 	return draft
 }
 
@@ -74,5 +74,24 @@ func TestSeriesLifecycle(t *testing.T) {
 		request, _ := cluster.draftSeriesClaim(7001, getChain().Head()).signRequest()
 		_, err = cluster.client.SubmitClaim(ctx, request)
 		require.ErrorContains(t, err, "no active series")
+	})
+}
+
+// On injected time no attempt times out, so the first answer must be definite.
+func TestLoserOfASeriesRangeIsRefusedAtItsFirstAttempt(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		require.NoError(t, getError(cluster.admin.AddSeries(t.Context(), &bcrv1.AddSeriesRequest{Definition: testSeries.ToProto()})))
+		var winnerCount atomic.Int32
+		draft := cluster.draftSeriesClaim(0, 3497)
+		runConcurrently(3, func(index int) {
+			request, _ := draft.signRequest()
+			if _, err := cluster.newDirectClient(index).SubmitClaim(t.Context(), request); err == nil {
+				winnerCount.Add(1)
+			} else {
+				assert.Equal(t, apierror.FailedPrecondition, apierror.ReasonOf(err), err)
+				assert.False(t, apierror.From(err).Stored)
+			}
+		})
+		require.EqualValues(t, 1, winnerCount.Load())
 	})
 }

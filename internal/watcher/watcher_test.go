@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -53,7 +55,9 @@ type fixture struct {
 // runWithFixture runs test on a simulated clock.
 func runWithFixture(t *testing.T, test func(*fixture)) {
 	// With timers that fire on several processors, the race detector can crash: https://go.dev/issue/78156.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
 	synctest.Test(t, func(t *testing.T) {
 		liquidation := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic3}
 		repayment := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{2}, Slot: claim.Topic2}

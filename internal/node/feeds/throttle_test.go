@@ -71,6 +71,10 @@ func TestSealRateFollowsTheLeadingWatcher(t *testing.T) {
 				time.Sleep(time.Second / offeredRate)
 			}
 			require.InEpsilon(t, test.expectedRate, (sealCount-warmUpCount)/seconds, 0.1, name)
+			// The seals of the first second precede any lag, and are almost as many as a watcher at the floor sweeps in the whole run.
+			if test.sweepRate != minSealsPerSecond {
+				require.InEpsilon(t, test.expectedRate, sealCount/(2*seconds), 0.1, "%s, with the warm-up", name)
+			}
 		})
 	}
 }
