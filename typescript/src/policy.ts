@@ -2,6 +2,7 @@ import { fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { concat, getAddress, type Hex, hexToBytes, isHash, numberToHex, sha256 } from "viem";
 import { RegistryError } from "./errors.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
+import { EventMark, type GetRegistryResponse } from "./generated/bcr/v1/registry_pb.js";
 import type { Clause, Event, Filter } from "./generated/bcr/v1/types_pb.js";
 import { type Policy, PolicySchema } from "./generated/bcr/v1/verdict_pb.js";
 import { catalog } from "./generated/catalog.js";
