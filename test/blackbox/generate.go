@@ -121,10 +121,11 @@ func (s *scenario) buildScope(subject string, terms ...term) *bcrv1.Scope {
 	}
 }
 
-// pickNonEmptyScope returns a scope that has at least one event.
+// pickNonEmptyScope returns a scope that has at least one event, and fewer than maxMemberCount.
 func (s *scenario) pickNonEmptyScope() *bcrv1.Scope {
 	picked, other := s.pickMatch(), s.pickMatch().term
-	if !canHoldSubject(other.slot, picked.subject[:]) {
+	eventCount := len(s.chain.byMatch[picked]) + len(s.chain.byMatch[match{other, picked.subject}])
+	if !canHoldSubject(other.slot, picked.subject[:]) || eventCount >= maxMemberCount {
 		other = picked.term
 	}
 	return s.buildScope(hexutil.Encode(picked.subject[:]), picked.term, other)
