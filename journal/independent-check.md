@@ -350,3 +350,16 @@ the source answered only once it resumed. A period now starts at its first answe
 
 At a load average of 350 on 32 cores, the challenge clock once gained 0.57 s on real time, against the checked 0.5 s. The leader adds credit
 up to three tick intervals late, as in v0.3.0, and that delay shrank. Every window was whole. The limit is unchanged.
+
+### Earlier runs on separate machines
+
+These ran at 42d89f1 and 487d6eb. Their raw records are lost, so the figures come from that checker's summary. It found no violation under
+pauses, power losses and faults of single roles.
+
+| Event | Longest time |
+|---|---|
+| Every pair of five hosts pauses or loses power | 0.75 s without `CLEAN`, 1.02 s without a certificate, 1.54 s for a liquidation |
+| Every pair is cut off | 0.88 s without `CLEAN`, but 2.03 to 2.08 s without a certificate in 4 of 10 pairs, which led to b71f1bb |
+| Three of seven hosts fail | 1.53 s in 1 of 12 trials, and at most 0.71 s in the others |
+| The upgrade from v0.3.0 | 2.9 s without `CLEAN` |
+| A policy upgrade | No gap |
