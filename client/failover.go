@@ -125,7 +125,9 @@ type failover struct {
 	balancesLoad bool
 	// waitsForTimeout disables cancelOnSilence.
 	waitsForTimeout bool
-	failureCount    int
+	// wasSilent reports that errSilent ended the last attempt.
+	wasSilent    bool
+	failureCount int
 	// hasFailed marks the replicas of the current round. It is nil before the first failure.
 	hasFailed []bool
 	// isAvoided reports that the replica at index has failed recently, like all that remain in this round.
@@ -246,7 +248,11 @@ func (f *failover) recordError(err error, reason apierror.Reason) {
 func (f *failover) sendAttempt(
 	ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest, timeout time.Duration,
 ) (response connect.AnyResponse, wasSent bool, err error) {
-	ctx, stopMonitoring := f.cancelOnSilence(f.bindContext(ctx), probeDelay)
+	delay := probeDelay
+	if f.wasSilent { // Hosts that fail together do not fail at the same instant.
+		delay = 0
+	}
+	ctx, stopMonitoring := f.cancelOnSilence(f.bindContext(ctx), delay)
 	defer stopMonitoring()
 	ctx, cancel := upload.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -254,6 +260,7 @@ func (f *failover) sendAttempt(
 	f.replicas.load.startAttempt(f.index)
 	response, err = next(traceConnection(ctx, &wasConnected), request)
 	f.replicas.load.finishAttempt(f.index, err == nil)
+	f.wasSilent = errors.Is(context.Cause(ctx), errSilent)
 	return response, wasConnected.Load(), err
 }
 

@@ -109,6 +109,7 @@ func (s *replicaSet) probeReplicas(suspectIndex int64) (isSilent bool) {
 	if waitForAnswer(probeDelay) || s.silence.isHeardSince(suspectIndex, startTime) {
 		return false
 	}
+	roundTime := time.Now()
 	for index := range int64(len(s.urls)) {
 		if index != suspectIndex {
 			go s.sendProbe(index, answers)
@@ -122,7 +123,7 @@ func (s *replicaSet) probeReplicas(suspectIndex int64) (isSilent bool) {
 		return false
 	}
 	for index := range int64(len(s.urls)) {
-		if !s.silence.isHeardSince(index, startTime) {
+		if !s.silence.isHeardSince(index, roundTime) {
 			s.load.recordFailure(index)
 		}
 	}

@@ -2,10 +2,15 @@ package client
 
 import (
 	"net"
+	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 func TestDataFromAReplicaCountsForEveryClientWithTheDefaultDialer(t *testing.T) {
@@ -21,4 +26,40 @@ func TestDataFromAReplicaCountsForEveryClientWithTheDefaultDialer(t *testing.T) 
 	require.False(t, other.isHeardSince(0, startTime))
 	require.True(t, other.isHeardSince(1, startTime))
 	require.False(t, createDetector(new(net.Dialer).DialContext, answeringURL).isHeardSince(0, startTime))
+}
+
+// silenceTimes is a transport that answers for a host until its time, and for any other host always.
+type silenceTimes map[string]time.Time
+
+func (s silenceTimes) RoundTrip(request *http.Request) (*http.Response, error) {
+	if silenceTime, ok := s[request.URL.Host]; ok && !time.Now().Before(silenceTime) {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"application/proto"}}, Body: http.NoBody}, nil
+}
+
+func TestTwoReplicasThatBecomeSilentInTurnDelayACallByUnderOneSecond(t *testing.T) {
+	for offset := time.Duration(0); offset <= 500*time.Millisecond; offset += 20 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			created, err := New(Config{
+				ReplicaURLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2", "http://127.0.0.1:3"},
+				DialContext: new(net.Dialer).DialContext, StartsAtFirstReplica: true,
+			})
+			require.NoError(t, err)
+			startTime, replicas := time.Now(), created.replicas
+			transport := silenceTimes{"127.0.0.1:1": startTime, "127.0.0.1:2": startTime.Add(offset)}
+			replicas.httpClient.Transport, replicas.silence.httpClient.Transport = transport, transport
+			time.AfterFunc(offset-time.Millisecond, func() { replicas.silence.recordData(1) })
+
+			_, err = created.GetClaim(t.Context(), &bcrv1.GetClaimRequest{})
+			require.NoError(t, err)
+			expectedDelay := 850 * time.Millisecond
+			if offset <= 300*time.Millisecond {
+				expectedDelay = 500 * time.Millisecond
+			}
+			assert.Equal(t, expectedDelay, time.Since(startTime), "offset %v", offset)
+			time.Sleep(dialTimeout) // The probes must end inside the bubble.
+		})
+	}
 }

@@ -19,4 +19,7 @@ failed. The figures are the longest time between two answers, in ms.
 | The leader removed from the membership | 793 | 830 | 905 |
 | That replica added again | 40 | 57 | 256 |
 
+Two hosts that paused 280 ms apart cost one lender 1.09 s: the second had answered after the first probe began, so it counted as healthy, and the call waited
+for it for another 0.5 s. A replica now counts as healthy only if it answers the round of probes, and the attempt after a silent one probes at once.
+
 Routing by fewest calls in flight would send everything to a replica that fails quickly. A failed replica therefore gets one call every 2 s until it answers.

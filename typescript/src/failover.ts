@@ -49,19 +49,22 @@ export class FailoverTransport implements Transport {
   /** Yields the attempts of one call, in rounds that try each server once, with a backoff after each round. */
   async *#iterateAttempts(silenceMs: number, signal?: AbortSignal) {
     const triedServers = new Set<Server>();
+    let wasSilent = false;
     for (;;) {
       signal?.throwIfAborted();
       const { server, isAvoided } = this.#servers.selectServer(triedServers);
       const endsRound = triedServers.add(server).size === this.#servers.size;
       const attempt = new AbortController();
       const abortAttempt = () => attempt.abort();
-      const stopMonitoring = this.#servers.abortOnSilence(server, attempt, silenceMs);
+      // Hosts that fail together do not fail at the same instant, so the next one is probed sooner.
+      const stopMonitoring = this.#servers.abortOnSilence(server, attempt, silenceMs - (wasSilent ? probeDelayMs : 0));
       signal?.addEventListener("abort", abortAttempt);
       server.attemptCount++;
       try {
         yield { server, attempt, isAvoided, endsRound, triedServers };
       } finally {
         server.attemptCount--;
+        wasSilent = attempt.signal.aborted;
         signal?.removeEventListener("abort", abortAttempt);
         stopMonitoring();
         abortAttempt();

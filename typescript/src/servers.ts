@@ -83,10 +83,11 @@ export class ServerSet {
   /** If suspect is silent while another answers, this records a failure of every silent server, so that no call tries them in turn. */
   async #probeServers(suspect: Server): Promise<boolean> {
     const startTime = performance.now();
-    const isSilent = (server: Server) => server.heardAt < startTime;
     this.#sendProbe(suspect).catch(() => {});
     await sleep(probeDelayMs);
-    if (!isSilent(suspect)) return false;
+    if (suspect.heardAt >= startTime) return false;
+    const roundTime = performance.now();
+    const isSilent = (server: Server) => server.heardAt < roundTime;
     try {
       await Promise.any(this.#servers.filter((server) => server !== suspect).map((server) => this.#sendProbe(server)));
     } catch {
