@@ -363,3 +363,73 @@ pauses, power losses and faults of single roles.
 | Three of seven hosts fail | 1.53 s in 1 of 12 trials, and at most 0.71 s in the others |
 | The upgrade from v0.3.0 | 2.9 s without `CLEAN` |
 | A policy upgrade | No gap |
+
+### Upgraded from v0.3.0, on separate machines
+
+Another model that wrote none of the product ran the checker and the availability probe at 580e597, and again at cacd48e, the final code.
+Between the two, only the Go client's failover changed. Five hosts had 2 cores each, the checker 4 and the probe 2, all virtual machines with TLS.
+Their traffic is tunneled on those cores, and their speeds can differ by a factor of 2. The load of 50 scenarios a second kept the hosts 60 to 80% busy.
+A shell script ran each unit's `ExecStart` in place of systemd.
+
+The chain had two blocks and one first-time liquidation a second, and a block with 5,000 liquidations every minute. The series' window was 20 s.
+v0.3.0 was installed by its own guide, with five attestor keys. It served its checker for 20 s, and skipped a block with 4,500 liquidations.
+The changelog's steps, except those for Prometheus, then upgraded it under load without an edit, and the keepers repaired that block.
+It then moved to the five-host layout with three gateways, and to the new policy version.
+
+| Faults | Seed | Violations at 580e597 | At cacd48e |
+|---|---|---|---|
+| The move to five hosts, and the policy upgrade | 312 | 0 in 1,360,872 checks | 0 in 1,396,651 |
+| Every pair of hosts paused | 303 | 0 in 2,900,093 | 0 in 3,269,520 |
+| Power loss of every pair; a host with an empty disk | 314 | 0 in 5,337,220 | 0 in 4,941,145 |
+| 19 faults of roles | 313 | 0 in 6,354,648 | In the next row |
+| Every pair cut off; two power losses and a 12 s pause of all hosts; a three-way and two one-way partitions; the 19 faults. 25 scenarios a second. | 315 | Not run | 0 in 8,738,001 |
+
+| Role | The 19 faults |
+|---|---|
+| Replicas | SIGKILL, SIGTERM and a pause of the leader; a pause of three; SIGKILL of all |
+| Gateways | SIGKILL of all; a pause of two |
+| Watchers, keepers | A pause of all for 12 and 13 s; SIGKILL of three watchers, and of all keepers |
+| Attestors | SIGKILL of all for 35 s; a pause of three |
+| Sources | SIGKILL of two, and of all with the index servers; a pause of all for 35 s |
+| Hosts | SIGKILL of one; its return with a disk that was 200 s old; two empty disks at once |
+
+The last run had 11,887 claims, 5,866 certificates, 583 streamed liquidations, 96 false series claims, 54 claims for part of a block, 1,980 verdicts with
+`SOURCE_UNCONFIRMED` and 46 s of outage. Afterwards `bcr audit` found no violation and five equal state hashes. No daemon exited by itself.
+
+The checker also ran across each of the three upgrades, and reported 252, 231 and 228 violations. All were answers of v0.3.0's replicas before their restart,
+in two forms that the changelog changes: a skipped block in `skipped_heights` instead of `gaps`, and a history without the events of open claims. The rules were not changed.
+
+These are the longest times of five lenders, in seconds. The leader was moved into each pair before it failed, for 7 s. Bold figures miss their target.
+
+| Event | Product | Without `CLEAN` | Without a certificate | Liquidation to verdict | To follower |
+|---|---|---|---|---|---|
+| Target for a pair | | 1 | 2 | 3 | 3 |
+| No fault | cacd48e | 0.15 | 0.20 | 0.24 | 0.36 |
+| Every pair paused | 580e597 | **1.09** in one pair, at most 0.83 in the others | 1.21 | 1.01 | 1.34 |
+| | cacd48e | **1.10** in one, at most 0.97 in the others | 1.04 | 0.69 | 1.57 |
+| Power loss of every pair, 0.5 to 1 s apart | 580e597 | **1.03 to 1.33** in four | 1.98 | 1.15 | 1.75 |
+| | cacd48e | **1.005** in one, at most 0.91 in the others | 1.26 | 1.04 | 1.70 |
+| Every pair cut off from the other hosts | 580e597 | 0.94 | 1.06 | 0.76 | 0.81 |
+| From the lenders too, at 25 scenarios a second | cacd48e | 0.87 | 0.96 | 0.89 | 1.27 |
+| A host rejoins with only its generated files, and is ready in 5 s | cacd48e | 0.27 | 0.34 | 0.24 | 0.30 |
+| The upgrade from v0.3.0, whose target is 10 s | 580e597, worse of two | 2.24 | 2.32 | 1.62 | 2.39 |
+| | cacd48e | 1.98 | 2.07 | 1.51 | 1.67 |
+| The move to five hosts | 580e597, worse of two | 0.48 | 0.77 | 0.77 | 0.80 |
+| | cacd48e | 0.16 | 0.22 | 0.24 | 0.36 |
+| The policy upgrade, with no verdict but `CLEAN` | cacd48e | 0.27 | 0.29 | 0.51 | 0.65 |
+
+- **Two hosts that fail in turn can still cost over 1 s.** Pauses 0.28 s apart made the client wait for each host's silence separately, which b83b669 fixed:
+  intervals of 0.32 and 0.45 s then gave 0.85 and 0.97 s. An interval of 0.66 s gave 1.10 s. Each miss affected only the lender that preferred the first host.
+  In the worst one, the second host had just been elected, and that lender got no answer between the two elections. The fix does not cover that case,
+  and ten trials cannot show that it caused the better figure for power losses.
+- **b71f1bb works**: a pair that is cut off costs a certificate 1.06 s instead of 2.08 s.
+- **A replica can need 10 s after a power loss** on these hosts. The next pair sometimes failed before it was ready, which was so in the trial with 1.98 s without a certificate.
+- **No page said how an upgraded cluster reaches the five-host layout**, so it survived no failure of its source's host. cacd48e added the steps that this check used.
+- **The checker built claims of over 10,000 members** on a long chain, and reported their correct refusal. 0a3f9ab fixed its generator before these runs, and changed no rule.
+  No second model has reviewed that change.
+
+The checker keeps every body in memory, and needed 9 GB for 172 s with 75 events a block. So only the first upgrade, and the pauses and partitions at 580e597,
+had that many, and the history of those partitions was not checked. All later runs had 10.
+
+Not checked: seven hosts, systemd itself, Prometheus and the alerts, an EVM source, an upgrade with separate attestors or a window of 1 hour, attestor rotation,
+membership changes, freezes, restores, slow or full disks, packet loss, clock steps, sweep threshold 0, the TypeScript client, and overload.
