@@ -426,7 +426,8 @@ These are the longest times of five lenders, in seconds. The leader was moved in
 - **A replica can need 10 s after a power loss** on these hosts. The next pair sometimes failed before it was ready, which was so in the trial with 1.98 s without a certificate.
 - **No page said how an upgraded cluster reaches the five-host layout**, so it survived no failure of its source's host. cacd48e added the steps that this check used.
 - **The checker built claims of over 10,000 members** on a long chain, and reported their correct refusal. 0a3f9ab fixed its generator before these runs, and changed no rule.
-  No second model has reviewed that change.
+  A second model read that change and judged the checker as strict as before: it alters only scopes whose two terms have 10,000 events or more together.
+  The fix is incomplete: `runBuiltinClaims` does not bound a wallet's events under the built-in filter, so a long chain can still cause the same false report.
 
 The checker keeps every body in memory, and needed 9 GB for 172 s with 75 events a block. So only the first upgrade, and the pauses and partitions at 580e597,
 had that many, and the history of those partitions was not checked. All later runs had 10.

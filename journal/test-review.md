@@ -31,6 +31,8 @@ workload or harness check. [The independent check](independent-check.md) covers 
 | `bcr history` must exit with 4 if incomplete; a book's columns have fixed indexes; rules version 3 has a hash; the series lag is asserted | Stricter |
 | The harness has a heap ballast; CI runs 8 packages at a time under the race detector, for up to 30 minutes | As strict. No assertion changed. |
 | `test/blackbox` checks confirmations, split blocks, conclusive refusals and every proven event | Stricter. Its generator skips the matches that could exceed the member limit, and a sampled wallet with `STREAM_BEHIND` is still a violation. |
+| `test/blackbox` drops a scope's second term if the two have 10,000 events or more together (0a3f9ab, after f3c6d2b) | As strict. No rule changed, and smaller scopes are the same. `runLargeClaim` still approaches the limit, and `internal/node` tests the refusal of 10,001 members. |
+| `BenchmarkRefutationBurst` sends through one Connect client (d5b11a6, after f3c6d2b) | As strict: the same 8,400 refutations on 280 connections, and the same exact outcome counts. It no longer sets `MaxConnsPerHost`, but each connection is already open and uses 30 of its 1,000 streams. Its latencies include less client contention, so they are not comparable with earlier ones. |
 
 ## Product changes
 
