@@ -32,7 +32,7 @@ func (contextClient) Do(request *http.Request) (*http.Response, error) {
 func (c *testCluster) connectRefuters() (service bcrv1connect.RegistryServiceClient, refuters []context.Context) {
 	service = bcrv1connect.NewRegistryServiceClient(contextClient{}, c.GetReplica(1).ClientURL, client.WithDefaults())
 	for index := range burstConnectionCount {
-		transport := &http.Transport{Protocols: new(http.Protocols)}
+		transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		c.t.Cleanup(transport.CloseIdleConnections)
 		refuters = append(refuters, context.WithValue(context.Background(), transportKey{}, transport))

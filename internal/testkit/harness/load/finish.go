@@ -124,7 +124,9 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 func (d *Driver) readFeeds(ctx context.Context, storedIndex int, agedCursor *bcrv1.Cursor) error {
 	readers := slices.Repeat([]feedReader{{liquidationFilterHash: d.plan.GetLiquidationFilter().Hash()}}, len(d.replicas))
 	stored := &readers[storedIndex]
-	stored.decisions = make([]history.Decision, 0, 2*len(d.plan.Claims)+len(d.plan.Transfers)+2*len(d.plan.Accounts))
+	// The margin is for keepers' claims. Growing a slice of gigabytes takes seconds, and a replica disconnects a stalled reader.
+	plannedCount := 2*len(d.plan.Claims) + len(d.plan.Transfers) + 2*len(d.plan.Accounts)
+	stored.decisions = make([]history.Decision, 0, plannedCount+plannedCount/16)
 	var group errgroup.Group
 	for index, target := range d.replicas {
 		group.Go(func() error {
