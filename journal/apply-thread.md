@@ -64,8 +64,9 @@ Alternating runs on 32 quiet cores, in claims a second. v0.3.0 reports only seal
 | `end-to-end`, an earlier comparison | 4,773; 5,454; 5,631 | 5,938; 6,254; 7,259 |
 | `end-to-end`, at cacd48e; the third run did not finish in its time limit | 5,506; 6,707; 6,534 | 6,995; 6,709 |
 
-At 24,000 the generator's limit on calls in flight held it to about 16,000, so these runs show saturation, and not twice the capacity. Both versions had a seal of
+At 24,000 the generator sent only about 16,000 a second, so these runs show saturation, and not twice the capacity. Both versions had a seal of
 nearly 12 s in the third pair at 12,000, which was not explained. Two of the three new runs also took 100 and 240 s longer in all than the old ones, at a point that was not recorded.
+One more run at 24,000, on another machine of the same size, had no such delay, but reached only 12,760 a second, with a slowest seal of 42 s.
 
 `end-to-end` cannot reach 1.5 times by work on the replicas. A claim costs 1,300 µs in the source, 1,200 in the replicas, 770 in the watchers and 440 in the generator.
 

@@ -27,5 +27,7 @@ for the second column.
 | 100 | 1,047; 1,218; 905 | 1,619; 1,815; 1,771 |
 | 10,000 | 1,307; 1,076; 1,032 | 1,479; 1,197; 1,490 |
 
-Most members are in large claims. At 150 members a claim, the second row gives 18 to 69 µs, or 2% to 8% of the 900 µs target. That
-does not show a gain under 3%, so the lanes stay until a capacity run decides.
+Most members are in large claims. At 150 members a claim, the second row gives 18 to 69 µs, or 2% to 8% of the 900 µs target.
+Three alternating runs of `peak.json` at 12,000 claims a second gave less: the replicas used 1,054, 1,056 and 1,059 µs a claim with the lanes, and 1,051, 1,069 and
+1,094 without. That is 1.4%, under the 3% that an optimization must gain. The lanes also hash a block's events for the source, whose share of
+`end-to-end.json` was not measured this way. They should be deleted unless that figure gains 3%.

@@ -1,5 +1,5 @@
 // Package health computes the state of every link from the chain to a verdict, for the status command, the explorer, the
-// alerts and the daemons' readiness. It only observes: no verdict depends on it. See journal/hosts.md.
+// alerts and the daemons' readiness. It only observes: no verdict depends on it. See docs/monitoring.md.
 package health
 
 import (
