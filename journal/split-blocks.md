@@ -50,3 +50,10 @@ checkpoint with about 500,000 matches is near the default `max_lag` of 10 s. A l
 the seals would need the registry to accept the claims of a series out of order, and was not tried: 32 Ethereum blocks of 60M gas hold about 116,000 such liquidations.
 
 A cluster of v0.3.0 that had skipped a block of 2,500 liquidations was restarted with the new binary. Its keepers claimed the block without any command, and the last of its wallets was `EVENTS_FOUND`.
+
+## Without enough processor time
+
+The test with 20 blocks failed twice while other packages' race runs saturated the machine. In the second failure, the surviving keeper claimed 11 blocks in 13 s, while one
+arrived each second. It fell over 10 s behind, and 352,001 wallets were `UNKNOWN` with `TAIL_UNCLAIMED`, as P6 requires. No alert was lost. The registry twice refused the short last claim
+of an outdated range, and the keeper then counted again; the time that this cost was not measured. The test's limits and load are unchanged, and CI now runs it alone under the race detector.
+So "no interruption" holds only while a keeper has the processor time for the chain's event rate.
