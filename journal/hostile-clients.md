@@ -152,3 +152,11 @@ All completed runs after these changes, on 32 shared cores. No false claim becam
 
 `refutation-bursts` passes on v0.2.0, with a winners' p99 of 193 ms, and so did the benchmark while it spread its connections over five replicas. The failure
 needs them on one replica, where every client of that release started. There the p99 is now 464 to 637 ms, with everything on one VM of 8 cores.
+
+## Bursts on a quiet machine
+
+Six runs of `refutation-bursts` alternated with v0.3.0 on 32 cores. The winners' p99 was 149 to 252 ms, against 194 to 297, and the losers' 256 to 322 ms, against 280 to 450.
+In one profiled run, a typical burst had a p99 of 130 ms, and the generator's delay before sending one of 80 ms. The first burst, which opens the connections, took 291 ms.
+
+In `BenchmarkRefutationBurst`, 89% of the mutex wait was in `sync.Pool`, since each of its 280 Connect clients had a pool. It now has one client with 280 connections.
+The p99 went from between 385 and 500 ms to between 317 and 383, in longer runs, and that is no gain of the server. `GOGC=1000` did not help on a busy machine.

@@ -47,10 +47,10 @@ func TestOneHostsLargeEvaluationsStarveNoOtherVerdict(t *testing.T) {
 		var flood sync.WaitGroup
 		defer flood.Wait()
 		for port := range 500 {
-			flood.Go(func() { measureVerdict(fmt.Sprint("stranger:", port), "/large") })
+			flood.Go(func() { measureVerdict(fmt.Sprint("otherHost:", port), "/large") })
 		}
 		synctest.Wait()
-		require.Zero(t, measureVerdict("stranger:1", "/small"))
+		require.Zero(t, measureVerdict("otherHost:1", "/small"))
 		require.LessOrEqual(t, measureVerdict("lender:1", "/large"), 3*evaluationTime)
 	})
 }
