@@ -15,7 +15,7 @@ import (
 const (
 	// formatVersion is the version of the keys, the values and the snapshot stream. Each state of an
 	// earlier version is also a valid one of formatVersion, but its release would misread the newer one.
-	formatVersion       = 3
+	formatVersion       = 4
 	oldestFormatVersion = 1
 
 	generationPrefix  = "generation-"

@@ -114,7 +114,7 @@ func TestCrashDuringTheFormatUpgradeLosesNothing(t *testing.T) {
 	state.Restart(func() {
 		removeFingerprint(t, state)
 		for _, prefix := range []string{"/data/state/", "/data/state/marker.current.000001."} {
-			require.NoError(t, fs.Rename(prefix+"generation-1-format-3", prefix+"generation-1-format-1"))
+			require.NoError(t, fs.Rename(prefix+"generation-1-format-4", prefix+"generation-1-format-1"))
 		}
 		require.NoError(t, filesystem.SyncDirectory(fs.OpenDir, state.Config.Directory))
 		state.Config.FS = interceptWrites(fs, func() error {
