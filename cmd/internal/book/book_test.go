@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -40,6 +41,10 @@ func TestReadFindsTheWalletOfEveryRow(t *testing.T) {
 		"semicolons":               {"sep=;\r\nSumme;Konto\r\n1,5;$1\r\n", "", "3:1"},
 		"tabs and empty cells":     {"id\tnote\twallet\n1\t\t$1\n", "", "2:1"},
 		"carriage returns":         {"wallet,id\r$1,1\r$2,2\r", "", "2:1 3:2"},
+		"mixed line endings":       {"id,note,wallet\r1,\"a\nb\",$1\r2,c,$2\r\n3,d,$3\n", "", "2:1 4:2 5:3"},
+		"trailing delimiters":      {"id,wallet\n1,$1,\n2,$2,,\n", "", "2:1 3:2"},
+		"title with a role":        {"Lender's book,\nid,Address (ETH)\n1,$1\n", "", "3:1"},
+		"beside a co-borrower":     {"Borrower wallet,Co-borrower wallet\n$1,$2\n", "", "2:1"},
 		"quotes and padding":       {"note,wallet\n\"a,\nb\", \"$1\"\nc,\u00a0'$2\u200b \n", "", "2:1 4:2"},
 		"wallet among tokens":      {"Token,Borrower Address\n$3,$1\n", "", "2:1"},
 		"column by header":         {"from,to\n$1,$2\n", "TO", "2:2"},
@@ -77,7 +82,24 @@ func TestAmbiguousOrMalformedBookIsAnError(t *testing.T) {
 		{"1,,$3\n", "", "choose one with --column"},
 		{"Loan,Customer,Backup\n1,,$3\n", "", `columns 2 ("Customer"), 3 ("Backup") can all hold addresses`},
 		{"Loan,Customer,Guarantor\n1,n/a,$3\n", "", `column 3 ("Guarantor") names a role other than the borrower`},
-		{"Loan,Debtor,Wallet (co-signer)\n1,$1,$3\n", "", `column 3 ("Wallet (co-signer)") names a role other than`},
+		{"Loan,Debtor,Wallet (co-signer)\n1,$1,$3\n", "", `columns 2 ("Debtor"), 3 ("Wallet (co-signer)") can all hold`},
+		{",Borrower,,Guarantor,\nLoan,Name,Address,Name,Wallet\n1,Ann,$1,Bob,$3\n", "", "--column"},
+		{",Borrower,,Guarantor,\nLoan,Name,Address,Name,Wallet\n1,Ann,n/a,Bob,$3\n", "", "names a role other than"},
+		{",Schuldner,Bürge\nLoan,Address,Wallet\n1,$1,$3\n", "", "--column"},
+		{"Loan,Primary borrower wallet,Wallet (co-borrower)\n1,$1,$3\n", "", "--column"},
+		{"Loan,Debtor wallet,Address (token)\n1,$1,$3\n", "", "--column"},
+		{"Loan,Debtor wallet,Address (token)\n1,n/a,$3\n", "", "--column"},
+		{"Loan,Debtor,Wallet\n1,eth:$1,$3\n", "", "--column"},
+		{"Loan,Guaranteed party,Wallet\n1,$1,$3\n", "", "--column"},
+		{"Borrower wallet,Second wallet\n$1,$2\n", "", "--column"},
+		{"Wallet\n$1; $2\n", "", "line 2 has 2 cells, but line 1 has 1"},
+		{"Wallet\n$1; $2\n", "Wallet", "line 2 has 2 cells, but line 1 has 1"},
+		{"Loan,Name,Guarantor,Wallet\n1,Smith, John,$3,$1\n", "Wallet", "line 2 has 5 cells, but line 1 has 4"},
+		{"Loan,Name,Guarantor,Wallet\n1,Smith, John,$3,\n", "", "line 2 has 5 cells"},
+		{"Loan,Name,Wallet,Guarantor\n1,$1,$3\n", "Wallet", "line 2 has 3 cells"},
+		{"Ann,$3,$1\nSmith, John,$3,$2\n", "3", "line 2 has 4 cells"},
+		{"Wallet,Note\n$1,\"\n$2,\"\n", "Wallet", "line 2: a quoted cell"},
+		{"$1 $2\nWallet\n$3\n", "", "line 1 has an address"},
 		{strings.Repeat("1,n/a,$3\n", 1100) + "2,$1,$3\n", "", "line 1101: columns 2"},
 		{"wallet,wallet\n$1,$2\n", "wallet", "have the same header"},
 		{"PK\x03\x04\x14\x00", "", "save its sheet as CSV"},
@@ -94,6 +116,14 @@ func TestHeaderDecidesAboveManyBlankWallets(t *testing.T) {
 	require.Len(t, entries, 1101)
 	require.Equal(t, 1100, slices.IndexFunc(entries, func(entry book.Entry) bool { return entry.Err == nil }))
 	require.Equal(t, common.Address{1}, entries[1100].Wallet)
+}
+
+func TestLineEndingsDoNotDependOnReadBoundaries(t *testing.T) {
+	content := addressExpander.Replace("Wallet\r\n$1\r$2\r\n\r\n$3")
+	entries, err := book.Read(iotest.OneByteReader(strings.NewReader(content)), book.Columns{})
+	require.NoError(t, err)
+	require.Len(t, entries, 3)
+	require.Equal(t, 5, entries[2].Line)
 }
 
 func FuzzRead(f *testing.F) {

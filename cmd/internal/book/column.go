@@ -12,25 +12,42 @@ const (
 	// qualifierWords and addressWords are the words of a header that names the borrower's own wallet.
 	qualifierWords = `eth|ethereum|evm|customer|client|applicant|user|owner|public|id|of`
 	addressWords   = `wallets?|borrower['’]?s?|address(es)?|addr|accounts?`
+	otherRoleWords = `surety|co.?signer|co.?borrower|lender|creditor|liquidator|referrer`
 )
 
 var (
 	// hexCellPattern also matches a damaged address, so that its row is reported and not taken for a header.
 	hexCellPattern = regexp.MustCompile(`^(0[xX]\S{0,50}|[[:xdigit:]]{36,44})$`)
-	// addressHeaderPattern matches "Wallet", "borrower_address" and "Address (ETH)", but not "Guarantor wallet".
-	addressHeaderPattern = regexp.MustCompile(fmt.Sprintf(`(?i)^((%[1]s)[\pZ\s_-]*)*(%[2]s)([\pZ\s_-]*(%[1]s|%[2]s))*[\s:*]*(\(.*\))?$`, qualifierWords, addressWords))
-	walletWordPattern    = regexp.MustCompile(`(?i)wallet`)
+	// addressPattern matches an address anywhere in a text, but not a longer hash.
+	addressPattern = regexp.MustCompile(`0[xX][[:xdigit:]]{40}([[:^xdigit:]]|$)`)
+	// addressHeaderPattern matches "Wallet", "borrower_address" and "Address (ETH)", but not "Guarantor wallet" or "Address (token)".
+	addressHeaderPattern = compileHeaderPattern(addressWords)
+	// otherRoleHeaderPattern matches "Guarantor" and "Wallet (co-signer)", but not "Guaranteed party".
+	otherRoleHeaderPattern = compileHeaderPattern(`(guarantor|` + otherRoleWords + `)['’]?s?`)
+	borrowerWordPattern    = regexp.MustCompile(`(?i)borrower`)
+	walletWordPattern      = regexp.MustCompile(`(?i)wallet`)
 	// preferredHeaderPattern selects one of several columns whose headers match addressHeaderPattern.
 	preferredHeaderPattern = regexp.MustCompile(`(?i)wallet|borrower`)
 	// blankHeaderPattern matches the header of a column that can be the wallets' even if it is blank.
-	blankHeaderPattern = regexp.MustCompile(`(?i)wallet|^(customer|client|applicant|user|owner|debtor|obligor)$`)
+	blankHeaderPattern = regexp.MustCompile(`(?i)^(customer|client|applicant|user|owner|debtor|obligor)$`)
 	// otherRolePattern matches the header of a column that only --column selects.
-	otherRolePattern = regexp.MustCompile(`(?i)guarant|surety|co.?signer|lender|creditor|liquidator|referrer`)
+	otherRolePattern = regexp.MustCompile(`(?i)guarant|` + otherRoleWords)
 	// otherHeaderPattern matches the usual headers of a book's other columns.
 	otherHeaderPattern = regexp.MustCompile(`(?i)^(loan.?)?(loan|id|name|amount|principal|date)$`)
 	placeholderPattern = regexp.MustCompile(`(?i)^(n/?a|tbd|none|null|pending|unknown|missing|[?-]+)$`)
 	numberPattern      = regexp.MustCompile(`^\PL*\d\PL*$`)
 )
+
+// compileHeaderPattern matches a header that has one of requiredWords, and otherwise only qualifierWords and addressWords.
+func compileHeaderPattern(requiredWords string) *regexp.Regexp {
+	const separator = `[\pZ\s_():*-]*`
+	return regexp.MustCompile(fmt.Sprintf(`(?i)^((%[1]s)%[3]s)*(%[2]s)(%[3]s(%[1]s))*%[3]s$`, qualifierWords+"|"+addressWords, requiredWords, separator))
+}
+
+// mentionsWallet also accepts an address within other text.
+func mentionsWallet(cell string) bool {
+	return isWalletLike(cell) || addressPattern.MatchString(cell)
+}
 
 // isWalletLike reports whether a cell holds an address, possibly damaged, or an ENS name.
 func isWalletLike(cell string) bool {
@@ -44,8 +61,13 @@ type layout struct {
 	// firstRow is the index of the first row below the header.
 	firstRow     int
 	walletColumn int
-	// excludedColumns were ruled out only because they have no wallet in the sample. A later one makes the file ambiguous.
-	excludedColumns []int
+	// widthReference is the row that sets the expected number of cells: the header, or else the first row with a wallet.
+	widthReference row
+	// hasOtherRole is set if a header names a role other than the borrower.
+	hasOtherRole bool
+	// isInferred is set without --column. A wallet outside walletColumn and ignoredColumns then makes the file ambiguous.
+	isInferred     bool
+	ignoredColumns []int
 }
 
 // detectLayout returns the layout of a file from its first rows. column is a header, a 1-based number or empty.
@@ -56,13 +78,24 @@ func detectLayout(sample []row, column string) (result layout, err error) {
 	}
 	if headerIndex >= 0 {
 		result.header, result.firstRow = sample[headerIndex], headerIndex+1
+		result.widthReference, result.hasOtherRole = result.header, result.header.countCells(otherRolePattern.MatchString) > 0
+	} else if index := countPreambleRows(sample); index < len(sample) {
+		result.widthReference = sample[index]
 	}
-	if column == "" {
-		err = result.chooseWalletColumn(sample[result.firstRow:])
-	} else {
+	for _, r := range sample[:result.firstRow] {
+		if r.countCells(addressPattern.MatchString) > 0 {
+			return result, fmt.Errorf("line %d has an address, but is not below the header on line %d; move or delete the address", r.line, result.header.line)
+		}
+	}
+	if column != "" {
 		result.walletColumn, err = result.findColumn(column)
+		return result, err
 	}
-	return result, err
+	if err := result.chooseWalletColumn(sample[result.firstRow:]); err != nil {
+		return result, err
+	}
+	result.isInferred, result.ignoredColumns = true, result.listIgnoredColumns()
+	return result, result.checkRole(sample[:result.firstRow])
 }
 
 func parseColumnNumber(text string) (index int, isNumber bool) {
@@ -99,7 +132,7 @@ func (l *layout) chooseWalletColumn(rows []row) error {
 		}
 	}
 	// A column such as "Borrower" or "Account" that has text but no wallets holds labels, unless no other is named.
-	var preferred, named, labelled, unnamed, others []int
+	var preferred, named, labelled, unnamed []int
 	for column := range columnCount {
 		header := l.header.getCell(column)
 		switch isNamed := addressHeaderPattern.MatchString(header); {
@@ -109,40 +142,53 @@ func (l *layout) chooseWalletColumn(rows []row) error {
 			preferred = append(preferred, column)
 		case isNamed:
 			named = append(named, column)
-		case hasWallet[column], !hasText[column] && blankHeaderPattern.MatchString(header),
+		case hasWallet[column], walletWordPattern.MatchString(header), !hasText[column] && blankHeaderPattern.MatchString(header),
 			l.firstRow == 0 && !hasText[column] && column > 0 && hasText[column-1] && slices.Contains(hasText[column:], true):
 			unnamed = append(unnamed, column)
-		default:
-			others = append(others, column)
 		}
 	}
-	for _, tier := range []struct{ candidates, excluded []int }{{preferred, nil}, {named, labelled}, {labelled, nil}, {unnamed, others}} {
-		if len(tier.candidates) > 1 {
-			return l.newAmbiguityError(tier.candidates...)
+	for _, candidates := range [][]int{preferred, named, labelled, unnamed} {
+		if len(candidates) > 1 {
+			return l.newAmbiguityError(candidates...)
 		}
-		if len(tier.candidates) == 1 {
-			l.walletColumn, l.excludedColumns = tier.candidates[0], tier.excluded
-			if otherRolePattern.MatchString(l.header.getCell(l.walletColumn)) {
-				return fmt.Errorf("column %s names a role other than the borrower; choose a column with --column", l.describeColumns(tier.candidates))
-			}
+		if len(candidates) == 1 {
+			l.walletColumn = candidates[0]
 			return nil
 		}
 	}
 	return fmt.Errorf("no cell of the first %d rows holds an address, and no column has the header \"Wallet\"", sampleRowCount)
 }
 
-// checkRow returns an error if r has a wallet in an excluded column.
-func (l *layout) checkRow(r row) error {
-	for _, column := range l.excludedColumns {
-		if column >= len(r.cells) {
-			break
+// listIgnoredColumns returns the columns whose addresses are not the borrower's according to the header: either theirs
+// names another role, or that of walletColumn names the borrower and theirs names neither a borrower nor a wallet.
+func (l *layout) listIgnoredColumns() (columns []int) {
+	namesBorrower := borrowerWordPattern.MatchString(l.header.getCell(l.walletColumn))
+	for column := range l.header.cells {
+		header := l.header.getCell(column)
+		if otherRoleHeaderPattern.MatchString(header) || namesBorrower && header != "" && !preferredHeaderPattern.MatchString(header) {
+			columns = append(columns, column)
 		}
-		if isWalletLike(r.getCell(column)) {
-			return fmt.Errorf("line %d: %w", r.line, l.newAmbiguityError(min(column, l.walletColumn), max(column, l.walletColumn)))
+	}
+	return columns
+}
+
+// checkRole returns an error if the header, or a merged cell above it, assigns walletColumn to another role.
+// A merged cell is saved in its first column. A row with text in column 1 alone is a title.
+func (l *layout) checkRole(headerRows []row) error {
+	for _, r := range headerRows {
+		column := l.walletColumn
+		for column > 0 && r.getCell(column) == "" {
+			column--
+		}
+		isTitle := r.line != l.header.line && column == 0 && r.countCells(isFilled) == 1
+		if !isTitle && otherRolePattern.MatchString(r.getCell(column)) {
+			return fmt.Errorf("column %d (%.40q) names a role other than the borrower; choose a column with --column", l.walletColumn+1, r.getCell(column))
 		}
 	}
 	return nil
 }
+
+func isFilled(cell string) bool { return cell != "" }
 
 func (l *layout) newAmbiguityError(columns ...int) error {
 	return fmt.Errorf("columns %s can all hold addresses; choose one with --column", l.describeColumns(columns))
@@ -172,7 +218,7 @@ func countPreambleRows(rows []row) int {
 func findHeader(rows []row) int {
 	headerIndex, maxWidth := -1, 0
 	for i, r := range rows[:countPreambleRows(rows)] {
-		width := r.countCells(func(cell string) bool { return cell != "" })
+		width := r.countCells(isFilled)
 		isNamed := r.countCells(addressHeaderPattern.MatchString) > 0
 		// In a file of one column, a title such as "Wallets" can be directly above the header.
 		followsTitle := isNamed && maxWidth == 1 && headerIndex == i-1

@@ -4,7 +4,6 @@ package book
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"unicode"
 
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
@@ -30,7 +28,7 @@ const (
 )
 
 // delimiterPattern matches a cell that holds an address, and captures the delimiters around it.
-var delimiterPattern = regexp.MustCompile(`(?m)(?:^|([,;\t|]))[\pZ"']*0[xX][[:xdigit:]]{40}[\pZ"']*(?:([,;\t|])|\r|$)`)
+var delimiterPattern = regexp.MustCompile(`(?m)(?:^|([,;\t|]))[\pZ"']*0[xX][[:xdigit:]]{40}[\pZ"']*(?:([,;\t|])|$)`)
 
 // workbookSignatures start a ZIP archive (.xlsx, .ods, .numbers) and a compound file (.xls).
 var workbookSignatures = []string{"PK\x03\x04", "\xd0\xcf\x11\xe0"}
@@ -151,16 +149,12 @@ func Read(input io.Reader, columns Columns) ([]Entry, error) {
 
 // newCSVReader takes as delimiter the character next to the first address.
 func newCSVReader(input io.Reader) (*csv.Reader, error) {
-	buffered := bufio.NewReaderSize(input, sampleSize)
+	buffered := bufio.NewReaderSize(transform.NewReader(input, new(lineEndingNormalizer)), sampleSize)
 	sample, _ := buffered.Peek(sampleSize) // The CSV reader returns a read error again.
 	if slices.Contains(workbookSignatures, string(sample[:min(len(sample), 4)])) {
 		return nil, errors.New("the file is a workbook such as .xlsx, or an archive: save its sheet as CSV, and pass that file")
 	}
-	input = buffered
-	if !bytes.ContainsRune(sample, '\n') {
-		input = transform.NewReader(input, runes.Map(replaceCarriageReturn))
-	}
-	reader := csv.NewReader(input)
+	reader := csv.NewReader(buffered)
 	if match := delimiterPattern.FindSubmatch(sample); match != nil {
 		reader.Comma = rune(slices.Concat(match[1], match[2], []byte{','})[0])
 	}
@@ -168,12 +162,25 @@ func newCSVReader(input io.Reader) (*csv.Reader, error) {
 	return reader, nil
 }
 
-// replaceCarriageReturn converts the line endings of Excel's "CSV (Macintosh)" format.
-func replaceCarriageReturn(character rune) rune {
-	if character == '\r' {
-		return '\n'
+// lineEndingNormalizer converts CRLF, and the CR of Excel's "CSV (Macintosh)" format, to LF.
+type lineEndingNormalizer struct{ previous byte }
+
+func (n *lineEndingNormalizer) Reset() { n.previous = 0 }
+
+func (n *lineEndingNormalizer) Transform(output, input []byte, _ bool) (writtenCount, readCount int, _ error) {
+	for i, character := range input {
+		if writtenCount == len(output) {
+			return writtenCount, i, transform.ErrShortDst
+		}
+		if output[writtenCount] = character; character == '\r' {
+			output[writtenCount] = '\n'
+		}
+		if character != '\n' || n.previous != '\r' {
+			writtenCount++
+		}
+		n.previous = character
 	}
-	return character
+	return writtenCount, len(input), nil
 }
 
 // readRows returns the next sampleRowCount rows that are not blank, or fewer at the end of the file.
