@@ -3858,13 +3858,16 @@ type VerdictChange struct {
 	// and after a restore. Cursors have no order.
 	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// These are as in Verdict.
-	Kind          VerdictKind   `protobuf:"varint,3,opt,name=kind,proto3,enum=bcr.v1.VerdictKind" json:"kind,omitempty"`
-	Reason        VerdictReason `protobuf:"varint,4,opt,name=reason,proto3,enum=bcr.v1.VerdictReason" json:"reason,omitempty"`
-	Remedy        string        `protobuf:"bytes,5,opt,name=remedy,proto3" json:"remedy,omitempty"`
-	Event         *Event        `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
-	EventClaimId  string        `protobuf:"bytes,7,opt,name=event_claim_id,json=eventClaimId,proto3" json:"event_claim_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind         VerdictKind   `protobuf:"varint,3,opt,name=kind,proto3,enum=bcr.v1.VerdictKind" json:"kind,omitempty"`
+	Reason       VerdictReason `protobuf:"varint,4,opt,name=reason,proto3,enum=bcr.v1.VerdictReason" json:"reason,omitempty"`
+	Remedy       string        `protobuf:"bytes,5,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	Event        *Event        `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
+	EventClaimId string        `protobuf:"bytes,7,opt,name=event_claim_id,json=eventClaimId,proto3" json:"event_claim_id,omitempty"`
+	// Set with TAIL_UNCLAIMED or TAIL_UNSWEPT if the active series do not claim every term of the first missing block. The change
+	// is then about these wallets' own claims, and is no outage of the book.
+	NeedsWalletClaim bool `protobuf:"varint,8,opt,name=needs_wallet_claim,json=needsWalletClaim,proto3" json:"needs_wallet_claim,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VerdictChange) Reset() {
@@ -3944,6 +3947,13 @@ func (x *VerdictChange) GetEventClaimId() string {
 		return x.EventClaimId
 	}
 	return ""
+}
+
+func (x *VerdictChange) GetNeedsWalletClaim() bool {
+	if x != nil {
+		return x.NeedsWalletClaim
+	}
+	return false
 }
 
 // StreamVerdictsResponse follows a linearizable read, and is sent about every 250 ms, if need be without changes. If the
@@ -4847,7 +4857,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x15StreamVerdictsRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12&\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
-	"\acursors\x18\x03 \x03(\x04R\acursors\"\xfc\x01\n" +
+	"\acursors\x18\x03 \x03(\x04R\acursors\"\xaa\x02\n" +
 	"\rVerdictChange\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12'\n" +
@@ -4855,7 +4865,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\x0e2\x15.bcr.v1.VerdictReasonR\x06reason\x12\x16\n" +
 	"\x06remedy\x18\x05 \x01(\tR\x06remedy\x12#\n" +
 	"\x05event\x18\x06 \x01(\v2\r.bcr.v1.EventR\x05event\x12$\n" +
-	"\x0eevent_claim_id\x18\a \x01(\tR\feventClaimId\"\xb8\x01\n" +
+	"\x0eevent_claim_id\x18\a \x01(\tR\feventClaimId\x12,\n" +
+	"\x12needs_wallet_claim\x18\b \x01(\bR\x10needsWalletClaim\"\xb8\x01\n" +
 	"\x16StreamVerdictsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12/\n" +
