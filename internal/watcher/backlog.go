@@ -46,6 +46,8 @@ type backlog struct {
 	refuted map[uint64]bool
 	// deferred contains the claims that were skipped or did not fit, and that must be read from the feed again.
 	deferred sequenceRange
+	// No settled claim before startSequence needs work.
+	startSequence uint64
 
 	// The position of the feed.
 	registryEpoch, received, commitIndex, clockMs uint64
@@ -55,6 +57,7 @@ func newBacklog(start cursor) *backlog {
 	return &backlog{
 		tasks: map[*task]struct{}{}, refutations: map[uint64]*task{}, refuted: map[uint64]bool{},
 		registryEpoch: start.RegistryEpoch, received: start.OpenSequence, deferred: sequenceRange{start.Sequence, start.OpenSequence},
+		startSequence: start.Sequence,
 	}
 }
 
@@ -107,7 +110,7 @@ type backlogSummary struct {
 }
 
 func (b *backlog) getSummary() backlogSummary {
-	summary := backlogSummary{cursor: cursor{b.registryEpoch, b.received, b.received}, remainingMs: math.Inf(1)}
+	summary := backlogSummary{cursor: cursor{b.registryEpoch, max(b.received, b.startSequence), b.received}, remainingMs: math.Inf(1)}
 	if !b.deferred.isEmpty() {
 		summary.Sequence = b.deferred.first
 	}

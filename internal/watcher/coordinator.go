@@ -107,8 +107,8 @@ func (c *coordinator) publishWatermark() {
 }
 
 func (c *coordinator) receiveMessage(message feedMessage) {
-	if firstSequence := message.GetNextSequence() - uint64(len(message.filters)); c.received != 0 && !c.sweeper.isSeries {
-		c.deferred.includeRange(sequenceRange{c.received, firstSequence})
+	if c.received != 0 && !c.sweeper.isSeries {
+		c.deferred.includeRange(sequenceRange{max(c.received, c.startSequence), message.getFirstSequence()})
 	}
 	c.registryEpoch, c.received = message.GetRegistryEpoch(), message.GetNextSequence()
 	c.commitIndex, c.clockMs = max(c.commitIndex, message.GetCommitIndex()), max(c.clockMs, message.GetClockMs())
@@ -133,7 +133,8 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 
 func (c *coordinator) completeTask(completed *task, result outcome) {
 	c.runningCounts[completed.kind]--
-	if completed.kind.isRefutation() && result.err == nil {
+	isSettlement := completed.kind.isRefutation() && result.err == nil && !result.isComplete
+	if isSettlement {
 		c.endOutage()
 		c.pacer.recordResult(completed.claims[0], result.isWon)
 	}
@@ -146,7 +147,7 @@ func (c *coordinator) completeTask(completed *task, result outcome) {
 	}
 	c.removeTask(completed)
 	c.deferred.includeRange(result.unread)
-	if completed.kind.isRefutation() {
+	if isSettlement {
 		c.scheduleEvidence(completed.claims[0], result.status)
 	}
 	if result.successor != nil {

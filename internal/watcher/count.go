@@ -92,7 +92,7 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 	for i, checked := range checker.checkClaims(ctx, batch.claims) {
 		switch sealed := &batch.claims[i]; {
 		case checked.surplus > 0:
-			if sealed.surplus = checked.surplus; sealed.needsEvidence() {
+			if sealed.surplus, sealed.isCounted = checked.surplus, checked.isCounted; sealed.needsEvidence() {
 				result.disputed = append(result.disputed, *sealed)
 			}
 		case !checked.isComplete || checked.undercountingIndex != nil:
@@ -100,6 +100,13 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 		}
 	}
 	return unchecked, failures
+}
+
+// recountClaim counts a disputed claim again, because the count that disputed it may have been wrong.
+func (s *sweeper) recountClaim(ctx context.Context, disputed sealedClaim) checkResult {
+	checker := s.Indexes.takeChecker(s.Genesis.Source.ID, s.Key != nil)
+	defer checker.returnToPool()
+	return checker.checkClaims(ctx, []sealedClaim{disputed})[0]
 }
 
 // countCheckedClaims counts each claim once, although both sweepers check a series claim.

@@ -3,7 +3,9 @@ package watcher
 import (
 	"context"
 	"errors"
+	"slices"
 
+	"github.com/wuyan-lending/bcr/internal/index"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -15,7 +17,7 @@ const maxSeriesEvidence = 256
 // can change a verdict. A refutation records one omission.
 func (c *sealedClaim) needsEvidence() bool {
 	if c.status == statusRefuted {
-		return c.surplus > 1
+		return c.surplus > 1 || !c.isCounted
 	}
 	return c.status != statusVoid
 }
@@ -25,6 +27,12 @@ func (s *sweeper) submitEvidence(ctx context.Context, evidence *task) outcome {
 		return outcome{err: err}
 	}
 	defer s.Indexes.evidenceSlots.Release(1)
+	if stored := &evidence.claims[0]; !stored.isCounted {
+		checked := s.recountClaim(ctx, *stored)
+		if stored.surplus, stored.isCounted = checked.surplus, checked.isCounted; checked.isComplete && checked.surplus == 0 {
+			return outcome{}
+		}
+	}
 	disputed := evidence.claims[0]
 	finder, err := s.newOmissionFinder(ctx, disputed)
 	if err != nil {
@@ -42,6 +50,13 @@ func (s *sweeper) submitEvidence(ctx context.Context, evidence *task) outcome {
 	case disputed.HasSubject || disputed.status != statusRefuted:
 		err = finder.submitLatestOfEachTerm(ctx)
 	}
+	if errors.Is(err, errNoSurplus) {
+		err = nil
+	}
+	if err == nil && !disputed.isCounted && disputed.needsEvidence() {
+		err = errors.New("the first index has not counted the claim")
+	}
+	evidence.claims[0].isCounted = false // A retry counts again.
 	return outcome{err: err}
 }
 
@@ -72,13 +87,41 @@ func (f *omissionFinder) submitLatestOfEachTerm(ctx context.Context) error {
 		return err
 	}
 	heights, err := f.findLatestHeightOfEachTerm(ctx)
-	delete(heights, getPosition(proofs[0]).Height)
+	if err != nil {
+		return err
+	}
 	for height := range heights {
-		if proofs, err = f.proveBlock(ctx, height); err == nil {
-			err = f.submitProofs(ctx, proofs)
+		if err := f.submitLatestInBlock(ctx, height, height == getPosition(proofs[0]).Height); err != nil {
+			return err
 		}
-		if err != nil {
-			break
+	}
+	return nil
+}
+
+// submitLatestInBlock stores the last event of each term at height, unless it is a member. wasProved reports that a
+// source's answer for that block is stored. An answer can lack a term, so if a surplus remains, the block itself decides.
+func (f *omissionFinder) submitLatestInBlock(ctx context.Context, height uint64, wasProved bool) error {
+	if hasSurplus, err := f.hasSurplusAt(ctx, height); err != nil || !hasSurplus {
+		return err
+	}
+	if !wasProved {
+		if proofs, err := f.proveBlock(ctx, height, index.ListLogIndexes(f.excluded, height)); err == nil {
+			if err := f.submitProofs(ctx, proofs); err != nil {
+				return err
+			}
+		}
+		return f.submitLatestInBlock(ctx, height, true)
+	}
+	matches, err := f.readMatches(ctx, height)
+	for err == nil {
+		missing := f.listOmitted(height, matches.lastOfEachTerm)
+		if len(missing) == 0 {
+			return nil
+		}
+		others := slices.DeleteFunc(slices.Clone(matches.all), func(logIndex uint32) bool { return slices.Contains(missing, logIndex) })
+		var proofs []*bcrv1.EventProof
+		if proofs, err = f.proveBlock(ctx, height, others); err == nil {
+			err = f.submitProofs(ctx, proofs)
 		}
 	}
 	return err

@@ -40,13 +40,26 @@ type fakeIndex struct {
 	headHeight    atomic.Uint64
 	// scopeLatency is the time to count one scope.
 	scopeLatency time.Duration
+	// inventedHeight, unless 0, is the height of an event that the chain does not have.
+	inventedHeight atomic.Uint64
+	isSilent       atomic.Bool
 }
 
 func (f *fakeIndex) scanPositions(scope claim.Scope) []ledger.Position {
-	return slices.DeleteFunc(scanChain(f.chain, scope), func(position ledger.Position) bool { return position.Height == f.missingHeight })
+	positions := scanChain(f.chain, scope)
+	if height := f.inventedHeight.Load(); scope.ContainsPosition(height, 0) {
+		positions = append(positions, ledger.Position{Height: height})
+		slices.SortFunc(positions, ledger.Position.Compare)
+	}
+	return slices.DeleteFunc(positions, func(position ledger.Position) bool { return position.Height == f.missingHeight })
 }
 
-func (f *fakeIndex) CountEvents(_ context.Context, scopes []claim.Scope, results []index.CountResult) {
+func (f *fakeIndex) CountEvents(ctx context.Context, scopes []claim.Scope, results []index.CountResult) {
+	if f.isSilent.Load() {
+		<-ctx.Done()
+		copy(results, slices.Repeat([]index.CountResult{{Err: ctx.Err()}}, len(results)))
+		return
+	}
 	time.Sleep(f.scopeLatency * time.Duration(len(scopes)))
 	for i, scope := range scopes {
 		results[i] = index.CountResult{Count: uint64(len(f.scanPositions(scope)))}
@@ -56,11 +69,16 @@ func (f *fakeIndex) CountEvents(_ context.Context, scopes []claim.Scope, results
 	}
 }
 
-// ListHeights relies on one event per block.
 func (f *fakeIndex) ListHeights(_ context.Context, scope claim.Scope, limit index.Limit) ([]index.HeightCount, error) {
+	if scope.ThroughHeight > f.headHeight.Load() {
+		return nil, apierror.New(apierror.RangeNotCovered, "past the head")
+	}
 	var heights []index.HeightCount
 	for _, position := range f.scanPositions(scope) {
-		heights = append(heights, index.HeightCount{Height: position.Height, Count: 1})
+		if len(heights) == 0 || heights[len(heights)-1].Height != position.Height {
+			heights = append(heights, index.HeightCount{Height: position.Height})
+		}
+		heights[len(heights)-1].Count++
 	}
 	return heights[max(0, len(heights)-int(limit.EventCount)):], nil
 }
@@ -72,6 +90,24 @@ type fakeSource struct {
 	requestCount  atomic.Int64
 	// latestOnlyCount counts the requests with latest_only.
 	latestOnlyCount atomic.Int64
+	// editProofs, unless nil, replaces each answer.
+	editProofs func([]*bcrv1.EventProof) []*bcrv1.EventProof
+}
+
+// GetHeaders serves one height.
+func (f *fakeSource) GetHeaders(_ context.Context, request *bcrv1.GetHeadersRequest) (*bcrv1.GetHeadersResponse, error) {
+	if f.isWithholding.Load() {
+		return nil, apierror.New(apierror.Unavailable, "withheld")
+	}
+	chunk, err := f.chain.Source.BuildHeaderChunk(f.chain, []ledger.Header{f.chain.Header(request.GetFromHeight())}, request.GetCheckpointHeight())
+	return &bcrv1.GetHeadersResponse{Chunk: chunk}, err
+}
+
+// GetBlocks serves one height.
+func (f *fakeSource) GetBlocks(_ context.Context, request *bcrv1.GetBlocksRequest) (*bcrv1.GetBlocksResponse, error) {
+	var block ledger.Block
+	err := f.chain.ReadBlock(request.GetFromHeight(), &block)
+	return &bcrv1.GetBlocksResponse{Blocks: [][]byte{block.AppendPacked(nil)}}, err
 }
 
 func (f *fakeSource) ProveEvents(_ context.Context, request *bcrv1.ProveEventsRequest) (*bcrv1.ProveEventsResponse, error) {
@@ -87,6 +123,9 @@ func (f *fakeSource) ProveEvents(_ context.Context, request *bcrv1.ProveEventsRe
 		if !slices.Contains(request.GetExcludedLogIndexes(), position.LogIndex) {
 			response.Proofs = append(response.Proofs, f.chain.ProveEvent(position, request.GetCheckpointHeight()).ToProto())
 		}
+	}
+	if f.editProofs != nil {
+		response.Proofs = f.editProofs(response.GetProofs())
 	}
 	return response, nil
 }
@@ -116,6 +155,7 @@ type fakeRegistry struct {
 	claims                            []fakeClaim
 	refuted                           []uint64
 	evidenceHeights                   []uint64
+	evidencePositions                 []ledger.Position
 	watermark                         uint64
 	seriesWatermark                   uint64
 	startSequence, oldestOpenSequence uint64
@@ -227,6 +267,7 @@ func (f *fakeRegistry) SubmitEvidence(_ context.Context, request *bcrv1.SubmitEv
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.evidenceHeights = append(f.evidenceHeights, request.GetProof().GetEvent().GetPosition().GetHeight())
+	f.evidencePositions = append(f.evidencePositions, ledger.PositionFromProto(request.GetProof().GetEvent().GetPosition()))
 	return &bcrv1.SubmitEvidenceResponse{}, nil
 }
 

@@ -22,11 +22,16 @@ func (s *sweeper) followFeed(ctx context.Context, start cursor, messages chan<- 
 				RegistryEpoch: start.RegistryEpoch, FromSequence: start.OpenSequence, SeriesOnly: s.isSeries, SkipSettled: true,
 			}
 			err = s.Registry.FollowSweep(ctx, request, func(response *bcrv1.StreamSweepResponse) error {
-				s.recordResponse()
 				message, err := s.prepareMessage(response, filters)
 				if err != nil {
 					return err
 				}
+				// The oldest open claim changes, so the file must name it before the watcher is ready. No other
+				// goroutine writes the file until the coordinator has a message.
+				if start.OpenSequence == 0 && !s.isSeries {
+					s.saveCursor(cursor{response.GetRegistryEpoch(), message.getFirstSequence(), message.getFirstSequence()})
+				}
+				s.recordResponse()
 				start.RegistryEpoch, start.OpenSequence = response.GetRegistryEpoch(), response.GetNextSequence()
 				select {
 				case messages <- message:

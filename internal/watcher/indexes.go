@@ -47,6 +47,9 @@ type namedIndex struct {
 	isPaused atomic.Bool
 }
 
+// isSkipped reports whether the index is paused, unless no other index can replace it.
+func (n *namedIndex) isSkipped(isRequired bool) bool { return !isRequired && n.isPaused.Load() }
+
 // Add adds an index. name identifies it in errors.
 func (s *IndexSet) Add(name string, added index.Index) {
 	s.indexes = append(s.indexes, &namedIndex{Monitor: index.Monitor{Index: added}, name: name})
@@ -85,6 +88,8 @@ func (s *IndexSet) CheckTrusted(ctx context.Context) error {
 type checkResult struct {
 	// isComplete reports that an index that is not faulty counted exactly the members.
 	isComplete bool
+	// isCounted reports that an index that can pass claims has counted, so that surplus is not too low.
+	isCounted bool
 	// surplus is the largest excess of a count over the member count.
 	surplus uint64
 	// undercountingIndex is not yet marked faulty, but counted fewer events than the claim has members.
@@ -102,6 +107,7 @@ var errFaultyIndex = errors.New("the index is faulty")
 
 func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed *sealedClaim, canPass bool) {
 	expectedCount, err := sealed.getExpectedCount()
+	r.isCounted = r.isCounted || canPass && err == nil && count.Err == nil && count.AttestorEpoch >= sealed.unfreezeEpoch && !source.isFaulty.Load()
 	switch {
 	case err != nil:
 		r.err = err
@@ -158,7 +164,7 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []check
 		c.scopes[i].FromLogIndex, c.scopes[i].EndLogIndex = 0, 0 // See getExpectedCount.
 	}
 	for position, source := range c.indexes {
-		if source.isPaused.Load() {
+		if source.isSkipped(position == 0 && c.isSigning) {
 			continue
 		}
 		c.countEvents(ctx, source)

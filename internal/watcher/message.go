@@ -28,7 +28,9 @@ type sealedClaim struct {
 	unfreezeEpoch uint64
 	// surplus is the excess of an index's count over the member count.
 	surplus uint64
-	status  bcrv1.ClaimStatus
+	// isCounted is that of the checkResult from which surplus came.
+	isCounted bool
+	status    bcrv1.ClaimStatus
 	// isAssigned reports that the replica sent the claim to this watcher first.
 	isAssigned bool
 	// split is set once the watcher has begun to read the blocks in which the claim begins or ends.
@@ -62,6 +64,9 @@ type feedMessage struct {
 	filters []*claim.Filter
 	tasks   []*task
 }
+
+// getFirstSequence returns the sequence of the first record, or else of the next claim. It is not for a series feed.
+func (m *feedMessage) getFirstSequence() uint64 { return m.GetNextSequence() - uint64(len(m.filters)) }
 
 // appendClaims appends the claims of the message's records from firstIndex on.
 func (m *feedMessage) appendClaims(claims []sealedClaim, records []claim.SweepRecord, firstIndex int) []sealedClaim {

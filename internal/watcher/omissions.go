@@ -5,16 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-var errUnprovenSurplus = errors.New("no source proves an event that the index counts")
+var (
+	errUnprovenSurplus = errors.New("no source proves an event that the index counts")
+	errNoSurplus       = errors.New("no index lists a further event that the attested blocks have")
+	errPausedIndex     = errors.New("the index is paused after a timeout")
+)
 
 // omissionFinder locates one claim's omissions in the watcher's indexes, and has the sources prove them.
 type omissionFinder struct {
@@ -68,55 +70,83 @@ func (f *omissionFinder) excludePosition(position ledger.Position) {
 	}
 }
 
-// proveLatestOmissions returns at least one proof, from the latest block in which an index has a surplus.
+// proveLatestOmissions returns at least one proof, from the latest block in which an index has a surplus. The error is
+// errNoSurplus if the first index has none, and each other one has none or names a block without an omission.
 func (f *omissionFinder) proveLatestOmissions(ctx context.Context) ([]*bcrv1.EventProof, error) {
-	splitBlocks, err := f.countSplitBlocks(ctx, f.scope, f.checkpoint)
-	if err != nil {
-		return nil, err
-	}
-	failure := errUnprovenSurplus
-	for _, candidate := range f.Indexes.indexes {
-		if candidate.isPaused.Load() {
+	failure := errNoSurplus
+	for position, candidate := range f.Indexes.indexes {
+		if candidate.isSkipped(f.isRequiredIndex(position)) {
+			failure = errPausedIndex
 			continue
 		}
-		queryCtx, cancel := context.WithTimeout(ctx, queryTimeout)
-		height, found, err := index.FindLatestSurplus(queryCtx, candidate, f.scope, splitBlocks, f.excluded)
-		cancel()
-		var proofs []*bcrv1.EventProof
+		height, found, err := f.findLatestSurplus(ctx, candidate, f.scope)
 		if found {
-			proofs, err = f.proveBlock(ctx, height)
-		}
-		if len(proofs) > 0 {
-			return proofs, nil
+			var proofs []*bcrv1.EventProof
+			if proofs, err = f.proveBlock(ctx, height, index.ListLogIndexes(f.excluded, height)); err == nil {
+				return proofs, nil
+			}
+			if errors.Is(err, errUnprovenSurplus) {
+				f.metrics.indexFaults.Inc()
+			}
+			if position > 0 && f.isBlockComplete(ctx, height) {
+				continue
+			}
 		}
 		if err != nil {
 			failure = err
 		}
 	}
-	if errors.Is(failure, errUnprovenSurplus) {
-		f.metrics.indexFaults.Inc()
-	}
 	return nil, failure
 }
 
-// findLatestHeightOfEachTerm returns the set of the heights of each term's latest event. It fails if no index answers.
-func (f *omissionFinder) findLatestHeightOfEachTerm(ctx context.Context) (map[uint64]bool, error) {
-	heights := map[uint64]bool{}
+// isRequiredIndex reports whether the index at position is the only one that the watcher trusts to be complete.
+func (w *Watcher) isRequiredIndex(position int) bool { return position == 0 && w.Key != nil }
+
+func (f *omissionFinder) findLatestSurplus(ctx context.Context, source index.Index, scope claim.Scope) (height uint64, found bool, err error) {
+	splitBlocks, err := f.countSplitBlocks(ctx, scope, f.checkpoint)
+	if err != nil {
+		return 0, false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return index.FindLatestSurplus(ctx, source, scope, splitBlocks, f.excluded)
+}
+
+// queryIndexes calls query for each index. It fails if no index answers, or a required one does not.
+func (f *omissionFinder) queryIndexes(query func(index.Index) error) error {
 	var errs []error
-	for _, candidate := range f.Indexes.indexes {
-		if err := f.addLatestHeights(ctx, candidate, heights); err != nil {
-			errs = append(errs, fmt.Errorf("index %s: %w", candidate.name, err))
+	for position, candidate := range f.Indexes.indexes {
+		err := errPausedIndex
+		if !candidate.isSkipped(f.isRequiredIndex(position)) {
+			err = query(candidate)
+		}
+		if err == nil {
+			continue
+		}
+		if errs = append(errs, fmt.Errorf("index %s: %w", candidate.name, err)); f.isRequiredIndex(position) || len(errs) == len(f.Indexes.indexes) {
+			return errors.Join(errs...)
 		}
 	}
-	if len(errs) == len(f.Indexes.indexes) {
-		return nil, errors.Join(errs...)
-	}
-	return heights, nil
+	return nil
+}
+
+// hasSurplusAt reports whether an index has more events at height than are members or stored omissions.
+func (f *omissionFinder) hasSurplusAt(ctx context.Context, height uint64) (hasSurplus bool, err error) {
+	err = f.queryIndexes(func(source index.Index) error {
+		_, found, err := f.findLatestSurplus(ctx, source, f.scope.SelectHeights(height, height))
+		hasSurplus = hasSurplus || found
+		return err
+	})
+	return hasSurplus, err
+}
+
+// findLatestHeightOfEachTerm returns the set of the heights of each term's latest event.
+func (f *omissionFinder) findLatestHeightOfEachTerm(ctx context.Context) (map[uint64]bool, error) {
+	heights := map[uint64]bool{}
+	return heights, f.queryIndexes(func(source index.Index) error { return f.addLatestHeights(ctx, source, heights) })
 }
 
 func (f *omissionFinder) addLatestHeights(ctx context.Context, source index.Index, heights map[uint64]bool) error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
 	terms := f.scope.Filter.Terms()
 	scopes := make([]claim.Scope, len(terms))
 	for i := range terms {
@@ -128,12 +158,16 @@ func (f *omissionFinder) addLatestHeights(ctx context.Context, source index.Inde
 		scopes[i].Filter = filter
 	}
 	counts := make([]index.CountResult, len(scopes))
-	source.CountEvents(ctx, scopes, counts)
+	countCtx, cancel := context.WithTimeout(ctx, queryTimeout)
+	source.CountEvents(countCtx, scopes, counts)
+	cancel()
 	for i, count := range counts {
 		if count.Err == nil && count.Count == 0 {
 			continue
 		}
-		latest, err := source.ListHeights(ctx, scopes[i], index.Limit{EventCount: 1, Latest: true})
+		listCtx, cancel := context.WithTimeout(ctx, queryTimeout)
+		latest, err := source.ListHeights(listCtx, scopes[i], index.Limit{EventCount: 1, Latest: true})
+		cancel()
 		if err != nil {
 			return err
 		}
@@ -142,34 +176,4 @@ func (f *omissionFinder) addLatestHeights(ctx context.Context, source index.Inde
 		}
 	}
 	return nil
-}
-
-// proveBlock returns verified proofs of omissions at height, from the first source that has any. It returns
-// none if every source says that there is none.
-func (f *omissionFinder) proveBlock(ctx context.Context, height uint64) ([]*bcrv1.EventProof, error) {
-	scope := f.scope.SelectHeights(height, height)
-	request := &bcrv1.ProveEventsRequest{
-		Scope:              scope.ToEncodedProto(),
-		CheckpointHeight:   f.checkpoint.Height,
-		ExcludedLogIndexes: index.ListLogIndexes(f.excluded, height),
-		LatestOnly:         f.isLatestOnly,
-	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	var denialCount atomic.Int64
-	proofs, _, err := client.CallSources(ctx, f.sourceSet, 1, func(ctx context.Context, source client.Source) ([]*bcrv1.EventProof, error) {
-		response, err := source.ProveEvents(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if len(response.GetProofs()) == 0 {
-			denialCount.Add(1)
-			return nil, errors.New("the source finds no omission")
-		}
-		return response.GetProofs(), f.scope.VerifyOmissions(f.Genesis.Source, f.checkpoint, f.positions, response.GetProofs())
-	})
-	if denialCount.Load() == int64(len(f.Sources)) {
-		return nil, nil
-	}
-	return proofs, err
 }

@@ -12,8 +12,8 @@ import (
 
 var errNoQuorum = errors.New("no replica with a quorum answers")
 
-// refuteClaim succeeds once the claim is settled. A surplus that cannot be proven is never taken for a complete
-// claim, since the source may be withholding the proof.
+// refuteClaim succeeds once the claim is settled, or every surplus is withdrawn or disproved. A surplus that cannot be
+// proven is never taken for a complete claim, since the source may be withholding the proof.
 func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
 	finder, err := s.newOmissionFinder(ctx, refutation.claims[0])
 	if err != nil {
@@ -25,6 +25,10 @@ func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
 	finder.isLatestOnly = true
 	proofs, err := finder.proveLatestOmissions(ctx)
 	if err != nil {
+		checked := s.recountClaim(ctx, refutation.claims[0])
+		if checked.isComplete && (checked.surplus == 0 || errors.Is(err, errNoSurplus)) {
+			return outcome{isComplete: true}
+		}
 		return outcome{err: err}
 	}
 	_, err = s.Registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: finder.claimID, Payee: hexfield.FormatAddress(s.Payee), Proof: proofs[0]})

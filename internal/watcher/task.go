@@ -77,6 +77,8 @@ type outcome struct {
 	// status is how the claim of a refutation is settled, and isWon whether this watcher refuted it.
 	status bcrv1.ClaimStatus
 	isWon  bool
+	// isComplete ends a refutation whose claim has no surplus after all.
+	isComplete bool
 	// unread is the part of a range of deferred claims that the task did not read.
 	unread sequenceRange
 }

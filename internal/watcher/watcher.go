@@ -17,7 +17,6 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
-	"github.com/wuyan-lending/bcr/internal/base/statefile"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -73,9 +72,9 @@ func New(config Config) *Watcher {
 // Run watches the registry until ctx ends, and then returns nil. It waits through every outage.
 func (w *Watcher) Run(ctx context.Context) error {
 	ctx = credential.WithSourceKey(ctx, w.Key, w.Genesis.Source.ID)
-	start, err := loadCursor(w.CursorPath, w.Genesis.RegistryID)
+	start, err := w.loadCursor()
 	if err != nil {
-		w.Logger.Warn("cursor file is unusable; starting at the oldest open claim", "error", err)
+		w.Logger.Warn("cursor file is unusable; checking every claim again", "error", err)
 	}
 	for {
 		err := w.runEpoch(ctx, start)
@@ -85,8 +84,10 @@ func (w *Watcher) Run(ctx context.Context) error {
 		if apierror.ReasonOf(err) != apierror.WrongEpoch {
 			return err
 		}
-		w.Logger.Info("registry epoch changed; starting at the oldest open claim")
-		start = cursor{}
+		w.Logger.Info("registry epoch changed; restarting the sweep")
+		if start = (cursor{}); w.CursorPath != "" {
+			start = firstClaimCursor
+		}
 	}
 }
 
@@ -98,10 +99,7 @@ func (w *Watcher) runEpoch(ctx context.Context, saved cursor) error {
 	full.startGoroutines(ctx, group, saved)
 	series.startGoroutines(ctx, group, cursor{})
 	saveCursor := func() {
-		if current := full.summary.Load().cursor; w.CursorPath != "" && current != saved {
-			if err := statefile.Save(w.CursorPath, cursorFile{w.Genesis.RegistryID, current}); err != nil {
-				w.logWarning("the cursor could not be saved", err)
-			}
+		if current := full.summary.Load().cursor; current != saved && w.saveCursor(current) {
 			saved = current
 		}
 	}

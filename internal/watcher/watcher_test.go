@@ -219,6 +219,44 @@ func TestWatermarkDoesNotRestOnTheSecondIndex(t *testing.T) {
 	})
 }
 
+func TestWithdrawnSurplusDoesNotHoldTheWatermark(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		second := f.addIndex()
+		second.inventedHeight.Store(1)
+		f.source.isWithholding.Store(true)
+		f.sealClaim(statusOpen, 1)
+		f.startWatcher()
+		f.requireOutcome(0)
+		second.inventedHeight.Store(0)
+		f.requireOutcome(1)
+	})
+}
+
+func TestSurplusThatTheBlockDisprovesHoldsTheWatermarkOnlyInTheFirstIndex(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.addIndex().inventedHeight.Store(1)
+		f.sealClaim(statusOpen, 1)
+		f.sealClaim(statusOpen, 2)
+		f.startWatcher()
+		f.requireOutcome(2, 2)
+		f.index.inventedHeight.Store(1)
+		f.sealClaim(statusOpen, 1)
+		f.requireOutcome(2, 2)
+	})
+}
+
+func TestWatermarkResumesAsSoonAsTheFirstIndexAnswersAgain(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.addIndex()
+		f.index.isSilent.Store(true)
+		f.sealClaim(statusOpen, 1)
+		f.startWatcher()
+		time.Sleep(time.Second)
+		f.index.isSilent.Store(false)
+		f.requireOutcome(1)
+	})
+}
+
 func TestWatcherStaysWithTheSourceThatProves(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.source.isWithholding.Store(true)
@@ -259,13 +297,13 @@ func TestRestartResumesAtTheOldestUnresolvedClaim(t *testing.T) {
 		expectedSequence uint64
 	}{
 		"intact cursor":  {func(*fixture) {}, 2},
-		"corrupt cursor": {func(f *fixture) { require.NoError(f, os.Truncate(f.config.CursorPath, 9)) }, 0},
+		"corrupt cursor": {func(f *fixture) { require.NoError(f, os.Truncate(f.config.CursorPath, 9)) }, 1},
 		"cursor of v0.2.0": {func(f *fixture) {
 			content := fmt.Sprintf(`{"format_version":1,"registry_id":%q,"registry_epoch":1,"sequence":1,"checksum":%d}`,
 				registryID.Hex(), crc32.ChecksumIEEE([]byte("1 1")))
 			require.NoError(f, os.WriteFile(f.config.CursorPath, []byte(content), 0o600))
 		}, 1},
-		"new epoch": {func(f *fixture) { f.registry.epoch++ }, 0},
+		"new epoch": {func(f *fixture) { f.registry.epoch++ }, 1},
 	} {
 		runWithFixture(t, func(f *fixture) {
 			f.config.CursorPath = filepath.Join(f.TempDir(), "cursor")

@@ -45,30 +45,9 @@ func (p *Prover) ProveEvents(scope claim.Scope, checkpointHeight uint64, exclude
 	if err != nil {
 		return nil, err
 	}
-	return p.Headers.Source().ProveEventsInTree(p.Headers, &block.Block, &block.tree, selectLastMatches(&scope, &block.Block, excludedLogIndexes, isLatestOnly), checkpointHeight)
+	return p.Headers.Source().ProveEventsInTree(p.Headers, &block.Block, &block.tree, scope.ListLastMatches(&block.Block, excludedLogIndexes, isLatestOnly), checkpointHeight)
 }
 
 func (p *Prover) checkProvable(scope *claim.Scope, checkpointHeight uint64) error {
 	return cmp.Or(scope.CheckAttested(p.Headers.Source(), checkpointHeight), p.Headers.CheckCovered(checkpointHeight))
-}
-
-func selectLastMatches(scope *claim.Scope, block *ledger.Block, excludedLogIndexes []uint32, isLatestOnly bool) []uint32 {
-	var logIndexes []uint32
-	var termIndexes []int
-	isTermMatched := make([]bool, len(scope.Filter.Terms()))
-	for i := len(block.Events) - 1; i >= 0 && (!isLatestOnly || len(logIndexes) == 0); i-- {
-		if _, isExcluded := slices.BinarySearch(excludedLogIndexes, uint32(i)); isExcluded || !scope.ContainsPosition(block.Height, uint32(i)) {
-			continue
-		}
-		isLastMatch := false
-		termIndexes = scope.Filter.AppendMatchingTerms(termIndexes[:0], &block.Events[i], scope.Subject)
-		for _, termIndex := range termIndexes {
-			isLastMatch = isLastMatch || !isTermMatched[termIndex]
-			isTermMatched[termIndex] = true
-		}
-		if isLastMatch {
-			logIndexes = append(logIndexes, uint32(i))
-		}
-	}
-	return logIndexes
 }

@@ -1,0 +1,16 @@
+# One wrong count stopped a watermark until a restart
+
+Found by an independent tester, a model. Reproduction: `one-wrong-count-stops-watermark`.
+
+**Symptom.** A second index counted one event too many for 3 s. That true claim, and every later one, stayed open.
+
+**Cause.** A surplus turned the claim into a refutation task, which never counted again and ended only with a settlement. The task held the watermark that
+the settlement needed. In the same way, one timeout paused a designated watcher's first index for 30 s, although no other index can replace it.
+
+**Fix.** A refutation without a proof counts again. It ends if the claim passes, and each other surplus is gone or names an attested block without an omission.
+A surplus in the first index, and one whose block no source supplies, still hold the watermark. A watcher with a key never skips its first index.
+
+**Tests.** `TestWithdrawnSurplusDoesNotHoldTheWatermark`, `TestSurplusThatTheBlockDisprovesHoldsTheWatermarkOnlyInTheFirstIndex`,
+`TestWatermarkResumesAsSoonAsTheFirstIndexAnswersAgain`.
+
+**Cost.** One count, and at most one block for each further index, on each failed attempt to prove a surplus; not measured.
