@@ -73,6 +73,8 @@ const (
 	CheckpointMismatch = bcrv1.Reason_REASON_CHECKPOINT_MISMATCH
 	// FailedPrecondition means that the current state does not allow the operation.
 	FailedPrecondition = bcrv1.Reason_REASON_FAILED_PRECONDITION
+	// Superseded means that another command of the operator was applied after this one was issued. Check the state, and issue it again.
+	Superseded = bcrv1.Reason_REASON_SUPERSEDED
 	// NotFound means that the named object does not exist.
 	NotFound = bcrv1.Reason_REASON_NOT_FOUND
 	// PermissionDenied means that the caller lacks the required credential or role.

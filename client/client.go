@@ -128,7 +128,8 @@ func New(config Config) (*Client, error) {
 
 // NewAdmin returns a client of the AdminService that presents the operator's token.
 func (c *Client) NewAdmin(token string) bcrv1connect.AdminServiceClient {
-	return bcrv1connect.NewAdminServiceClient(bearerClient{c.replicas, token}, placeholderURL, c.withFailover(adminAttemptTimeout))
+	return bcrv1connect.NewAdminServiceClient(bearerClient{c.replicas, token}, placeholderURL,
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.addCommandID)), c.withFailover(adminAttemptTimeout))
 }
 
 // Close closes the idle connections.

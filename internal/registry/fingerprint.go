@@ -25,9 +25,13 @@ type Fingerprint string
 func ComputeFingerprint(initial *genesis.Genesis) Fingerprint {
 	fingerprint := hashInitialState(initial)
 	if initial.Source.ChainID != 0 {
-		fingerprint += Fingerprint(fmt.Sprintf(",source.chain_id=%d", initial.Source.ChainID))
+		fingerprint += formatChainField(initial)
 	}
 	return fingerprint
+}
+
+func formatChainField(initial *genesis.Genesis) Fingerprint {
+	return Fingerprint(fmt.Sprintf(",source.chain_id=%d", initial.Source.ChainID))
 }
 
 // hashInitialState returns the fingerprint of the fields that writeGenesis stores.
@@ -68,9 +72,9 @@ func (f Fingerprint) CheckPeer(peerFingerprint []byte) error {
 	return nil
 }
 
-// checkGenesis returns an error unless the configured genesis has the fingerprint original.
+// checkGenesis returns an error unless the configured genesis has the fingerprint original. It may add the chain id.
 func (s *Store) checkGenesis(original Fingerprint) error {
-	if names := original.listDifferences(hashInitialState(s.config.Genesis)); len(names) > 0 {
+	if names := original.listDifferences(hashInitialState(s.config.Genesis) + formatChainField(s.config.Genesis)); len(names) > 0 {
 		return apierror.New(apierror.WrongRegistry, "the genesis file differs in %s from the one that created the state in %s: "+
 			"restore the file, and change a running registry with the operator's commands", strings.Join(names, ", "), s.directory.path)
 	}
@@ -88,7 +92,9 @@ func (s *Store) openWithGenesis() error {
 	switch {
 	case err != nil:
 	case stored != "":
-		err = s.checkGenesis(Fingerprint(stored))
+		if err = s.checkGenesis(Fingerprint(stored)); err == nil && Fingerprint(stored) != ComputeFingerprint(s.config.Genesis) {
+			err = s.storeFingerprint()
+		}
 	case current == 0:
 		err = s.storeFingerprint()
 	default:
@@ -101,21 +107,21 @@ func (s *Store) openWithGenesis() error {
 }
 
 func (s *Store) storeFingerprint() error {
-	return s.directory.moveMarker(genesisMarkerName, string(hashInitialState(s.config.Genesis)))
+	return s.directory.moveMarker(genesisMarkerName, string(ComputeFingerprint(s.config.Genesis)))
 }
 
-// openWithoutFingerprint opens a state of v0.2.0 or earlier, and compares the genesis with what that state retains of
-// its own. That excludes the limits and the sweep quorum, which commands overwrite.
+// openWithoutFingerprint opens a state that is of v0.2.0 or earlier, or has lost its marker, and compares the genesis with what
+// that state retains of its own. That excludes the limits and the sweep quorum, which commands overwrite.
 func (s *Store) openWithoutFingerprint() error {
 	original := *s.config.Genesis
-	original.Series, original.DesignatedAccounts = nil, claim.DesignatedAccounts{}
-	if err := s.checkGenesis(hashInitialState(&original)); err != nil {
-		return err
-	}
 	if err := s.openCurrent(nil); err != nil {
 		return err
 	}
 	view := s.latest.Load()
+	original.Series = original.Series[:min(len(original.Series), len(view.series))]
+	if designated := view.settings.designated; len(view.series)+len(designated.Keepers)+len(designated.Relays) == 0 {
+		original.DesignatedAccounts = claim.DesignatedAccounts{}
+	}
 	original.Source, original.Balances = view.settings.source, make(map[common.Address]uint64)
 	if view.settings.attestors.Epoch <= original.Attestors.Epoch {
 		original.Attestors = view.settings.attestors

@@ -69,3 +69,28 @@ func TestChainIDCanBeAddedAndCredentialsRotated(t *testing.T) {
 	document.Source.ChainID = 10
 	require.ErrorContains(t, withChain.CheckPeer([]byte(registry.ComputeFingerprint(document))), "differ in source.chain_id")
 }
+
+func TestChainIDCannotBeChangedOrRemoved(t *testing.T) {
+	for initialChainID := range uint64(2) {
+		state := newRegistry(t, func(config *registry.Config) { config.Genesis.Source.ChainID = initialChainID })
+		source := &state.Config.Genesis.Source
+		state.Restart(func() { source.ChainID = 1 })
+		state.Restart(func() {
+			for _, source.ChainID = range []uint64{8453, 0} {
+				_, err := registry.Open(state.Config)
+				require.ErrorContains(t, err, "differs in source.chain_id from")
+			}
+			source.ChainID = 1
+		})
+	}
+}
+
+func TestStateWithSeriesOpensWithoutItsFingerprint(t *testing.T) {
+	series := claim.SeriesDefinition{Name: "initial", Filter: newRegistry(t).NewClaim(0, 0).Filter, Bond: bond, WindowMs: windowMs}
+	state := newRegistry(t, func(config *registry.Config) {
+		config.Genesis.Series, config.Genesis.DesignatedAccounts.Keepers = []claim.SeriesDefinition{series}, []common.Address{watcher}
+	})
+	expected := hashState(t, state)
+	state.Restart(func() { removeFingerprint(t, state) })
+	require.Equal(t, expected, hashState(t, state))
+}

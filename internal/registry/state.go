@@ -78,6 +78,9 @@ type settings struct {
 	awaitsCheckpoint bool
 	// policyDate is empty until recordPolicyDate.
 	policyDate string
+	// operatorIndex is the commit index of the operator's last command, and operatorNonce its nonce, or 0 if it was refused.
+	operatorIndex CommitIndex
+	operatorNonce uint64
 }
 
 // isRevoked reports whether an unfreeze withdrew what attestorEpoch attested at height.
@@ -117,6 +120,8 @@ func (s *settings) toProto() *registrypb.Settings {
 		SeriesWatermarks: s.seriesWatermarks,
 		AwaitsCheckpoint: s.awaitsCheckpoint,
 		PolicyDate:       s.policyDate,
+		OperatorIndex:    uint64(s.operatorIndex),
+		OperatorNonce:    s.operatorNonce,
 	}
 	// An empty message would change the bytes that entries of earlier rules versions store.
 	if len(s.designated.Keepers)+len(s.designated.Relays) > 0 {
@@ -141,6 +146,8 @@ func settingsFromProto(message *registrypb.Settings) (*settings, error) {
 		seriesWatermarks: message.GetSeriesWatermarks(),
 		awaitsCheckpoint: message.GetAwaitsCheckpoint(),
 		policyDate:       message.GetPolicyDate(),
+		operatorIndex:    CommitIndex(message.GetOperatorIndex()),
+		operatorNonce:    message.GetOperatorNonce(),
 	}
 	var sourceErr, limitsErr, sweepErr, designatedErr, checkpointErr error
 	s.designated, designatedErr = claim.DesignatedAccountsFromProto(message.GetDesignatedAccounts())

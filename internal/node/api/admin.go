@@ -6,9 +6,12 @@ import (
 	"net/http"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/commandid"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -24,11 +27,36 @@ func (s *Server) checkOperatorToken(header http.Header) error {
 	return nil
 }
 
+// proposeOperatorCommand commits command under the id in the request's header. Without one, the replica chooses the id, which
+// covers the delays after the request's arrival.
+func (s *Server) proposeOperatorCommand(ctx context.Context, command []byte) (registry.Result, error) {
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && call.RequestHeader().Get(commandid.Header) != "" {
+		id, err := commandid.Parse(call.RequestHeader().Get(commandid.Header))
+		if err != nil {
+			return registry.Result{}, apierror.New(apierror.InvalidArgument, "%v", err)
+		}
+		return s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeOperatorCommand(id, command))
+	}
+	for {
+		id, err := readConsistent(ctx, s, nil, func(view *registry.View) (commandid.ID, error) { return commandid.New(uint64(view.CommitIndex())), nil })
+		if err != nil {
+			return registry.Result{}, err
+		}
+		result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeOperatorCommand(id, command))
+		if apierror.ReasonOf(err) != apierror.Superseded {
+			return result, err
+		}
+	}
+}
+
 // AddReplica implements AdminService.
 func (s *Server) AddReplica(ctx context.Context, request *bcrv1.AddReplicaRequest) (*bcrv1.AddReplicaResponse, error) {
 	added := genesis.ReplicaFromProto(request.GetReplica())
 	if err := added.Validate(); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	if _, err := s.proposeOperatorCommand(ctx, nil); err != nil {
+		return nil, err
 	}
 	member := replica.Member{ID: added.ID, PeerAddress: added.PeerAddress, ClientURL: added.ClientURL}
 	commitIndex, err := s.config.Replica.AddMember(ctx, member)
@@ -40,6 +68,9 @@ func (s *Server) AddReplica(ctx context.Context, request *bcrv1.AddReplicaReques
 
 // RemoveReplica implements AdminService.
 func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplicaRequest) (*bcrv1.RemoveReplicaResponse, error) {
+	if _, err := s.proposeOperatorCommand(ctx, nil); err != nil {
+		return nil, err
+	}
 	if err := s.certifier.RemoveSigner(ctx, request.GetReplicaId()); err != nil {
 		return nil, err
 	}
@@ -49,7 +80,7 @@ func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplica
 
 // RevokeGateway implements AdminService.
 func (s *Server) RevokeGateway(ctx context.Context, request *bcrv1.RevokeGatewayRequest) (*bcrv1.RevokeGatewayResponse, error) {
-	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeGatewayRevocation(request.GetGatewayId()))
+	result, err := s.proposeOperatorCommand(ctx, registry.EncodeGatewayRevocation(request.GetGatewayId()))
 	return &bcrv1.RevokeGatewayResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
@@ -74,7 +105,7 @@ func (s *Server) SetSweepQuorum(ctx context.Context, request *bcrv1.SetSweepQuor
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeSweepQuorum(quorum))
+	result, err := s.proposeOperatorCommand(ctx, registry.EncodeSweepQuorum(quorum))
 	return &bcrv1.SetSweepQuorumResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
@@ -84,7 +115,7 @@ func (s *Server) SetLimits(ctx context.Context, request *bcrv1.SetLimitsRequest)
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeLimits(limits))
+	result, err := s.proposeOperatorCommand(ctx, registry.EncodeLimits(limits))
 	return &bcrv1.SetLimitsResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
@@ -94,7 +125,7 @@ func (s *Server) Unfreeze(ctx context.Context, request *bcrv1.UnfreezeRequest) (
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeUnfreeze(attestors, request.GetLastGoodHeight()))
+	result, err := s.proposeOperatorCommand(ctx, registry.EncodeUnfreeze(attestors, request.GetLastGoodHeight()))
 	return &bcrv1.UnfreezeResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 

@@ -46,9 +46,11 @@ type Command struct {
 	//	*Command_OversizedBlock
 	//	*Command_SignerChange
 	//	*Command_PolicyDate
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// Set in each command of the operator. Without a kind, the command only takes its position in their order.
+	OperatorCommandId *OperatorCommandId `protobuf:"bytes,50,opt,name=operator_command_id,json=operatorCommandId,proto3" json:"operator_command_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -259,6 +261,13 @@ func (x *Command) GetPolicyDate() string {
 	return ""
 }
 
+func (x *Command) GetOperatorCommandId() *OperatorCommandId {
+	if x != nil {
+		return x.OperatorCommandId
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -379,6 +388,60 @@ func (*Command_SignerChange) isCommand_Kind() {}
 
 func (*Command_PolicyDate) isCommand_Kind() {}
 
+// OperatorCommandId is equal in all copies of one command.
+type OperatorCommandId struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command is refused if another one of the operator was applied after this commit index.
+	AfterIndex    uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperatorCommandId) Reset() {
+	*x = OperatorCommandId{}
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperatorCommandId) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperatorCommandId) ProtoMessage() {}
+
+func (x *OperatorCommandId) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperatorCommandId.ProtoReflect.Descriptor instead.
+func (*OperatorCommandId) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OperatorCommandId) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *OperatorCommandId) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // Seal is a claim whose signature and members the proposer has verified.
 type Seal struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -407,7 +470,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[1]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +482,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[1]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +495,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{1}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Seal) GetClaim() *Claim {
@@ -546,7 +609,7 @@ type OversizedBlock struct {
 
 func (x *OversizedBlock) Reset() {
 	*x = OversizedBlock{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +621,7 @@ func (x *OversizedBlock) String() string {
 func (*OversizedBlock) ProtoMessage() {}
 
 func (x *OversizedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +634,7 @@ func (x *OversizedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OversizedBlock.ProtoReflect.Descriptor instead.
 func (*OversizedBlock) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{2}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OversizedBlock) GetSeriesId() uint64 {
@@ -609,7 +672,7 @@ type GatewayVerification struct {
 
 func (x *GatewayVerification) Reset() {
 	*x = GatewayVerification{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +684,7 @@ func (x *GatewayVerification) String() string {
 func (*GatewayVerification) ProtoMessage() {}
 
 func (x *GatewayVerification) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +697,7 @@ func (x *GatewayVerification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayVerification.ProtoReflect.Descriptor instead.
 func (*GatewayVerification) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{3}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GatewayVerification) GetGatewayId() uint64 {
@@ -678,7 +741,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +753,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +766,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{4}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Omission) GetClaimId() []byte {
@@ -738,7 +801,7 @@ type CheckpointExtension struct {
 
 func (x *CheckpointExtension) Reset() {
 	*x = CheckpointExtension{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +813,7 @@ func (x *CheckpointExtension) String() string {
 func (*CheckpointExtension) ProtoMessage() {}
 
 func (x *CheckpointExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +826,7 @@ func (x *CheckpointExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointExtension.ProtoReflect.Descriptor instead.
 func (*CheckpointExtension) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{5}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckpointExtension) GetCheckpoint() *v1.SignedCheckpoint {
@@ -791,7 +854,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +866,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +879,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{6}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Conflict) GetFirst() *v1.SignedCheckpoint {
@@ -844,7 +907,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +919,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +932,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{7}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Unfreeze) GetAttestors() *v1.AttestorSet {
@@ -895,7 +958,7 @@ type PinState struct {
 
 func (x *PinState) Reset() {
 	*x = PinState{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +970,7 @@ func (x *PinState) String() string {
 func (*PinState) ProtoMessage() {}
 
 func (x *PinState) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,14 +983,14 @@ func (x *PinState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinState.ProtoReflect.Descriptor instead.
 func (*PinState) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{8}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{9}
 }
 
 var File_bcr_internal_registry_v1_commands_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\n" +
-	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xff\b\n" +
+	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xdc\t\n" +
 	"\aCommand\x124\n" +
 	"\x04seal\x18\x01 \x01(\v2\x1e.bcr.internal.registry.v1.SealH\x00R\x04seal\x12D\n" +
 	"\n" +
@@ -954,8 +1017,13 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x0foversized_block\x18\x10 \x01(\v2(.bcr.internal.registry.v1.OversizedBlockH\x00R\x0eoversizedBlock\x12M\n" +
 	"\rsigner_change\x18\x14 \x01(\v2&.bcr.internal.registry.v1.SignerChangeH\x00R\fsignerChange\x12!\n" +
 	"\vpolicy_date\x18( \x01(\tH\x00R\n" +
-	"policyDateB\x06\n" +
-	"\x04kind\"\xa8\x04\n" +
+	"policyDate\x12[\n" +
+	"\x13operator_command_id\x182 \x01(\v2+.bcr.internal.registry.v1.OperatorCommandIdR\x11operatorCommandIdB\x06\n" +
+	"\x04kind\"J\n" +
+	"\x11OperatorCommandId\x12\x1f\n" +
+	"\vafter_index\x18\x01 \x01(\x04R\n" +
+	"afterIndex\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa8\x04\n" +
 	"\x04Seal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\fR\n" +
@@ -1016,59 +1084,61 @@ func file_bcr_internal_registry_v1_commands_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_registry_v1_commands_proto_rawDescData
 }
 
-var file_bcr_internal_registry_v1_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_bcr_internal_registry_v1_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_bcr_internal_registry_v1_commands_proto_goTypes = []any{
 	(*Command)(nil),               // 0: bcr.internal.registry.v1.Command
-	(*Seal)(nil),                  // 1: bcr.internal.registry.v1.Seal
-	(*OversizedBlock)(nil),        // 2: bcr.internal.registry.v1.OversizedBlock
-	(*GatewayVerification)(nil),   // 3: bcr.internal.registry.v1.GatewayVerification
-	(*Omission)(nil),              // 4: bcr.internal.registry.v1.Omission
-	(*CheckpointExtension)(nil),   // 5: bcr.internal.registry.v1.CheckpointExtension
-	(*Conflict)(nil),              // 6: bcr.internal.registry.v1.Conflict
-	(*Unfreeze)(nil),              // 7: bcr.internal.registry.v1.Unfreeze
-	(*PinState)(nil),              // 8: bcr.internal.registry.v1.PinState
-	(*v1.Transfer)(nil),           // 9: bcr.v1.Transfer
-	(*v1.Watermark)(nil),          // 10: bcr.v1.Watermark
-	(*v1.Rotation)(nil),           // 11: bcr.v1.Rotation
-	(*v1.SweepQuorum)(nil),        // 12: bcr.v1.SweepQuorum
-	(*v1.Limits)(nil),             // 13: bcr.v1.Limits
-	(*v1.SeriesDefinition)(nil),   // 14: bcr.v1.SeriesDefinition
-	(*v1.DesignatedAccounts)(nil), // 15: bcr.v1.DesignatedAccounts
-	(*SignerChange)(nil),          // 16: bcr.internal.registry.v1.SignerChange
-	(*Claim)(nil),                 // 17: bcr.internal.registry.v1.Claim
-	(*v1.EventProof)(nil),         // 18: bcr.v1.EventProof
-	(*v1.SignedCheckpoint)(nil),   // 19: bcr.v1.SignedCheckpoint
-	(*v1.AttestorSet)(nil),        // 20: bcr.v1.AttestorSet
+	(*OperatorCommandId)(nil),     // 1: bcr.internal.registry.v1.OperatorCommandId
+	(*Seal)(nil),                  // 2: bcr.internal.registry.v1.Seal
+	(*OversizedBlock)(nil),        // 3: bcr.internal.registry.v1.OversizedBlock
+	(*GatewayVerification)(nil),   // 4: bcr.internal.registry.v1.GatewayVerification
+	(*Omission)(nil),              // 5: bcr.internal.registry.v1.Omission
+	(*CheckpointExtension)(nil),   // 6: bcr.internal.registry.v1.CheckpointExtension
+	(*Conflict)(nil),              // 7: bcr.internal.registry.v1.Conflict
+	(*Unfreeze)(nil),              // 8: bcr.internal.registry.v1.Unfreeze
+	(*PinState)(nil),              // 9: bcr.internal.registry.v1.PinState
+	(*v1.Transfer)(nil),           // 10: bcr.v1.Transfer
+	(*v1.Watermark)(nil),          // 11: bcr.v1.Watermark
+	(*v1.Rotation)(nil),           // 12: bcr.v1.Rotation
+	(*v1.SweepQuorum)(nil),        // 13: bcr.v1.SweepQuorum
+	(*v1.Limits)(nil),             // 14: bcr.v1.Limits
+	(*v1.SeriesDefinition)(nil),   // 15: bcr.v1.SeriesDefinition
+	(*v1.DesignatedAccounts)(nil), // 16: bcr.v1.DesignatedAccounts
+	(*SignerChange)(nil),          // 17: bcr.internal.registry.v1.SignerChange
+	(*Claim)(nil),                 // 18: bcr.internal.registry.v1.Claim
+	(*v1.EventProof)(nil),         // 19: bcr.v1.EventProof
+	(*v1.SignedCheckpoint)(nil),   // 20: bcr.v1.SignedCheckpoint
+	(*v1.AttestorSet)(nil),        // 21: bcr.v1.AttestorSet
 }
 var file_bcr_internal_registry_v1_commands_proto_depIdxs = []int32{
-	1,  // 0: bcr.internal.registry.v1.Command.seal:type_name -> bcr.internal.registry.v1.Seal
-	4,  // 1: bcr.internal.registry.v1.Command.refutation:type_name -> bcr.internal.registry.v1.Omission
-	4,  // 2: bcr.internal.registry.v1.Command.evidence:type_name -> bcr.internal.registry.v1.Omission
-	9,  // 3: bcr.internal.registry.v1.Command.transfer:type_name -> bcr.v1.Transfer
-	10, // 4: bcr.internal.registry.v1.Command.watermark:type_name -> bcr.v1.Watermark
-	5,  // 5: bcr.internal.registry.v1.Command.checkpoint:type_name -> bcr.internal.registry.v1.CheckpointExtension
-	6,  // 6: bcr.internal.registry.v1.Command.conflict:type_name -> bcr.internal.registry.v1.Conflict
-	11, // 7: bcr.internal.registry.v1.Command.rotation:type_name -> bcr.v1.Rotation
-	12, // 8: bcr.internal.registry.v1.Command.sweep_quorum:type_name -> bcr.v1.SweepQuorum
-	13, // 9: bcr.internal.registry.v1.Command.limits:type_name -> bcr.v1.Limits
-	7,  // 10: bcr.internal.registry.v1.Command.unfreeze:type_name -> bcr.internal.registry.v1.Unfreeze
-	8,  // 11: bcr.internal.registry.v1.Command.pin_state:type_name -> bcr.internal.registry.v1.PinState
-	14, // 12: bcr.internal.registry.v1.Command.add_series:type_name -> bcr.v1.SeriesDefinition
-	15, // 13: bcr.internal.registry.v1.Command.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
-	2,  // 14: bcr.internal.registry.v1.Command.oversized_block:type_name -> bcr.internal.registry.v1.OversizedBlock
-	16, // 15: bcr.internal.registry.v1.Command.signer_change:type_name -> bcr.internal.registry.v1.SignerChange
-	17, // 16: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
-	3,  // 17: bcr.internal.registry.v1.Seal.gateway_verification:type_name -> bcr.internal.registry.v1.GatewayVerification
-	18, // 18: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
-	19, // 19: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	19, // 20: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
-	19, // 21: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
-	20, // 22: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	2,  // 0: bcr.internal.registry.v1.Command.seal:type_name -> bcr.internal.registry.v1.Seal
+	5,  // 1: bcr.internal.registry.v1.Command.refutation:type_name -> bcr.internal.registry.v1.Omission
+	5,  // 2: bcr.internal.registry.v1.Command.evidence:type_name -> bcr.internal.registry.v1.Omission
+	10, // 3: bcr.internal.registry.v1.Command.transfer:type_name -> bcr.v1.Transfer
+	11, // 4: bcr.internal.registry.v1.Command.watermark:type_name -> bcr.v1.Watermark
+	6,  // 5: bcr.internal.registry.v1.Command.checkpoint:type_name -> bcr.internal.registry.v1.CheckpointExtension
+	7,  // 6: bcr.internal.registry.v1.Command.conflict:type_name -> bcr.internal.registry.v1.Conflict
+	12, // 7: bcr.internal.registry.v1.Command.rotation:type_name -> bcr.v1.Rotation
+	13, // 8: bcr.internal.registry.v1.Command.sweep_quorum:type_name -> bcr.v1.SweepQuorum
+	14, // 9: bcr.internal.registry.v1.Command.limits:type_name -> bcr.v1.Limits
+	8,  // 10: bcr.internal.registry.v1.Command.unfreeze:type_name -> bcr.internal.registry.v1.Unfreeze
+	9,  // 11: bcr.internal.registry.v1.Command.pin_state:type_name -> bcr.internal.registry.v1.PinState
+	15, // 12: bcr.internal.registry.v1.Command.add_series:type_name -> bcr.v1.SeriesDefinition
+	16, // 13: bcr.internal.registry.v1.Command.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	3,  // 14: bcr.internal.registry.v1.Command.oversized_block:type_name -> bcr.internal.registry.v1.OversizedBlock
+	17, // 15: bcr.internal.registry.v1.Command.signer_change:type_name -> bcr.internal.registry.v1.SignerChange
+	1,  // 16: bcr.internal.registry.v1.Command.operator_command_id:type_name -> bcr.internal.registry.v1.OperatorCommandId
+	18, // 17: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
+	4,  // 18: bcr.internal.registry.v1.Seal.gateway_verification:type_name -> bcr.internal.registry.v1.GatewayVerification
+	19, // 19: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
+	20, // 20: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	20, // 21: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
+	20, // 22: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
+	21, // 23: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_commands_proto_init() }
@@ -1104,7 +1174,7 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_registry_v1_commands_proto_rawDesc), len(file_bcr_internal_registry_v1_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,7 +46,10 @@ type Settings struct {
 	// No checkpoint has been committed since the state was restored from a backup.
 	AwaitsCheckpoint bool `protobuf:"varint,13,opt,name=awaits_checkpoint,json=awaitsCheckpoint,proto3" json:"awaits_checkpoint,omitempty"`
 	// Empty until the first seal or added series under rules version 3.
-	PolicyDate    string `protobuf:"bytes,40,opt,name=policy_date,json=policyDate,proto3" json:"policy_date,omitempty"`
+	PolicyDate string `protobuf:"bytes,40,opt,name=policy_date,json=policyDate,proto3" json:"policy_date,omitempty"`
+	// The commit index of the operator's last command, and its nonce unless it was refused.
+	OperatorIndex uint64 `protobuf:"varint,50,opt,name=operator_index,json=operatorIndex,proto3" json:"operator_index,omitempty"`
+	OperatorNonce uint64 `protobuf:"fixed64,51,opt,name=operator_nonce,json=operatorNonce,proto3" json:"operator_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +180,20 @@ func (x *Settings) GetPolicyDate() string {
 		return x.PolicyDate
 	}
 	return ""
+}
+
+func (x *Settings) GetOperatorIndex() uint64 {
+	if x != nil {
+		return x.OperatorIndex
+	}
+	return 0
+}
+
+func (x *Settings) GetOperatorNonce() uint64 {
+	if x != nil {
+		return x.OperatorNonce
+	}
+	return 0
 }
 
 // Revocation withdraws what the epochs before attestor_epoch attested above last_good_height.
@@ -1136,7 +1153,7 @@ var File_bcr_internal_registry_v1_records_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xfe\x04\n" +
+	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xcc\x05\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\fR\n" +
 	"registryId\x12%\n" +
@@ -1157,7 +1174,9 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x13designated_accounts\x18\f \x01(\v2\x1a.bcr.v1.DesignatedAccountsR\x12designatedAccounts\x12+\n" +
 	"\x11awaits_checkpoint\x18\r \x01(\bR\x10awaitsCheckpoint\x12\x1f\n" +
 	"\vpolicy_date\x18( \x01(\tR\n" +
-	"policyDate\"\x88\x01\n" +
+	"policyDate\x12%\n" +
+	"\x0eoperator_index\x182 \x01(\x04R\roperatorIndex\x12%\n" +
+	"\x0eoperator_nonce\x183 \x01(\x06R\roperatorNonce\"\x88\x01\n" +
 	"\n" +
 	"Revocation\x12%\n" +
 	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12(\n" +

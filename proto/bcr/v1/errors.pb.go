@@ -64,8 +64,10 @@ const (
 	Reason_REASON_CLAIM_SETTLED       Reason = 56
 	Reason_REASON_CHECKPOINT_MISMATCH Reason = 57
 	Reason_REASON_FAILED_PRECONDITION Reason = 58
-	Reason_REASON_NOT_FOUND           Reason = 70
-	Reason_REASON_PERMISSION_DENIED   Reason = 71
+	// Another command of the operator was applied after this one was issued.
+	Reason_REASON_SUPERSEDED        Reason = 59
+	Reason_REASON_NOT_FOUND         Reason = 70
+	Reason_REASON_PERMISSION_DENIED Reason = 71
 	// An unexpected failure. Treat a write as after REASON_OUTCOME_UNKNOWN.
 	Reason_REASON_INTERNAL Reason = 72
 )
@@ -107,6 +109,7 @@ var (
 		56: "REASON_CLAIM_SETTLED",
 		57: "REASON_CHECKPOINT_MISMATCH",
 		58: "REASON_FAILED_PRECONDITION",
+		59: "REASON_SUPERSEDED",
 		70: "REASON_NOT_FOUND",
 		71: "REASON_PERMISSION_DENIED",
 		72: "REASON_INTERNAL",
@@ -146,6 +149,7 @@ var (
 		"REASON_CLAIM_SETTLED":       56,
 		"REASON_CHECKPOINT_MISMATCH": 57,
 		"REASON_FAILED_PRECONDITION": 58,
+		"REASON_SUPERSEDED":          59,
 		"REASON_NOT_FOUND":           70,
 		"REASON_PERMISSION_DENIED":   71,
 		"REASON_INTERNAL":            72,
@@ -338,7 +342,7 @@ const file_bcr_v1_errors_proto_rawDesc = "" +
 	"\r_member_index\"P\n" +
 	"\vErrorReport\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
-	"\x06detail\x18\x02 \x01(\v2\x13.bcr.v1.ErrorDetailR\x06detail*\xe8\a\n" +
+	"\x06detail\x18\x02 \x01(\v2\x13.bcr.v1.ErrorDetailR\x06detail*\xff\a\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\x01\x12\x14\n" +
@@ -374,7 +378,8 @@ const file_bcr_v1_errors_proto_rawDesc = "" +
 	"\x16REASON_EVENT_IS_MEMBER\x107\x12\x18\n" +
 	"\x14REASON_CLAIM_SETTLED\x108\x12\x1e\n" +
 	"\x1aREASON_CHECKPOINT_MISMATCH\x109\x12\x1e\n" +
-	"\x1aREASON_FAILED_PRECONDITION\x10:\x12\x14\n" +
+	"\x1aREASON_FAILED_PRECONDITION\x10:\x12\x15\n" +
+	"\x11REASON_SUPERSEDED\x10;\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10F\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10G\x12\x13\n" +
 	"\x0fREASON_INTERNAL\x10HB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
