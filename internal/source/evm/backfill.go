@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -16,33 +17,52 @@ import (
 const (
 	// blocksPerConcurrentRequest sizes a range, so that a slow endpoint also returns one within seconds.
 	blocksPerConcurrentRequest = 32
+	maxRangeSize               = maxConcurrency * blocksPerConcurrentRequest
+	// rawReceiptsRetryInterval is how long the JSON form is preferred after the endpoint has refused raw receipts.
+	rawReceiptsRetryInterval = time.Minute
 
 	rawReceiptsMethod, jsonReceiptsMethod = "debug_getRawReceipts", "eth_getBlockReceipts"
 )
 
-// rangeFetch fetches the blocks from fromHeight and below endHeight.
+// batchFetchFunc returns count blocks from fromHeight, or none with an error.
+type batchFetchFunc func(ctx context.Context, fromHeight uint64, count int) ([]ledger.Block, error)
+
+// rangeFetch fetches the blocks from fromHeight through end.
 type rangeFetch struct {
-	fromHeight, endHeight uint64
-	cancel                context.CancelFunc
-	// done is closed once blocks, which are linked and precede any failure, and err are set.
+	fromHeight uint64
+	end        anchor
+	cancel     context.CancelFunc
+	// done is closed once blocks, which are final and precede any failure, and err are set.
 	done   chan struct{}
 	blocks []ledger.Block
 	err    error
 }
 
-func (e *Endpoint) startRange(ctx context.Context, fromHeight uint64, finalized *verifiedHeader) *rangeFetch {
-	count := min(finalized.height+1-fromHeight, uint64(e.limiter.getLimit()*blocksPerConcurrentRequest))
+func (e *Endpoint) startRange(ctx context.Context, fromHeight uint64, end anchor) *rangeFetch {
 	ctx, cancel := context.WithCancel(ctx)
-	fetch := &rangeFetch{fromHeight: fromHeight, endHeight: fromHeight + count, cancel: cancel, done: make(chan struct{})}
+	fetch := &rangeFetch{fromHeight: fromHeight, end: end, cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(fetch.done)
 		defer cancel()
-		fetch.blocks, fetch.err = e.fetchRange(ctx, fromHeight, int(count))
-		if err := checkFinalChain(fetch.blocks, finalized); err != nil {
-			fetch.blocks, fetch.err = nil, err // Either side of a broken link may be off the final chain.
-		}
+		fetch.blocks, fetch.err = e.fetchFinalBlocks(ctx, fromHeight, end)
 	}()
 	return fetch
+}
+
+// fetchFinalBlocks returns the blocks from fromHeight through end. With an error, it returns those that precede the
+// failure if the remaining headers link them to end.
+func (e *Endpoint) fetchFinalBlocks(ctx context.Context, fromHeight uint64, end anchor) ([]ledger.Block, error) {
+	blocks, fetchErr := e.fetchRange(ctx, fromHeight, int(end.height+1-fromHeight), e.fetchInAnyForm)
+	if fetchErr != nil && len(blocks) > 0 {
+		var err error
+		if end, err = e.fetchAncestor(ctx, end, blocks[len(blocks)-1].Height); err != nil {
+			return nil, fetchErr
+		}
+	}
+	if err := checkFinalChain(blocks, end); err != nil {
+		return nil, err // Either side of a broken link may be off the final chain.
+	}
+	return blocks, fetchErr
 }
 
 // discardBlocks ends f, which may be nil.
@@ -53,21 +73,8 @@ func (f *rangeFetch) discardBlocks() {
 	}
 }
 
-func checkFinalChain(blocks []ledger.Block, finalized *verifiedHeader) error {
-	for i := 1; i < len(blocks); i++ {
-		if err := checkLink(&blocks[i-1], &blocks[i]); err != nil {
-			return err
-		}
-	}
-	if last := len(blocks) - 1; last >= 0 && blocks[last].Height == finalized.height && blocks[last].Hash != finalized.hash {
-		return fmt.Errorf("block %d has the hash %s; expected the finalized hash %s: use an endpoint whose nodes agree on the final chain",
-			finalized.height, blocks[last].Hash, finalized.hash)
-	}
-	return nil
-}
-
 // fetchRange returns count blocks, or those that precede the failure at the lowest height.
-func (e *Endpoint) fetchRange(ctx context.Context, fromHeight uint64, count int) ([]ledger.Block, error) {
+func (e *Endpoint) fetchRange(ctx context.Context, fromHeight uint64, count int, fetch batchFetchFunc) ([]ledger.Block, error) {
 	// Each batch has the elements at its first block's index.
 	batches, failures := make([][]ledger.Block, count), make([]error, count)
 	// A failure prevents further fetches, but does not cancel those of lower heights.
@@ -77,7 +84,7 @@ func (e *Endpoint) fetchRange(ctx context.Context, fromHeight uint64, count int)
 		index, batchSize := endIndex, e.sizer.chooseSize(count-endIndex)
 		endIndex += batchSize
 		group.Go(func() error {
-			batches[index], failures[index] = e.fetchBatch(ctx, fromHeight+uint64(index), batchSize)
+			batches[index], failures[index] = e.fetchBatch(ctx, fromHeight+uint64(index), batchSize, fetch)
 			return failures[index]
 		})
 	}
@@ -88,10 +95,10 @@ func (e *Endpoint) fetchRange(ctx context.Context, fromHeight uint64, count int)
 	return slices.Concat(batches[:failedIndex+1]...), failures[failedIndex]
 }
 
-// fetchBatch fetches count blocks with two batch requests. If those fail, it fetches smaller batches, and finally single
+// fetchBatch fetches count blocks with one call of fetch. If that fails, it fetches smaller batches, and finally single
 // blocks, which finds the block at fault.
-func (e *Endpoint) fetchBatch(ctx context.Context, fromHeight uint64, count int) (blocks []ledger.Block, err error) {
-	if blocks, err = e.fetchInAnyForm(ctx, fromHeight, count); err == nil {
+func (e *Endpoint) fetchBatch(ctx context.Context, fromHeight uint64, count int, fetch batchFetchFunc) (blocks []ledger.Block, err error) {
+	if blocks, err = fetch(ctx, fromHeight, count); err == nil {
 		e.sizer.recordSuccess(count)
 	}
 	if err == nil || count == 1 || ctx.Err() != nil {
@@ -99,7 +106,7 @@ func (e *Endpoint) fetchBatch(ctx context.Context, fromHeight uint64, count int)
 	}
 	e.sizer.recordFailure(count)
 	for len(blocks) < count {
-		fetched, err := e.fetchBatch(ctx, fromHeight+uint64(len(blocks)), e.sizer.chooseSize(min(count/2, count-len(blocks))))
+		fetched, err := e.fetchBatch(ctx, fromHeight+uint64(len(blocks)), e.sizer.chooseSize(min(count/2, count-len(blocks))), fetch)
 		if blocks = append(blocks, fetched...); err != nil {
 			return blocks, err
 		}
@@ -107,23 +114,27 @@ func (e *Endpoint) fetchBatch(ctx context.Context, fromHeight uint64, count int)
 	return blocks, nil
 }
 
-// fetchInAnyForm fetches and verifies count headers, and then their receipts. It stops asking for raw receipts if the
-// endpoint refuses those and serves the JSON form.
+// fetchInAnyForm fetches and verifies count headers, and then their receipts. It prefers raw receipts unless the
+// endpoint has recently refused those, and tries the other form if the preferred one fails.
 func (e *Endpoint) fetchInAnyForm(ctx context.Context, fromHeight uint64, count int) ([]ledger.Block, error) {
 	headers, err := e.fetchHeaders(ctx, fromHeight, count)
 	if err != nil {
 		return nil, err
 	}
-	if !e.lacksRawReceipts.Load() {
-		if blocks, err := e.fetchReceipts(ctx, headers, true); err == nil || count > 1 && errors.Is(err, errRetriesExhausted) {
-			return blocks, err
-		}
+	refusedAt := e.rawReceiptsRefusedAt.Load()
+	prefersRaw := refusedAt == nil || time.Since(*refusedAt) > rawReceiptsRetryInterval
+	blocks, err := e.fetchReceipts(ctx, headers, prefersRaw)
+	if err == nil || count > 1 && errors.Is(err, errRetriesExhausted) {
+		return blocks, err
 	}
-	blocks, err := e.fetchReceipts(ctx, headers, false)
-	if err == nil && !e.lacksRawReceipts.Swap(true) {
+	blocks, fallbackErr := e.fetchReceipts(ctx, headers, !prefersRaw)
+	switch {
+	case fallbackErr != nil && !prefersRaw:
+		return nil, err // The error of the JSON form names the remedy.
+	case fallbackErr == nil && prefersRaw && e.rawReceiptsRefusedAt.Swap(new(time.Now())) == nil:
 		e.logger.Info("the endpoint serves no raw receipts, so backfill is slower", "method", rawReceiptsMethod)
 	}
-	return blocks, err
+	return blocks, fallbackErr
 }
 
 func (e *Endpoint) fetchHeaders(ctx context.Context, fromHeight uint64, count int) ([]*verifiedHeader, error) {

@@ -78,7 +78,11 @@ func TestSyncStopsAtFaultyBlock(t *testing.T) {
 		server.SetBlock(runStart+1, faulty)
 		storedCount, err := syncOnce(t, t.TempDir(), server.URL)
 		require.ErrorContains(t, err, expectedError)
-		require.EqualValues(t, 1, storedCount)
+		if faulty.Header == blocks[1].Header {
+			require.EqualValues(t, 1, storedCount)
+		} else {
+			require.Zero(t, storedCount, "no header links the first block to the finalized one")
+		}
 	}
 }
 

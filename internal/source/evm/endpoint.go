@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -26,17 +27,22 @@ type Endpoint struct {
 	// chainID is the expected id, or 0, until isChainChecked.
 	chainID        uint64
 	isChainChecked bool
+	// identifiedHead is the latest finalized head after whose reading the endpoint reported chainID.
+	identifiedHead anchor
 
 	// The fields below adapt to what the endpoint accepts. The goroutines of one range share them.
-	limiter          *adaptiveLimiter
-	sizer            *batchSizer
-	pacer            pacer
-	lacksRawReceipts atomic.Bool
+	limiter              *adaptiveLimiter
+	sizer                *batchSizer
+	pacer                pacer
+	rawReceiptsRefusedAt atomic.Pointer[time.Time]
 	// prefetched is the range that follows the last one returned, or nil.
 	prefetched *rangeFetch
+	// anchors has the ends of the backlog's ranges, highest first.
+	anchors       []anchor
+	traversalLogs rate.Sometimes
 
 	// finalized is the head that FetchBlocks last read. fork is the error of followChain once it has seen a fork.
-	finalized *verifiedHeader
+	finalized *anchor
 	fork      error
 }
 
@@ -54,6 +60,7 @@ func NewEndpoint(endpointURL string, chainID uint64, logger *slog.Logger) (*Endp
 	endpoint := &Endpoint{
 		url: endpointURL, client: &http.Client{Transport: transport}, logger: logger, chainID: chainID,
 		requestTimeout: defaultRequestTimeout, retryDelay: defaultRetryDelay, limiter: newAdaptiveLimiter(), sizer: newBatchSizer(), getTime: time.Now,
+		traversalLogs: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	return endpoint, nil
 }
@@ -64,29 +71,63 @@ func (e *Endpoint) Close() {
 	e.client.CloseIdleConnections()
 }
 
-// FetchBlocks returns the next batch of finalized blocks from fromHeight, each the child of the one before.
-// With an error it returns the blocks that precede the failure. isBehind means that more blocks are final;
-// they are then fetched under ctx while the caller stores these.
+// FetchBlocks returns the next batch of blocks from fromHeight, each linked by hashes to a finalized header. With an
+// error it may return blocks that precede the failure. isBehind means that more blocks are final; they may then be
+// fetched under ctx while the caller stores these. The batch is empty while the anchors of a backlog are being found.
 func (e *Endpoint) FetchBlocks(ctx context.Context, fromHeight uint64) (blocks []ledger.Block, isBehind bool, err error) {
-	if _, err := e.CheckChainID(ctx); err != nil {
+	head, err := e.fetchHead(ctx)
+	if err != nil {
 		return nil, false, fmt.Errorf("wait for block %d: %w", fromHeight, err)
+	}
+	if e.finalized = &head; head.height+1 < fromHeight {
+		return nil, false, fmt.Errorf("wait for block %d: the endpoint lags, with the finalized height %d", fromHeight, head.height)
+	}
+	e.discardAnchorsBelow(fromHeight)
+	if end, endsRange := e.selectAnchor(fromHeight, head); endsRange {
+		blocks, err = e.takeRange(ctx, fromHeight, end, head)
+	} else {
+		err = e.addAnchor(ctx, fromHeight, end)
+	}
+	if errors.Is(err, errUnlinked) {
+		e.anchors = nil // They may be of a chain that the endpoint does not serve any more.
+	}
+	return blocks, fromHeight+uint64(len(blocks)) <= head.height, err
+}
+
+// takeRange returns the blocks from fromHeight through end, and prefetches the next range unless that ends at head: the
+// last range must end at the head of its own call, or a chain that finalizes continuously would always be ahead.
+func (e *Endpoint) takeRange(ctx context.Context, fromHeight uint64, end, head anchor) ([]ledger.Block, error) {
+	current := e.prefetched
+	if e.prefetched = nil; current == nil || current.fromHeight != fromHeight || current.end.height >= head.height {
+		current.discardBlocks()
+		current = e.startRange(ctx, fromHeight, end)
+	}
+	<-current.done
+	if next, endsRange := e.selectAnchor(current.end.height+1, head); current.err == nil && endsRange && next != head {
+		e.prefetched = e.startRange(ctx, current.end.height+1, next)
+	}
+	return current.blocks, current.err
+}
+
+// fetchHead returns the finalized head. It checks the chain id after each new head, because a URL can be routed to
+// another chain at any time.
+func (e *Endpoint) fetchHead(ctx context.Context) (anchor, error) {
+	if !e.isChainChecked {
+		if _, err := e.CheckChainID(ctx); err != nil {
+			return anchor{}, err
+		}
 	}
 	finalized, err := e.fetchHeader(ctx, rpc.FinalizedBlockNumber)
 	if err != nil {
-		return nil, false, fmt.Errorf("wait for block %d: read the finalized block: %w", fromHeight, err)
+		return anchor{}, fmt.Errorf("read the finalized block: %w", err)
 	}
-	if e.finalized = finalized; finalized.height+1 < fromHeight {
-		return nil, false, fmt.Errorf("wait for block %d: the endpoint lags, with the finalized height %d", fromHeight, finalized.height)
+	if head := (anchor{finalized.height, finalized.hash}); head != e.identifiedHead {
+		if _, err := e.CheckChainID(ctx); err != nil {
+			return anchor{}, err
+		}
+		e.identifiedHead = head
 	}
-	current := e.prefetched
-	if e.prefetched = nil; current == nil || current.fromHeight != fromHeight || current.endHeight > finalized.height+1 {
-		current.discardBlocks()
-		current = e.startRange(ctx, fromHeight, finalized)
-	}
-	if <-current.done; current.err == nil && current.endHeight <= finalized.height {
-		e.prefetched = e.startRange(ctx, current.endHeight, finalized)
-	}
-	return current.blocks, current.endHeight <= finalized.height, current.err
+	return e.identifiedHead, nil
 }
 
 func (e *Endpoint) fetchHeader(ctx context.Context, number rpc.BlockNumber) (*verifiedHeader, error) {

@@ -31,7 +31,7 @@ func (e *Endpoint) followChain(ctx context.Context, stored storedChain) (blocks 
 	var mismatch error
 	if e.finalized != nil && e.finalized.height < stored.NextHeight {
 		mismatch = e.checkFinalHash(stored, e.finalized.height, e.finalized.hash)
-	} else if err == nil && !isBehind && stored.NextHeight > stored.FirstHeight {
+	} else if len(blocks) > 0 && stored.NextHeight > stored.FirstHeight {
 		mismatch = e.checkFinalHash(stored, stored.NextHeight-1, blocks[0].ParentHash)
 	}
 	if mismatch != nil {

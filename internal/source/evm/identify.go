@@ -17,11 +17,8 @@ import (
 const PrivateChainID = 1337
 
 // CheckChainID returns the endpoint's chain id, or 0 if it does not implement eth_chainId and none is expected.
-// It fails if the id is not the expected one. After one success it does no I/O.
+// It fails if the id is not the expected one.
 func (e *Endpoint) CheckChainID(ctx context.Context) (uint64, error) {
-	if e.isChainChecked {
-		return e.chainID, nil
-	}
 	served := hexutil.Uint64(e.chainID)
 	if err := e.callMethod(ctx, &served, "eth_chainId"); err != nil && !errors.Is(err, errMethodNotFound) {
 		return 0, err
