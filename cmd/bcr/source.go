@@ -119,7 +119,7 @@ func newSourceImportCommand(dataDirectory *string) *cobra.Command {
 				return err
 			}
 			defer opened.Close()
-			if err := opened.Chain.(*evm.Chain).AppendBlocks(blocks); err != nil {
+			if err := opened.Chain.(*evm.Chain).ImportBlocks(blocks); err != nil {
 				return err
 			}
 			return buildSource(command, opened, excludedLogCount)

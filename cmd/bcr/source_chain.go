@@ -126,7 +126,7 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 			return openEVMChain(ctx, config.DataDirectory, identity, rpcURL)
 		case identity.FirstHeight != 0:
 			return nil, fmt.Errorf("a source that starts at height %d needs --rpc-url or bcr source import", identity.FirstHeight)
-		case identity.ChainID > ledger.MainnetChainID:
+		case identity.ChainID > ledger.MainnetChainID, identity.ChainID != 0 && !hasSimulatedChain(config.DataDirectory):
 			return nil, fmt.Errorf("a source of chain %d needs --rpc-url or bcr source import", identity.ChainID)
 		}
 		return f.openSimulatedChain(config.DataDirectory, nextHeight)
@@ -134,8 +134,13 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 	return source.Open(ctx, config)
 }
 
+func hasSimulatedChain(dataDirectory string) bool {
+	_, err := simulated.Load(dataDirectory)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 func openEVMChain(ctx context.Context, dataDirectory string, identity ledger.Source, rpcURL string) (_ source.Chain, err error) {
-	if _, err := simulated.Load(dataDirectory); !errors.Is(err, fs.ErrNotExist) {
+	if hasSimulatedChain(dataDirectory) {
 		return nil, fmt.Errorf("%s holds a simulated chain", dataDirectory)
 	}
 	var endpoint *evm.Endpoint

@@ -55,7 +55,10 @@ func (s *Source) Run(ctx context.Context, pollInterval time.Duration, onProgress
 		s.recordStall(err)
 	}
 	s.pollChain(ctx, pollInterval, func() (bool, error) {
-		isBehind, err := s.readHead(func() (bool, error) { return s.addBlocks(ctx, onProgress) })
+		isBehind, err := s.readHead(func() (bool, error) {
+			isBehind, err := s.addBlocks(ctx, onProgress)
+			return isBehind, cmp.Or(err, s.checkHeadReadable())
+		})
 		err = cmp.Or(err, s.publishCheckpoint(ctx))
 		hasBacklog, groupsErr := s.extendGroups(ctx, onProgress)
 		return isBehind || hasBacklog, cmp.Or(err, groupsErr)
@@ -108,16 +111,24 @@ func (s *Source) scanBlocks(ctx context.Context, fromHeight, throughHeight uint6
 	}
 	var block ledger.Block
 	for _, header := range headers {
-		if err := cmp.Or(ctx.Err(), s.Chain.ReadBlock(header.Height, &block)); err != nil {
+		if err := cmp.Or(ctx.Err(), readMatchingBlock(s.Chain, header, &block)); err != nil {
 			return err
-		}
-		if block.Header(header.SourceID) != header {
-			return apierror.New(apierror.StorageFailure, "block %d differs from its stored header", header.Height)
 		}
 		s.unlisted.ObserveBlock(&block)
 		if err := visit(&block); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// readMatchingBlock reads the block of header, and fails if the two differ.
+func readMatchingBlock(chain Chain, header ledger.Header, block *ledger.Block) error {
+	if err := chain.ReadBlock(header.Height, block); err != nil {
+		return err
+	}
+	if block.Header(header.SourceID) != header {
+		return apierror.New(apierror.StorageFailure, "block %d differs from its stored header", header.Height)
 	}
 	return nil
 }

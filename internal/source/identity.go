@@ -11,6 +11,15 @@ import (
 type chainIdentifier interface {
 	// IdentifyChain returns the chain's id, or 0 if it is not known yet.
 	IdentifyChain() (uint64, error)
+	// CheckHeadReadable returns an error if Sync cannot know the chain's finalized head.
+	CheckHeadReadable() error
+}
+
+func (s *Source) checkHeadReadable() error {
+	if chain, isReal := s.Chain.(chainIdentifier); isReal {
+		return chain.CheckHeadReadable()
+	}
+	return nil
 }
 
 // GetIdentity returns the source's identity. Its ChainID is 0 until the descriptor or the chain has given it.

@@ -178,3 +178,10 @@ func TestAttestorIsReadyOnlyWithAHeaderAndWithoutAStall(t *testing.T) {
 	}, pollInterval)
 	require.ErrorContains(t, opened.CheckReady(), "the endpoint is down")
 }
+
+func TestAttestorDoesNotReachTheHeadOfAChainThatDiffersFromItsHeaders(t *testing.T) {
+	other := sourcetest.NewChain(2)
+	other.AddBlock(ledger.Event{})
+	_, err := source.FollowChain(other)(t.Context(), sourcetest.BuildLog(t, sourcetest.NewChain(3), 3))
+	require.ErrorContains(t, err, "block 2 differs from its stored header")
+}

@@ -18,10 +18,29 @@ type ExtendFunc func(ctx context.Context, log *headerlog.Log) (isBehind bool, er
 
 // FollowChain returns the ExtendFunc of a chain that can read any of its blocks, such as a simulated one.
 func FollowChain(chain Chain) ExtendFunc {
+	isLogChecked := false
 	return func(ctx context.Context, log *headerlog.Log) (bool, error) {
+		if !isLogChecked {
+			if err := checkLastHeader(chain, log); err != nil {
+				return false, err
+			}
+			isLogChecked = true
+		}
 		nextHeight, isBehind, syncErr := chain.Sync(ctx)
 		return isBehind, cmp.Or(log.ExtendLog(ctx, chain, nextHeight, func() {}), syncErr)
 	}
+}
+
+// checkLastHeader returns an error unless log is empty or ends with the header of a block of chain.
+func checkLastHeader(chain Chain, log *headerlog.Log) error {
+	if log.NextHeight() == log.Source().FirstHeight {
+		return nil
+	}
+	header, err := log.ReadHeader(log.NextHeight() - 1)
+	if err != nil {
+		return err
+	}
+	return readMatchingBlock(chain, header, new(ledger.Block))
 }
 
 // StandaloneAttestor is an attestor with its own view of the chain. It keeps headers, but no blocks or index.

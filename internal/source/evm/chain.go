@@ -25,12 +25,15 @@ type Chain struct {
 	// records has the result of encodeRecord at each height.
 	records     *recordlog.Log
 	firstHeight uint64
+	origin      blockOrigin
+	originPath  string
 }
 
 // HasChain reports whether OpenChain has been used on dataDirectory.
 func HasChain(dataDirectory string) bool {
-	_, err := os.Stat(filepath.Join(dataDirectory, blocksDirectory))
-	return err == nil
+	_, blocksErr := os.Stat(filepath.Join(dataDirectory, blocksDirectory))
+	_, originErr := os.Stat(filepath.Join(dataDirectory, originFile))
+	return blocksErr == nil || originErr == nil
 }
 
 // OpenChain opens, creates or migrates the chain of a source data directory. With a nil endpoint, the chain grows only
@@ -41,7 +44,10 @@ func OpenChain(ctx context.Context, dataDirectory string, firstHeight uint64, en
 	if err != nil {
 		return nil, err
 	}
-	chain := &Chain{endpoint: endpoint, records: records, firstHeight: firstHeight}
+	chain := &Chain{endpoint: endpoint, records: records, firstHeight: firstHeight, originPath: filepath.Join(dataDirectory, originFile)}
+	if err := chain.resolveOrigin(); err != nil {
+		return nil, errors.Join(err, records.Close())
+	}
 	if err := chain.migrateDatabase(ctx, directory); err != nil {
 		return nil, errors.Join(fmt.Errorf("migrate %s: %w", directory, err), records.Close())
 	}
