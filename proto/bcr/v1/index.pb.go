@@ -443,8 +443,10 @@ type IndexSegment struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Heights *HeightRange           `protobuf:"bytes,2,opt,name=heights,proto3" json:"heights,omitempty"`
 	// In bytes.
-	Size          uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	EventCount    uint64 `protobuf:"varint,4,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	Size       uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	EventCount uint64 `protobuf:"varint,4,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	// The SHA-256 of the file's page checksums and footer, in hex. It distinguishes files of the same name.
+	Digest        string `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +507,13 @@ func (x *IndexSegment) GetEventCount() uint64 {
 		return x.EventCount
 	}
 	return 0
+}
+
+func (x *IndexSegment) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
 }
 
 type DownloadSegmentRequest struct {
@@ -631,13 +640,14 @@ const file_bcr_v1_index_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x120\n" +
 	"\bsegments\x18\x04 \x03(\v2\x14.bcr.v1.IndexSegmentR\bsegments\x12%\n" +
-	"\x0eattestor_epoch\x18\x05 \x01(\x04R\rattestorEpoch\"\x86\x01\n" +
+	"\x0eattestor_epoch\x18\x05 \x01(\x04R\rattestorEpoch\"\x9e\x01\n" +
 	"\fIndexSegment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\aheights\x18\x02 \x01(\v2\x13.bcr.v1.HeightRangeR\aheights\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vevent_count\x18\x04 \x01(\x04R\n" +
-	"eventCount\",\n" +
+	"eventCount\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\tR\x06digest\",\n" +
 	"\x16DownloadSegmentRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"-\n" +
 	"\x17DownloadSegmentResponse\x12\x12\n" +
