@@ -14,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/cmd/internal/successor"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/policy"
@@ -36,6 +37,8 @@ type policyUpgradeFlags struct {
 type policyUpgrade struct {
 	current, next policy.Policy
 	series        successor.Definitions
+	// historyHeight is the height from which the added terms need coverage.
+	historyHeight uint64
 	// policyDate is empty if the registry's date stays.
 	policyDate string
 }
@@ -49,7 +52,9 @@ func newPolicyUpgradeCommand() *cobra.Command {
 
 Each affected series gets a successor, and the added terms are covered from the first height. The command waits
 until that coverage is final, which takes at least one challenge window. Without FILE, it then moves the bare names.
-No verdict is interrupted. If the command is stopped, run it again.`,
+No verdict is interrupted: the added terms get the longest window of any borrower's claim, unless --min-window states
+the most that a lender requires. If such a claim has a higher bond than the series, --min-bond is required likewise.
+If the command is stopped, run it again.`,
 		Example: `  bcr policy upgrade
   bcr policy upgrade --prepare --wallets book.csv >changes.csv
   bcr policy upgrade lender.yaml`,
@@ -91,8 +96,9 @@ func (f *policyUpgradeFlags) upgradePolicy(command *cobra.Command, arguments []s
 		if _, err := admin.AddSeries(command.Context(), &bcrv1.AddSeriesRequest{Definition: definition.ToProto()}); err != nil {
 			return err
 		}
+		command.PrintErrf("Active series: %s\n", display.FormatSeriesDefinition(definition.ToProto()))
 	}
-	if err := completeCoverage(command, registry, admin, upgrade.series); err != nil {
+	if err := completeCoverage(command, registry, admin, upgrade); err != nil {
 		return err
 	}
 	if f.walletsPath != "" {
@@ -122,7 +128,11 @@ func (f *policyUpgradeFlags) planUpgrade(command *cobra.Command, registry *clien
 		if upgrade.next, err = catalog.LoadForSource(arguments[0]); err != nil {
 			return upgrade, err
 		}
-		return planFileUpgrade(upgrade.next, cmp.Or(f.seriesName, upgrade.next.Name), active, all)
+		if upgrade, err = planFileUpgrade(upgrade.next, cmp.Or(f.seriesName, upgrade.next.Name), active, all); err != nil {
+			return upgrade, err
+		}
+		upgrade.historyHeight = upgrade.next.FirstHeight
+		return f.planHistory(command, registry, state, listed, upgrade, []successor.Change{{Name: arguments[0], Current: upgrade.current.Filter, Next: upgrade.next.Filter}})
 	}
 	if len(catalog.ListOutdated()) == 0 {
 		return upgrade, nil
@@ -136,7 +146,49 @@ func (f *policyUpgradeFlags) planUpgrade(command *cobra.Command, registry *clien
 	upgrade.current, currentErr = catalog.LoadForSource(nameOrPath)
 	upgrade.next, nextErr = policy.Catalog{Chain: catalog.Chain}.LoadForSource(nameOrPath)
 	upgrade.series, err = active.PlanUpgrade(catalog)
-	return upgrade, cmp.Or(currentErr, nextErr, err)
+	if err := cmp.Or(currentErr, nextErr, err); err != nil {
+		return upgrade, err
+	}
+	return f.planHistory(command, registry, state, listed, upgrade, successor.ListChanges(catalog))
+}
+
+// planHistory adds the series that keep every lender's verdicts through changes, and checks that the registry accepts them all.
+func (f *policyUpgradeFlags) planHistory(
+	command *cobra.Command, registry *client.Client, state *bcrv1.GetRegistryResponse, listed *bcrv1.ListSeriesResponse, upgrade policyUpgrade, changes []successor.Change,
+) (policyUpgrade, error) {
+	limits, limitsErr := claim.LimitsFromProto(state.GetLimits())
+	active, _, parseErr := successor.ParseDefinitions(listed)
+	if err := cmp.Or(limitsErr, parseErr); err != nil {
+		return upgrade, err
+	}
+	upgrade.series, upgrade.historyHeight = active.RaiseToLimits(upgrade.series, limits), max(upgrade.historyHeight, state.GetSource().GetFirstHeight())
+	required, err := f.findRequirement(command, registry, slices.Concat(active, upgrade.series), changes)
+	for _, change := range changes {
+		if err == nil {
+			upgrade.series, err = successor.PlanHistory(listed, upgrade.series, change, required, upgrade.historyHeight)
+		}
+	}
+	upgrade.series = active.RaiseToLimits(upgrade.series, limits)
+	return upgrade, cmp.Or(err, active.CheckAdditions(upgrade.series, limits))
+}
+
+// findRequirement takes from the borrowers' claims what the flags do not state. A bond above those of series needs the
+// flag, because the keepers must fund it.
+func (f *policyUpgradeFlags) findRequirement(
+	command *cobra.Command, registry *client.Client, series successor.Definitions, changes []successor.Change,
+) (required successor.Requirement, err error) {
+	hasBond := command.Flags().Changed("min-bond")
+	if !hasBond || !command.Flags().Changed("min-window") {
+		if required, err = successor.FindHighestRequirement(command.Context(), registry, changes); err != nil {
+			return required, err
+		}
+	}
+	if !hasBond && !slices.ContainsFunc(series, func(funded claim.SeriesDefinition) bool { return funded.Bond >= required.Bond }) {
+		return required, fmt.Errorf("a borrower's claim has bond %d, which no series has: set --min-bond to the highest min_bond of any lender", required.Bond)
+	}
+	overrideIfSet(command, "min-bond", &required.Bond, f.minBond)
+	overrideIfSet(command, "min-window", &required.WindowMs, uint64(f.minWindow.Milliseconds()))
+	return required, nil
 }
 
 func planFileUpgrade(next policy.Policy, seriesName string, active, all successor.Definitions) (upgrade policyUpgrade, err error) {
@@ -161,13 +213,13 @@ func defineSuccessor(name string, lenderPolicy policy.Policy, predecessor claim.
 	}
 }
 
-// completeCoverage waits, through outages, until planned has final coverage, and then retires the history series.
-func completeCoverage(command *cobra.Command, registry *client.Client, admin bcrv1connect.AdminServiceClient, planned successor.Definitions) error {
+// completeCoverage waits, through outages, until upgrade has final coverage, and then retires the history series.
+func completeCoverage(command *cobra.Command, registry *client.Client, admin bcrv1connect.AdminServiceClient, upgrade policyUpgrade) error {
 	var (
-		ctx                = command.Context()
-		reported           string
-		recentHeight       uint64
-		recentHeightExpiry time.Time
+		ctx                       = command.Context()
+		reported                  string
+		recentHeight, startHeight uint64
+		recentHeightExpiry        time.Time
 	)
 	for {
 		listed, err := registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
@@ -180,7 +232,8 @@ func completeCoverage(command *cobra.Command, registry *client.Client, admin bcr
 		}
 		missing := "the registry is unavailable"
 		if err == nil {
-			missing = planned.DescribeMissingCoverage(listed, recentHeight)
+			startHeight = cmp.Or(startHeight, recentHeight)
+			missing = cmp.Or(upgrade.series.DescribeMissingCoverage(listed, recentHeight), upgrade.series.DescribeUnfinishedHistory(listed, upgrade.historyHeight, startHeight))
 		}
 		if missing == "" {
 			return retireHistorySeries(command, admin, listed)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/cmd/internal/successor"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -89,6 +91,12 @@ func newAddSeriesCommand(flags *clusterFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if !command.Flags().Changed("bond") && !command.Flags().Changed("window") {
+				planned = active.RaiseToLimits(planned, limits)
+			}
+			if err := active.CheckAdditions(planned, limits); err != nil {
+				return err
+			}
 			return addSeries(command, registry.NewAdmin(token), planned)
 		},
 	}
@@ -117,15 +125,47 @@ func addSeries(command *cobra.Command, admin bcrv1connect.AdminServiceClient, pl
 }
 
 func newRetireSeriesCommand(flags *clusterFlags) *cobra.Command {
-	return &cobra.Command{
+	var isForced bool
+	command := &cobra.Command{
 		Use:   "retire NAME",
-		Short: "Stop a series from accepting claims",
+		Short: "Stop a series from covering further blocks",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if !isForced {
+				if err := waitForSuccessors(command.Context(), flags, arguments[0]); err != nil {
+					return err
+				}
+			}
 			return callAdmin(command, flags, fmt.Sprintf("Series %s is retired", arguments[0]),
 				bcrv1connect.AdminServiceClient.RetireSeries, &bcrv1.RetireSeriesRequest{Name: arguments[0]})
 		},
 	}
+	command.Flags().BoolVar(&isForced, "force", false, "retire the series even if that ends CLEAN")
+	return command
+}
+
+// waitForSuccessors returns an error unless verdicts can do without the series with name within the default max_lag.
+func waitForSuccessors(ctx context.Context, flags *clusterFlags, name string) error {
+	registry, err := flags.newClient()
+	if err != nil {
+		return err
+	}
+	defer registry.Close()
+	var sweptHeight uint64
+	for deadline := time.Now().Add(policy.DefaultMaxLag); time.Now().Before(deadline); {
+		listed, err := registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
+		if err != nil {
+			return err
+		}
+		sweptHeight = cmp.Or(sweptHeight, listed.GetCheckpoint().GetHeight())
+		if isSwept, err := successor.CheckRetirement(listed, name, sweptHeight); err != nil || isSwept {
+			return err
+		}
+		if err := wait.Sleep(ctx, coveragePollInterval); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("series %s or its successor has a gap or is behind, so CLEAN would end: see bcr series list and try again, or use --force", name)
 }
 
 func newSetAccountsCommand(flags *clusterFlags) *cobra.Command {

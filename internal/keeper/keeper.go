@@ -153,7 +153,7 @@ func (k *keeper) followSeries(ctx context.Context) {
 		backoff.Reset()
 		afterHeight = &state.checkpoint.Height
 		for _, series := range state.GetSeries() {
-			if id := series.GetSeriesId(); workers[id] == nil && !series.GetRetired() {
+			if id := series.GetSeriesId(); workers[id] == nil && acceptsClaims(series) {
 				workers[id] = k.newWorkers(series)
 				for _, started := range workers[id] {
 					running.Go(func() { started.handleSnapshots(ctx) })

@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -171,6 +173,33 @@ func TestRetiredSeriesGetsNoFurtherClaim(t *testing.T) {
 	running.waitForMetric(`bcr_keeper_gap_blocks{series="new"}`, 0)
 	_, page := running.getPage(t, "/metrics")
 	require.NotContains(t, page, `series="old"`)
+}
+
+func TestRetiredSeriesRegainsItsLostCoverageAndNoMore(t *testing.T) {
+	cluster := startCluster(t, shortInterval, newEvents(10, 1)...)
+	definition := cluster.addSeries("history", new(uint64), firstTerm)
+	require.NoError(t, cluster.Watchers[0].Pause())
+	scope := claim.Scope{SourceID: cluster.Genesis.Source.ID, ThroughHeight: cluster.getRegistry().GetCheckpoint().GetHeight(), Filter: definition.Filter}
+	_, err := client.NewAccount(cluster.registry, devnettest.LoadFundedKey(t, cluster.Cluster)).SubmitClaim(t.Context(),
+		claim.Claim{Scope: scope, Bond: bond, WindowMs: definition.WindowMs, MembersRoot: claim.EmptyMembersRoot}, nil)
+	require.NoError(t, err)
+	_, err = cluster.admin.RetireSeries(t.Context(), &bcrv1.RetireSeriesRequest{Name: "history"})
+	require.NoError(t, err)
+	running := cluster.startKeeper()
+
+	require.NoError(t, cluster.Watchers[0].Resume())
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		listed, err := cluster.registry.ListSeries(t.Context(), &bcrv1.ListSeriesRequest{})
+		require.NoError(collect, err)
+		require.Equal(collect, scope.ThroughHeight, listed.GetSeries()[0].GetSweptHeight())
+	}, waitTimeout, 20*time.Millisecond)
+	cluster.addSeries("new", nil, firstTerm)
+	cluster.waitForNewBlocks(3)
+	running.waitForReadiness(http.StatusOK, "")
+	listed, err := cluster.registry.ListSeries(t.Context(), &bcrv1.ListSeriesRequest{})
+	require.NoError(t, err)
+	require.Equal(t, scope.ThroughHeight, listed.GetSeries()[0].GetTipHeight())
+	require.Empty(t, listed.GetSeries()[0].GetGaps())
 }
 
 func TestKeeperWithoutFundsResumesAfterATransfer(t *testing.T) {

@@ -56,14 +56,24 @@ func listRangeAbove(state *snapshot, series *bcrv1.Series, height *uint64, logIn
 	return []claim.Range{{From: claim.Bound{Height: from, LogIndex: logIndex}, End: claim.Bound{Height: state.checkpoint.Height + 1}}}
 }
 
+func acceptsClaims(series *bcrv1.Series) bool {
+	return !series.GetRetired() || series.GetAcceptsRepairs()
+}
+
 func listUnclaimedTail(state *snapshot, series *bcrv1.Series) []claim.Range {
+	if series.GetRetired() {
+		return nil
+	}
 	return listRangeAbove(state, series, series.TipHeight, series.GetTipLogIndex())
 }
 
-// listGaps returns the latest gap first, because it is the likeliest to lie in the tail of a verdict.
-func listGaps(_ *snapshot, series *bcrv1.Series) (gaps []claim.Range) {
+// listGaps returns the latest gap first, because it is the likeliest to lie in the tail of a verdict. After an
+// unfreeze, the last gap of a retired series waits until its blocks are attested again.
+func listGaps(state *snapshot, series *bcrv1.Series) (gaps []claim.Range) {
 	for _, gap := range slices.Backward(series.GetGaps()) {
-		gaps = append(gaps, claim.RangeFromProto(gap))
+		if gap.GetThroughHeight() <= state.checkpoint.Height {
+			gaps = append(gaps, claim.RangeFromProto(gap))
+		}
 	}
 	return gaps
 }
@@ -125,7 +135,7 @@ func (w *worker) findTask(ctx context.Context, state *snapshot) (found task, err
 	}
 	w.minCommitIndex, found.state = state.GetCommitIndex(), state
 	for _, series := range state.GetSeries() {
-		if series.GetSeriesId() == w.seriesID && !series.GetRetired() {
+		if series.GetSeriesId() == w.seriesID && acceptsClaims(series) {
 			found.ranges = w.listRanges(state, series)
 			found.definition, err = claim.SeriesDefinitionFromProto(series.GetDefinition())
 		}

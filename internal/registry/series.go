@@ -84,6 +84,14 @@ func (t *transaction) applyRetireSeries(name string) error {
 	return apierror.New(apierror.NotFound, "no series has the name %.80q", name)
 }
 
+// retractCoverage opens a gap in a series. Verdicts may rely on a retired one, so that one then accepts claims for what it has lost.
+func (t *transaction) retractCoverage(series *registrypb.Series, gap claim.Range) {
+	if runs := listRuns(series); t.followsRules(4) && series.GetRetired() && !acceptsRepairs(series) && len(runs) > 0 {
+		series.LastRetiredRun = encodeRun(runs[len(runs)-1])
+	}
+	openGap(series, gap)
+}
+
 func (t *transaction) applyDesignatedAccounts(message *bcrv1.DesignatedAccounts) error {
 	accounts, err := claim.DesignatedAccountsFromProto(message)
 	if err == nil {

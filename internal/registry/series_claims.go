@@ -67,7 +67,7 @@ func (t *transaction) removeSeriesClaim(stored storedClaim) (isRemoved bool, _ e
 	}
 	t.deleteKey(key)
 	series := t.editSeries(stored.record.GetSeriesId())
-	openGap(series, stored.getRange())
+	t.retractCoverage(series, stored.getRange())
 	return true, nil
 }
 
@@ -152,6 +152,6 @@ func (t *transaction) truncateSeries(loader *claimLoader, series *registrypb.Ser
 		from = first.getRange().From
 	}
 	t.deleteRange(makeSeriesSeekKey(series.GetId(), from), makeSeriesClaimKey(series.GetId(), endOfLedger))
-	openGap(t.editSeries(series.GetId()), claim.Range{From: from, End: endOfLedger})
+	t.retractCoverage(t.editSeries(series.GetId()), claim.Range{From: from, End: endOfLedger})
 	return nil
 }

@@ -186,7 +186,7 @@ func (v *View) ListSeries() (*bcrv1.ListSeriesResponse, error) {
 
 // describeSeries returns the API form of series without its definition.
 func describeSeries(series *registrypb.Series, ranges []SeriesRange) *bcrv1.Series {
-	described := &bcrv1.Series{SeriesId: series.GetId(), Retired: series.GetRetired()}
+	described := &bcrv1.Series{SeriesId: series.GetId(), Retired: series.GetRetired(), AcceptsRepairs: acceptsRepairs(series)}
 	tip := claim.Bound{Height: series.GetFirstHeight()}
 	for _, run := range listRuns(series) {
 		if run.isSkipped {
@@ -196,6 +196,9 @@ func describeSeries(series *registrypb.Series, ranges []SeriesRange) *bcrv1.Seri
 			described.Gaps = append(described.Gaps, gap.ToProto())
 		}
 		tip = run.End
+	}
+	if gap := getGap(series, len(series.GetRuns())); acceptsRepairs(series) && !gap.IsEmpty() {
+		described.Gaps = append(described.Gaps, gap.ToProto())
 	}
 	if described.TipLogIndex = tip.LogIndex; tip.Height > series.GetFirstHeight() {
 		described.TipHeight = new(tip.Height - 1)

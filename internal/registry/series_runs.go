@@ -57,9 +57,13 @@ func getGap(series *registrypb.Series, runIndex int) claim.Range {
 	}
 	if runIndex < len(series.GetRuns()) {
 		gap.End = decodeRun(series.GetRuns()[runIndex]).From
+	} else if acceptsRepairs(series) {
+		gap.End = decodeRun(series.GetLastRetiredRun()).End
 	}
 	return gap
 }
+
+func acceptsRepairs(series *registrypb.Series) bool { return series.GetLastRetiredRun() != nil }
 
 // findRun returns the index of the first run that ends after position, or the run count.
 func findRun(series *registrypb.Series, position claim.Bound) int {

@@ -20,13 +20,29 @@ const (
 	maxUnreservedRuns = 32
 )
 
+// findSeriesIndex returns the index of the newest series with record's filter, bond and window that has a gap at its
+// start, or else of the active one, or -1.
+func (r *reader) findSeriesIndex(record *registrypb.Claim) int {
+	activeIndex, claimed := -1, claim.RangeFromProto(record)
+	for index, series := range slices.Backward(r.series) {
+		if series.GetRetired() && !acceptsRepairs(series) ||
+			series.GetFilterId() != record.GetFilterId() || series.GetBond() != record.GetBond() || series.GetWindowMs() != record.GetWindowMs() {
+			continue
+		}
+		if gap := getGap(series, findRun(series, claimed.From)); gap.From == claimed.From && gap.Contains(claimed) {
+			return index
+		}
+		if !series.GetRetired() {
+			activeIndex = index
+		}
+	}
+	return activeIndex
+}
+
 // checkSeriesRange sets the series id of an all-wallet claim, and checks all that does not depend on its members.
 // isValidEnd reports that the claim may end where it does even if it is not full.
 func (r *reader) checkSeriesRange(record *registrypb.Claim) (isValidEnd bool, _ error) {
-	index := slices.IndexFunc(r.series, func(series *registrypb.Series) bool {
-		return !series.GetRetired() && series.GetFilterId() == record.GetFilterId() &&
-			series.GetBond() == record.GetBond() && series.GetWindowMs() == record.GetWindowMs()
-	})
+	index := r.findSeriesIndex(record)
 	if index < 0 {
 		return false, r.newRefusal(apierror.FailedPrecondition,
 			"scope has slots and no subject, but no active series has its filter, bond %d and window of %d ms", record.GetBond(), record.GetWindowMs())

@@ -5,7 +5,6 @@
 package successor
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -79,7 +78,7 @@ func (d Definitions) ListPredecessors(name string, filter *claim.Filter) Definit
 }
 
 // PlanAddition returns the series to register, in order, so that requested runs beside the active series d. If requested
-// adds terms to a series of its name, those are covered from its FirstHeight, or else from historyHeight. An interrupted
+// adds terms to a series of its name, those are covered from historyHeight. An interrupted
 // plan can be made again.
 func (d Definitions) PlanAddition(requested claim.SeriesDefinition, historyHeight uint64) (Definitions, error) {
 	predecessors := d.ListPredecessors(requested.Name, requested.Filter)
@@ -97,8 +96,11 @@ func (d Definitions) PlanAddition(requested claim.SeriesDefinition, historyHeigh
 		lastNumber = max(lastNumber, number)
 	}
 	history, successor := requested, requested
-	successor.Name, successor.FirstHeight = fmt.Sprintf("%s.v%d", baseName, lastNumber+1), nil
-	history.Name, history.FirstHeight = successor.Name+historySuffix, cmp.Or(requested.FirstHeight, &historyHeight)
+	successor.Name = fmt.Sprintf("%s.v%d", baseName, lastNumber+1)
+	if startsBy(requested, historyHeight) {
+		return Definitions{successor}, nil
+	}
+	history.Name, history.FirstHeight = successor.Name+historySuffix, &historyHeight
 	var err error
 	if history.Filter, err = claim.NewFilter(addedTerms); err != nil {
 		return nil, err
@@ -142,15 +144,17 @@ func (d Definitions) PlanUpgrade(catalog policy.Catalog) (planned Definitions, _
 }
 
 // DescribeMissingCoverage returns "" once the series of d and every history series are final, without a gap, through the
-// highest of their first heights, and all but the history series are swept through sweptHeight.
+// highest attested first height of an active series, and all but the history series are swept through sweptHeight.
 func (d Definitions) DescribeMissingCoverage(listed *bcrv1.ListSeriesResponse, sweptHeight uint64) string {
 	awaited := slices.DeleteFunc(slices.Clone(listed.GetSeries()), func(series *bcrv1.Series) bool {
 		name := series.GetDefinition().GetName()
 		return series.GetRetired() || !IsHistory(name) && !slices.ContainsFunc(d, func(planned claim.SeriesDefinition) bool { return planned.Name == name })
 	})
 	var finalHeight uint64
-	for _, series := range awaited {
-		finalHeight = max(finalHeight, series.GetDefinition().GetFirstHeight())
+	for _, series := range listed.GetSeries() {
+		if height := series.GetDefinition().GetFirstHeight(); !series.GetRetired() && (height <= sweptHeight || slices.Contains(awaited, series)) {
+			finalHeight = max(finalHeight, height)
+		}
 	}
 	for _, planned := range d {
 		if !IsHistory(planned.Name) && !slices.ContainsFunc(awaited, func(series *bcrv1.Series) bool { return series.GetDefinition().GetName() == planned.Name }) {

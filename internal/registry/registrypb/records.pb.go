@@ -512,8 +512,11 @@ type Series struct {
 	RetractionCount uint64 `protobuf:"varint,9,opt,name=retraction_count,json=retractionCount,proto3" json:"retraction_count,omitempty"`
 	// Before this reading of the challenge clock, only designated keepers may claim.
 	ReservedUntilMs uint64 `protobuf:"varint,10,opt,name=reserved_until_ms,json=reservedUntilMs,proto3" json:"reserved_until_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From rules version 4: the last run at the time when the retired series first lost coverage. The series then accepts
+	// claims up to that run's end.
+	LastRetiredRun *Run `protobuf:"bytes,11,opt,name=last_retired_run,json=lastRetiredRun,proto3" json:"last_retired_run,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Series) Reset() {
@@ -614,6 +617,13 @@ func (x *Series) GetReservedUntilMs() uint64 {
 		return x.ReservedUntilMs
 	}
 	return 0
+}
+
+func (x *Series) GetLastRetiredRun() *Run {
+	if x != nil {
+		return x.LastRetiredRun
+	}
+	return nil
 }
 
 // Run is a non-empty range that adjacent claims of a series cover. Each of its three bounds is a height and a log index,
@@ -1209,7 +1219,7 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x0ehas_fixed_span\x18\x15 \x01(\bR\fhasFixedSpan\x12$\n" +
 	"\x0efrom_log_index\x18\x16 \x01(\rR\ffromLogIndex\x12\"\n" +
 	"\rend_log_index\x18\x17 \x01(\rR\vendLogIndex\x12/\n" +
-	"\x13preceding_timestamp\x18\x18 \x01(\x04R\x12precedingTimestamp\"\xd7\x02\n" +
+	"\x13preceding_timestamp\x18\x18 \x01(\x04R\x12precedingTimestamp\"\xa0\x03\n" +
 	"\x06Series\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1221,7 +1231,8 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x04runs\x18\b \x03(\v2\x1d.bcr.internal.registry.v1.RunR\x04runs\x12)\n" +
 	"\x10retraction_count\x18\t \x01(\x04R\x0fretractionCount\x12*\n" +
 	"\x11reserved_until_ms\x18\n" +
-	" \x01(\x04R\x0freservedUntilMsB\x0f\n" +
+	" \x01(\x04R\x0freservedUntilMs\x12G\n" +
+	"\x10last_retired_run\x18\v \x01(\v2\x1d.bcr.internal.registry.v1.RunR\x0elastRetiredRunB\x0f\n" +
 	"\r_first_height\"\x82\x02\n" +
 	"\x03Run\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
@@ -1320,18 +1331,19 @@ var file_bcr_internal_registry_v1_records_proto_depIdxs = []int32{
 	15, // 4: bcr.internal.registry.v1.Settings.sweep:type_name -> bcr.v1.SweepQuorum
 	16, // 5: bcr.internal.registry.v1.Settings.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	4,  // 6: bcr.internal.registry.v1.Series.runs:type_name -> bcr.internal.registry.v1.Run
-	17, // 7: bcr.internal.registry.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
-	18, // 8: bcr.internal.registry.v1.Settlement.omission:type_name -> bcr.v1.EventProof
-	19, // 9: bcr.internal.registry.v1.Outcome.reason:type_name -> bcr.v1.Reason
-	20, // 10: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
-	21, // 11: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
-	22, // 12: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
-	11, // 13: bcr.internal.registry.v1.SignerChange.signers:type_name -> bcr.internal.registry.v1.SignerChange.SignersEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 7: bcr.internal.registry.v1.Series.last_retired_run:type_name -> bcr.internal.registry.v1.Run
+	17, // 8: bcr.internal.registry.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
+	18, // 9: bcr.internal.registry.v1.Settlement.omission:type_name -> bcr.v1.EventProof
+	19, // 10: bcr.internal.registry.v1.Outcome.reason:type_name -> bcr.v1.Reason
+	20, // 11: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
+	21, // 12: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
+	22, // 13: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
+	11, // 14: bcr.internal.registry.v1.SignerChange.signers:type_name -> bcr.internal.registry.v1.SignerChange.SignersEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_records_proto_init() }

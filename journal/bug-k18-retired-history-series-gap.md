@@ -1,0 +1,15 @@
+# A gap in a retired series was never repaired
+
+Found by an independent tester, a model. Reproduction: `k18-retired-history-series-gap`.
+
+**Symptom.** Late evidence against a retired history series ended `CLEAN` for unrelated wallets.
+
+**Cause.** The registry accepted no claim for a retired series, and keepers skipped it, although verdicts still relied on it.
+
+**Fix.** From rules version 4, a retired series that loses coverage records where it ended, and accepts claims for its gaps up to there.
+`Series.accepts_repairs` tells the keepers.
+
+**Test.** `TestRetiredSeriesRegainsItsLostCoverageAndNoMore`.
+
+**Cost.** One field in the state and one in the API. A gap that an earlier release left still needs `bcr series add --first-height 0`, because that release did
+not record the series' end.
