@@ -17,6 +17,9 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
+	"github.com/wuyan-lending/bcr/internal/base/responselimit"
+	"github.com/wuyan-lending/bcr/internal/encoding/protosize"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
@@ -24,9 +27,10 @@ const (
 	maxConnectionsPerHost = 2048
 	// idleConnectionTimeout is below the servers' idle timeout, so a request does not race their close.
 	idleConnectionTimeout = time.Minute
-	// maxResponseBytes bounds what an untrusted source can make its caller allocate.
-	maxResponseBytes = 128 << 20
-	dialTimeout      = 3 * time.Second
+	// maxResponseBytes bounds the wire size of any response.
+	maxResponseBytes       = 128 << 20
+	maxResponseHeaderBytes = 32 << 10
+	dialTimeout            = 3 * time.Second
 	// maxConcurrentHandshakes with one server keeps a slow one from receiving a handshake for each waiting call.
 	maxConcurrentHandshakes = 32
 	// expectContinueTimeout applies behind a proxy that does not relay "100 Continue".
@@ -35,9 +39,24 @@ const (
 
 // NewHTTPClient returns an HTTP client for any bcr service. It trusts the system's certificate authorities
 // and caCertificate, a PEM certificate that may be empty. It speaks HTTP/1.1, so concurrent requests have
-// separate connections and a refutation never waits behind an upload.
+// separate connections and a refutation never waits behind an upload. It follows no redirect, with which a source could
+// direct its caller to any address.
 func NewHTTPClient(caCertificate string) (*http.Client, error) {
-	return newHTTPClient(caCertificate, nil, maxConnectionsPerHost)
+	httpClient, err := newHTTPClient(caCertificate, nil, maxConnectionsPerHost)
+	if err == nil {
+		httpClient.CheckRedirect = responselimit.RefuseRedirect
+	}
+	return httpClient, err
+}
+
+// maxSourceResponseBytes has the methods of a source whose responses can be large.
+var maxSourceResponseBytes = map[string]int64{
+	"GetBlocks": maxResponseBytes, "GetHeaders": 16 << 20, "PrepareClaim": 16 << 20, "ProveEvents": 16 << 20, "FindOmissions": 16 << 20,
+}
+
+// newSourceClient returns a client that bounds the memory of each response, before and after its decoding.
+func newSourceClient(httpClient connect.HTTPClient, url string) bcrv1connect.SourceServiceClient {
+	return bcrv1connect.NewSourceServiceClient(responselimit.NewClient(httpClient, maxSourceResponseBytes), url, WithDefaults(), connect.WithCodec(protosize.Responses))
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -59,13 +78,14 @@ func newHTTPClient(caCertificate string, dial dialFunc, maxConnections int) (*ht
 		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
 	return &http.Client{Transport: &http.Transport{
-		DialContext:           dial,
-		DialTLSContext:        (&tlsDialer{dialSocket: dial, loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dialConnection,
-		MaxConnsPerHost:       maxConnections,
-		MaxIdleConnsPerHost:   maxConnections,
-		IdleConnTimeout:       idleConnectionTimeout,
-		ExpectContinueTimeout: expectContinueTimeout,
-		DisableCompression:    true,
+		DialContext:            dial,
+		DialTLSContext:         (&tlsDialer{dialSocket: dial, loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dialConnection,
+		MaxConnsPerHost:        maxConnections,
+		MaxIdleConnsPerHost:    maxConnections,
+		IdleConnTimeout:        idleConnectionTimeout,
+		ExpectContinueTimeout:  expectContinueTimeout,
+		MaxResponseHeaderBytes: maxResponseHeaderBytes,
+		DisableCompression:     true,
 	}}, nil
 }
 

@@ -95,7 +95,7 @@ func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServi
 		if err != nil {
 			return nil, fmt.Errorf("source %w", err)
 		}
-		source := Source{SourceServiceClient: bcrv1connect.NewSourceServiceClient(httpClient, url, WithDefaults()), URL: url, Name: url}
+		source := Source{SourceServiceClient: newSourceClient(httpClient, url), URL: url, Name: url}
 		if secret.IsPossiblySecret(url) {
 			source.Name = parsed.Scheme + "://" + parsed.Host
 		}

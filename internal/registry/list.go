@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -13,6 +14,8 @@ const (
 	defaultPageSize = 100
 	// MaxPageSize is the largest ClaimQuery.PageSize.
 	MaxPageSize = 1000
+	// A page ends with the claim at which its encoded size reaches maxPageBytes.
+	maxPageBytes = 16 << 20
 	// maxListScanCount is the number of claims that one ListClaims call examines.
 	maxListScanCount = 10_000
 )
@@ -29,6 +32,8 @@ type ClaimQuery struct {
 	NewestFirst bool
 	// PageSize is at most MaxPageSize; 0 selects 100.
 	PageSize uint32
+	// ReserveClaim, unless nil, is called as each claim joins the page. Its error ends the call.
+	ReserveClaim func(encodedBytes int) error
 }
 
 func (q ClaimQuery) matchesClaim(stored storedClaim) bool {
@@ -67,9 +72,9 @@ func (v *View) ListClaims(query ClaimQuery) (*bcrv1.ListClaimsResponse, error) {
 	loader := v.newClaimLoader()
 	defer loader.closeCursors()
 	response := &bcrv1.ListClaimsResponse{CommitIndex: uint64(v.CommitIndex())}
-	scannedCount := 0
+	scannedCount, pageBytes := 0, 0
 	err := v.scanCandidates(query, sequenceRange{first, last}, func(sequence Sequence) (bool, error) {
-		if scannedCount++; scannedCount > maxListScanCount || len(response.Claims) == pageSize {
+		if scannedCount++; scannedCount > maxListScanCount || len(response.Claims) == pageSize || pageBytes >= maxPageBytes {
 			response.NextSequence = uint64(sequence)
 			return false, nil
 		}
@@ -78,7 +83,11 @@ func (v *View) ListClaims(query ClaimQuery) (*bcrv1.ListClaimsResponse, error) {
 			return true, err
 		}
 		described, err := loader.describeClaim(stored)
-		response.Claims = append(response.Claims, described)
+		encodedBytes := proto.Size(described)
+		response.Claims, pageBytes = append(response.Claims, described), pageBytes+encodedBytes
+		if err == nil && query.ReserveClaim != nil {
+			err = query.ReserveClaim(encodedBytes)
+		}
 		return true, err
 	})
 	if err != nil {

@@ -12,7 +12,9 @@ import (
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/responselimit"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/encoding/protosize"
 	"github.com/wuyan-lending/bcr/internal/index"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -21,19 +23,26 @@ import (
 // maxResponseBytes is above the size of a listing of index.MaxListedEvents blocks.
 const maxResponseBytes = 16 << 20
 
+// maxDownloadMessageBytes fits a chunk of a segment. It also bounds the JSON that ends the stream.
+const maxDownloadMessageBytes = downloadChunkSize + 1<<10
+
 // downloadStallTimeout bounds the wait for the coverage, and for each message of a segment.
 const downloadStallTimeout = time.Minute
 
 // Client is an index.Index and an index.Peer on one IndexService. It makes one attempt for each call.
 type Client struct {
-	url     string
-	service bcrv1connect.IndexServiceClient
+	url                string
+	service, downloads bcrv1connect.IndexServiceClient
 }
 
 // NewClient returns a client of the index at url, without connecting.
 func NewClient(httpClient connect.HTTPClient, url string) *Client {
-	service := bcrv1connect.NewIndexServiceClient(httpClient, url, client.WithDefaults(), connect.WithReadMaxBytes(maxResponseBytes))
-	return &Client{url: url, service: service}
+	options := connect.WithClientOptions(client.WithDefaults(), connect.WithCodec(protosize.Responses))
+	limited := responselimit.NewClient(httpClient, map[string]int64{"CountEvents": maxResponseBytes, "ListHeights": maxResponseBytes, "GetCoverage": maxResponseBytes})
+	return &Client{
+		url: url, service: bcrv1connect.NewIndexServiceClient(limited, url, options),
+		downloads: bcrv1connect.NewIndexServiceClient(httpClient, url, options, connect.WithReadMaxBytes(maxDownloadMessageBytes)),
+	}
 }
 
 func (c *Client) newMalformedError(response string) error {
@@ -137,7 +146,7 @@ func (c *Client) CopySegment(ctx context.Context, info index.SegmentInfo, output
 }
 
 func (c *Client) receiveSegment(ctx context.Context, info index.SegmentInfo, output io.Writer, stallTimer *time.Timer) error {
-	stream, err := c.service.DownloadSegment(ctx, &bcrv1.DownloadSegmentRequest{Name: info.Name})
+	stream, err := c.downloads.DownloadSegment(ctx, &bcrv1.DownloadSegmentRequest{Name: info.Name})
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ const (
 
 // GetHistory implements RegistryService.
 func (s *Server) GetHistory(ctx context.Context, request *bcrv1.GetHistoryRequest) (*bcrv1.GetHistoryResponse, error) {
-	wallet, policy, err := s.parseWalletQuery(request.GetWallet(), request.GetPolicy())
+	wallet, policy, err := s.parseWalletQuery(ctx, request.GetWallet(), request.GetPolicy())
 	if err != nil {
 		return nil, err
 	}

@@ -39,11 +39,13 @@ type claimService struct {
 }
 
 // NewClaimHandler returns the arguments of http.ServeMux.Handle for a gateway, which takes claims and refuses every other
-// request. While checkReady fails it refuses claims too.
-func NewClaimHandler(verifier *sealing.Verifier, checkReady func() error, uploadMemoryBytes int, registerer prometheus.Registerer) (string, http.Handler) {
+// request. While checkReady fails it refuses claims too. middleware surrounds each request.
+func NewClaimHandler(
+	verifier *sealing.Verifier, checkReady func() error, uploadMemoryBytes int, registerer prometheus.Registerer, middleware func(http.Handler) http.Handler,
+) (string, http.Handler) {
 	service := claimService{verifier: verifier, metrics: newMetrics(registerer)}
 	gate := admission.NewGate(admission.Config{
-		UploadMemoryBytes: uploadMemoryBytes, Metrics: registerer, SplitBody: splitBody,
+		UploadMemoryBytes: uploadMemoryBytes, Metrics: registerer, SplitBody: splitBody, Middleware: middleware,
 		CountRefusal: func(_, procedure string, refusal error) { service.metrics.countRequest(procedure, refusal) },
 		CheckRequest: func(request *http.Request) error {
 			if path := request.URL.Path; path != bcrv1connect.RegistryServiceSubmitClaimProcedure && path != bcrv1connect.RegistryServiceMultiplexProcedure {

@@ -28,12 +28,11 @@ var verdictUpdateOrigin = time.Now()
 func (s *Server) StreamVerdicts(
 	ctx context.Context, request *bcrv1.StreamVerdictsRequest, output *connect.ServerStream[bcrv1.StreamVerdictsResponse],
 ) error {
-	admission.FinishDecoding(ctx)
-	policy, err := s.parsePolicy(request.GetPolicy())
+	policy, err := s.parsePolicy(ctx, request.GetPolicy())
 	if err != nil {
 		return err
 	}
-	monitor, err := s.newMonitor(ctx, request, policy)
+	monitor, err := s.newMonitor(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -64,12 +63,11 @@ func (s *Server) StreamVerdicts(
 	}
 }
 
-func (s *Server) newMonitor(ctx context.Context, request *bcrv1.StreamVerdictsRequest, policy *verdict.Policy) (*verdict.Monitor, error) {
-	request.Policy = nil // Its decoded form can be far larger than what the request is charged.
+func (s *Server) newMonitor(ctx context.Context, request *bcrv1.StreamVerdictsRequest) (*verdict.Monitor, error) {
 	return admission.RunOnWorker(ctx, func() (*verdict.Monitor, error) {
 		wallets, err := parseWallets(request.GetWallets())
 		if err == nil {
-			err = admission.ReserveMemory(ctx, len(wallets)*verdict.MonitorBytesPerWallet+len(policy.Filter.Terms())*bytesPerFilterTerm)
+			err = admission.ReserveMemory(ctx, len(wallets)*verdict.MonitorBytesPerWallet)
 		}
 		if err != nil {
 			return nil, err

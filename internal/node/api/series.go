@@ -22,7 +22,7 @@ func (s *Server) ListSeries(ctx context.Context, request *bcrv1.ListSeriesReques
 	if request.AfterCheckpointHeight != nil {
 		s.waitForUnclaimedRange(ctx, request.GetAfterCheckpointHeight())
 	}
-	return readConsistent(ctx, s, request.GetConsistency(), (*registry.View).ListSeries)
+	return readOnWorker(ctx, s, request.GetConsistency(), (*registry.View).ListSeries)
 }
 
 // waitForUnclaimedRange returns once the local state has a checkpoint above afterHeight, a series has lost a claim,

@@ -67,7 +67,7 @@ type Config struct {
 	Transport *transport.Transport
 	Gate      *admission.Gate
 	// ParsePolicy validates a policy, and resolves its bare name.
-	ParsePolicy func(*bcrv1.Policy) (*verdict.Policy, error)
+	ParsePolicy func(context.Context, *bcrv1.Policy) (*verdict.Policy, error)
 }
 
 // Certifier proposes and signs certificates. It is safe for concurrent use.

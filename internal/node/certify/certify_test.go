@@ -126,8 +126,8 @@ func TestOnlyOneSuccessorOfASignerSetCommits(t *testing.T) {
 	state.MustApply(encodeChange(2, 1))
 }
 
-func newPolicyParser(view *registry.View) func(*bcrv1.Policy) (*verdict.Policy, error) {
-	return func(message *bcrv1.Policy) (*verdict.Policy, error) {
+func newPolicyParser(view *registry.View) func(context.Context, *bcrv1.Policy) (*verdict.Policy, error) {
+	return func(_ context.Context, message *bcrv1.Policy) (*verdict.Policy, error) {
 		return verdict.ResolvePolicy(view, message, time.Now())
 	}
 }

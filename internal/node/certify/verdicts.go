@@ -70,7 +70,7 @@ func (c *Certifier) readVerdicts(ctx context.Context, message *bcrv1.Policy, wal
 	if err := admission.ReserveMemory(ctx, len(wallets)*bytesPerWallet+2*proto.Size(message)); err != nil {
 		return nil, nil, err
 	}
-	required, err := c.config.ParsePolicy(message)
+	required, err := c.config.ParsePolicy(ctx, message)
 	if err != nil {
 		return nil, nil, err
 	}

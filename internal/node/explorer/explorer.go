@@ -22,10 +22,10 @@ var assets embed.FS
 func Register(mux *http.ServeMux, getCatalog func() (policy.Catalog, error)) {
 	mux.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Content-Security-Policy", contentSecurityPolicy)
-		http.ServeFileFS(response, request, assets, "assets/index.html")
+		serveAsset(response, request, "index.html")
 	})
 	mux.HandleFunc("GET /explorer/{name}", func(response http.ResponseWriter, request *http.Request) {
-		http.ServeFileFS(response, request, assets, "assets/"+request.PathValue("name"))
+		serveAsset(response, request, request.PathValue("name"))
 	})
 	mux.HandleFunc("GET /explorer/catalog.json", func(response http.ResponseWriter, _ *http.Request) {
 		builtins, err := getCatalog()
@@ -36,6 +36,12 @@ func Register(mux *http.ServeMux, getCatalog func() (policy.Catalog, error)) {
 		response.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(response).Encode(buildCatalog(builtins)) // A write fails only if the client is gone.
 	})
+}
+
+// serveAsset sends a whole file. A Range header can name thousands of parts, which would be built outside the page's worker.
+func serveAsset(response http.ResponseWriter, request *http.Request, name string) {
+	request.Header.Del("Range")
+	http.ServeFileFS(response, request, assets, "assets/"+name)
 }
 
 // catalog gives the pages the built-in policies of a chain, and the names of the listed protocols' events.

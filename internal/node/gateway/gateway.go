@@ -96,17 +96,18 @@ func Run(ctx context.Context, config Config) error {
 	checkReady := func() error { return cmp.Or(replicas.checkReady(), cache.checkFilled()) }
 	mux := httpserver.NewMux(metrics, checkReady)
 	verifier := sealing.NewVerifier(table, newForwarder(replicas, metrics).commitCandidates, metrics)
-	path, handler := api.NewClaimHandler(verifier, checkReady, uploadMemoryBytes, metrics)
 	// A handler can outlive Serve, and must not read the table once it is unmapped.
 	var handlers sync.RWMutex
 	defer handlers.Lock()
-	mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
-		if !handlers.TryRLock() {
-			panic(http.ErrAbortHandler)
-		}
-		defer handlers.RUnlock()
-		handler.ServeHTTP(writer, request)
-	})
+	mux.Handle(api.NewClaimHandler(verifier, checkReady, uploadMemoryBytes, metrics, func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if !handlers.TryRLock() {
+				panic(http.ErrAbortHandler)
+			}
+			defer handlers.RUnlock()
+			next.ServeHTTP(writer, request)
+		})
+	}))
 	logger.Info("listening", "clients", listener.Addr().String())
 	err = httpserver.Serve(serveCtx, listener, mux)
 	if ctx.Err() == nil {

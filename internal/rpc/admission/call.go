@@ -1,6 +1,10 @@
 package admission
 
-import "context"
+import (
+	"context"
+
+	"github.com/wuyan-lending/bcr/internal/encoding/protosize"
+)
 
 // Call is one call of a multiplexed request. Its class limits it like a request of its own.
 type Call struct {
@@ -25,7 +29,7 @@ func StartCall(ctx context.Context, procedure string, byteCount int) (context.Co
 	target := parent.gate.classes[findLimits(procedure, false)]
 	call := &Call{exchange: exchange{gate: parent.gate, class: target, principal: parent.principal, address: parent.address}, parent: parent}
 	call.memory = target.memory.openLease(call.principal)
-	if !call.memory.acquireAmount(callOverheadBytes + byteCount) {
+	if !call.memory.acquireAmount(callOverheadBytes + protosize.MaxExpansion*byteCount) {
 		call.close()
 		return nil, nil, errFull
 	}

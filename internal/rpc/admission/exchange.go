@@ -36,6 +36,7 @@ type exchange struct {
 	// skipsSlotQueue means that the principal was within its guaranteed share of memory, or that the request has queued.
 	skipsSlotQueue bool
 	buffer         *[]byte
+	body           bytes.Reader
 	payload        []byte
 	// The request holds these until its first output. Each may be zero.
 	slots         *scheduler
@@ -51,6 +52,9 @@ type exchange struct {
 
 // serveRequest calls next, or returns a refusal without having written a response.
 func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.Handler) error {
+	if e.class.ignoresBody {
+		request = e.discardBody(request)
+	}
 	if err := cmp.Or(e.gate.checkRequest(request), e.checkLength(request.ContentLength)); err != nil {
 		return err
 	}
@@ -79,24 +83,34 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 		e.abortStream = func() { cancel(); e.abortRead(); e.abortWrite() }
 		e.memory.setAbort(e.abortStream, false)
 	}
-	if len(body) > progressBytes {
-		queueCtx, cancel := context.WithTimeout(ctx, queueTimeout)
-		defer cancel()
-		if err := e.holdWorker(queueCtx, decodeWorkers); err != nil {
-			return err
-		}
+	if err := e.waitToDecode(ctx, len(body)+len(request.URL.RawQuery)); err != nil { // A GET has its message in the query.
+		return err
 	}
 	if request.Method == http.MethodGet {
 		e.Header().Set("Cache-Control", "no-store") // A cached read would not be linearizable.
 	}
 	e.ctx = ctx
 	admitted := request.WithContext(ctx)
-	admitted.Body = io.NopCloser(bytes.NewReader(body))
+	e.body.Reset(body)
+	admitted.Body = io.NopCloser(&e.body)
 	if e.class.isBidirectional {
 		admitted.Body = http.MaxBytesReader(e.ResponseWriter, request.Body, int64(e.class.maxRequestBytes))
 	}
 	next.ServeHTTP(e, admitted)
 	return nil
+}
+
+// discardBody returns a copy of request without a body, and keeps net/http from buffering the body or waiting for it.
+func (e *exchange) discardBody(request *http.Request) *http.Request {
+	// These calls fail only if the client has gone.
+	if request.ProtoMajor == 2 {
+		_ = request.Body.Close()
+	} else if request.ContentLength != 0 {
+		_ = http.NewResponseController(e.ResponseWriter).SetReadDeadline(time.Now().Add(stallTimeout))
+	}
+	stripped := *request
+	stripped.Body, stripped.ContentLength = http.NoBody, 0
+	return &stripped
 }
 
 // bindContext returns the context of the handler.
@@ -114,6 +128,13 @@ func (e *exchange) checkLength(byteCount int64) error {
 // receiveBody charges the request by its Content-Length, and only then reads its body. A body of unknown length is
 // charged as it arrives.
 func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
+	// The spare byte lets the last read report io.EOF without a larger buffer.
+	bufferBytes := roundBufferSize(int(request.ContentLength) + 1)
+	// HTTP/2 buffers a body that its client sends without "100 Continue", so such a request is charged while it waits.
+	isChargedEarly := request.ProtoMajor == 2
+	if isChargedEarly && !e.memory.acquireAmount(e.class.overheadBytes+bufferBytes) {
+		return nil, errFull
+	}
 	// A large request is refused before its upload, or not at all. It holds no slot while it waits for its client.
 	if awaitsContinue(request) {
 		if err := e.acquireSlots(request.Context(), e.class, 1); err != nil {
@@ -127,9 +148,7 @@ func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
 		return nil, err
 	}
 	defer releaseUpload()
-	// The spare byte lets the last read report io.EOF without a larger buffer.
-	bufferBytes := roundBufferSize(int(request.ContentLength) + 1)
-	if !e.memory.acquireAmount(e.class.overheadBytes + bufferBytes) {
+	if !isChargedEarly && !e.memory.acquireAmount(e.class.overheadBytes+bufferBytes) {
 		return nil, errFull
 	}
 	if e.class.isBidirectional {

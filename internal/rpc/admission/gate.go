@@ -39,6 +39,8 @@ type Config struct {
 	CheckRequest func(*http.Request) error
 	// SplitBody divides a body into the message that the handler decodes, and a payload for GetPayload.
 	SplitBody func(request *http.Request, body []byte) (message, payload []byte, err error)
+	// Middleware surrounds both the admission and the handler of each procedure.
+	Middleware func(http.Handler) http.Handler
 	// CountRefusal is called for each request that does not reach its handler.
 	CountRefusal func(className, procedure string, refusal error)
 	Metrics      prometheus.Registerer
@@ -91,7 +93,7 @@ var errorWriter = connect.NewErrorWriter()
 // WrapProcedure passes the admitted requests of one procedure to next, and refuses the others in their protocol.
 func (g *Gate) WrapProcedure(procedure string, isStream bool, next http.Handler) http.Handler {
 	target := g.openClass(findLimits(procedure, isStream))
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	var handler http.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		refusal := (&exchange{ResponseWriter: writer, gate: g, class: target}).serveRequest(request, isStream, next)
 		if refusal == nil {
 			return
@@ -103,6 +105,10 @@ func (g *Gate) WrapProcedure(procedure string, isStream bool, next http.Handler)
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(stallTimeout))
 		_ = errorWriter.Write(writer, request, connecterror.Encode(refusal)) // It fails if the client has gone.
 	})
+	if g.config.Middleware != nil {
+		handler = g.config.Middleware(handler)
+	}
+	return gatedHandler{handler}
 }
 
 func findLimits(procedure string, isStream bool) *limits {

@@ -114,11 +114,12 @@ func ConfigureServer(server *http.Server) {
 }
 
 // limitStreams counts each HTTP/2 stream as a connection. No class covers a stream whose refusal, or the buffered end of
-// whose response, is blocked by flow control.
+// whose response, is blocked by flow control. It also sets the timeout for what net/http writes after the handler has returned.
 func limitStreams(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.ProtoMajor != 2 {
 			next.ServeHTTP(writer, request)
+			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(stallTimeout)) // It fails if the client has gone.
 			return
 		}
 		carrier := request.Context().Value(connectionKey{}).(*connection)

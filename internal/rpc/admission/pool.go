@@ -120,6 +120,9 @@ func (l *lease) acquireAmount(amount int) bool {
 func (l *lease) extendAmount(amount int) bool {
 	l.pool.mutex.Lock()
 	defer l.pool.mutex.Unlock()
+	if !l.pool.exceedsShare(l.holder.used + amount) {
+		return l.addWithinLimit(amount, 8)
+	}
 	return l.addWithinLimit(amount, 7)
 }
 

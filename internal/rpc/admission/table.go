@@ -23,8 +23,19 @@ const (
 	MaxMessageBytes = mib
 	// MetricsPath is the procedure of a scrape.
 	MetricsPath = "/metrics"
-	// IntrospectionProcedure stands for the methods of gRPC health and reflection.
+	// IntrospectionProcedure stands for the methods of gRPC reflection.
 	IntrospectionProcedure = "/grpc"
+	// HealthProcedure stands for the methods of gRPC health.
+	HealthProcedure = "/health"
+	// ProbeProcedure stands for the routes that only wait, such as readiness probes and profiles.
+	ProbeProcedure = "/probe"
+	// ReceiveBufferBytes is how much of a body that no handler reads an HTTP/2 connection buffers.
+	ReceiveBufferBytes = 4*mib - 1
+
+	// pageProcedure stands for every route that has no other class.
+	pageProcedure = "/page"
+	// A message of up to trivialBytes is decoded or encoded without a worker.
+	trivialBytes = kib
 
 	// maxConnections counts connections and HTTP/2 streams together.
 	maxConnections = 1 << 14
@@ -55,11 +66,13 @@ type limits struct {
 	// maxConcurrency, unless 0, is the number of slots for requests between their body and their response.
 	maxConcurrency int
 	workers        workerGroup
-	// hasLargeResponses makes a unary response over largeBytes take memory and a worker for its encoding. With
-	// queuesDownloads it also waits for its principal's link.
+	// hasLargeResponses makes a unary response take a worker for its encoding, and one over largeBytes take memory. With
+	// queuesDownloads the latter also waits for its principal's link. Each can be refused, so no write may have them.
 	hasLargeResponses, queuesDownloads bool
 	// isBidirectional passes the body of a stream to its handler as it arrives.
 	isBidirectional bool
+	// ignoresBody discards a body of any size. startsOnWorker runs the handler on a worker until its first output.
+	ignoresBody, startsOnWorker bool
 	// isMultiplexed marks a stream of the results of calls that StartCall admits. It ends by itself, like a unary request.
 	isMultiplexed bool
 	procedures    []string
@@ -83,7 +96,7 @@ var table = []*limits{claims, {
 	name: "refutations", capacityBytes: 256 * mib, overheadBytes: 16 * kib, maxRequestBytes: 64 * kib, workers: refutationWorkers,
 	procedures: []string{api.RegistryServiceRefuteProcedure},
 }, {
-	name: "reads", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers,
+	name: "reads", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers, hasLargeResponses: true,
 	procedures: []string{
 		api.RegistryServiceGetRegistryProcedure, api.RegistryServiceGetCheckpointProcedure, api.RegistryServiceGetBalanceProcedure,
 		api.RegistryServiceGetBlockTimesProcedure, api.RegistryServiceGetSupplyProcedure, api.RegistryServiceGetClaimProcedure, api.RegistryServiceGetVerdictProcedure,
@@ -128,11 +141,20 @@ var table = []*limits{claims, {
 	name: "downloads", capacityBytes: 128 * mib, overheadBytes: 4 * mib, maxRequestBytes: kib,
 	procedures: []string{api.IndexServiceDownloadSegmentProcedure},
 }, {
-	name: "scrapes", capacityBytes: 50 * mib, overheadBytes: mib, // The overhead is mostly a gzip compressor.
+	name: "scrapes", capacityBytes: 50 * mib, overheadBytes: mib, workers: controlWorkers, startsOnWorker: true, // The overhead is mostly a gzip compressor.
 	procedures: []string{MetricsPath},
 }, {
-	name: "introspection", capacityBytes: 64 * mib, overheadBytes: 256 * kib, maxRequestBytes: 64 * kib, isBidirectional: true,
+	name: "introspection", capacityBytes: 128 * mib, overheadBytes: ReceiveBufferBytes, maxRequestBytes: 64 * kib, isBidirectional: true,
 	procedures: []string{IntrospectionProcedure},
+}, {
+	name: "health_checks", capacityBytes: 32 * mib, overheadBytes: 64 * kib, maxRequestBytes: 64 * kib,
+	procedures: []string{HealthProcedure},
+}, {
+	name: "probes", capacityBytes: 32 * mib, overheadBytes: 32 * kib, ignoresBody: true,
+	procedures: []string{ProbeProcedure},
+}, {
+	name: "pages", capacityBytes: 64 * mib, overheadBytes: 128 * kib, workers: controlWorkers, ignoresBody: true, startsOnWorker: true,
+	procedures: []string{pageProcedure},
 }}
 
 type workerGroup int
@@ -144,19 +166,22 @@ const (
 	controlWorkers
 	// A large task needs one of largeTaskWorkers besides a worker of its class, so small tasks never wait behind large ones.
 	largeTaskWorkers
-	// decodeWorkers verify credentials, and decode requests over progressBytes, which can grow 64-fold.
+	// decodeWorkers verify credentials, and decode requests over progressBytes.
 	decodeWorkers
+	// smallMessageWorkers decode smaller requests, and encode responses of up to largeBytes.
+	smallMessageWorkers
 	workerGroupCount
 )
 
 func newWorkers() [workerGroupCount]*scheduler {
 	processorCount := runtime.GOMAXPROCS(0)
 	return [...]*scheduler{
-		bulkWorkers:       newScheduler(processorCount - 1), // One processor stays free for refutations and consensus.
-		refutationWorkers: newScheduler(processorCount / 2),
-		readWorkers:       newScheduler(processorCount),
-		controlWorkers:    newScheduler(1),
-		largeTaskWorkers:  newScheduler(processorCount / 2),
-		decodeWorkers:     newScheduler(min(processorCount/2, 2)),
+		bulkWorkers:         newScheduler(processorCount - 1), // One processor stays free for refutations and consensus.
+		refutationWorkers:   newScheduler(processorCount / 2),
+		readWorkers:         newScheduler(processorCount),
+		controlWorkers:      newScheduler(1),
+		largeTaskWorkers:    newScheduler(processorCount / 2),
+		decodeWorkers:       newScheduler(min(processorCount/2, 2)),
+		smallMessageWorkers: newScheduler(processorCount),
 	}
 }

@@ -66,7 +66,7 @@ func newAdmittedHandler(buildResponse func(request []byte) []byte, options ...co
 	method := func(_ context.Context, request *wrapperspb.BytesValue) (*wrapperspb.BytesValue, error) {
 		return wrapperspb.Bytes(buildResponse(request.GetValue())), nil
 	}
-	handler := connect.NewUnaryHandlerSimple("/", method, append(options, httpserver.WithDefaults())...)
+	handler := connect.NewUnaryHandlerSimple("/", method, httpserver.WithDefaults(), connect.WithHandlerOptions(options...))
 	return admission.NewGate(admission.Config{}).WrapProcedure(bcrv1connect.SourceServiceFindOmissionsProcedure, false, handler)
 }
 

@@ -4,12 +4,15 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
+	"github.com/wuyan-lending/bcr/internal/encoding/protosize"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
 
@@ -26,6 +29,7 @@ func WithDefaults(interceptors ...connect.UnaryInterceptorFunc) connect.HandlerO
 		connect.WithReadMaxBytes(admission.MaxRequestBytes),
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithCompressMinBytes(math.MaxInt),
+		connect.WithCodec(protosize.Requests),
 		connect.WithCodec(strictJSONCodec("json")),
 		connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
 	)
@@ -47,7 +51,36 @@ func (strictJSONCodec) MarshalAppend(dst []byte, message any) ([]byte, error) {
 }
 
 func (strictJSONCodec) Unmarshal(content []byte, message any) error {
-	return protojson.Unmarshal(content, message.(proto.Message))
+	if err := protosize.Requests.CheckJSON(content); err != nil {
+		return err
+	}
+	return truncateError(protojson.Unmarshal(content, message.(proto.Message)))
+}
+
+// maxErrorBytes bounds the message of an error, which may quote the request. gRPC sends it in a trailer, after the request
+// has left the gate.
+const maxErrorBytes = 4 << 10
+
+func truncateError(err error) error {
+	if err == nil || len(err.Error()) <= maxErrorBytes {
+		return err
+	}
+	truncated := apierror.From(err)
+	truncated.Message = strings.ToValidUTF8(truncated.Message[:maxErrorBytes], "") + "..."
+	return truncated
+}
+
+// admittedStream charges the request of a stream once it is decoded.
+type admittedStream struct {
+	connect.StreamingHandlerConn
+	ctx context.Context
+}
+
+func (s admittedStream) Receive(request any) error {
+	if err := s.StreamingHandlerConn.Receive(request); err != nil {
+		return err
+	}
+	return admission.FinishDecoding(s.ctx, request.(proto.Message))
 }
 
 type errorInterceptor struct{}
@@ -55,13 +88,13 @@ type errorInterceptor struct{}
 func (errorInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
-		return response, connecterror.Encode(err)
+		return response, connecterror.Encode(truncateError(err))
 	}
 }
 
 func (errorInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, connection connect.StreamingHandlerConn) error {
-		return connecterror.Encode(next(ctx, connection))
+		return connecterror.Encode(truncateError(next(ctx, admittedStream{connection, ctx})))
 	}
 }
 

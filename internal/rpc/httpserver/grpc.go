@@ -28,7 +28,8 @@ func (d serviceDirectory) registerHandlers(gate *admission.Gate) {
 	}
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(admission.MaxMessageBytes), connect.WithCompression("gzip", nil, nil))
 	reflector := grpcreflect.NewReflector(d)
-	addHandler(grpchealth.NewHandler(d, options))
+	healthPath, healthHandler := grpchealth.NewHandler(d, WithDefaults())
+	d.mux.Handle(healthPath, gate.WrapProcedure(admission.HealthProcedure, false, healthHandler))
 	addHandler(grpcreflect.NewHandlerV1(reflector, options))
 	addHandler(grpcreflect.NewHandlerV1Alpha(reflector, options))
 }
@@ -51,7 +52,7 @@ func (d serviceDirectory) Names() []string {
 // Check implements grpchealth.Checker. Every service, and the empty name, has the status of /readyz.
 func (d serviceDirectory) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	if request.Service != "" && !slices.Contains(d.Names(), request.Service) {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("service %q is not served here", request.Service))
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("service %.80q is not served here", request.Service))
 	}
 	if d.checkReady() != nil {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil

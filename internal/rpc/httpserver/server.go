@@ -25,7 +25,6 @@ const (
 	idleTimeout          = 2 * time.Minute
 	drainTimeout         = 3 * time.Second
 	writeByteTimeout     = 10 * time.Second
-	receiveBufferBytes   = 4<<20 - 1
 	maxHeaderBytes       = 32 << 10
 	maxConcurrentStreams = 1000
 	preflightMaxAge      = 2 * time.Hour
@@ -96,12 +95,12 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler:   allowAllOrigins(handler),
+		Handler:   allowAllOrigins(admission.WrapRoutes(handler)),
 		Protocols: &protocols,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxConcurrentStreams,
-			MaxReceiveBufferPerConnection: receiveBufferBytes,
-			MaxReceiveBufferPerStream:     receiveBufferBytes,
+			MaxReceiveBufferPerConnection: admission.ReceiveBufferBytes,
+			MaxReceiveBufferPerStream:     admission.ReceiveBufferBytes,
 			WriteByteTimeout:              writeByteTimeout,
 		},
 		ReadHeaderTimeout: readHeaderTimeout,
