@@ -22,6 +22,7 @@ func init() { registerCommand(newCertificateCommand) }
 
 func newCertificateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "certificate", Short: "Check the signed verdicts of bcr verdict --certificate, offline"}
+	bindJSONFlag(command)
 	command.AddCommand(newVerifyCertificateCommand(), newExtractCertificateCommand(), newCertificateRequirementsCommand())
 	return command
 }
@@ -142,7 +143,6 @@ Give the policy flags with which it was requested. The exit code is that of bcr 
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := bindTrustFlags(command)
-	bindJSONFlag(command)
 	wallet := command.Flags().String("wallet", "", "the `address` that the certificate must be about (default: every wallet in it)")
 	now := command.Flags().Time("at", time.Time{}, []string{time.RFC3339}, "check the age as of this RFC 3339 `time`, such as that of a past loan (default: now)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

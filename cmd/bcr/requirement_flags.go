@@ -55,7 +55,7 @@ func (f *requirementFlags) buildRequirement(command *cobra.Command, lenderPolicy
 
 // overrideTail applies --max-lag and --max-head-age to lenderPolicy.
 func (f *requirementFlags) overrideTail(command *cobra.Command, lenderPolicy *policy.Policy) error {
-	maxLag, err := time.ParseDuration(f.maxLag)
+	maxLag, err := policy.ParseDuration(f.maxLag)
 	switch {
 	case f.maxLag == "off":
 		maxLag = policy.MaxLagOff
