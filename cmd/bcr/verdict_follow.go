@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -29,10 +28,12 @@ func (f *verdictFlags) followBook(command *cobra.Command, registry *client.Clien
 			return err
 		}
 		defer file.Close()
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			follower.SyncOutput, follower.OmitsHeader = file.Sync, info.Size() > 0
-		}
 		output = file
+	}
+	if file, isFile := output.(*os.File); isFile && f.cursorPath != "" {
+		if err := follower.PrepareOutput(command.Context(), file); err != nil {
+			return err
+		}
 	}
 	if err := follower.WriteChanges(command.Context(), entries, output); command.Context().Err() == nil {
 		return fmt.Errorf("the book is not monitored: %w", err)
@@ -40,25 +41,15 @@ func (f *verdictFlags) followBook(command *cobra.Command, registry *client.Clien
 	return nil
 }
 
-// openChangeLog opens --output for appending if the cursor file exists, and otherwise as a new file.
+// openChangeLog opens --output for appending if the cursor file exists, and otherwise as a new file. It must not request read
+// access: the follower would be a reader of its own pipe, and never get EPIPE.
 func (f *verdictFlags) openChangeLog(command *cobra.Command) (*os.File, error) {
+	openFlags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
 	if _, err := os.Stat(f.cursorPath); err != nil {
 		if err := cliflag.CheckOutputPath(command, f.outputPath); err != nil {
 			return nil, err
 		}
-		return os.OpenFile(f.outputPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_TRUNC, 0o666)
+		openFlags |= os.O_TRUNC
 	}
-	file, err := os.OpenFile(f.outputPath, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
-	if err != nil {
-		return nil, err
-	}
-	// A killed run can leave an incomplete row, which must not absorb the first row of this one.
-	lastByte := []byte{'\n'}
-	if _, err := file.Seek(-1, io.SeekEnd); err == nil {
-		_, _ = file.Read(lastByte)
-	}
-	if lastByte[0] != '\n' {
-		_, err = file.WriteString("\n")
-	}
-	return file, err
+	return os.OpenFile(f.outputPath, openFlags, 0o666)
 }

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/cmd/internal/certificatefile"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -26,13 +26,13 @@ func (f *verdictFlags) setCoveredTime(text string) (err error) {
 
 // fetchVerdict returns the verdict on --wallet once it meets --covers, and writes --certificate if it is set.
 func (f *verdictFlags) fetchVerdict(command *cobra.Command, registry *client.Client, requirement *bcrv1.Policy) (*bcrv1.GetVerdictResponse, error) {
-	ctx, startTime, attemptCount := command.Context(), time.Now(), 0
+	ctx, attemptCount := command.Context(), 0
 	var certified *bcrv1.CertifyVerdictResponse
 	response, err := client.WaitUntilCovered(ctx, f.coveredTime, func() (_ *bcrv1.GetVerdictResponse, err error) {
 		if attemptCount++; attemptCount == 2 {
 			fmt.Fprintf(command.ErrOrStderr(), "Waiting for a finalized block after %s. A public chain takes 15 to 30 minutes.\n", f.coveredTime.Format(time.RFC3339))
 		}
-		current := advanceLenderClock(requirement, time.Since(startTime))
+		current := book.AdvanceLenderClock(requirement)
 		if f.certificatePath == "" {
 			return registry.GetVerdict(ctx, &bcrv1.GetVerdictRequest{Wallet: f.wallet, Policy: current})
 		}
@@ -43,16 +43,6 @@ func (f *verdictFlags) fetchVerdict(command *cobra.Command, registry *client.Cli
 		return response, err
 	}
 	return response, writeOutput(command, f.certificatePath, func(output io.Writer) error { return certificatefile.Write(output, certified.GetCertificate(), nil) })
-}
-
-// advanceLenderClock returns requirement as buildRequirement would return it after elapsed.
-func advanceLenderClock(requirement *bcrv1.Policy, elapsed time.Duration) *bcrv1.Policy {
-	advanced := proto.CloneOf(requirement)
-	if target, hasClock := advanced.GetTarget().(*bcrv1.Policy_ThroughTimestamp); hasClock {
-		target.ThroughTimestamp += uint64(elapsed.Seconds())
-		advanced.NowTimestamp += uint64(elapsed.Seconds())
-	}
-	return advanced
 }
 
 // fetchEventTimestamp returns 0 without an event, or if no replica has its header yet. The verdict stands without it.

@@ -59,10 +59,14 @@ func (f Follower) WriteChanges(ctx context.Context, entries []Entry, output io.W
 	if err := writer.encodeResults(output, slices.Values(invalid), !f.OmitsHeader); err != nil {
 		return err
 	}
-	request := &bcrv1.StreamVerdictsRequest{Policy: f.Policy, Wallets: make([]string, len(writer.wallets)), Cursors: make([]uint64, len(writer.wallets))}
+	if err := writer.recoverOutage(); err != nil {
+		return err
+	}
+	request := &bcrv1.StreamVerdictsRequest{Wallets: make([]string, len(writer.wallets)), Cursors: make([]uint64, len(writer.wallets))}
 	for i, wallet := range writer.wallets {
 		request.Wallets[i], request.Cursors[i] = hexfield.FormatAddress(wallet), writer.getWalletCursor(i)
 	}
+	request.Policy = AdvanceLenderClock(f.Policy)
 	return f.FollowVerdicts(ctx, request, writer.writeResponse)
 }
 

@@ -1,8 +1,6 @@
 package book
 
 import (
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,8 +10,12 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// outageSuffix names the file beside the cursor file that exists while the output's last report of an outage is its start.
-const outageSuffix = ".outage"
+const (
+	// outageSuffix names the file beside the cursor file that exists while the output's last report of an outage may be its start.
+	outageSuffix = ".outage"
+	// unconfirmedReport is the file's content while a start or an end is being written. Otherwise the file is empty.
+	unconfirmedReport = "unconfirmed\n"
+)
 
 // IsInOutage reports whether an earlier run wrote the start of an outage, but not its end.
 func (f Follower) IsInOutage() bool {
@@ -21,19 +23,31 @@ func (f Follower) IsInOutage() bool {
 	return f.CursorPath != "" && err == nil
 }
 
-// writeOutage writes the row without a wallet that starts or ends an outage. The outage file exists only between the two
-// rows, so a crash can repeat a start or lose an end, but never hides an outage.
+// recoverOutage writes the start of an outage if an earlier run failed in writeOutage, which leaves the output's last report
+// unknown. The end follows once every stream is current.
+func (w *changeWriter) recoverOutage() error {
+	if !w.IsInOutage() {
+		return nil
+	}
+	if content, err := os.ReadFile(w.CursorPath + outageSuffix); err != nil || len(content) == 0 {
+		return err
+	}
+	return w.writeOutage(0, &bcrv1.VerdictChange{
+		Kind: bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, Reason: bcrv1.VerdictReason_VERDICT_REASON_STREAM_BEHIND,
+		Remedy: "the previous run failed while it reported an outage: wait until this one is current",
+	})
+}
+
+// writeOutage writes the row without a wallet that starts or ends an outage.
 func (w *changeWriter) writeOutage(commitIndex uint64, change *bcrv1.VerdictChange) error {
 	isStart, path := change.GetKind() != bcrv1.VerdictKind_VERDICT_KIND_CLEAN, w.CursorPath+outageSuffix
 	row := newResult(commitIndex, &bcrv1.Verdict{Kind: change.GetKind(), Reason: change.GetReason()})
 	row.Time, row.Detail = time.Now().UTC().Format(time.RFC3339), "The outage has ended, so each wallet's last row holds again."
 	if isStart {
 		row.Detail = "An outage has begun, so this verdict replaces every CLEAN until it ends. " + change.GetRemedy()
-	} else if w.CursorPath != "" {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if err := filesystem.SyncDirectory(os.Open, filepath.Dir(path)); err != nil {
+	}
+	if w.CursorPath != "" {
+		if err := filesystem.ReplaceFile(path, []byte(unconfirmedReport), 0o600); err != nil {
 			return err
 		}
 	}
@@ -43,8 +57,14 @@ func (w *changeWriter) writeOutage(commitIndex uint64, change *bcrv1.VerdictChan
 	if err == nil && w.SyncOutput != nil {
 		err = w.SyncOutput()
 	}
-	if err != nil || !isStart || w.CursorPath == "" {
+	if err != nil || w.CursorPath == "" {
 		return err
 	}
-	return filesystem.ReplaceFile(path, nil, 0o600)
+	if isStart {
+		return filesystem.ReplaceFile(path, nil, 0o600)
+	}
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return filesystem.SyncDirectory(os.Open, filepath.Dir(path))
 }

@@ -131,7 +131,7 @@ func (u Underwriter) fetchResults(ctx context.Context, batchIndex int, entries [
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	request := &bcrv1.BatchGetVerdictsRequest{Policy: u.Policy}
+	request := &bcrv1.BatchGetVerdictsRequest{Policy: AdvanceLenderClock(u.Policy)}
 	for _, entry := range entries {
 		if entry.Err == nil {
 			request.Wallets = append(request.Wallets, hexfield.FormatAddress(entry.Wallet))
