@@ -60,14 +60,22 @@ type openStreamFunc[Request, Response any] func(context.Context, *Request) (*con
 // followStream reopens a stream on the next replica after each failure. handle must advance request.
 func followStream[Request, Response any](ctx context.Context, client *Client, open openStreamFunc[Request, Response], request *Request, idleTimeout time.Duration, handle func(*Response) error) error {
 	target := client.replicas.startFailover(ctx, false)
-	lastResponseTime := time.Now()
+	// stalledTime is the time without progress. A wait adds at most its timeout, because any excess is a pause of this process.
+	stalledTime, waitStart := time.Duration(0), time.Now()
+	endWait := func() {
+		stalledTime, waitStart = stalledTime+min(time.Since(waitStart), idleTimeout+maxBackoff), time.Now()
+	}
 	for {
 		var handleErr error
+		openTime := time.Now()
 		streamCtx, cancelStream := target.cancelOnSilence(target.bindContext(ctx), max(idleTimeout/4, minStreamProbeDelay))
 		streamErr := readStream(streamCtx, open, request, idleTimeout, func(response *Response) bool {
 			client.replicas.silence.recordData(target.index)
+			if endWait(); isProgress(response) || time.Since(openTime) > client.config.RetryTimeout {
+				stalledTime, target.failureCount = 0, 0
+			}
 			handleErr = handle(response)
-			lastResponseTime, target.failureCount = time.Now(), 0
+			waitStart = time.Now()
 			return handleErr == nil
 		})
 		cancelStream()
@@ -83,10 +91,17 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 		if !target.selectNextReplica(ctx) {
 			return ctx.Err()
 		}
-		if !apierror.IsRetryable(failure) || time.Since(lastResponseTime) > client.config.RetryTimeout {
+		if endWait(); !apierror.IsRetryable(failure) || stalledTime > client.config.RetryTimeout {
 			return failure
 		}
 	}
+}
+
+// isProgress is false for a response of a verdict stream that neither changes nor confirms the verdicts. Streams that fail after
+// only such responses would leave them outdated for ever.
+func isProgress(response any) bool {
+	verdicts, _ := response.(*bcrv1.StreamVerdictsResponse)
+	return verdicts.GetPendingCount() == 0 || len(verdicts.GetChanges()) > 0
 }
 
 // readStream passes one stream's responses to yield until it returns false, and otherwise returns why the

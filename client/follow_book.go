@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -18,6 +19,7 @@ const cleanCursor = 1
 // was clean. The second is clean, and makes those wallets' changes valid again. All other changes, such as a proven event,
 // arrive as usual meanwhile. To resume, set isInOutage if the last report that you processed was the start of an outage.
 func (c *Client) FollowBook(ctx context.Context, request *bcrv1.StreamVerdictsRequest, isInOutage bool, handle func(*bcrv1.StreamVerdictsResponse) error) error {
+	startTime := time.Now()
 	shards, err := splitVerdictRequest(request)
 	if err != nil {
 		return err
@@ -26,7 +28,7 @@ func (c *Client) FollowBook(ctx context.Context, request *bcrv1.StreamVerdictsRe
 	if isInOutage {
 		outage.streamCount = len(shards)
 	}
-	return c.followShards(ctx, request, shards, func(shard *bcrv1.StreamVerdictsRequest) verdictHandler {
+	return c.followShards(ctx, request, startTime, shards, func(shard *bcrv1.StreamVerdictsRequest) verdictHandler {
 		filter := &outageFilter{outage: outage, wallets: shard.GetWallets(), states: make([]walletState, len(shard.GetWallets())), isAffected: isInOutage}
 		for i, cursor := range shard.GetCursors() {
 			if cursor == cleanCursor {
@@ -74,14 +76,14 @@ type outageFilter struct {
 	isAffected bool
 }
 
-// isOutage reports whether change is about the blocks after a wallet's history, which all wallets share.
+// isOutage reports whether change is about the head or the series, which all wallets share.
 func isOutage(change *bcrv1.VerdictChange) bool {
 	switch change.GetReason() {
 	case bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED, bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN,
 		bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED, bcrv1.VerdictReason_VERDICT_REASON_HISTORY_OPEN:
 		return false
 	default:
-		return true
+		return !change.GetNeedsWalletClaim()
 	}
 }
 

@@ -25,20 +25,21 @@ const walletsPerStream = 10_000
 // It returns an error when handle does, when ctx ends, when the request is refused, or when no replica has served one of
 // the streams for Config.RetryTimeout. To resume, set request.Cursors to the last cursor of each wallet.
 func (c *Client) FollowVerdicts(ctx context.Context, request *bcrv1.StreamVerdictsRequest, handle func(*bcrv1.StreamVerdictsResponse) error) error {
+	startTime := time.Now()
 	shards, err := splitVerdictRequest(request)
 	if err != nil {
 		return err
 	}
-	return c.followShards(ctx, request, shards, func(*bcrv1.StreamVerdictsRequest) verdictHandler { return handle })
+	return c.followShards(ctx, request, startTime, shards, func(*bcrv1.StreamVerdictsRequest) verdictHandler { return handle })
 }
 
 type verdictHandler = func(*bcrv1.StreamVerdictsResponse) error
 
-// followShards follows each of the shards of request with a handler of its own.
+// followShards follows each of the shards of request with a handler of its own. The policy's clock was current at startTime.
 func (c *Client) followShards(
-	ctx context.Context, request *bcrv1.StreamVerdictsRequest, shards []*bcrv1.StreamVerdictsRequest, newHandler func(shard *bcrv1.StreamVerdictsRequest) verdictHandler,
+	ctx context.Context, request *bcrv1.StreamVerdictsRequest, startTime time.Time, shards []*bcrv1.StreamVerdictsRequest,
+	newHandler func(shard *bcrv1.StreamVerdictsRequest) verdictHandler,
 ) error {
-	startTime := time.Now()
 	openStream := func(ctx context.Context, shard *bcrv1.StreamVerdictsRequest) (*connect.ServerStreamForClient[bcrv1.StreamVerdictsResponse], error) {
 		if shard.Policy = proto.CloneOf(request.GetPolicy()); shard.GetPolicy().GetNowTimestamp() != 0 {
 			shard.Policy.NowTimestamp += uint64(time.Now().Unix() - startTime.Unix())

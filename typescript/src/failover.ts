@@ -133,14 +133,22 @@ export class FailoverTransport implements Transport {
 
   /**
    * Yields the messages of an endless stream with heartbeats. If it ends, fails or is silent for the attempt timeout,
-   * openStream is called again for the next server. It throws once no server has responded for the retry timeout.
+   * openStream is called again for the next server. It throws once, for the retry timeout, no stream has lasted or had a
+   * response that isProgress accepts.
    */
   async *followStream<Response>(
     openStream: (transport: Transport, signal: AbortSignal) => AsyncIterable<Response>,
     { signal, onRetry }: RetryOptions,
+    isProgress: (response: Response) => boolean,
   ): AsyncGenerator<{ response: Response; switchServer(): void }> {
     let timeoutMs = this.#attemptTimeoutMs;
-    let lastResponseTime = performance.now();
+    let stalledMs = 0;
+    let waitStart = performance.now();
+    // A wait adds at most its timeout, because any excess is a pause of this process.
+    const endWait = () => {
+      stalledMs += Math.min(performance.now() - waitStart, timeoutMs + maxBackoffMs);
+      waitStart = performance.now();
+    };
     for await (const { server, attempt, triedServers } of this.#iterateAttempts(streamProbeDelayMs, signal)) {
       const expireAttempt = () => {
         attempt.abort(new Error(`the stream was silent for ${Math.round(timeoutMs)} ms`));
@@ -156,9 +164,11 @@ export class FailoverTransport implements Transport {
         for await (const response of openStream(server.transport, attempt.signal)) {
           clearTimeout(timer);
           recordAnswer(server);
+          endWait();
+          if (isProgress(response) || performance.now() - openTime > this.#retryTimeoutMs) stalledMs = 0;
           yield { response, switchServer };
           timeoutMs = this.#attemptTimeoutMs;
-          lastResponseTime = performance.now();
+          waitStart = performance.now();
           if (isSwitching) break;
           if (performance.now() - openTime > this.#retryTimeoutMs) triedServers.clear();
           triedServers.add(server);
@@ -168,8 +178,8 @@ export class FailoverTransport implements Transport {
       } catch (error) {
         signal?.throwIfAborted();
         const { failure } = convertError(error, server.url);
-        const hasExpired = performance.now() - lastResponseTime >= this.#retryTimeoutMs;
-        if (!failure.retryable || hasExpired) throw failure;
+        endWait();
+        if (!failure.retryable || stalledMs >= this.#retryTimeoutMs) throw failure;
         onRetry?.(failure);
       } finally {
         clearTimeout(timer);

@@ -61,11 +61,13 @@ export async function followVerdicts(
       outdatedStreams.add(stream);
       options.onRetry?.(failure);
     };
-    const responses = servers.followStream(openStream, { signal: stream.signal, onRetry });
+    const responses = servers.followStream(openStream, { signal: stream.signal, onRetry }, isProgress);
     for await (const { changes, pendingCount } of avoidUnconfirmed(responses, servers.serverCount)) {
       for (const received of changes) {
         const change = (await outage?.filterChange(stream, withheld, received)) ?? received;
         if (change.wallets.length === 0) continue;
+        // If onChange fails halfway, the subscriber may have either verdict, so neither cursor is valid.
+        for (const wallet of change.wallets) cursors.delete(wallet);
         await options.onChange(change);
         for (const wallet of change.wallets) cursors.set(wallet, change.cursor);
       }
@@ -88,6 +90,11 @@ export async function followVerdicts(
     signal?.removeEventListener("abort", abortStreams);
     abortStreams();
   }
+}
+
+/** Reports whether response changes or confirms the verdicts. */
+function isProgress(response: StreamVerdictsResponse): boolean {
+  return response.pendingCount === 0 || response.changes.length > 0;
 }
 
 /** Tries the other replicas before it yields an unconfirmed verdict, and keeps trying them for as long as that lasts. */

@@ -126,6 +126,7 @@ func (e *evaluation) joinCohort(cohorts map[cohortKey]*cohort, key cohortKey) *c
 	joined := cohorts[key]
 	if joined == nil {
 		joined = &cohort{outcome: e.decideOutcome(&key.frontiers)}
+		joined.needsWalletClaim = e.needsWalletClaim(joined.reason, &key.frontiers)
 		cohorts[key] = joined
 	}
 	return joined

@@ -303,7 +303,9 @@ func (m *Monitor) recordVerdict(wallet *monitoredWallet, decided outcome, proven
 		return
 	}
 	if count := len(m.changes); count == 0 || m.changes[count-1].GetCursor() != cursor || proven != nil {
-		m.changes = append(m.changes, &bcrv1.VerdictChange{Cursor: cursor, Kind: decided.kind, Reason: decided.reason, Remedy: decided.remedy})
+		m.changes = append(m.changes, &bcrv1.VerdictChange{
+			Cursor: cursor, Kind: decided.kind, Reason: decided.reason, Remedy: decided.remedy, NeedsWalletClaim: decided.needsWalletClaim,
+		})
 	}
 	last := m.changes[len(m.changes)-1]
 	if wallet.cursor, last.Wallets = cursor, append(last.Wallets, hexfield.FormatAddress(wallet.address)); proven != nil {

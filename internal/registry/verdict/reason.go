@@ -50,6 +50,8 @@ type outcome struct {
 	kind   bcrv1.VerdictKind
 	reason bcrv1.VerdictReason
 	remedy string
+	// needsWalletClaim is that of bcrv1.VerdictChange. Only a cohort sets it.
+	needsWalletClaim bool
 }
 
 // explainReason returns the outcome of a verdict that is not clean for reason.

@@ -2,11 +2,13 @@ package verdict
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // seriesKey is all that the coverage of the series depends on.
@@ -26,6 +28,32 @@ type seriesCoverage struct {
 	spans []span
 	// end is that of the span that reaches furthest.
 	end frontier
+	// active has the series that are not retired and share a term with the policy.
+	active []activeSeries
+}
+
+type activeSeries struct {
+	firstHeight uint64
+	terms       *termSet
+}
+
+// needsWalletClaim reports whether reason is about a block of the tail for which the active series lack a term of the policy.
+func (e *evaluation) needsWalletClaim(reason bcrv1.VerdictReason, frontiers *frontierSet) bool {
+	missingHeight := frontiers[tailLayer].nextHeight
+	if reason == bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNSWEPT {
+		missingHeight = frontiers[sweptLayer].nextHeight
+	} else if reason != bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED {
+		return false
+	}
+	for term := range e.allTerms.listTerms {
+		claimsTerm := func(series activeSeries) bool {
+			return series.firstHeight <= missingHeight && series.terms.hasTerm(term)
+		}
+		if !slices.ContainsFunc(e.series.active, claimsTerm) {
+			return true
+		}
+	}
+	return false
 }
 
 // selectSeries makes a wallet without claims the subject of searches. Consecutive wallets and requests mostly share its spans.
@@ -65,6 +93,9 @@ func (e *evaluation) loadSeriesCoverage(key seriesKey) (*seriesCoverage, error) 
 
 // addSeries adds the ranges of series. A search prefers them to claims on the wallet, because they need no read.
 func (c *seriesCoverage) addSeries(series *registry.SeriesCoverage, terms *termSet) {
+	if !series.IsRetired && series.FirstHeight != nil {
+		c.active = append(c.active, activeSeries{*series.FirstHeight, terms})
+	}
 	for _, covered := range series.Ranges {
 		c.spans = append(c.spans, span{seriesID: series.ID, terms: terms, knownStage: max(covered.Stage, c.key.minStage), Span: registry.Span{
 			FilterID: series.FilterID, Priority: math.MaxUint64,

@@ -1,0 +1,99 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/client"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+var followedWallets = []string{common.Address{1}.Hex(), common.Address{2}.Hex()}
+
+// oneResponseReplica fails each verdict stream after response.
+type oneResponseReplica struct {
+	bcrv1connect.UnimplementedRegistryServiceHandler
+	response *bcrv1.StreamVerdictsResponse
+}
+
+func (r oneResponseReplica) StreamVerdicts(_ context.Context, _ *bcrv1.StreamVerdictsRequest, stream *connect.ServerStream[bcrv1.StreamVerdictsResponse]) error {
+	return connect.NewError(connect.CodeUnavailable, errors.Join(errors.New("the replica failed"), stream.Send(r.response)))
+}
+
+func startOneResponseReplica(t *testing.T, response *bcrv1.StreamVerdictsResponse) []string {
+	_, handler := bcrv1connect.NewRegistryServiceHandler(oneResponseReplica{response: response})
+	return []string{startServer(t, handler)}
+}
+
+func TestFollowerFailsIfNoStreamBecomesCurrent(t *testing.T) {
+	t.Parallel()
+	urls := startOneResponseReplica(t, &bcrv1.StreamVerdictsResponse{PendingCount: 1})
+	registry := newClient(t, client.Config{ReplicaURLs: urls, RetryTimeout: time.Second})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.Error(t, registry.FollowVerdicts(ctx, &bcrv1.StreamVerdictsRequest{Wallets: followedWallets}, func(*bcrv1.StreamVerdictsResponse) error { return nil }))
+	require.NoError(t, ctx.Err())
+}
+
+// streamOpenHook calls beforeOpen for each stream.
+type streamOpenHook struct {
+	connect.Interceptor
+	beforeOpen func()
+}
+
+func (streamOpenHook) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc { return next }
+
+func (h streamOpenHook) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return func(ctx context.Context, spec connect.Spec) connect.StreamingClientConn {
+		h.beforeOpen()
+		return next(ctx, spec)
+	}
+}
+
+func TestFollowerReconnectsAfterItsOwnPause(t *testing.T) {
+	t.Parallel()
+	const retryTimeout = time.Second
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	openCount := 0
+	pauseOnce := streamOpenHook{beforeOpen: func() {
+		if openCount++; openCount == 1 {
+			time.Sleep(retryTimeout)
+		} else {
+			cancel()
+		}
+	}}
+	registry := newClient(t, client.Config{
+		ReplicaURLs: startOneResponseReplica(t, new(bcrv1.StreamVerdictsResponse)), Interceptors: []connect.Interceptor{pauseOnce},
+		AttemptTimeout: retryTimeout / 5, RetryTimeout: retryTimeout,
+	})
+	require.Error(t, registry.FollowVerdicts(ctx, &bcrv1.StreamVerdictsRequest{Wallets: followedWallets}, func(*bcrv1.StreamVerdictsResponse) error { return nil }))
+	require.Equal(t, 2, openCount)
+}
+
+func TestOutdatedClaimOfOneWalletIsNoOutage(t *testing.T) {
+	t.Parallel()
+	for needsWalletClaim, expected := range map[bool][]string{true: followedWallets[:1], false: nil} {
+		change := &bcrv1.VerdictChange{
+			Wallets: followedWallets[:1], NeedsWalletClaim: needsWalletClaim, Cursor: 9,
+			Kind: bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, Reason: bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED,
+		}
+		registry := newClient(t, client.Config{ReplicaURLs: startOneResponseReplica(t, &bcrv1.StreamVerdictsResponse{Changes: []*bcrv1.VerdictChange{change}})})
+		request := &bcrv1.StreamVerdictsRequest{Wallets: followedWallets, Cursors: []uint64{1, 1}}
+		err := registry.FollowBook(t.Context(), request, false, func(response *bcrv1.StreamVerdictsResponse) error {
+			if len(response.GetChanges()) == 0 {
+				return nil
+			}
+			return fmt.Errorf("%v", response.GetChanges()[0].GetWallets())
+		})
+		require.EqualError(t, err, fmt.Sprint(expected))
+	}
+}

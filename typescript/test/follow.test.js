@@ -1,0 +1,81 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { Client, Reason, StreamVerdictsResponseSchema, VerdictKind, VerdictReason } from "@wuyan-lending/bcr";
+
+const wallets = [`0x${"1".repeat(40)}`];
+const clean = { wallets, cursor: 1n, kind: VerdictKind.CLEAN };
+const unclaimed = { wallets, cursor: 9n, kind: VerdictKind.UNKNOWN, reason: VerdictReason.TAIL_UNCLAIMED };
+const failReport = () => Promise.reject(new Error("the database is down"));
+
+/** Returns a stream that ends after one message. */
+function createStream(response) {
+  const message = toBinary(StreamVerdictsResponseSchema, create(StreamVerdictsResponseSchema, response));
+  const headers = { "Content-Type": "application/connect+proto" };
+  return new Response(Uint8Array.of(0, 0, 0, 0, message.length, ...message), { headers });
+}
+
+function followWallets(clientOptions, options) {
+  const client = new Client({ replicaUrls: ["http://a.invalid"], ...clientOptions });
+  return client.followVerdicts(wallets, { nowTimestamp: 0n }, { onChange() {}, ...options });
+}
+
+/** Follows a registry whose verdict is current until the follower has it. Returns the reports. */
+async function listReports(cursors, current, handlers) {
+  const changes = cursors.get(wallets[0]) === current.cursor ? [] : [current];
+  const following = new AbortController();
+  const reports = [];
+  await followWallets(
+    { fetch: async () => createStream({ changes }) },
+    {
+      cursors,
+      signal: following.signal,
+      onChange: ({ kind }) => reports.push(`wallet ${VerdictKind[kind]}`),
+      onOutage: ({ kind }) => reports.push(`book ${VerdictKind[kind]}`),
+      onCurrent: () => following.abort(),
+      ...handlers,
+    },
+  );
+  return reports;
+}
+
+test("the state of the book is reported again after onOutage has failed", async () => {
+  for (const failed of [clean, unclaimed]) {
+    for (const current of [clean, unclaimed]) {
+      const cursors = new Map([[wallets[0], clean.cursor]]);
+      if (failed === clean) await listReports(cursors, unclaimed);
+      await assert.rejects(listReports(cursors, failed, { onOutage: failReport }), /database is down/);
+      assert.deepEqual(await listReports(cursors, current), [`book ${VerdictKind[current.kind]}`]);
+      assert.deepEqual(await listReports(cursors, current), []);
+    }
+  }
+});
+
+test("a verdict that reverts after onChange has failed is reported again", async () => {
+  const cursors = new Map([[wallets[0], unclaimed.cursor]]);
+  await assert.rejects(listReports(cursors, clean, { onChange: failReport }), /database is down/);
+  assert.deepEqual(await listReports(cursors, unclaimed), ["wallet UNKNOWN"]);
+});
+
+test("the outdated claim of one wallet is no outage", async () => {
+  const cursors = new Map([[wallets[0], clean.cursor]]);
+  assert.deepEqual(await listReports(cursors, { ...unclaimed, needsWalletClaim: true }), ["wallet UNKNOWN"]);
+  assert.deepEqual(await listReports(cursors, clean), ["wallet CLEAN"]);
+});
+
+test("followVerdicts fails if no stream becomes current", async () => {
+  const fetch = async () => createStream({ pendingCount: 1 });
+  const following = followWallets({ fetch, retryTimeoutMs: 500 }, { signal: AbortSignal.timeout(60_000) });
+  await assert.rejects(following, { reason: Reason.UNAVAILABLE });
+});
+
+test("followVerdicts reconnects after a pause of its own process", async () => {
+  const retryTimeoutMs = 1000;
+  const following = new AbortController();
+  const fetch = async () => {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, retryTimeoutMs);
+    throw new TypeError("connection reset");
+  };
+  const options = { signal: following.signal, onRetry: () => following.abort() };
+  await assert.doesNotReject(followWallets({ fetch, retryTimeoutMs, attemptTimeoutMs: 200 }, options));
+});
