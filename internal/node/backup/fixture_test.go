@@ -16,7 +16,7 @@ import (
 )
 
 // Each directory in testdata holds the genesis and the data directory of a one-replica cluster that a released
-// version wrote. Add one for a release that changes a format, and never change an existing one.
+// version wrote, and from v0.4.0 its backup. Add one for a release that changes a format, and never change an existing one.
 var (
 	fixtureBinary = flag.String("fixture-binary", "", "the bcr executable that writes a new fixture")
 	fixtureName   = flag.String("fixture-name", "", "the version of that executable")
@@ -36,6 +36,8 @@ func createFixture(t *testing.T, directory string) {
 	require.NoError(t, replica.Start())
 	require.NoError(t, processes.WaitUntilReady(t.Context()))
 	cluster.populateRegistry()
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	cluster.runAsOperator(new(bcrv1.BackupReport), "backup", filepath.Join(directory, "registry.backup"))
 	replica.Kill()
 	require.NoError(t, os.CopyFS(provision.GetDataDirectory(directory), os.DirFS(provision.GetDataDirectory(replica.Directory))))
 	require.NoError(t, processes.Genesis.Save(provision.Layout(directory).GenesisPath()))
@@ -65,23 +67,43 @@ func TestDataDirectoryOfEachReleaseOpens(t *testing.T) {
 	require.NotEmpty(t, directories)
 	for _, directory := range directories {
 		t.Run(filepath.Base(directory), func(t *testing.T) {
-			cluster := startFixture(t, directory)
-			var audited cliv1.AuditReport
-			// A backup reads every key and every external body.
-			cluster.runAsOperator(&bcrv1.BackupReport{}, "backup", filepath.Join(t.TempDir(), "registry.backup"))
-			runCommand(t, &audited, "audit", "--genesis", cluster.Layout.GenesisPath())
-			require.EqualValues(t, 6, audited.GetClaimCount())
-			require.EqualValues(t, 4, audited.GetSettlementCount())
-			require.EqualValues(t, 4, audited.GetBodyCount())
-			// A replica can rebuild an unreadable state from its log, which must not hide an incompatibility.
-			require.NoDirExists(t, filepath.Join(provision.GetDataDirectory(cluster.Layout.ReplicaDirectory(1)), provision.StateDirectory, "quarantine"))
-
-			scope := cluster.getClaim(1).GetClaim().GetScope()
-			response, err := cluster.registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{
-				Wallet: scope.GetSubject(), Policy: &bcrv1.Policy{Filter: scope.GetFilter(), Target: &bcrv1.Policy_ThroughHeight{}},
-			})
-			require.NoError(t, err)
-			require.Equal(t, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, response.GetVerdict().GetKind())
+			requireFixtureContent(t, startFixture(t, directory))
 		})
 	}
+}
+
+func TestBackupOfEachReleaseRestores(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/v*/registry.backup")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(filepath.Dir(path)), func(t *testing.T) {
+			config := startCluster(t, newClusterConfig(t, 1)).initializeSuccessor()
+			runCommand(t, new(bcrv1.BackupReport), "restore", "--dir", config.Directory, path)
+			// A backup has no headers, and the fixture's source is not running.
+			getHeaderPath := func(directory string) string { return filepath.Join(provision.GetDataDirectory(directory), "headers") }
+			require.NoError(t, os.CopyFS(getHeaderPath(provision.Layout(config.Directory).ReplicaDirectory(1)), os.DirFS(getHeaderPath(filepath.Dir(path)))))
+			requireFixtureContent(t, startCluster(t, config))
+		})
+	}
+}
+
+func requireFixtureContent(t *testing.T, cluster *testCluster) {
+	var audited cliv1.AuditReport
+	// A backup reads every key and every external body.
+	cluster.runAsOperator(&bcrv1.BackupReport{}, "backup", filepath.Join(t.TempDir(), "registry.backup"))
+	runCommand(t, &audited, "audit", "--genesis", cluster.Layout.GenesisPath())
+	require.EqualValues(t, 6, audited.GetClaimCount())
+	require.EqualValues(t, 4, audited.GetSettlementCount())
+	require.EqualValues(t, 4, audited.GetBodyCount())
+	// A replica can rebuild an unreadable state from its log, which must not hide an incompatibility.
+	require.NoDirExists(t, filepath.Join(provision.GetDataDirectory(cluster.Layout.ReplicaDirectory(1)), provision.StateDirectory, "quarantine"))
+
+	scope := cluster.getClaim(1).GetClaim().GetScope()
+	response, err := cluster.registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{
+		Wallet: scope.GetSubject(), Policy: &bcrv1.Policy{Filter: scope.GetFilter(), Target: &bcrv1.Policy_ThroughHeight{}},
+	})
+	require.NoError(t, err)
+	require.Equal(t, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, response.GetVerdict().GetKind())
 }
