@@ -1,7 +1,6 @@
 package core
 
 import (
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -17,9 +16,11 @@ import (
 type state struct {
 	core *Core
 
+	// isUsable is false while the state cannot apply the log: it is older than the base, or its membership is unknown.
+	// membership is then that of the log or, if that has none, Config.InitialMembers.
+	isUsable   bool
 	applied    raftlog.EntryID
 	membership Membership
-	epoch      uint64
 	hasBacklog bool
 	// reportedBacklogBytes is the last Message.ApplyBacklogBytes that was sent.
 	reportedBacklogBytes uint64
@@ -69,41 +70,6 @@ func decodeEntry(entry *raftpb.Entry) decodedEntry {
 		return decodedEntry{}
 	}
 	return decoded
-}
-
-// readApplied returns the last entry that the state reflects, and the membership at that entry. Jobs may call it.
-func (c *Config) readApplied() (raftlog.EntryID, Membership, error) {
-	applied, metadata := c.StateMachine.GetApplied(), &pb.AppliedMetadata{}
-	if err := proto.Unmarshal(applied.Metadata, metadata); err != nil {
-		return raftlog.EntryID{}, Membership{}, fmt.Errorf("decode the metadata of applied index %d: %w", applied.Index, err)
-	}
-	id := raftlog.EntryID{Term: metadata.GetTerm(), Index: uint64(applied.Index)}
-	if metadata.GetMembership() == nil {
-		return id, newMembership(c.InitialMembers), nil
-	}
-	return id, membershipFromProto(metadata.GetMembership()), nil
-}
-
-// loadApplied reads the position of a state that was opened or replaced, and aligns the log with it.
-func (s *state) loadApplied() error {
-	applied, membership, err := s.core.config.readApplied()
-	if err != nil {
-		return err
-	}
-	s.generation++
-	s.epoch = s.core.config.StateMachine.GetEpoch()
-	s.applied, s.membership, s.core.compaction.durableIndex = applied, membership, applied.Index
-	if applied.Index < s.core.log.GetBase().Index {
-		s.core.config.Logger.Error("the state is older than the compacted log and will be copied from a peer",
-			"applied_index", applied.Index, "compacted_index", s.core.log.GetBase().Index)
-		s.core.log.Complete = false
-	}
-	if !s.core.log.Contains(s.applied) {
-		s.core.log.Reset(s.applied)
-	}
-	s.core.log.CommitIndex = max(s.core.log.CommitIndex, applied.Index)
-	s.core.log.RaiseTerm(applied.Term, s.core.config.ID)
-	return nil
 }
 
 func (c *Core) connectToMembers() {

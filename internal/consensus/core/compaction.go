@@ -54,6 +54,7 @@ func (c *compaction) compactLog() {
 		default:
 			c.durableIndex = index
 			c.core.log.CompactEntries(index, c.getRetainedBytes())
+			c.core.initializeLogMembership(c.core.state.applied.Index, c.core.state.membership.toProto())
 		}
 	})
 }

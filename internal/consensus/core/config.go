@@ -43,6 +43,10 @@ type Environment interface {
 	Send(to uint64, lane lanes.Lane, message *pb.Message)
 	// SetPeers replaces the addresses of the replicas to connect to. It does not retain the map.
 	SetPeers(addresses map[uint64]string)
+	// ListPeers returns the ids of SetPeers and of every other replica that is connected to this one, in ascending order.
+	ListPeers() []uint64
+	// HasDiscoveredPeers reports whether every running replica has had time to connect to this one.
+	HasDiscoveredPeers() bool
 	// StartJob runs work outside the core, and later calls done with its result as an event of the core.
 	StartJob(worker Worker, work func() error, done func(error))
 	// IsAcceptingRefutations reports whether the client listener admits refutations without delay.
@@ -78,7 +82,7 @@ type Limits struct {
 // Config configures a Core. All fields are required.
 type Config struct {
 	ID uint64
-	// InitialMembers is the membership until the log changes it.
+	// InitialMembers is the membership of a new cluster. In an existing one, it only tells an empty replica whom to ask.
 	InitialMembers  []Member
 	FS              vfs.FS
 	Directory       string

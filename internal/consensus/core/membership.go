@@ -16,6 +16,9 @@ const MaxMemberCount = 16
 // MaxReplicaID excludes the ids that Raft reserves for its local threads.
 const MaxReplicaID = math.MaxInt64
 
+// removedIDsRulesVersion is the first rules version under which a removal is recorded in Membership.removedIDs.
+const removedIDsRulesVersion = 4
+
 // Member is a replica of the cluster.
 type Member struct {
 	ID          uint64
@@ -34,6 +37,8 @@ type Membership struct {
 	// previousVoters is kept for recovery. A change takes effect on each replica when that replica applies it, so
 	// the leader may go on committing with the previous voters until its own tick shows otherwise.
 	previousVoters []uint64
+	// removedIDs tells a removed replica from one whose addition this replica has missed.
+	removedIDs []uint64
 }
 
 // MembershipChange adds or replaces Member, or removes the member with its ID. It has no effect unless the
@@ -80,6 +85,18 @@ func (m Membership) selectIDs(learner bool) []uint64 {
 	return ids
 }
 
+// isValid reports whether Raft can start with a membership that a peer has sent.
+func (m Membership) isValid() bool {
+	var previousID uint64
+	for _, member := range m.Members {
+		if member.ID <= previousID || member.ID > MaxReplicaID {
+			return false
+		}
+		previousID = member.ID
+	}
+	return len(m.GetVoters()) > 0
+}
+
 func (m Membership) allowsChange(change MembershipChange) bool {
 	return change.Member.ID != 0 && change.Member.ID <= MaxReplicaID && len(m.WithChange(change).GetVoters()) > 0
 }
@@ -93,6 +110,10 @@ func (m Membership) applyEntry(index uint64, entry decodedEntry) Membership {
 		}
 		next := m.WithChange(change)
 		next.Index, next.previousVoters = index, m.GetVoters()
+		next.removedIDs = slices.DeleteFunc(slices.Clone(m.removedIDs), func(id uint64) bool { return id == change.Member.ID })
+		if change.Remove && entry.payload.GetRulesVersion() >= removedIDsRulesVersion {
+			next.removedIDs = append(next.removedIDs, change.Member.ID)
+		}
 		return next
 	}
 	if entry.payload.GetRejoin() != nil {
@@ -137,7 +158,7 @@ func (m Membership) toConfState() *raftpb.ConfState {
 }
 
 func (m Membership) toProto() *pb.Membership {
-	encoded := &pb.Membership{Index: m.Index, PreviousVoters: m.previousVoters}
+	encoded := &pb.Membership{Index: m.Index, PreviousVoters: m.previousVoters, RemovedIds: m.removedIDs}
 	for _, member := range m.Members {
 		encoded.Members = append(encoded.Members, member.toProto())
 	}
@@ -145,7 +166,7 @@ func (m Membership) toProto() *pb.Membership {
 }
 
 func membershipFromProto(encoded *pb.Membership) Membership {
-	membership := Membership{Index: encoded.GetIndex(), previousVoters: encoded.GetPreviousVoters()}
+	membership := Membership{Index: encoded.GetIndex(), previousVoters: encoded.GetPreviousVoters(), removedIDs: encoded.GetRemovedIds()}
 	for _, member := range encoded.GetMembers() {
 		membership.Members = append(membership.Members, memberFromProto(member))
 	}

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -43,21 +45,25 @@ func (c *Core) handleFetch(from uint64, fetch *pb.Fetch) {
 func (s *startup) handleRecoveryReply(from uint64, message *pb.Message) {
 	switch procedure := s.recovery; {
 	case procedure == nil:
+		s.core.senders.handleProbeReply(from, message.GetProbeReply())
 	case message.GetProbeReply() != nil:
 		procedure.HandleProbeReply(from, message.GetProbeReply())
 	default:
-		procedure.HandleFetchReply(message.GetFetchReply())
+		procedure.HandleFetchReply(from, message.GetFetchReply())
 	}
 }
 
 func (c *Core) describeLog() *pb.ProbeReply {
 	reply := &pb.ProbeReply{
-		Complete:    c.log.Complete,
-		Term:        c.log.Term,
-		Epoch:       c.state.epoch,
-		Last:        c.log.GetLast().ToProto(),
-		CommitIndex: c.log.CommitIndex,
-		Leader:      c.election.role == raft.StateLeader,
+		Complete:          c.log.Complete,
+		Term:              c.log.Term,
+		Epoch:             c.log.Epoch,
+		TailUncertain:     c.log.TailUncertain,
+		StateUnusable:     !c.state.isUsable || c.state.err != nil,
+		InitialMembership: c.getInitialMembership(),
+		Last:              c.log.GetLast().ToProto(),
+		CommitIndex:       c.log.CommitIndex,
+		Leader:            c.election.role == raft.StateLeader,
 	}
 	memberships := c.listLiveMemberships()
 	for _, membership := range memberships {
@@ -67,13 +73,17 @@ func (c *Core) describeLog() *pb.ProbeReply {
 	if previous := memberships[0].previousVoters; len(previous) > 0 {
 		reply.VoterSets = append(reply.VoterSets, &pb.VoterSet{Ids: previous})
 	}
+	reply.RemovedIds = slices.DeleteFunc(slices.Clone(memberships[0].removedIDs), func(id uint64) bool { return recovery.IsParticipant(reply, id) })
 	return reply
 }
 
 // listLiveMemberships returns the last committed membership, followed by the uncommitted ones.
 func (c *Core) listLiveMemberships() []Membership {
-	memberships := []Membership{c.state.membership}
-	for _, entry := range c.log.GetEntriesAfter(c.state.applied.Index) {
+	memberships, afterIndex := []Membership{c.state.membership}, c.state.applied.Index
+	if !c.state.isUsable {
+		afterIndex = max(afterIndex, c.log.GetMembership().GetAppliedIndex())
+	}
+	for _, entry := range c.log.GetEntriesAfter(afterIndex) {
 		last, isChange := memberships[len(memberships)-1], entry.GetType() == raftpb.EntryConfChangeV2
 		switch isCommitted := entry.GetIndex() <= c.log.CommitIndex; {
 		case isCommitted && (isChange || len(last.previousVoters) > 0):
@@ -94,6 +104,12 @@ type recoveryHost struct {
 func (h recoveryHost) CreateID() uint64 { return h.core.createID() }
 
 func (h recoveryHost) DescribeLog() *pb.ProbeReply { return h.core.describeLog() }
+
+func (h recoveryHost) IsStateUsable() bool { return h.core.state.isUsable }
+
+func (h recoveryHost) AdoptInitialMembership(epoch uint64, initial *pb.MembershipSnapshot) bool {
+	return h.core.state.adoptInitialMembership(epoch, initial)
+}
 
 func (h recoveryHost) SendProbe(to uint64, probe *pb.Probe) {
 	h.Send(to, lanes.Raft, &pb.Message{Body: &pb.Message_Probe{Probe: probe}})

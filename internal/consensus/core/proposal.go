@@ -73,7 +73,7 @@ func (c *Core) ProposeCommand(priority Priority, command []byte, done func(resul
 // ChangeMembership is like ProposeCommand. A nil error means that the entry was applied; Status shows whether the change
 // took effect.
 func (c *Core) ChangeMembership(change MembershipChange, done func(error)) {
-	payload := &pb.Payload{Body: &pb.Payload_MembershipChange{MembershipChange: change.toProto()}}
+	payload := &pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_MembershipChange{MembershipChange: change.toProto()}}
 	c.proposals.addProposal(pb.Queue_QUEUE_MEMBERSHIP, payload, func(_ any, err error) { done(err) })
 }
 

@@ -59,9 +59,6 @@ func (c *Core) stopRaft() {
 }
 
 func (c *Core) handleRaftMessage(from uint64, envelope *pb.Message) {
-	if c.startup.recovery != nil {
-		c.startup.recovery.AddPeer(from)
-	}
 	if c.node == nil || c.isUnresponsive() {
 		return
 	}

@@ -77,6 +77,9 @@ func (i *installation) installSnapshot(source uint64, done func(error)) {
 	}
 	var snapshot Snapshot
 	minIndex := i.core.log.CommitIndex + 1
+	if !i.core.state.isUsable {
+		minIndex = i.core.log.GetBase().Index
+	}
 	i.core.state.startJob(func() (err error) {
 		snapshot, err = i.core.environment.OpenSnapshot(source, minIndex)
 		return err
@@ -126,12 +129,15 @@ func (c *Config) replayLog(snapshot Snapshot) error {
 		if err != nil {
 			return err
 		}
+		if membership == nil {
+			return nil // Recovery obtains the first membership of the epoch, and then the entries.
+		}
 		if chunk.GetAfterIndex() > applied.Index {
 			return fmt.Errorf("the entries start after index %d, but the applied index is %d", chunk.GetAfterIndex(), applied.Index)
 		}
 		entries := raftlog.EntriesFromProto(chunk.GetAfterIndex()+1, chunk.GetEntries())
 		if appliedCount := applied.Index - chunk.GetAfterIndex(); appliedCount < uint64(len(entries)) {
-			if err := (&batch{membership: membership}).applyEntries(c.StateMachine, entries[appliedCount:]); err != nil {
+			if err := (&batch{membership: membershipFromProto(membership)}).applyEntries(c.StateMachine, entries[appliedCount:]); err != nil {
 				return err
 			}
 		}

@@ -17,6 +17,8 @@ type startup struct {
 	core *Core
 
 	recovery *recovery.Procedure // nil once the log can be trusted
+	// hasRunRaft reports that this process has recovered its log, which a later loss of the state does not undo.
+	hasRunRaft bool
 	// isCatchingUp is true during the first read and the repair of bodies.
 	isCatchingUp, isCopyingBodies bool
 	isRecovered                   bool
@@ -35,13 +37,13 @@ func (c *Core) Vouch() error {
 		return apierror.New(apierror.FailedPrecondition, "replica %d is not waiting in recovery", c.config.ID)
 	case c.startup.recovery.GetRefusal() != nil:
 		return apierror.New(apierror.FailedPrecondition, "replica %d cannot join: %v", c.config.ID, c.startup.recovery.GetRefusal())
-	case !c.log.Complete:
+	case !c.log.Complete || !c.state.isUsable:
 		return apierror.New(apierror.FailedPrecondition, "the disk of replica %d is empty or damaged, so it is not current", c.config.ID)
 	case c.state.isBusy:
 		return apierror.New(apierror.Recovering, "replica %d is replacing its state", c.config.ID)
 	}
 	c.config.Logger.Warn("the operator vouched for the disk; skipping recovery")
-	c.startup.recovery = nil
+	c.startup.recovery, c.log.TailUncertain = nil, false
 	return nil
 }
 
@@ -54,7 +56,7 @@ func (s *startup) startRecovery() {
 // wrong Vouch, and would make Raft panic.
 func (c *Core) handleLostEntries() {
 	c.config.Logger.Error("the log lacks entries that this replica acknowledged")
-	c.log.Complete, c.startup.isRecovered = false, false
+	c.log.Complete, c.startup.isRecovered, c.startup.hasRunRaft = false, false, false
 	c.stopRaft()
 }
 
@@ -71,15 +73,19 @@ func (s *startup) advanceStartup() {
 	if procedure := s.recovery; procedure != nil && procedure.IsDone() {
 		s.recovery, s.needsRejoinEntry = nil, procedure.HasSkippedFence()
 	}
+	if s.hasRunRaft && s.core.log.Complete && s.core.state.isUsable && !s.core.state.isBusy {
+		s.recovery = nil
+	}
 	switch {
 	case s.core.node != nil:
 		s.catchUp()
 	case s.core.state.isBusy || s.recovery != nil:
 	case s.core.state.err != nil:
 		s.core.state.reopenState()
-	case !s.core.log.Complete:
+	case !s.core.log.Complete || !s.core.state.isUsable:
 		s.startRecovery()
 	case s.core.disk.isDurable():
+		s.hasRunRaft = true
 		s.core.startRaft()
 		s.catchUp()
 	}

@@ -23,6 +23,8 @@ type State struct {
 	Term, Vote uint64
 	// Complete is false from the moment a disk is found empty or damaged until recovery has refilled it.
 	Complete bool
+	// Epoch is the registry epoch of the entries, or 0 if no record has stored it.
+	Epoch uint64
 }
 
 // Log is a Raft log in memory. It belongs to one goroutine. Slices that it returns are never modified.
@@ -30,16 +32,22 @@ type Log struct {
 	State
 	// CommitIndex lies between the base and the last index. A change of it alone causes no write.
 	CommitIndex uint64
+	// TailUncertain is true from the moment the last record is found unreadable until recovery ends. A torn write
+	// cannot be told from damage to a record that was acknowledged. A change of it alone causes no write.
+	TailUncertain bool
 
 	base    EntryID         // the last compacted entry
 	entries []*raftpb.Entry // entries[i] has index base.Index+1+i
 	offsets []uint64        // offsets[i+1]-offsets[i] is the size of entries[i]
+	// membership lets the log name its voters without the state machine.
+	membership *pb.MembershipSnapshot
 
 	// What the records taken so far contain.
-	sequence      uint64
-	recordedState State
-	recordedIndex uint64 // entries up to this index are unchanged since the last record
-	changed       bool
+	sequence           uint64
+	recordedState      State
+	recordedIndex      uint64 // entries up to this index are unchanged since the last record
+	recordedMembership *pb.MembershipSnapshot
+	changed            bool
 }
 
 // NewLog returns the log of an empty disk.
@@ -49,6 +57,14 @@ func NewLog() *Log {
 
 // GetBase returns the last compacted entry.
 func (l *Log) GetBase() EntryID { return l.base }
+
+// GetMembership returns the membership at an index between the base and the commit index, or nil if none is stored.
+func (l *Log) GetMembership() *pb.MembershipSnapshot { return l.membership }
+
+// SetMembership stores the membership at appliedIndex. Each change of the base discards it.
+func (l *Log) SetMembership(appliedIndex uint64, membership *pb.Membership) {
+	l.membership, l.changed = &pb.MembershipSnapshot{AppliedIndex: appliedIndex, Membership: membership}, true
+}
 
 // GetLast returns the last entry, or the base if no entry is retained.
 func (l *Log) GetLast() EntryID {
@@ -133,14 +149,14 @@ func (l *Log) CompactEntries(maxIndex, retainedBytes uint64) {
 	l.base, _ = l.GetEntryID(l.base.Index + uint64(count))
 	l.entries, l.offsets = slices.Clone(l.entries[count:]), slices.Clone(l.offsets[count:])
 	l.recordedIndex = max(l.recordedIndex, l.base.Index)
-	l.changed = true
+	l.membership, l.changed = nil, true
 }
 
 // Reset discards every entry and continues after base, a committed entry that the state machine has applied.
 func (l *Log) Reset(base EntryID) {
 	l.base, l.entries, l.offsets = base, nil, []uint64{0}
 	l.CommitIndex, l.recordedIndex = base.Index, base.Index
-	l.changed = true
+	l.membership, l.changed = nil, true
 }
 
 // RaiseTerm raises the term outside Raft. It records a vote for replicaID itself, so that the replica grants no
@@ -158,15 +174,21 @@ func (l *Log) HasChanges() bool { return l.changed || l.State != l.recordedState
 func (l *Log) TakeRecord() *pb.Record {
 	l.sequence++
 	record := &pb.Record{
-		Sequence:    l.sequence,
-		Term:        l.Term,
-		Vote:        l.Vote,
-		CommitIndex: l.CommitIndex,
-		Complete:    l.Complete,
-		Base:        l.base.ToProto(),
-		LastIndex:   l.GetLast().Index,
-		Entries:     EntriesToProto(l.GetEntriesAfter(l.recordedIndex)),
+		Sequence:      l.sequence,
+		Term:          l.Term,
+		Vote:          l.Vote,
+		CommitIndex:   l.CommitIndex,
+		Complete:      l.Complete,
+		TailUncertain: l.TailUncertain,
+		Epoch:         l.Epoch,
+		Base:          l.base.ToProto(),
+		LastIndex:     l.GetLast().Index,
+		Entries:       EntriesToProto(l.GetEntriesAfter(l.recordedIndex)),
 	}
-	l.recordedState, l.recordedIndex, l.changed = l.State, record.GetLastIndex(), false
+	// The Writer may release every record that ends at the base, so the next one repeats the membership.
+	if l.membership != l.recordedMembership || l.recordedIndex == l.base.Index {
+		record.Membership = l.membership
+	}
+	l.recordedState, l.recordedIndex, l.recordedMembership, l.changed = l.State, record.GetLastIndex(), l.membership, false
 	return record
 }

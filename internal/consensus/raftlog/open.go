@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -23,8 +24,8 @@ type Config struct {
 	Logger       *slog.Logger
 }
 
-// Open reads a log without writing anything. A torn last record is dropped. A log that has lost other records is
-// returned without entries and not Complete, like that of an empty disk.
+// Open reads a log without writing anything. An unreadable last record is dropped, and sets TailUncertain. A log that
+// has lost other records is returned without entries and not Complete, like that of an empty disk.
 func Open(config Config) (*Log, *Writer, error) {
 	names, err := config.FS.List(config.Directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -39,14 +40,15 @@ func Open(config Config) (*Log, *Writer, error) {
 			continue
 		}
 		records, err := readSegment(config.FS, writer.getPath(file))
-		if err != nil && !errors.Is(err, errTailLost) {
+		if err != nil && !errors.Is(err, errTailLost) && !errors.Is(err, errTailUncertain) {
 			return nil, nil, fmt.Errorf("read %s: %w", writer.getPath(file), err)
 		}
 		for _, record := range records {
 			file.maxIndex = max(file.maxIndex, record.GetLastIndex())
 			replayed.addRecord(record)
 		}
-		replayed.isTailLost = replayed.isTailLost || err != nil
+		replayed.isTailLost = replayed.isTailLost || errors.Is(err, errTailLost)
+		replayed.isTailUncertain = replayed.isTailUncertain || err != nil
 		writer.segments = append(writer.segments, file)
 	}
 	log, isIntact := replayed.buildLog()
@@ -79,9 +81,10 @@ func readSegment(fileSystem vfs.FS, path string) ([]*pb.Record, error) {
 type replay struct {
 	last *pb.Record
 	// entries is the known suffix of the log, which ends at last.LastIndex.
-	entries []*pb.Entry
-	// isTailLost reports unreadable records after last.
-	isTailLost bool
+	entries    []*pb.Entry
+	membership *pb.MembershipSnapshot
+	// isTailUncertain reports an unreadable record after last, and isTailLost more than a torn write explains.
+	isTailUncertain, isTailLost bool
 }
 
 func (r *replay) addRecord(record *pb.Record) {
@@ -94,7 +97,8 @@ func (r *replay) addRecord(record *pb.Record) {
 		replacedCount = uint64(len(r.entries)) // A missing record may have replaced any earlier entry.
 	}
 	r.entries = append(r.entries[:uint64(len(r.entries))-replacedCount], record.GetEntries()...)
-	r.last, r.isTailLost = record, false
+	r.membership = cmp.Or(record.GetMembership(), r.membership)
+	r.last, r.isTailUncertain, r.isTailLost = record, false, false
 }
 
 func (r *replay) buildLog() (log *Log, isIntact bool) {
@@ -108,5 +112,9 @@ func (r *replay) buildLog() (log *Log, isIntact bool) {
 	log.Reset(base)
 	log.Append(EntriesFromProto(base.Index+1, r.entries[uint64(len(r.entries))-retainedCount:]))
 	log.Complete, log.CommitIndex = r.last.GetComplete(), r.last.GetCommitIndex()
+	log.TailUncertain, log.Epoch = r.isTailUncertain || r.last.GetTailUncertain(), r.last.GetEpoch()
+	if index := r.membership.GetAppliedIndex(); index >= base.Index && index <= log.CommitIndex {
+		log.membership = r.membership
+	}
 	return log, true
 }

@@ -129,6 +129,60 @@ func TestDamageToAnyByteIsDetectedOrDropsOnlyLastRecord(t *testing.T) {
 	}
 }
 
+func TestDamagedLastRecordMakesTailUncertain(t *testing.T) {
+	for name, compactedIndex := range map[string]uint64{"new segment": 0, "reused segment": 25} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			log, writer := writeRecords(t, disk, 30, 1000)
+			log.CompactEntries(compactedIndex, 0)
+			for range 12 {
+				log.Append(createEntries(log.GetLast().Index+1, 1, 1, 1000))
+				require.NoError(t, writer.Write(log.TakeRecord()))
+			}
+			require.Equal(t, compactedIndex > 0, writer.isReused)
+			data, err := disk.UnsafeGetFileDataBuffer(writer.getPath(writer.segments[len(writer.segments)-1]))
+			require.NoError(t, err)
+			requireTail := func(isUncertain bool) {
+				reopened, _ := openLog(t, disk)
+				require.True(t, reopened.Complete)
+				require.Equal(t, isUncertain, reopened.TailUncertain)
+			}
+			requireTail(false)
+			lastFrame := data[headerBytes+writer.frameBytes-len(writer.buffer):][:len(writer.buffer)]
+			for offset := range 2 * frameHeaderBytes {
+				lastFrame[offset] ^= 1
+				requireTail(true)
+				lastFrame[offset] ^= 1
+			}
+			clear(lastFrame)
+
+			for _, isUncertain := range []bool{true, false} { // Later records keep the flag until recovery clears it.
+				log, writer = openLog(t, disk)
+				require.True(t, log.TailUncertain)
+				log.TailUncertain = isUncertain
+				require.NoError(t, writer.Write(log.TakeRecord()))
+				requireTail(isUncertain)
+			}
+		})
+	}
+}
+
+func TestMembershipOutlastsReleasedSegments(t *testing.T) {
+	disk := vfs.NewMem()
+	log, writer := openLog(t, disk)
+	log.SetMembership(0, &pb.Membership{Index: 7})
+	require.NoError(t, writer.Write(log.TakeRecord()))
+	require.NoError(t, writer.Close())
+	for range 3 {
+		log.Append(createEntries(log.GetLast().Index+1, 1, 1, 10_000))
+		require.NoError(t, writer.Write(log.TakeRecord()))
+	}
+	_, err := disk.Stat(firstSegmentPath)
+	require.Error(t, err)
+	log, _ = openLog(t, disk)
+	require.EqualValues(t, 7, log.GetMembership().GetMembership().GetIndex())
+}
+
 func TestTwoDamagedLastRecordsAreNotTakenForTornWrite(t *testing.T) {
 	disk := vfs.NewMem()
 	writeRecords(t, disk, 4, 10)
@@ -148,7 +202,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	data[0]++
 	binary.LittleEndian.PutUint32(data[headerBytes-4:], crc32.Checksum(data[:headerBytes-4], castagnoli))
 	_, _, err = Open(newConfig(disk))
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestMissingSegmentMakesLogIncomplete(t *testing.T) {

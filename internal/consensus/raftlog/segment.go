@@ -19,20 +19,30 @@ import (
 //
 // The marker is random for each segment. It lets a reader find the frames after a damaged one, and no client can
 // predict it in order to embed a frame in a command.
+//
+// The last frame ends the file. In a reused file, from format version 2 on, the inverted marker follows it instead, and
+// the next frame overwrites that. Any other bytes in that position are the remains of a frame.
 const (
-	formatVersion    = 1
-	markerBytes      = 8
-	headerBytes      = 4 + markerBytes + 4
-	frameHeaderBytes = markerBytes + 4 + 4
+	formatVersion       = 2
+	oldestFormatVersion = 1
+	markerBytes         = 8
+	headerBytes         = 4 + markerBytes + 4
+	frameHeaderBytes    = markerBytes + 4 + 4
 )
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	// errTailLost reports that a segment ends in more damage than a torn write explains.
 	errTailLost = errors.New("the last records of the segment are corrupt")
+	// errTailUncertain reports that a segment ends in one frame that is either torn or damaged.
+	errTailUncertain = errors.New("the last record of the segment is torn or corrupt")
 )
 
 type marker [markerBytes]byte
+
+func encodeTerminator(frameMarker marker) []byte {
+	return binary.LittleEndian.AppendUint64(nil, ^binary.LittleEndian.Uint64(frameMarker[:]))
+}
 
 func encodeHeader(frameMarker marker) []byte {
 	header := append(binary.LittleEndian.AppendUint32(nil, formatVersion), frameMarker[:]...)
@@ -52,7 +62,8 @@ func encodeFrame(buffer []byte, frameMarker marker, record *pb.Record) ([]byte, 
 	return frame, nil
 }
 
-// decodeSegment returns the intact records of a segment and skips the others. They are valid with errTailLost too.
+// decodeSegment returns the intact records of a segment and skips the others. They are valid with errTailLost and
+// errTailUncertain too.
 func decodeSegment(data []byte) ([]*pb.Record, error) {
 	if len(data) <= headerBytes {
 		return nil, nil // The header is durable before any frame is written, so only such a file has a torn one.
@@ -60,8 +71,9 @@ func decodeSegment(data []byte) ([]*pb.Record, error) {
 	if binary.LittleEndian.Uint32(data[headerBytes-4:]) != crc32.Checksum(data[:headerBytes-4], castagnoli) {
 		return nil, errTailLost
 	}
-	if version := binary.LittleEndian.Uint32(data); version != formatVersion {
-		return nil, fmt.Errorf("segment has format version %d, expected %d", version, formatVersion)
+	version := binary.LittleEndian.Uint32(data)
+	if version < oldestFormatVersion || version > formatVersion {
+		return nil, fmt.Errorf("segment has format version %d, expected %d to %d", version, oldestFormatVersion, formatVersion)
 	}
 	frameMarker, rest := data[4:4+markerBytes], data[headerBytes:]
 	var records []*pb.Record
@@ -82,6 +94,10 @@ func decodeSegment(data []byte) ([]*pb.Record, error) {
 	}
 	if damagedCount > 1 {
 		return records, errTailLost // Each frame is durable before the next is written, so a crash tears only one.
+	}
+	isTerminated := len(rest) == 0 || version == oldestFormatVersion || bytes.HasPrefix(rest, encodeTerminator(marker(frameMarker)))
+	if damagedCount == 1 || !isTerminated {
+		return records, errTailUncertain
 	}
 	return records, nil
 }

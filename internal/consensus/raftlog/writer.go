@@ -38,7 +38,8 @@ type Writer struct {
 
 	file       vfs.File
 	marker     marker
-	frameBytes int // durable in file
+	frameBytes int  // durable in file
+	isReused   bool // file has old content after its frames
 	buffer     []byte
 }
 
@@ -92,6 +93,11 @@ func (w *Writer) appendRecord(record *pb.Record) (err error) {
 	}
 	current := &w.segments[len(w.segments)-1]
 	current.maxIndex = max(current.maxIndex, record.GetLastIndex())
+	if w.isReused {
+		if _, err := w.file.WriteAt(encodeTerminator(w.marker), int64(headerBytes+w.frameBytes+len(w.buffer))); err != nil {
+			return err
+		}
+	}
 	if err := writeDurably(w.file, w.buffer); err != nil {
 		return err
 	}
@@ -111,7 +117,7 @@ func (w *Writer) startSegment() error {
 	}
 	rand.Read(w.marker[:])
 	openSegment := w.createSegment
-	if w.spareCount > 0 {
+	if w.isReused = w.spareCount > 0; w.isReused {
 		openSegment = w.reuseSegment
 	}
 	if err := openSegment(next); err != nil {
@@ -137,7 +143,10 @@ func (w *Writer) reuseSegment(next segment) error {
 	if err != nil {
 		return err
 	}
-	if err = writeDurably(file, encodeHeader(w.marker)); err == nil {
+	if _, err = file.WriteAt(encodeTerminator(w.marker), headerBytes); err == nil {
+		err = writeDurably(file, encodeHeader(w.marker))
+	}
+	if err == nil {
 		err = w.config.FS.Rename(sparePath, w.getPath(next))
 	}
 	if err != nil {

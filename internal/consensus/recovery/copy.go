@@ -50,9 +50,9 @@ func ServeFetch(log *raftlog.Log, fetch *pb.Fetch, batchBytes uint64) *pb.FetchR
 }
 
 // HandleFetchReply processes a reply from ServeFetch.
-func (p *Procedure) HandleFetchReply(reply *pb.FetchReply) {
+func (p *Procedure) HandleFetchReply(from uint64, reply *pb.FetchReply) {
 	request := p.copy.request
-	if request == nil || reply.GetNonce() != request.GetNonce() {
+	if request == nil || from != p.copy.source || reply.GetNonce() != request.GetNonce() {
 		return
 	}
 	p.copy.request = nil
@@ -65,14 +65,11 @@ func (p *Procedure) HandleFetchReply(reply *pb.FetchReply) {
 	case pb.FetchStatus_FETCH_STATUS_PARTIAL, pb.FetchStatus_FETCH_STATUS_COMPLETE:
 		p.appendFetched(raftlog.EntryIDFromProto(request.GetAfter()), reply)
 	case pb.FetchStatus_FETCH_STATUS_COMPACTED:
-		p.description = fmt.Sprintf("copying a snapshot from replica %d", p.copy.source)
-		p.host.InstallSnapshot(p.copy.source, func(err error) {
-			if err != nil {
-				p.startAttempt()
-				return
-			}
-			p.continueCopy()
-		})
+		if source := p.findSnapshotSource(); source != 0 {
+			p.installSnapshot(source, p.continueCopy)
+		} else {
+			p.abandonSource(from)
+		}
 	default:
 		p.startAttempt()
 	}

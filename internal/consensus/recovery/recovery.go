@@ -15,6 +15,11 @@
 // higher term. Every forgotten acknowledgement that can count is of an entry in that leader's log. Its last entry is
 // thus the floor, and T replaces F.
 //
+// A log whose last record was unreadable may have lost an acknowledged entry, so it counts in steps 1 and 3 only if every
+// voter has replied. The floor then covers each entry of which a copy is left.
+//
+// A state that cannot apply the log is repaired before step 2. The log counts for other replicas meanwhile.
+//
 // A Procedure is deterministic, never blocks and belongs to the goroutine that owns the log.
 package recovery
 
@@ -48,6 +53,14 @@ type Host interface {
 	SendFetch(to uint64, fetch *pb.Fetch)
 	// SetPeers replaces the addresses of the replicas to connect to.
 	SetPeers(addresses map[uint64]string)
+	// ListPeers returns the ids of SetPeers and of every other replica that is connected to this one.
+	ListPeers() []uint64
+	// HasDiscoveredPeers reports whether every running replica has had time to connect to this one.
+	HasDiscoveredPeers() bool
+	// IsStateUsable reports whether the state can apply the log.
+	IsStateUsable() bool
+	// AdoptInitialMembership stores initial if the state is the first of epoch and lacks it. It returns IsStateUsable.
+	AdoptInitialMembership(epoch uint64, initial *pb.MembershipSnapshot) bool
 	// InstallSnapshot replaces the state with a newer one from source, aligns the log with it, and calls done.
 	InstallSnapshot(source uint64, done func(error))
 }
@@ -78,6 +91,10 @@ type Procedure struct {
 	epoch uint64
 	// refusal is permanent, and is set if the disk belongs to a lower epoch.
 	refusal error
+	// latest holds the last reply of each replica, to any attempt and of any epoch.
+	latest replies
+	// failureCounts holds the number of failed copies from each replica.
+	failureCounts map[uint64]int
 	attempt
 }
 
@@ -100,7 +117,9 @@ type attempt struct {
 
 // Start begins the recovery of log, which the procedure modifies until IsDone.
 func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
-	procedure := &Procedure{id: id, log: log, host: host, addresses: map[uint64]string{}}
+	procedure := &Procedure{
+		id: id, log: log, host: host, addresses: map[uint64]string{}, latest: replies{}, failureCounts: map[uint64]int{},
+	}
 	own := host.DescribeLog()
 	procedure.epoch = own.GetEpoch()
 	procedure.learnMembers(own)
@@ -123,9 +142,7 @@ func (p *Procedure) Describe() string { return p.description }
 // ListPeers returns the ids of the other replicas that the procedure has learned of.
 func (p *Procedure) ListPeers() []uint64 { return p.peers }
 
-// AddPeer makes the procedure probe a replica that has contacted this one. Without that, a disk whose members have
-// all been replaced could not find the cluster.
-func (p *Procedure) AddPeer(id uint64) {
+func (p *Procedure) addPeer(id uint64) {
 	if id != p.id && !slices.Contains(p.peers, id) {
 		p.peers = append(p.peers, id)
 	}
@@ -141,22 +158,29 @@ func (p *Procedure) HandleTimer() {
 		}
 	case phaseCopyingCommitted, phaseCopyingFloor:
 		if p.copy.request != nil && p.host.Now() >= p.copy.deadline {
-			p.startAttempt()
+			p.abandonSource(p.copy.source)
 		}
 	}
 }
 
 // HandleProbeReply processes the reply of replica from.
 func (p *Procedure) HandleProbeReply(from uint64, reply *pb.ProbeReply) {
-	if reply.GetProbe().GetNonce() != p.nonce || reply.GetProbe().GetFenceTerm() != p.fenceTerm || p.phase >= phaseDone || !p.checkEpoch(from, reply) {
+	p.latest[from] = reply
+	isCurrent := reply.GetProbe().GetNonce() == p.nonce && reply.GetProbe().GetFenceTerm() == p.fenceTerm && p.phase < phaseDone
+	if !isCurrent {
+		return
+	}
+	isRemoved := p.createRemovalFilter()
+	if isRemoved(from, reply) || !p.checkEpoch(from, reply) {
 		return
 	}
 	p.learnMembers(reply)
-	if p.fenceTerm == 0 {
-		p.probed[from] = reply
-	} else {
-		p.fenced[from] = reply
+	received := p.probed
+	if p.fenceTerm != 0 {
+		received = p.fenced
 	}
+	received[from] = reply
+	maps.DeleteFunc(received, isRemoved)
 	p.advancePhase()
 }
 
@@ -187,13 +211,16 @@ func (p *Procedure) learnMembers(reply *pb.ProbeReply) {
 	}
 	for _, member := range slices.Concat(reply.GetMembers(), p.newestLog.GetMembers()) {
 		p.addresses[member.GetId()] = member.GetPeerAddress()
-		p.AddPeer(member.GetId())
+		p.addPeer(member.GetId())
 	}
 	p.host.SetPeers(p.addresses)
 }
 
 func (p *Procedure) sendProbes() {
 	p.nextProbeAt = p.host.Now() + probeInterval
+	for _, peer := range p.host.ListPeers() { // A disk whose members have all been replaced knows no other.
+		p.addPeer(peer)
+	}
 	for _, peer := range p.ListPeers() {
 		p.host.SendProbe(peer, &pb.Probe{Nonce: p.nonce, FenceTerm: p.fenceTerm})
 	}
@@ -211,47 +238,34 @@ func (p *Procedure) advancePhase() {
 }
 
 func (p *Procedure) evaluateProbes() {
+	if p.log.Complete && !p.repairState() { // An intact log names its epoch and members without any witness.
+		return
+	}
 	own := p.host.DescribeLog()
 	if max(own.GetTerm(), p.probed.getMaxTerm()) == 0 {
 		p.evaluateFirstStart(own)
 		return
 	}
 	witnesses := p.probed.selectComplete()
-	if !p.checkCoverage(witnesses, witnesses.findNewest(own)) {
+	if !p.checkCoverage(p.probed, witnesses.findNewest(own)) || !p.repairState() {
 		return
 	}
-	if source := witnesses.findCopySource(); witnesses[source].GetCommitIndex() > p.log.CommitIndex {
+	if source := witnesses.findCopySource(p.failureCounts); witnesses[source].GetCommitIndex() > p.log.CommitIndex {
 		p.startCopy(phaseCopyingCommitted, source)
 		return
 	}
 	p.startFence()
 }
 
-// evaluateFirstStart begins a new cluster in two steps. Each initial voter marks its log complete once all of them
-// are at term 0; only unanimity proves that, because a majority of empty disks says nothing about the others. Raft
-// starts once all logs are complete, so the cluster tolerates the loss of disks from its first entry on.
-func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
-	voters := own.GetVoterSets()[0].GetIds()
-	unused := maps.Clone(p.probed)
-	maps.DeleteFunc(unused, func(_ uint64, reply *pb.ProbeReply) bool { return getLast(reply) != getLast(own) })
-	p.description = fmt.Sprintf("no reachable replica has a log, and a new cluster starts only when all of %v are running", voters)
-	if slices.Contains(voters, p.id) && unused.countAmong(voters) == len(voters)-1 {
-		p.log.Complete = true
-		if unused.selectComplete().countAmong(voters) == len(voters)-1 {
-			p.phase = phaseDone
-		}
-	}
-}
-
 func (p *Procedure) startFence() {
 	p.phase = phaseAwaitingFence
 	witnesses := p.probed.selectComplete()
 	newest := witnesses.findNewest(p.host.DescribeLog())
-	if !p.checkCoverage(witnesses, newest) {
+	if !p.checkCoverage(p.probed, newest) {
 		return
 	}
 	if leaderID := witnesses.findLeader(p.probed.getMaxTerm()); leaderID != 0 {
-		if leader := witnesses[leaderID]; witnesses.includesOtherVoters(leader, p.id) {
+		if leader := witnesses[leaderID]; witnesses.selectCertain().includesOtherVoters(leader, p.id) {
 			p.leaderTerm, p.floor = leader.GetTerm(), getLast(leader)
 			p.startCopy(phaseCopyingFloor, leaderID)
 			return
@@ -260,8 +274,7 @@ func (p *Procedure) startFence() {
 			return
 		}
 	}
-	maps.DeleteFunc(witnesses, func(_ uint64, reply *pb.ProbeReply) bool { return reply.GetFenceDeferred() })
-	if !p.checkCoverage(witnesses, newest) {
+	if !p.checkCoverage(p.probed.excludeReplies((*pb.ProbeReply).GetFenceDeferred), newest) {
 		p.description = fmt.Sprintf("waiting until %v have passed since its previous start", MinFenceInterval)
 		return
 	}
@@ -272,10 +285,10 @@ func (p *Procedure) startFence() {
 func (p *Procedure) evaluateFence() {
 	witnesses := p.fenced.selectComplete()
 	newest := witnesses.findNewest(p.host.DescribeLog())
-	if !p.checkCoverage(witnesses, newest) {
+	if !p.checkCoverage(p.fenced, newest) {
 		return
 	}
-	if !p.checkCoverage(p.probed.selectComplete(), newest) {
+	if !p.checkCoverage(p.probed, newest) {
 		p.startAttempt() // The membership changed, so fenceTerm was computed from too few of its voters.
 		return
 	}
@@ -284,34 +297,7 @@ func (p *Procedure) evaluateFence() {
 	p.startCopy(phaseCopyingFloor, holder)
 }
 
-// checkCoverage reports whether witnesses intersect every majority of the memberships in the log newest.
-// Otherwise it records what is missing.
-func (p *Procedure) checkCoverage(witnesses replies, newest *pb.ProbeReply) bool {
-	if !slices.ContainsFunc(newest.GetMembers(), func(member *pb.Member) bool { return member.GetId() == p.id }) {
-		p.description = "it is not a member of the cluster; add it with `bcr cluster add`"
-		return false
-	}
-	for _, voters := range newest.GetVoterSets() {
-		ids := voters.GetIds()
-		isSoleVoter := p.log.Complete && slices.Equal(ids, []uint64{p.id})
-		if count, required := witnesses.countAmong(ids), (len(ids)+1)/2; count < required && !isSoleVoter {
-			p.description = p.describeMissingVoters(ids, count, required)
-			return false
-		}
-	}
-	return true
-}
-
-func (p *Procedure) describeMissingVoters(voters []uint64, count, required int) string {
-	advice := "its own log is empty or damaged"
-	if p.log.Complete {
-		advice = "if its disk is certainly current, `bcr cluster vouch` ends the wait"
-	}
-	return fmt.Sprintf("it needs replies from %d other voters of %v with intact logs and has %d; %s",
-		required, voters, count, advice)
-}
-
 func (p *Procedure) adoptFenceTerm() {
 	p.log.Term = max(p.log.Term, p.fenceTerm, p.leaderTerm)
-	p.log.Vote, p.log.Complete, p.phase = p.id, true, phaseDone
+	p.log.Vote, p.log.Complete, p.log.TailUncertain, p.phase = p.id, true, false, phaseDone
 }

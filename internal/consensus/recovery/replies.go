@@ -21,9 +21,21 @@ func (r replies) getMaxTerm() (term uint64) {
 
 // selectComplete returns the replies that count: a replica that knows it has lost its log witnesses nothing.
 func (r replies) selectComplete() replies {
-	complete := maps.Clone(r)
-	maps.DeleteFunc(complete, func(_ uint64, reply *pb.ProbeReply) bool { return !reply.GetComplete() })
-	return complete
+	return r.excludeReplies(func(reply *pb.ProbeReply) bool { return !reply.GetComplete() })
+}
+
+// selectCertain leaves out the logs that may have lost their last entries.
+func (r replies) selectCertain() replies { return r.excludeReplies((*pb.ProbeReply).GetTailUncertain) }
+
+func (r replies) excludeReplies(isExcluded func(*pb.ProbeReply) bool) replies {
+	remaining := maps.Clone(r)
+	maps.DeleteFunc(remaining, func(_ uint64, reply *pb.ProbeReply) bool { return isExcluded(reply) })
+	return remaining
+}
+
+// includesOthers reports whether each of ids has replied, except ownID.
+func (r replies) includesOthers(ids []uint64, ownID uint64) bool {
+	return !slices.ContainsFunc(ids, func(id uint64) bool { return id != ownID && r[id] == nil })
 }
 
 func (r replies) countAmong(ids []uint64) int {
@@ -49,12 +61,14 @@ func (r replies) findLeader(term uint64) (leaderID uint64) {
 // includesOtherVoters reports whether every voter that log names has replied, except ownID.
 func (r replies) includesOtherVoters(log *pb.ProbeReply, ownID uint64) bool {
 	return !slices.ContainsFunc(log.GetVoterSets(), func(voters *pb.VoterSet) bool {
-		return slices.ContainsFunc(voters.GetIds(), func(id uint64) bool { return id != ownID && r[id] == nil })
+		return !r.includesOthers(voters.GetIds(), ownID)
 	})
 }
 
 // findFloorHolder returns the replica with the most up-to-date log, or 0.
-func (r replies) findFloorHolder() uint64 { return r.findMax(compareLogs) }
+func (r replies) findFloorHolder() uint64 {
+	return r.findMax(func(left, right uint64) int { return compareLogs(r[left], r[right]) })
+}
 
 // findNewest returns the most up-to-date log, which may be own.
 func (r replies) findNewest(own *pb.ProbeReply) *pb.ProbeReply {
@@ -65,22 +79,25 @@ func (r replies) findNewest(own *pb.ProbeReply) *pb.ProbeReply {
 }
 
 // findCopySource returns the follower with the highest commit index, so that a large copy does not load the leader.
-func (r replies) findCopySource() uint64 {
+// It considers only the replicas with the fewest failed copies.
+func (r replies) findCopySource(failureCounts map[uint64]int) uint64 {
 	getRank := func(reply *pb.ProbeReply) uint64 {
 		if reply.GetLeader() {
 			return 0
 		}
 		return reply.GetCommitIndex()
 	}
-	return r.findMax(func(left, right *pb.ProbeReply) int { return cmp.Compare(getRank(left), getRank(right)) })
+	return r.findMax(func(left, right uint64) int {
+		return cmp.Or(cmp.Compare(failureCounts[right], failureCounts[left]), cmp.Compare(getRank(r[left]), getRank(r[right])))
+	})
 }
 
 // findMax returns the lowest id among the maximal replies, or 0 if there are none.
-func (r replies) findMax(compare func(left, right *pb.ProbeReply) int) uint64 {
+func (r replies) findMax(compare func(leftID, rightID uint64) int) uint64 {
 	if len(r) == 0 {
 		return 0
 	}
-	return slices.MaxFunc(slices.Sorted(maps.Keys(r)), func(left, right uint64) int { return compare(r[left], r[right]) })
+	return slices.MaxFunc(slices.Sorted(maps.Keys(r)), compare)
 }
 
 func compareLogs(left, right *pb.ProbeReply) int {

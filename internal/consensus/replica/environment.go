@@ -30,7 +30,8 @@ type environment struct {
 	startTime time.Time
 	jobs      [core.WorkerCount]chan job
 	// jobContext ends with the event loop. It is set before any job runs.
-	jobContext context.Context
+	jobContext       context.Context
+	workersStartedAt time.Duration
 
 	snapshots        *snapshot.Receiver
 	snapshotAttempts *rate.Limiter
@@ -69,7 +70,7 @@ func (e *environment) registerHandlers() {
 }
 
 func (e *environment) startWorkers(ctx context.Context, goroutines *sync.WaitGroup) {
-	e.jobContext = ctx
+	e.jobContext, e.workersStartedAt = ctx, e.Now()
 	for worker := range core.WorkerCount {
 		goroutines.Go(func() { e.runWorker(ctx, worker) })
 	}
@@ -100,6 +101,13 @@ func (e *environment) Send(to uint64, lane lanes.Lane, message *pb.Message) {
 }
 
 func (e *environment) SetPeers(addresses map[uint64]string) { e.transport.SetPeers(addresses) }
+
+func (e *environment) ListPeers() []uint64 { return e.transport.ListPeers() }
+
+// HasDiscoveredPeers allows for a peer's redial delay and the round trips of its handshake.
+func (e *environment) HasDiscoveredPeers() bool {
+	return e.Now()-e.workersStartedAt >= 2*max(e.replica.config.ElectionTimeout, DefaultElectionTimeout)
+}
 
 func (e *environment) StartJob(worker core.Worker, work func() error, done func(error)) {
 	e.jobs[worker] <- job{work: work, done: done}

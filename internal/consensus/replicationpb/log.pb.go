@@ -149,7 +149,13 @@ type Record struct {
 	Base      *EntryID `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
 	LastIndex uint64   `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The suffix of the log that ends at last_index.
-	Entries       []*Entry `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"`
+	// An earlier record was torn or damaged, and recovery has not finished since.
+	TailUncertain bool `protobuf:"varint,9,opt,name=tail_uncertain,json=tailUncertain,proto3" json:"tail_uncertain,omitempty"`
+	// The registry epoch of the entries. It is 0 in format version 1.
+	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// If absent, that of an earlier record holds.
+	Membership    *MembershipSnapshot `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +246,80 @@ func (x *Record) GetEntries() []*Entry {
 	return nil
 }
 
+func (x *Record) GetTailUncertain() bool {
+	if x != nil {
+		return x.TailUncertain
+	}
+	return false
+}
+
+func (x *Record) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Record) GetMembership() *MembershipSnapshot {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+// MembershipSnapshot is the membership after the committed entry at applied_index.
+type MembershipSnapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Membership    *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipSnapshot) Reset() {
+	*x = MembershipSnapshot{}
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipSnapshot) ProtoMessage() {}
+
+func (x *MembershipSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipSnapshot.ProtoReflect.Descriptor instead.
+func (*MembershipSnapshot) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MembershipSnapshot) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *MembershipSnapshot) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
 // Payload is the content of an entry. A new leader's first entry has an empty one.
 type Payload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -261,7 +341,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[3]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +353,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[3]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +366,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Payload) GetOriginId() uint64 {
@@ -396,7 +476,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[4]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +488,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[4]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +501,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tick) GetSequence() uint64 {
@@ -464,7 +544,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[5]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +556,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[5]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +569,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MembershipChange) GetExpectedIndex() uint64 {
@@ -523,7 +603,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[6]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +615,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[6]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +628,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 type Member struct {
@@ -563,7 +643,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[7]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +655,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[7]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +668,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetId() uint64 {
@@ -627,13 +707,15 @@ type Membership struct {
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// The voters before the last change, until a tick shows that no leader counts them any longer.
 	PreviousVoters []uint64 `protobuf:"varint,3,rep,packed,name=previous_voters,json=previousVoters,proto3" json:"previous_voters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replicas that were removed under rules version 4 or later, and not added again.
+	RemovedIds    []uint64 `protobuf:"varint,4,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +727,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +740,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -682,6 +764,13 @@ func (x *Membership) GetPreviousVoters() []uint64 {
 	return nil
 }
 
+func (x *Membership) GetRemovedIds() []uint64 {
+	if x != nil {
+		return x.RemovedIds
+	}
+	return nil
+}
+
 // AppliedMetadata is stored by the state machine with its applied index.
 type AppliedMetadata struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -693,7 +782,7 @@ type AppliedMetadata struct {
 
 func (x *AppliedMetadata) Reset() {
 	*x = AppliedMetadata{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[9]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +794,7 @@ func (x *AppliedMetadata) String() string {
 func (*AppliedMetadata) ProtoMessage() {}
 
 func (x *AppliedMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[9]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +807,7 @@ func (x *AppliedMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedMetadata.ProtoReflect.Descriptor instead.
 func (*AppliedMetadata) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppliedMetadata) GetTerm() uint64 {
@@ -746,7 +835,7 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12-\n" +
 	"\x12changes_membership\x18\x02 \x01(\bR\x11changesMembership\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa2\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xb0\x03\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -756,7 +845,18 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\x04base\x18\x06 \x01(\v2$.bcr.internal.replication.v1.EntryIDR\x04base\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12<\n" +
-	"\aentries\x18\b \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\"\xe6\x02\n" +
+	"\aentries\x18\b \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\x12%\n" +
+	"\x0etail_uncertain\x18\t \x01(\bR\rtailUncertain\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\x12O\n" +
+	"\n" +
+	"membership\x18\v \x01(\v2/.bcr.internal.replication.v1.MembershipSnapshotR\n" +
+	"membership\"\x82\x01\n" +
+	"\x12MembershipSnapshot\x12#\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12G\n" +
+	"\n" +
+	"membership\x18\x02 \x01(\v2'.bcr.internal.replication.v1.MembershipR\n" +
+	"membership\"\xe6\x02\n" +
 	"\aPayload\x12\x1b\n" +
 	"\torigin_id\x18\x01 \x01(\x04R\boriginId\x12\x1f\n" +
 	"\vproposal_id\x18\x02 \x01(\x06R\n" +
@@ -782,12 +882,14 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +
 	"\n" +
 	"client_url\x18\x03 \x01(\tR\tclientUrl\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\x8a\x01\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xab\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12=\n" +
 	"\amembers\x18\x02 \x03(\v2#.bcr.internal.replication.v1.MemberR\amembers\x12'\n" +
-	"\x0fprevious_voters\x18\x03 \x03(\x04R\x0epreviousVoters\"n\n" +
+	"\x0fprevious_voters\x18\x03 \x03(\x04R\x0epreviousVoters\x12\x1f\n" +
+	"\vremoved_ids\x18\x04 \x03(\x04R\n" +
+	"removedIds\"n\n" +
 	"\x0fAppliedMetadata\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12G\n" +
 	"\n" +
@@ -806,33 +908,36 @@ func file_bcr_internal_replication_v1_log_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_replication_v1_log_proto_rawDescData
 }
 
-var file_bcr_internal_replication_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_bcr_internal_replication_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_bcr_internal_replication_v1_log_proto_goTypes = []any{
-	(*EntryID)(nil),          // 0: bcr.internal.replication.v1.EntryID
-	(*Entry)(nil),            // 1: bcr.internal.replication.v1.Entry
-	(*Record)(nil),           // 2: bcr.internal.replication.v1.Record
-	(*Payload)(nil),          // 3: bcr.internal.replication.v1.Payload
-	(*Tick)(nil),             // 4: bcr.internal.replication.v1.Tick
-	(*MembershipChange)(nil), // 5: bcr.internal.replication.v1.MembershipChange
-	(*Rejoin)(nil),           // 6: bcr.internal.replication.v1.Rejoin
-	(*Member)(nil),           // 7: bcr.internal.replication.v1.Member
-	(*Membership)(nil),       // 8: bcr.internal.replication.v1.Membership
-	(*AppliedMetadata)(nil),  // 9: bcr.internal.replication.v1.AppliedMetadata
+	(*EntryID)(nil),            // 0: bcr.internal.replication.v1.EntryID
+	(*Entry)(nil),              // 1: bcr.internal.replication.v1.Entry
+	(*Record)(nil),             // 2: bcr.internal.replication.v1.Record
+	(*MembershipSnapshot)(nil), // 3: bcr.internal.replication.v1.MembershipSnapshot
+	(*Payload)(nil),            // 4: bcr.internal.replication.v1.Payload
+	(*Tick)(nil),               // 5: bcr.internal.replication.v1.Tick
+	(*MembershipChange)(nil),   // 6: bcr.internal.replication.v1.MembershipChange
+	(*Rejoin)(nil),             // 7: bcr.internal.replication.v1.Rejoin
+	(*Member)(nil),             // 8: bcr.internal.replication.v1.Member
+	(*Membership)(nil),         // 9: bcr.internal.replication.v1.Membership
+	(*AppliedMetadata)(nil),    // 10: bcr.internal.replication.v1.AppliedMetadata
 }
 var file_bcr_internal_replication_v1_log_proto_depIdxs = []int32{
-	0, // 0: bcr.internal.replication.v1.Record.base:type_name -> bcr.internal.replication.v1.EntryID
-	1, // 1: bcr.internal.replication.v1.Record.entries:type_name -> bcr.internal.replication.v1.Entry
-	4, // 2: bcr.internal.replication.v1.Payload.tick:type_name -> bcr.internal.replication.v1.Tick
-	5, // 3: bcr.internal.replication.v1.Payload.membership_change:type_name -> bcr.internal.replication.v1.MembershipChange
-	6, // 4: bcr.internal.replication.v1.Payload.rejoin:type_name -> bcr.internal.replication.v1.Rejoin
-	7, // 5: bcr.internal.replication.v1.MembershipChange.member:type_name -> bcr.internal.replication.v1.Member
-	7, // 6: bcr.internal.replication.v1.Membership.members:type_name -> bcr.internal.replication.v1.Member
-	8, // 7: bcr.internal.replication.v1.AppliedMetadata.membership:type_name -> bcr.internal.replication.v1.Membership
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: bcr.internal.replication.v1.Record.base:type_name -> bcr.internal.replication.v1.EntryID
+	1,  // 1: bcr.internal.replication.v1.Record.entries:type_name -> bcr.internal.replication.v1.Entry
+	3,  // 2: bcr.internal.replication.v1.Record.membership:type_name -> bcr.internal.replication.v1.MembershipSnapshot
+	9,  // 3: bcr.internal.replication.v1.MembershipSnapshot.membership:type_name -> bcr.internal.replication.v1.Membership
+	5,  // 4: bcr.internal.replication.v1.Payload.tick:type_name -> bcr.internal.replication.v1.Tick
+	6,  // 5: bcr.internal.replication.v1.Payload.membership_change:type_name -> bcr.internal.replication.v1.MembershipChange
+	7,  // 6: bcr.internal.replication.v1.Payload.rejoin:type_name -> bcr.internal.replication.v1.Rejoin
+	8,  // 7: bcr.internal.replication.v1.MembershipChange.member:type_name -> bcr.internal.replication.v1.Member
+	8,  // 8: bcr.internal.replication.v1.Membership.members:type_name -> bcr.internal.replication.v1.Member
+	9,  // 9: bcr.internal.replication.v1.AppliedMetadata.membership:type_name -> bcr.internal.replication.v1.Membership
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_replication_v1_log_proto_init() }
@@ -840,7 +945,7 @@ func file_bcr_internal_replication_v1_log_proto_init() {
 	if File_bcr_internal_replication_v1_log_proto != nil {
 		return
 	}
-	file_bcr_internal_replication_v1_log_proto_msgTypes[3].OneofWrappers = []any{
+	file_bcr_internal_replication_v1_log_proto_msgTypes[4].OneofWrappers = []any{
 		(*Payload_Command)(nil),
 		(*Payload_Tick)(nil),
 		(*Payload_MembershipChange)(nil),
@@ -852,7 +957,7 @@ func file_bcr_internal_replication_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_replication_v1_log_proto_rawDesc), len(file_bcr_internal_replication_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -933,7 +933,15 @@ type ProbeReply struct {
 	// The prober fenced recently, and must not depose the leader again yet.
 	FenceDeferred bool `protobuf:"varint,9,opt,name=fence_deferred,json=fenceDeferred,proto3" json:"fence_deferred,omitempty"`
 	// The epoch of the sender's state. Logs of different epochs are unrelated, although their entry ids overlap.
-	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The log ended in a torn or damaged record, which may have held acknowledged entries.
+	TailUncertain bool `protobuf:"varint,11,opt,name=tail_uncertain,json=tailUncertain,proto3" json:"tail_uncertain,omitempty"`
+	// The sender's state has failed or cannot apply this log, so it offers no snapshot.
+	StateUnusable bool `protobuf:"varint,12,opt,name=state_unusable,json=stateUnusable,proto3" json:"state_unusable,omitempty"`
+	// The membership before the first entry of the epoch, if the log starts there.
+	InitialMembership *MembershipSnapshot `protobuf:"bytes,13,opt,name=initial_membership,json=initialMembership,proto3" json:"initial_membership,omitempty"`
+	// The removed replicas that are in neither voter_sets nor members.
+	RemovedIds    []uint64 `protobuf:"varint,14,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,6 +1044,34 @@ func (x *ProbeReply) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ProbeReply) GetTailUncertain() bool {
+	if x != nil {
+		return x.TailUncertain
+	}
+	return false
+}
+
+func (x *ProbeReply) GetStateUnusable() bool {
+	if x != nil {
+		return x.StateUnusable
+	}
+	return false
+}
+
+func (x *ProbeReply) GetInitialMembership() *MembershipSnapshot {
+	if x != nil {
+		return x.InitialMembership
+	}
+	return nil
+}
+
+func (x *ProbeReply) GetRemovedIds() []uint64 {
+	if x != nil {
+		return x.RemovedIds
+	}
+	return nil
 }
 
 type VoterSet struct {
@@ -1710,7 +1746,7 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xad\x03\n" +
+	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xfc\x04\n" +
 	"\n" +
 	"ProbeReply\x128\n" +
 	"\x05probe\x18\x01 \x01(\v2\".bcr.internal.replication.v1.ProbeR\x05probe\x12\x1a\n" +
@@ -1724,7 +1760,12 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x06leader\x18\b \x01(\bR\x06leader\x12%\n" +
 	"\x0efence_deferred\x18\t \x01(\bR\rfenceDeferred\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\"\x1c\n" +
+	" \x01(\x04R\x05epoch\x12%\n" +
+	"\x0etail_uncertain\x18\v \x01(\bR\rtailUncertain\x12%\n" +
+	"\x0estate_unusable\x18\f \x01(\bR\rstateUnusable\x12^\n" +
+	"\x12initial_membership\x18\r \x01(\v2/.bcr.internal.replication.v1.MembershipSnapshotR\x11initialMembership\x12\x1f\n" +
+	"\vremoved_ids\x18\x0e \x03(\x04R\n" +
+	"removedIds\"\x1c\n" +
 	"\bVoterSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xab\x01\n" +
 	"\x05Fetch\x12\x14\n" +
@@ -1795,32 +1836,33 @@ func file_bcr_internal_replication_v1_message_proto_rawDescGZIP() []byte {
 var file_bcr_internal_replication_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_bcr_internal_replication_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_bcr_internal_replication_v1_message_proto_goTypes = []any{
-	(Queue)(0),              // 0: bcr.internal.replication.v1.Queue
-	(FetchStatus)(0),        // 1: bcr.internal.replication.v1.FetchStatus
-	(*Message)(nil),         // 2: bcr.internal.replication.v1.Message
-	(*Forward)(nil),         // 3: bcr.internal.replication.v1.Forward
-	(*ForwardReceipt)(nil),  // 4: bcr.internal.replication.v1.ForwardReceipt
-	(*ReadRequest)(nil),     // 5: bcr.internal.replication.v1.ReadRequest
-	(*ReadReply)(nil),       // 6: bcr.internal.replication.v1.ReadReply
-	(*TermRequest)(nil),     // 7: bcr.internal.replication.v1.TermRequest
-	(*TermReply)(nil),       // 8: bcr.internal.replication.v1.TermReply
-	(*HealthReport)(nil),    // 9: bcr.internal.replication.v1.HealthReport
-	(*Probe)(nil),           // 10: bcr.internal.replication.v1.Probe
-	(*ProbeReply)(nil),      // 11: bcr.internal.replication.v1.ProbeReply
-	(*VoterSet)(nil),        // 12: bcr.internal.replication.v1.VoterSet
-	(*Fetch)(nil),           // 13: bcr.internal.replication.v1.Fetch
-	(*FetchReply)(nil),      // 14: bcr.internal.replication.v1.FetchReply
-	(*RetainLog)(nil),       // 15: bcr.internal.replication.v1.RetainLog
-	(*HandoverRequest)(nil), // 16: bcr.internal.replication.v1.HandoverRequest
-	(*HandoverOffer)(nil),   // 17: bcr.internal.replication.v1.HandoverOffer
-	(*Ping)(nil),            // 18: bcr.internal.replication.v1.Ping
-	(*PingReply)(nil),       // 19: bcr.internal.replication.v1.PingReply
-	(*SnapshotOffer)(nil),   // 20: bcr.internal.replication.v1.SnapshotOffer
-	(*SnapshotChunk)(nil),   // 21: bcr.internal.replication.v1.SnapshotChunk
-	(*LogChunk)(nil),        // 22: bcr.internal.replication.v1.LogChunk
-	(*EntryID)(nil),         // 23: bcr.internal.replication.v1.EntryID
-	(*Member)(nil),          // 24: bcr.internal.replication.v1.Member
-	(*Entry)(nil),           // 25: bcr.internal.replication.v1.Entry
+	(Queue)(0),                 // 0: bcr.internal.replication.v1.Queue
+	(FetchStatus)(0),           // 1: bcr.internal.replication.v1.FetchStatus
+	(*Message)(nil),            // 2: bcr.internal.replication.v1.Message
+	(*Forward)(nil),            // 3: bcr.internal.replication.v1.Forward
+	(*ForwardReceipt)(nil),     // 4: bcr.internal.replication.v1.ForwardReceipt
+	(*ReadRequest)(nil),        // 5: bcr.internal.replication.v1.ReadRequest
+	(*ReadReply)(nil),          // 6: bcr.internal.replication.v1.ReadReply
+	(*TermRequest)(nil),        // 7: bcr.internal.replication.v1.TermRequest
+	(*TermReply)(nil),          // 8: bcr.internal.replication.v1.TermReply
+	(*HealthReport)(nil),       // 9: bcr.internal.replication.v1.HealthReport
+	(*Probe)(nil),              // 10: bcr.internal.replication.v1.Probe
+	(*ProbeReply)(nil),         // 11: bcr.internal.replication.v1.ProbeReply
+	(*VoterSet)(nil),           // 12: bcr.internal.replication.v1.VoterSet
+	(*Fetch)(nil),              // 13: bcr.internal.replication.v1.Fetch
+	(*FetchReply)(nil),         // 14: bcr.internal.replication.v1.FetchReply
+	(*RetainLog)(nil),          // 15: bcr.internal.replication.v1.RetainLog
+	(*HandoverRequest)(nil),    // 16: bcr.internal.replication.v1.HandoverRequest
+	(*HandoverOffer)(nil),      // 17: bcr.internal.replication.v1.HandoverOffer
+	(*Ping)(nil),               // 18: bcr.internal.replication.v1.Ping
+	(*PingReply)(nil),          // 19: bcr.internal.replication.v1.PingReply
+	(*SnapshotOffer)(nil),      // 20: bcr.internal.replication.v1.SnapshotOffer
+	(*SnapshotChunk)(nil),      // 21: bcr.internal.replication.v1.SnapshotChunk
+	(*LogChunk)(nil),           // 22: bcr.internal.replication.v1.LogChunk
+	(*EntryID)(nil),            // 23: bcr.internal.replication.v1.EntryID
+	(*Member)(nil),             // 24: bcr.internal.replication.v1.Member
+	(*MembershipSnapshot)(nil), // 25: bcr.internal.replication.v1.MembershipSnapshot
+	(*Entry)(nil),              // 26: bcr.internal.replication.v1.Entry
 }
 var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	3,  // 0: bcr.internal.replication.v1.Message.forward:type_name -> bcr.internal.replication.v1.Forward
@@ -1844,16 +1886,17 @@ var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	23, // 18: bcr.internal.replication.v1.ProbeReply.last:type_name -> bcr.internal.replication.v1.EntryID
 	12, // 19: bcr.internal.replication.v1.ProbeReply.voter_sets:type_name -> bcr.internal.replication.v1.VoterSet
 	24, // 20: bcr.internal.replication.v1.ProbeReply.members:type_name -> bcr.internal.replication.v1.Member
-	23, // 21: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
-	1,  // 22: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
-	25, // 23: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
-	22, // 24: bcr.internal.replication.v1.SnapshotChunk.log:type_name -> bcr.internal.replication.v1.LogChunk
-	25, // 25: bcr.internal.replication.v1.LogChunk.entries:type_name -> bcr.internal.replication.v1.Entry
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // 21: bcr.internal.replication.v1.ProbeReply.initial_membership:type_name -> bcr.internal.replication.v1.MembershipSnapshot
+	23, // 22: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
+	1,  // 23: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
+	26, // 24: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
+	22, // 25: bcr.internal.replication.v1.SnapshotChunk.log:type_name -> bcr.internal.replication.v1.LogChunk
+	26, // 26: bcr.internal.replication.v1.LogChunk.entries:type_name -> bcr.internal.replication.v1.Entry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_replication_v1_message_proto_init() }

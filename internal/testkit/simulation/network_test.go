@@ -24,6 +24,8 @@ type network struct {
 	// lossProbability is that of losing a message, and also that of delaying one by up to maxStrayDelay.
 	lossProbability float64
 	blocked         map[direction]bool
+	// discoveringUntil is the time until which a replica expects further connections. Otherwise they take no time.
+	discoveringUntil time.Duration
 	// intercept, if set, returns true for the messages that it takes out of the network.
 	intercept   func(envelope) bool
 	lastArrival map[envelope]time.Duration // keyed by direction and lane

@@ -3,6 +3,8 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
@@ -20,6 +22,7 @@ type process struct {
 	status      core.Status
 	clockOffset time.Duration
 	flushAt     time.Duration
+	peerIDs     []uint64 // of the last SetPeers
 	// events wait for the next iteration of the event loop.
 	events []func()
 }
@@ -63,7 +66,24 @@ func (p *process) Send(to uint64, lane lanes.Lane, message *pb.Message) {
 	p.host.cluster.sendEnvelope(envelope{direction: direction{from: p.host.id, to: to}, lane: lane, message: message})
 }
 
-func (p *process) SetPeers(map[uint64]string) {}
+func (p *process) SetPeers(addresses map[uint64]string) {
+	p.peerIDs = slices.Collect(maps.Keys(addresses))
+}
+
+func (p *process) ListPeers() (ids []uint64) {
+	c := p.host.cluster
+	for _, other := range c.listHostsExcept(p.host) {
+		hasDialed := other.process != nil && slices.Contains(other.process.peerIDs, p.host.id) && c.areConnected(other.id, p.host.id)
+		if hasDialed || slices.Contains(p.peerIDs, other.id) {
+			ids = append(ids, other.id)
+		}
+	}
+	return ids
+}
+
+func (p *process) HasDiscoveredPeers() bool {
+	return p.host.cluster.now >= p.host.cluster.discoveringUntil
+}
 
 // StartJob separates the effect of a job from its completion, so that a crash can fall before or between them.
 func (p *process) StartJob(worker core.Worker, work func() error, done func(error)) {

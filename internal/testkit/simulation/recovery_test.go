@@ -28,8 +28,9 @@ func (c *cluster) vouchForHost(target *host) error {
 	return c.waitForAnswer(c.startRequest(target, func(replica *core.Core, answer func(any, error)) { answer(nil, replica.Vouch()) }))
 }
 
-func (c *cluster) addVoter(proposer *host) *host {
-	added := c.addHost()
+func (c *cluster) addVoter(proposer *host) *host { return c.addHostAsVoter(proposer, c.addHost()) }
+
+func (c *cluster) addHostAsVoter(proposer, added *host) *host {
 	added.startProcess()
 	for _, isLearner := range []bool{true, false} {
 		change := core.MembershipChange{Member: core.Member{ID: added.id, Learner: isLearner}}

@@ -1,0 +1,47 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+)
+
+// evaluateFirstStart begins a new cluster in two steps. Each initial voter marks its log complete, and stores the
+// membership in it, once all of them are at term 0 and name the same voters; only unanimity proves that, because a
+// majority of empty disks says nothing about the others. Raft starts once all logs are complete, so the cluster
+// tolerates the loss of disks from its first entry on.
+//
+// A voter that the genesis file does not name may hold the registry. It is given time to connect, and every
+// connected replica must reply.
+func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
+	voters := own.GetVoterSets()[0].GetIds()
+	agreeing := p.probed.excludeReplies(func(reply *pb.ProbeReply) bool {
+		return len(reply.GetVoterSets()) != 1 || !proto.Equal(reply.GetVoterSets()[0], own.GetVoterSets()[0])
+	})
+	unused := agreeing.excludeReplies(func(reply *pb.ProbeReply) bool { return getLast(reply) != getLast(own) })
+	p.description = fmt.Sprintf("no reachable replica has a log, and a new cluster starts only when all of %v are running", voters)
+	if len(agreeing) < len(p.probed) {
+		p.description += "; the genesis files of the running replicas differ in replicas"
+	}
+	if !slices.Contains(voters, p.id) || !unused.includesOthers(voters, p.id) || !p.host.HasDiscoveredPeers() {
+		return
+	}
+	for _, peer := range p.host.ListPeers() {
+		if reply := p.latest[peer]; reply == nil || reply.GetTerm() > 0 && reply.GetEpoch() >= p.epoch {
+			p.description = fmt.Sprintf("waiting for a reply from replica %d, which may have a log", peer)
+			return
+		}
+	}
+	initial := &pb.MembershipSnapshot{AppliedIndex: getLast(own).Index, Membership: &pb.Membership{Members: own.GetMembers()}}
+	if !p.host.AdoptInitialMembership(own.GetEpoch(), initial) {
+		p.description = fmt.Sprintf("the ids %v of the initial replicas are invalid", voters)
+		return
+	}
+	p.log.Complete, p.log.TailUncertain = true, false
+	if unused.selectComplete().includesOthers(voters, p.id) {
+		p.phase = phaseDone
+	}
+}
