@@ -14,7 +14,7 @@ import (
 // majority of empty disks says nothing about the others. Raft starts once all logs are complete, so the cluster
 // tolerates the loss of disks from its first entry on.
 //
-// A voter that the genesis file does not name may hold the registry. It is given time to connect, and every
+// A voter that the genesis file does not name may hold the registry. It has had time to connect, and every
 // connected replica must reply.
 func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
 	voters := own.GetVoterSets()[0].GetIds()
@@ -26,7 +26,7 @@ func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
 	if len(agreeing) < len(p.probed) {
 		p.description += "; the genesis files of the running replicas differ in replicas"
 	}
-	if !slices.Contains(voters, p.id) || !unused.includesOthers(voters, p.id) || !p.host.HasDiscoveredPeers() {
+	if !slices.Contains(voters, p.id) || !unused.includesOthers(voters, p.id) {
 		return
 	}
 	for _, peer := range p.host.ListPeers() {

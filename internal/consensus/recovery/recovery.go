@@ -213,6 +213,9 @@ func (p *Procedure) learnMembers(reply *pb.ProbeReply) {
 		p.addresses[member.GetId()] = member.GetPeerAddress()
 		p.addPeer(member.GetId())
 	}
+	for _, id := range p.newestLog.GetRemovedIds() {
+		delete(p.addresses, id)
+	}
 	p.host.SetPeers(p.addresses)
 }
 
@@ -240,6 +243,9 @@ func (p *Procedure) advancePhase() {
 func (p *Procedure) evaluateProbes() {
 	if p.log.Complete && !p.repairState() { // An intact log names its epoch and members without any witness.
 		return
+	}
+	if !p.log.Complete && !p.host.HasDiscoveredPeers() {
+		return // An empty disk cannot tell whether the first replies are those of the present members.
 	}
 	own := p.host.DescribeLog()
 	if max(own.GetTerm(), p.probed.getMaxTerm()) == 0 {

@@ -62,6 +62,17 @@ func (t *Transport) HandleCall(method string, handler CallHandler) {
 	t.peerHandlers.calls.handlers.Store(method, handler)
 }
 
+// HandleMemberCall is like HandleCall, for a method that changes stored data. It refuses a replica that SetPeers does
+// not name, because a certificate stays valid after its replica was removed.
+func (t *Transport) HandleMemberCall(method string, handler CallHandler) {
+	t.HandleCall(method, func(ctx context.Context, from uint64, request []byte) ([]byte, error) {
+		if !t.isConfigured(from) {
+			return nil, apierror.New(apierror.Unavailable, "replica %d does not know replica %d as a member", t.ID(), from)
+		}
+		return handler(ctx, from, request)
+	})
+}
+
 // HandleGatewayCall sets the handler of a method that gateways may call. Its second argument is the gateway's id.
 //
 // A gateway has a Transport with a gateway identity and no Listener. It is not a peer of the replicas that it dials: it

@@ -52,6 +52,12 @@ func (t *Transport) IsResponsive(peerID uint64, lane lanes.Lane) bool {
 	return established != nil && established.socket.plain.getIdleTime() < heartbeatTimeout
 }
 
+func (t *Transport) isConfigured(peerID uint64) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.peers[peerID] != nil && t.peers[peerID].isConfigured
+}
+
 func (t *Transport) findLink(peerID uint64, lane lanes.Lane) *link {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

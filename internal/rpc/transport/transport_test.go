@@ -165,6 +165,15 @@ func TestUnconfiguredPeerIsReachableWhileConnected(t *testing.T) {
 	require.Eventually(t, func() bool { return len(pair.server.ListPeers()) == 0 }, waitTimeout, time.Millisecond)
 }
 
+func TestMemberCallIsAnsweredOnlyForConfiguredPeer(t *testing.T) {
+	pair := newPair(t, nil)
+	pair.server.HandleMemberCall("store", func(context.Context, uint64, []byte) ([]byte, error) { return nil, nil })
+	pair.server.SetPeers(map[uint64]string{1: ""})
+	require.NoError(t, pair.callServer(t.Context(), "store"))
+	pair.server.SetPeers(nil)
+	require.ErrorContains(t, pair.callServer(t.Context(), "store"), "does not know replica 1 as a member")
+}
+
 func TestClosedConnectionIsReported(t *testing.T) {
 	pair, disconnected := newPair(t, nil), make(chan uint64, 1)
 	pair.server.HandleDisconnect(func(peerID uint64) { disconnected <- peerID })
