@@ -156,3 +156,15 @@ func TestRandomFaultsWithDamage(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryTriesAnotherSnapshotSource(t *testing.T) {
+	for workingIndex := range 4 {
+		c := startCluster(t, 5)
+		c.runFor(15 * time.Second) // The log is compacted.
+		for _, failing := range c.listHostsExcept(c.hosts[workingIndex]) {
+			failing.failsSnapshots = true
+		}
+		c.hosts[4].restartWithDisk(newDisk())
+		c.waitUntilReady(c.hosts[4])
+	}
+}

@@ -34,6 +34,8 @@ type host struct {
 	// failingOperation is the file operation that fails until diskFailingUntil.
 	failingOperation errorfs.OpKind
 
+	failsSnapshots bool // as a source
+
 	// sendDelay is added to every message that the host sends.
 	sendDelay time.Duration
 	// sendBytesPerSecond limits the host's outbound link unless it is 0.

@@ -114,7 +114,7 @@ func (p *process) IsAcceptingRefutations() bool { return p.host.cluster.now >= p
 func (p *process) OpenSnapshot(sourceID, minIndex uint64) (core.Snapshot, error) {
 	c := p.host.cluster
 	source := c.getHost(sourceID).process
-	if source == nil || !c.areConnected(sourceID, p.host.id) || source.store.GetApplied().Index < statemachine.CommitIndex(minIndex) {
+	if source == nil || source.host.failsSnapshots || !c.areConnected(sourceID, p.host.id) || source.store.GetApplied().Index < statemachine.CommitIndex(minIndex) {
 		return nil, errors.New("the source has no snapshot to offer")
 	}
 	snapshot := &snapshotStream{source: source, receiver: p.host, receivedIndex: uint64(source.status.AppliedIndex)}

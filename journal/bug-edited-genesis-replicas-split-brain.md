@@ -1,0 +1,19 @@
+# An edited genesis file gave a replica another quorum
+
+Found by independent testers, which were models. Reproduction: `edited-genesis-replicas-split-brain`.
+
+**Symptom.** After two of five entries were removed from `replicas`, a wiped replica recovered with three voters. Both sides of a
+partition then acknowledged claims.
+
+**Cause.** The first membership was in neither the log nor the first state, so each start read it from the file again.
+
+**Fix.** The log stores a membership at or after its base (`core/load.go`). The first start stores the file's, once all initial voters
+name the same ids. An empty replica takes it from a peer's probe reply, or installs a snapshot if no peer's log starts there. A log of
+format 1 gets its membership from the state. If that state was never flushed, the file is the only source, and is read one last time.
+
+**Tests.** `TestEditedInitialMembersDoNotChangeVoters`, `TestFirstStartRequiresEqualInitialMembers` and `TestRandomFaultsWithDamage`
+in the simulation, and `TestMembershipOutlastsReleasedSegments`.
+
+**Cost.** Raft log format 2. Speed was not measured.
+
+**Rejected.** A snapshot for every empty replica: after a power loss before the first flush, no state has a membership to offer.

@@ -1,0 +1,23 @@
+# Empty replicas did not ask the members that were added later
+
+Found by independent testers, which were models. Reproductions: `k6-wiped-genesis-replicas-start-second-registry` and
+`empty-replica-never-finds-added-members`.
+
+**Symptom.** The wiped replicas of genesis started an empty registry beside two running voters with the data. With other faults, an
+empty replica waited indefinitely although three intact voters were probing it.
+
+**Cause.** A recovering replica learned of others only from Raft messages, which a recovering peer does not send. The first start
+considered only the replicas of genesis.
+
+**Fix.** Recovery probes every replica that has a connection to this one. An empty replica gives its peers twice the election timeout
+to connect, and a first start needs a reply from each of them. A voter that is down or cut off for that time still cannot prevent it:
+nothing distinguishes that case from a real first start.
+
+**Tests.** `TestEmptyInitialMembersStartNoClusterBesideAddedVoter` and `TestEmptyDiskFindsAddedVotersThatAreRecovering`.
+
+**Cost.** A start with an empty log waits 0.8 s at the default election timeout.
+
+**Failed attempt.** With the wait in the core, every simulated first start drew other random numbers, and two tests with fixed seeds
+failed. `TestClockKeepsPaceWhileApplyIsOverloaded` got 92% instead of over 95%. In `TestEmptyDisksDoNotWitnessForEachOther`, a replica
+won an election just after its snapshot, so two others needed one too. Both tests thus depend on their seed. The wait is for
+connections, so it is the environment's, and simulated connections take no time unless a test says so.
