@@ -18,8 +18,8 @@ import (
 const (
 	defaultHistoryPageSize, maxHistoryPageSize = 1000, 2000
 	maxHistoryRanges                           = 1024
-	// A page token is the height and log index at which the page starts, followed by the totals of the earlier pages.
-	tokenPositionBytes, maxTokenBytes = 8 + 4, 32 * maxHistoryRanges
+	// A page token is a verdict.HistoryCursor, followed by the totals of the earlier pages.
+	maxTokenBytes = 32 * maxHistoryRanges
 )
 
 // GetHistory implements RegistryService.
@@ -39,6 +39,9 @@ func (s *Server) GetHistory(ctx context.Context, request *bcrv1.GetHistoryReques
 	var chainID uint64
 	page, err := readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (verdict.HistoryPage, error) {
 		response.CommitIndex, chainID = uint64(view.CommitIndex()), view.Source().ChainID
+		if view.IsFrozen() {
+			response.CompleteRanges = nil
+		}
 		return runEvaluation(ctx, func(ctx context.Context) (verdict.HistoryPage, error) {
 			return s.verdicts.ReadHistory(ctx, view, policy, wallet, start, pageSize)
 		})
@@ -93,21 +96,24 @@ func (s *Server) addHistoryEvents(ctx context.Context, response *bcrv1.GetHistor
 	return nil
 }
 
-func encodeHistoryToken(next ledger.Position, response *bcrv1.GetHistoryResponse) ([]byte, error) {
-	position := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, next.Height), next.LogIndex)
+func encodeHistoryToken(next verdict.HistoryCursor, response *bcrv1.GetHistoryResponse) ([]byte, error) {
+	position, err := binary.Append(nil, binary.BigEndian, next)
+	if err != nil {
+		return nil, err
+	}
 	return proto.MarshalOptions{}.MarshalAppend(position, &bcrv1.GetHistoryResponse{
 		EventCount: response.GetEventCount(), FirstTimestamp: response.GetFirstTimestamp(), LastTimestamp: response.GetLastTimestamp(),
 		CompleteRanges: response.GetCompleteRanges(), UncountedEventCount: response.GetUncountedEventCount(),
 	})
 }
 
-func decodeHistoryToken(token []byte) (start ledger.Position, totals *bcrv1.GetHistoryResponse, _ error) {
+func decodeHistoryToken(token []byte) (start verdict.HistoryCursor, totals *bcrv1.GetHistoryResponse, _ error) {
 	if totals = new(bcrv1.GetHistoryResponse); len(token) == 0 {
 		return start, totals, nil
 	}
-	if len(token) < tokenPositionBytes || len(token) > maxTokenBytes || binary.BigEndian.Uint64(token) > ledger.MaxHeight ||
-		proto.Unmarshal(token[tokenPositionBytes:], totals) != nil {
+	cursorBytes, err := binary.Decode(token, binary.BigEndian, &start)
+	if err != nil || len(token) > maxTokenBytes || start.Height > ledger.MaxHeight || proto.Unmarshal(token[cursorBytes:], totals) != nil {
 		return start, nil, apierror.New(apierror.InvalidArgument, "page_token is not the next_page_token of a GetHistory response")
 	}
-	return ledger.Position{Height: binary.BigEndian.Uint64(token), LogIndex: binary.BigEndian.Uint32(token[8:])}, totals, nil
+	return start, totals, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -25,14 +26,26 @@ type HistoryPage struct {
 	// TargetHeight is set on the last page if final claims cover every height from the policy's first through its target. It is
 	// a height that meets the target.
 	TargetHeight *uint64
-	// Next is the height and log index at which the next page starts, or nil.
-	Next *ledger.Position
+	// Next is nil on the last page.
+	Next *HistoryCursor
+}
+
+// HistoryCursor is the start of a HistoryPage, and what that page must know of the views of earlier ones. The first is zero.
+type HistoryCursor struct {
+	// Position has only a height and a log index.
+	ledger.Position
+	// MayLackEvents reports that an earlier page passed a part of the block at Height while no final claims covered it.
+	MayLackEvents                bool
+	RegistryEpoch, UnfreezeEpoch uint64
 }
 
 // ReadHistory returns up to pageSize proven events of wallet from start on, whatever the status of the claims that hold them.
 func (e *Evaluator) ReadHistory(
-	ctx context.Context, view *registry.View, required *Policy, wallet common.Address, start ledger.Position, pageSize int,
+	ctx context.Context, view *registry.View, required *Policy, wallet common.Address, start HistoryCursor, pageSize int,
 ) (page HistoryPage, _ error) {
+	if start != (HistoryCursor{}) && (start.RegistryEpoch != view.Epoch() || start.UnfreezeEpoch != view.UnfreezeEpoch()) {
+		return page, apierror.New(apierror.FailedPrecondition, "a restore or an unfreeze has invalidated page_token: read the history from its first page")
+	}
 	run, err := e.beginEvaluation(ctx, view, required)
 	if err != nil {
 		return page, err
@@ -43,17 +56,31 @@ func (e *Evaluator) ReadHistory(
 		return page, err
 	}
 	if start.Height < required.FirstHeight {
-		start = ledger.Position{Height: required.FirstHeight}
+		start.Position = ledger.Position{Height: required.FirstHeight}
 	}
 	endHeight := uint64(ledger.MaxHeight + 1)
 	if required.TargetTimestamp == 0 {
 		endHeight = required.TargetHeight + 1
 	}
-	if page.Events, err = run.listEvents(ctx, wallet, start, endHeight, pageSize+1); err != nil {
+	if page.Events, err = run.listEvents(ctx, wallet, start.Position, endHeight, pageSize+1); err != nil {
 		return page, err
 	}
 	if len(page.Events) > pageSize {
-		page.Events, page.Next, endHeight = page.Events[:pageSize], &page.Events[pageSize].Position, page.Events[pageSize].Height
+		page.Events, page.Next, endHeight = page.Events[:pageSize], run.newHistoryCursor(page.Events[pageSize].Position), page.Events[pageSize].Height
+		final, err := run.beginSearch(path{frontier: frontier{nextHeight: endHeight}}, required.getSelection(finalLayer), comparePriorities)
+		if err == nil {
+			err = final.extendPath(func(end frontier) bool { return end.hasCoverage })
+		}
+		if err != nil {
+			return page, err
+		}
+		page.Next.MayLackEvents = !final.hasCoverage || start.MayLackEvents && start.Height == endHeight
+	}
+	if view.IsFrozen() { // No claim counts as coverage.
+		return page, nil
+	}
+	if start.MayLackEvents {
+		start.Height++
 	}
 	if err := run.addCompleteRanges(&page, start.Height, endHeight); err != nil || page.Next != nil {
 		return page, err
@@ -68,13 +95,17 @@ func (e *Evaluator) ReadHistory(
 	return page, err
 }
 
+func (e *evaluation) newHistoryCursor(start ledger.Position) *HistoryCursor {
+	return &HistoryCursor{Position: start, RegistryEpoch: e.view.Epoch(), UnfreezeEpoch: e.view.UnfreezeEpoch()}
+}
+
 // addCompleteRanges adds to page what finalLayer covers from fromHeight to below endHeight. It ends the page early if there
 // are more than maxRangesPerPage ranges.
 func (e *evaluation) addCompleteRanges(page *HistoryPage, fromHeight, endHeight uint64) error {
 	final, err := e.beginSearch(path{frontier: frontier{nextHeight: fromHeight}}, e.policy.getSelection(finalLayer), comparePriorities)
 	for ; err == nil && final.nextHeight < min(endHeight, final.endHeight); final.skipGap() {
 		if fromHeight = final.nextHeight; len(page.CompleteRanges) == maxRangesPerPage {
-			page.Next = &ledger.Position{Height: fromHeight}
+			page.Next = e.newHistoryCursor(ledger.Position{Height: fromHeight})
 			page.Events = slices.DeleteFunc(page.Events, func(event ledger.Event) bool { return event.Height >= fromHeight })
 			break
 		}
@@ -101,6 +132,11 @@ func (e *evaluation) listEvents(ctx context.Context, wallet common.Address, star
 				heap.Push(&candidates, &spans[i])
 			}
 		}
+	}
+	var deletedSpans []span
+	if err == nil {
+		err = e.view.VisitDeletedSpans(wallet, e.yield, func(stored *registry.Span) error { return e.appendSpan(&deletedSpans, stored) })
+		addCandidates(deletedSpans)
 	}
 	for addCandidates(e.walletSpans); err == nil && candidates.Len() > 0; {
 		next := heap.Pop(&candidates).(*span)

@@ -28,7 +28,7 @@ type history struct {
 
 func readHistory(t require.TestingT, state *registrytest.Registry, required *verdict.Policy, wallet common.Address, pageSize int) (read history, pageCount int) {
 	evaluator := verdict.NewEvaluator(loadInlineMembers)
-	for start := new(ledger.Position); start != nil; pageCount++ {
+	for start := new(verdict.HistoryCursor); start != nil; pageCount++ {
 		page, err := evaluator.ReadHistory(context.Background(), state.View(), required, wallet, *start, pageSize)
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(page.Events), pageSize)
@@ -139,7 +139,7 @@ func TestHistoryHasEveryMemberOfAClaimThatEndsAtThePage(t *testing.T) {
 	}
 	evaluator := verdict.NewEvaluator(loadInlineMembers)
 	for pageSize, expected := range map[int]*uint64{8: nil, 9: new(uint64(2))} {
-		page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, ledger.Position{}, pageSize)
+		page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, verdict.HistoryCursor{}, pageSize)
 		require.NoError(t, err)
 		require.Equal(t, expected, page.TargetHeight)
 	}
@@ -160,7 +160,7 @@ func TestHistoryLoadsOnlyTheBodiesThatItNeeds(t *testing.T) {
 		return loadInlineMembers(ctx, body)
 	})
 	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), FirstHeight: 1, TargetHeight: 2}
-	page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, ledger.Position{}, 10)
+	page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, verdict.HistoryCursor{}, 10)
 	require.NoError(t, err)
 	require.Equal(t, []int{1, 1}, []int{len(page.Events), loadCount})
 }
@@ -177,7 +177,8 @@ func TestHistoryPageLoadsABoundedNumberOfBodies(t *testing.T) {
 		return loadInlineMembers(ctx, body)
 	})
 	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}
-	page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, ledger.Position{Height: 1000}, pageSize)
+	start := verdict.HistoryCursor{Position: ledger.Position{Height: 1000}, RegistryEpoch: state.View().Epoch()}
+	page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, start, pageSize)
 	require.NoError(t, err)
 	require.Equal(t, []int{pageSize, pageSize + 1}, []int{len(page.Events), loadCount})
 }
