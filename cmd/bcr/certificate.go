@@ -116,6 +116,19 @@ func (f *trustFlags) loadCurrentRequirements(command *cobra.Command) (certificat
 	return f.loadRequirements(command, policy.GetRegistryCatalog(state).Date)
 }
 
+// selectRequirements returns the newest of candidates, which has every term of the others, unless signed has an earlier version.
+// Only the registry can tell whether that is still current.
+func (f *trustFlags) selectRequirements(
+	command *cobra.Command, candidates []certificate.Requirements, signed *certificate.Certificate,
+) (certificate.Requirements, error) {
+	newestIndex := len(candidates) - 1
+	isCertified := func(candidate certificate.Requirements) bool { return candidate.PolicyHash == signed.Policy.Hash() }
+	if slices.ContainsFunc(candidates[:newestIndex], isCertified) {
+		return f.loadCurrentRequirements(command)
+	}
+	return candidates[newestIndex], nil
+}
+
 func newCertificateRequirementsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "requirements", Short: "Print, as JSON, the values that another verifier or a contract needs", Args: cobra.NoArgs}
 	flags := bindTrustFlags(command)
@@ -154,8 +167,10 @@ Give the policy flags with which it was requested. The exit code is that of bcr 
 		if err != nil {
 			return err
 		}
-		isCertified := func(candidate certificate.Requirements) bool { return candidate.PolicyHash == signed.Policy.Hash() }
-		required := candidates[max(slices.IndexFunc(candidates, isCertified), 0)]
+		required, err := flags.selectRequirements(command, candidates, signed)
+		if err != nil {
+			return err
+		}
 		required.Now = *now
 		if signed.Verdict == nil {
 			err = signed.VerifyBook(required, leaves)

@@ -134,6 +134,7 @@ func (c upgradeCluster) checkBuiltinUpgrade() {
 		require.Contains(c, c.runCommand("policy show never-liquidated"), "75 terms")
 		require.Contains(c, c.fetchPage("/metrics"), "bcr_policy_upgrade_outstanding 1")
 		require.NotContains(c, c.fetchPage("/explorer/catalog.json"), policy.NewestDate)
+		require.Contains(c, c.runCommand("certificate verify %s/previous.json", directory), previousVersion)
 		previousRequirements := c.runCommand("certificate requirements")
 
 		c.runCommand("policy upgrade --prepare")
@@ -150,7 +151,10 @@ func (c upgradeCluster) checkBuiltinUpgrade() {
 
 	require.Regexp(c, `never-liquidated.v2.history +retired +\d+ +\S+ +0 .*\n3 +never-liquidated.v2 +active`, c.runCommand("series list"))
 	require.Contains(c, c.runCommand("policy upgrade"), "already")
-	require.Contains(c, c.runCommand("certificate verify %s/previous.json", directory), previousVersion)
+	require.Contains(c, c.runCommand("certificate verify %s/previous.json --policy %s", directory, previousVersion), previousVersion)
+	refusal, err := c.tryCommand(devnettest.BuildBinary(c), fmt.Sprintf("certificate verify %s/previous.json", directory))
+	require.Error(c, err, refusal)
+	require.Contains(c, refusal, "--policy and its overrides must match")
 	require.Contains(c, c.runCommand("certificate verify %s/newest.json", directory), newestVersion)
 	output, err := c.tryCommand(devnettest.BuildBinary(c), fmt.Sprintf("certificate verify %s/previous.json --policy %s", directory, newestVersion))
 	require.Error(c, err, output)

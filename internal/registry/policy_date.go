@@ -4,22 +4,30 @@ import (
 	"cmp"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/policy"
 )
 
 // GetPolicyCatalog returns the built-in policies under the registry's policy date.
-func (r *reader) GetPolicyCatalog() (catalog policy.Catalog, err error) {
+func (r *reader) GetPolicyCatalog() (policy.Catalog, error) {
+	return r.getPolicyCatalog(statemachine.RulesVersion)
+}
+
+func (r *reader) getPolicyCatalog(rulesVersion uint32) (catalog policy.Catalog, err error) {
 	catalog = policy.Catalog{Chain: policy.Chain(r.settings.source.ChainID), Date: r.settings.policyDate}
 	if catalog.Date == "" {
-		catalog.Date, err = r.inferPolicyDate()
+		catalog.Date, err = r.inferPolicyDate(rulesVersion)
 	}
 	return catalog, err
 }
 
 // inferPolicyDate returns the date of the release whose policies a state without a recorded date has used. It is part of
-// rules version 3. The chain id is not replicated, and only Mainnet's policies differ between these releases.
-func (r *reader) inferPolicyDate() (string, error) {
+// the rules. The chain id is not replicated, and only Mainnet's policies differ between these releases.
+//
+// A state with only the filter of v0.2.0 may still have served the verdicts of v0.3.0, and a bare name must not lose terms.
+// So from rules version 4 on, no inferred date precedes that of v0.3.0.
+func (r *reader) inferPolicyDate(rulesVersion uint32) (string, error) {
 	hasUsedVersion := func(date string) (bool, error) {
 		builtin, err := policy.Catalog{Chain: policy.Mainnet, Date: date}.GetBuiltin(policy.NeverLiquidated)
 		if err != nil {
@@ -34,7 +42,7 @@ func (r *reader) inferPolicyDate() (string, error) {
 	switch {
 	case hasUsedV030, hasClaims && len(r.series) > 0: // v0.2.0 had no series.
 		date = policy.DateV030
-	case hasUsedV020:
+	case hasUsedV020 && rulesVersion < 4:
 		date = policy.DateV020
 	case hasClaims:
 		date = policy.DateV030
@@ -47,7 +55,7 @@ func (t *transaction) recordPolicyDate() error {
 	if t.settings.policyDate != "" || !t.followsRules(3) {
 		return nil
 	}
-	date, err := t.inferPolicyDate()
+	date, err := t.inferPolicyDate(t.rulesVersion)
 	t.editSettings().policyDate = date
 	return err
 }
@@ -58,7 +66,7 @@ func EncodePolicyDate(date string) []byte {
 }
 
 func (t *transaction) applyPolicyDate(date string) error {
-	catalog, err := t.GetPolicyCatalog()
+	catalog, err := t.getPolicyCatalog(t.rulesVersion)
 	switch {
 	case err != nil || date == catalog.Date:
 		return err

@@ -37,8 +37,8 @@ func TestRegistryKeepsThePolicyDateOfItsRelease(t *testing.T) {
 		hasSeries    bool
 		expected     string
 	}{
-		"new":                   {nil, false, policy.NewestDate},
-		"v0.2.0":                {[]string{policy.DateV020}, false, policy.DateV020},
+		"new": {nil, false, policy.NewestDate},
+		"v0.2.0, or v0.3.0 without its own claims": {[]string{policy.DateV020}, false, policy.DateV030},
 		"v0.3.0":                {[]string{policy.DateV030}, false, policy.DateV030},
 		"v0.2.0, then v0.3.0":   {[]string{policy.DateV020, policy.DateV030}, false, policy.DateV030},
 		"v0.2.0, then a series": {[]string{policy.DateV020}, true, policy.DateV030},
@@ -60,6 +60,15 @@ func TestRegistryKeepsThePolicyDateOfItsRelease(t *testing.T) {
 		state.Restart(func() {})
 		require.Equal(t, test.expected, getPolicyDate(t, state), "%s, after claims under every version", name)
 	}
+}
+
+func TestEntriesOfRulesVersion3StillRecordTheDateOfV020(t *testing.T) {
+	state := newRegistryWithRules(t, 2)
+	sealVersion(t, state, policy.DateV020)
+	state.RulesVersion = 3
+	state.MustApply(registry.EncodePolicyDate(policy.DateV020))
+	sealVersion(t, state, policy.DateV020)
+	require.Equal(t, policy.DateV020, getPolicyDate(t, state))
 }
 
 func TestPolicyDateOnlyAdvances(t *testing.T) {

@@ -126,15 +126,15 @@ func TestBareNameFollowsThePolicyDateOfTheRegistry(t *testing.T) {
 	state.RulesVersion = 2
 	state.AddBlocks(1)
 	statement := state.NewClaim(0, 0)
-	statement.Filter = versions[0].Filter
+	statement.Filter = versions[1].Filter
 	state.Seal(statement)
 	state.RulesVersion = statemachine.RulesVersion
-	earlier, pinned := resolvePolicy(bare), resolvePolicy(&bcrv1.Policy{Builtin: versions[0].Version})
-	require.Equal(t, versions[0].Version, getVerdict(t, state, *earlier).GetPolicyVersion())
+	earlier, pinned := resolvePolicy(bare), resolvePolicy(&bcrv1.Policy{Builtin: versions[1].Version})
+	require.Equal(t, versions[1].Version, getVerdict(t, state, *earlier).GetPolicyVersion())
 
 	state.MustApply(registry.EncodePolicyDate(policy.NewestDate))
 	_, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(t.Context(), state.View(), earlier, time.Now(), registrytest.Borrower)
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
-	require.Equal(t, versions[0].Version, getVerdict(t, state, *pinned).GetPolicyVersion())
+	require.Equal(t, versions[1].Version, getVerdict(t, state, *pinned).GetPolicyVersion())
 	require.Equal(t, versions[len(versions)-1].Version, getVerdict(t, state, *resolvePolicy(bare)).GetPolicyVersion())
 }
