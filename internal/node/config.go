@@ -27,7 +27,7 @@ const (
 const (
 	minUploadMemoryBytes = 1 << 20
 	// maxInlineBodyBytes reserves space in a command for the rest of the seal record.
-	maxInlineBodyBytes = replica.MaxCommandBytes / 2
+	maxInlineBodyBytes = replica.MaxCommandBytes / 4
 )
 
 // Config configures Run. Only DataDirectory is required; a zero field selects its default.

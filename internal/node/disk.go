@@ -17,7 +17,7 @@ import (
 const (
 	// reservedDiskBytes is kept from new claims and transfers, so that open claims can still be refuted and settled.
 	reservedDiskBytes = 256 << 20
-	diskPollInterval  = time.Second
+	diskPollInterval  = 250 * time.Millisecond
 )
 
 // diskMonitor polls the free space of the data directory.

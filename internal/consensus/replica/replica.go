@@ -29,8 +29,8 @@ const (
 	DefaultElectionTimeout = 400 * time.Millisecond
 	// MinElectionTimeout allows for several heartbeats at the resolution of the timer.
 	MinElectionTimeout = 10 * core.TimerInterval
-	// MaxCommandBytes bounds one command.
-	MaxCommandBytes = 4 << 20
+	// MaxCommandBytes bounds one command. It fits the largest seal: 4.6 MB of events, the filter, the positions and an inline body.
+	MaxCommandBytes = 8 << 20
 
 	eventQueueLength = 4096
 )

@@ -14,7 +14,7 @@ const (
 )
 
 func (s *Server) admitTransfer(ctx context.Context) error {
-	if err := s.config.CheckDiskSpace(); err != nil {
+	if err := s.checkDiskSpace(); err != nil {
 		return err
 	}
 	return chargeHostQuota(ctx, s.transferQuota, "transfers")

@@ -17,19 +17,10 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-const (
-	// A claim with precheckBytes of proofs and members takes 2 ms to verify, so the state is asked first.
-	precheckBytes = 256 << 10
-	// A claim that passes the replica's checks and is refused at apply has written its body and its refusal, without
-	// a bond. See journal/write-quotas.md.
-	refusedBytesPerSecond, refusedBytesBurst = 1 << 20, 64 << 20
-	bytesPerRefusal                          = refusedBytesPerSecond / 100
-)
+// A claim with precheckBytes of proofs and members takes 2 ms to verify, so the state is asked first.
+const precheckBytes = 256 << 10
 
-var (
-	errRefusalQuota = apierror.New(apierror.Overloaded, "too many claims of this host were refused after they had been written")
-	errNoOutcome    = apierror.New(apierror.Internal, "the replica neither sealed nor refused a verified claim")
-)
+var errNoOutcome = apierror.New(apierror.Internal, "the replica neither sealed nor refused a verified claim")
 
 // Submission is one call of SubmitClaim.
 type Submission struct {
@@ -42,16 +33,16 @@ type Submission struct {
 
 // Verifier is the stateless half. It is safe for concurrent use.
 type Verifier struct {
-	headers           *headers.Store
-	commit            CommitFunc
-	refusedBytesQuota *admission.Quota
-	verifiedMembers   prometheus.Counter
+	headers         *headers.Store
+	commit          CommitFunc
+	quotas          writeQuotas
+	verifiedMembers prometheus.Counter
 }
 
 // NewVerifier returns a Verifier that checks proofs against table, and passes its candidates to commit.
 func NewVerifier(table *headers.Store, commit CommitFunc, metrics prometheus.Registerer) *Verifier {
 	return &Verifier{
-		headers: table, commit: commit, refusedBytesQuota: admission.NewQuota(refusedBytesPerSecond, refusedBytesBurst),
+		headers: table, commit: commit, quotas: newWriteQuotas(),
 		verifiedMembers: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "bcr_verified_members_total", Help: "Members whose proofs this process verified.",
 		}),
@@ -147,9 +138,8 @@ func (v *Verifier) submitAfterPrecheck(work *verification) {
 // verifyMembers checks every proof against view, and completes the candidate. It calls yield between groups of proofs.
 func (v *Verifier) verifyMembers(work *verification, view *headers.View, yield func() error) error {
 	candidate := &work.candidate
-	// No refusal of an all-wallet claim is stored, so a keeper does not depend on the other clients of its host.
-	if !candidate.Claim.IsAllWallet() && !v.refusedBytesQuota.HasTokens(work.Context) {
-		return errRefusalQuota
+	if err := v.quotas.checkClaim(work.Context, candidate); err != nil {
+		return err
 	}
 	if byteCount := work.getDecompressedBytes(); byteCount > 0 {
 		if err := admission.ReserveMemory(work.Context, byteCount); err != nil {
@@ -171,6 +161,9 @@ func (v *Verifier) verifyMembers(work *verification, view *headers.View, yield f
 		if err != nil {
 			return err
 		}
+		if err := v.quotas.checkBody(work.Context, candidate); err != nil {
+			return err
+		}
 		candidate.Checkpoint, candidate.IsVerified = view.Checkpoint, true
 		v.verifiedMembers.Add(float64(candidate.Claim.MemberCount))
 		return nil
@@ -178,9 +171,7 @@ func (v *Verifier) verifyMembers(work *verification, view *headers.View, yield f
 }
 
 func (v *Verifier) finishSubmission(work *verification, outcome Outcome) {
-	if outcome.Err != nil && outcome.WasProposed && apierror.From(outcome.Err).Stored {
-		v.refusedBytesQuota.ChargeTokens(work.Context, bytesPerRefusal+len(work.candidate.Members.Body))
-	}
+	v.quotas.chargeOutcome(work.Context, &work.candidate, outcome)
 	if outcome.Err != nil || outcome.Sequence == 0 {
 		work.Respond(nil, cmp.Or(outcome.Err, work.membersErr, error(errNoOutcome)))
 		return

@@ -1,0 +1,73 @@
+package sealing
+
+import (
+	"context"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+)
+
+const (
+	refusedBytesPerSecond, refusedBytesBurst = 1 << 20, 64 << 20
+	bytesPerRefusal                          = refusedBytesPerSecond / 100
+)
+
+var (
+	errRefusalQuota = apierror.New(apierror.Overloaded, "too many claims of this host were refused after they had been written")
+	errBodyQuota    = apierror.New(apierror.Overloaded, "too many large claims of this host were written and then not sealed")
+)
+
+// writeQuotas limits what each host stores with claims that pass the replica's checks and then lock no bond. See
+// journal/write-quotas.md.
+type writeQuotas struct {
+	// refusals counts the claims whose refusal is stored.
+	refusals *admission.Quota
+	// bodies counts the large bodies of claims that fail in any way. The failure can be the registry's own, so this quota
+	// stops no small claim. seriesBodies is the same for all-wallet claims, so that no other claim can stop a keeper.
+	bodies, seriesBodies *admission.Quota
+}
+
+func newWriteQuotas() writeQuotas {
+	newQuota := func() *admission.Quota { return admission.NewQuota(refusedBytesPerSecond, refusedBytesBurst) }
+	return writeQuotas{refusals: newQuota(), bodies: newQuota(), seriesBodies: newQuota()}
+}
+
+// findBodyQuota returns nil if the body of candidate is small.
+func (q writeQuotas) findBodyQuota(candidate *Candidate) *admission.Quota {
+	switch {
+	case len(candidate.Members.Body) <= DefaultInlineBodyBytes:
+		return nil
+	case candidate.Claim.IsAllWallet():
+		return q.seriesBodies
+	default:
+		return q.bodies
+	}
+}
+
+// checkClaim precedes the verification of the members. No refusal of an all-wallet claim is stored.
+func (q writeQuotas) checkClaim(ctx context.Context, candidate *Candidate) error {
+	if !candidate.Claim.IsAllWallet() && !q.refusals.HasTokens(ctx) {
+		return errRefusalQuota
+	}
+	return nil
+}
+
+// checkBody follows the verification of the members, which builds the body.
+func (q writeQuotas) checkBody(ctx context.Context, candidate *Candidate) error {
+	if quota := q.findBodyQuota(candidate); quota != nil && !quota.HasTokens(ctx) {
+		return errBodyQuota
+	}
+	return nil
+}
+
+func (q writeQuotas) chargeOutcome(ctx context.Context, candidate *Candidate, outcome Outcome) {
+	if outcome.Err == nil || !outcome.WasProposed {
+		return
+	}
+	if apierror.From(outcome.Err).Stored {
+		q.refusals.ChargeTokens(ctx, bytesPerRefusal+len(candidate.Members.Body))
+	}
+	if quota := q.findBodyQuota(candidate); quota != nil {
+		quota.ChargeTokens(ctx, len(candidate.Members.Body))
+	}
+}
