@@ -78,8 +78,8 @@ func newHTTPClient(caCertificate string, dial dialFunc, maxConnections int) (*ht
 		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
 	return &http.Client{Transport: &http.Transport{
-		DialContext:            dial,
-		DialTLSContext:         (&tlsDialer{dialSocket: dial, loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dialConnection,
+		DialContext:            closeIfUnused(dial),
+		DialTLSContext:         closeIfUnused((&tlsDialer{dialSocket: dial, loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dialConnection),
 		MaxConnsPerHost:        maxConnections,
 		MaxIdleConnsPerHost:    maxConnections,
 		IdleConnTimeout:        idleConnectionTimeout,
