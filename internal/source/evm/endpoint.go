@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/responselimit"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -58,7 +59,7 @@ func NewEndpoint(endpointURL string, chainID uint64, logger *slog.Logger) (*Endp
 	transport.Protocols.SetHTTP1(true)
 	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = nil, maxConcurrency
 	endpoint := &Endpoint{
-		url: endpointURL, client: &http.Client{Transport: transport}, logger: logger, chainID: chainID,
+		url: endpointURL, client: &http.Client{Transport: transport, CheckRedirect: responselimit.RefuseRedirect}, logger: logger, chainID: chainID,
 		requestTimeout: defaultRequestTimeout, retryDelay: defaultRetryDelay, limiter: newAdaptiveLimiter(), sizer: newBatchSizer(), getTime: time.Now,
 		traversalLogs: rate.Sometimes{Interval: 10 * time.Second},
 	}
