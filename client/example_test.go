@@ -83,10 +83,6 @@ func startDevCluster() (stop func()) {
 	os.Setenv("BCR_GENESIS", cluster.Layout.GenesisPath())
 	os.Setenv("BCR_SOURCE", cluster.SourceURL)
 	os.Setenv("BCR_KEY", cluster.Layout.FundedKeyPath())
-	registry, _, _ := connectClients()
-	for must(registry.GetReplicaStatus(ctx, &bcrv1.GetReplicaStatusRequest{})).GetSourceUnconfirmed() {
-		time.Sleep(10 * time.Millisecond)
-	}
 	return func() {
 		cluster.Close()
 		os.RemoveAll(directory)

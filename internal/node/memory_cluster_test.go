@@ -72,7 +72,9 @@ func startMemoryCluster(t *testing.T, config node.Config) *memoryCluster {
 		Limits: claim.Limits{MinBond: 2, MinWindowMs: minWindowMs, MaxWindowMs: longWindowMs},
 	})
 	require.NoError(t, err)
-	config.Network, config.Sources = &c.network, []bcrv1connect.SourceServiceClient{headerSource{}}
+	if config.Network = &c.network; config.Sources == nil {
+		config.Sources = []bcrv1connect.SourceServiceClient{headerSource{}}
+	}
 	config.Dial = func(ctx context.Context, _ uint64, address string) (net.Conn, error) {
 		return c.network.DialContext(ctx, "tcp", address)
 	}

@@ -43,6 +43,7 @@ type Confirmer struct {
 	config  Config
 	tracker tracker
 	answers answerLog
+	startup startup
 }
 
 // New returns a Confirmer that has no confirmation until Run is called.
@@ -126,9 +127,12 @@ func (c *Confirmer) runChallenge(ctx context.Context, source client.Source) erro
 	if err == nil && len(confirmations) == 0 {
 		err = errors.New("the source returned no confirmation")
 	}
+	// An attestor has one head. Each further one would cost every source a header proof.
+	hasAnswered := make(map[string]bool)
 	for _, confirmation := range confirmations {
 		invalidErr := errors.Join(attestors.VerifyConfirmation(challenge, confirmation), view.Source().CheckHeight(confirmation.Height, confirmation.Height))
-		if err = errors.Join(err, invalidErr); invalidErr == nil {
+		if err = errors.Join(err, invalidErr); invalidErr == nil && !hasAnswered[string(confirmation.PublicKey)] {
+			hasAnswered[string(confirmation.PublicKey)] = true
 			c.tracker.addConfirmation(current, attestors, confirmation, issuedAt)
 			c.answers.recordAttestor(confirmation, issuedAt)
 		}

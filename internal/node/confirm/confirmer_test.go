@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -78,4 +79,34 @@ func TestSourceCannotForgeAConfirmation(t *testing.T) {
 	} {
 		require.Nil(t, runChallenge(answer).ConfirmedHeight, name)
 	}
+}
+
+func TestAnswerAddsOneHeadForEachAttestor(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(20)
+	sources := client.NewSourceSet(fakeSource{chain: state.Chain, answer: func(challenge ledger.HeadChallenge) (heads []ledger.HeadConfirmation) {
+		for height := range state.Chain.Head() {
+			heads = append(heads, state.Chain.ConfirmHead(challenge, height)[:2]...)
+		}
+		return heads
+	}}).ListSources()
+	confirmer := New(Config{Sources: sources, GetView: state.Store.View, Logger: slog.Default(), Metrics: prometheus.NewRegistry()})
+	require.NoError(t, confirmer.runChallenge(t.Context(), sources[0]))
+	require.Len(t, confirmer.tracker.heads, 2)
+}
+
+func TestFalseHeadsOfOneAttestorDelayAnotherByOneProofAtMost(t *testing.T) {
+	const honestHeight = 50
+	state := registrytest.New(t)
+	state.AddBlocks(2 * honestHeight)
+	current, _ := describeChain(state.View())
+	var tracked tracker
+	addHead := func(attestorIndex int, height uint64) {
+		tracked.addConfirmation(current, state.Chain.Attestors, state.Chain.ConfirmHead(ledger.HeadChallenge{}, height)[attestorIndex], time.UnixMilli(int64(height)))
+	}
+	addHead(0, honestHeight)
+	for height := range state.Chain.Head() {
+		addHead(1, height)
+	}
+	require.Contains(t, tracked.listUncheckedHeights(current)[:2], uint64(honestHeight))
 }

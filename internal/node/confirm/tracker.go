@@ -94,6 +94,7 @@ func (t *tracker) invalidateAbove(height uint64) {
 }
 
 // listUncheckedHeights returns the heights under the checkpoint at which a head has yet to be compared with the chain.
+// They take turns by attestor, each with its newest head first, so that one attestor's false heads delay no other's.
 func (t *tracker) listUncheckedHeights(current chain) (heights []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -101,13 +102,18 @@ func (t *tracker) listUncheckedHeights(current chain) (heights []uint64) {
 		return nil
 	}
 	t.compareHeads(current.checkpoint.Height, current.checkpoint.HeaderHash)
-	for head, state := range t.heads {
-		if !state.isOnChain && head.height < current.checkpoint.Height {
-			heights = append(heights, head.height)
+	unchecked := slices.DeleteFunc(slices.Collect(maps.Keys(t.heads)), func(head signedHead) bool {
+		return t.heads[head].isOnChain || head.height >= current.checkpoint.Height
+	})
+	slices.SortFunc(unchecked, func(a, b signedHead) int { return t.heads[b].issuedAt.Compare(t.heads[a].issuedAt) })
+	headCounts, ranks := make(map[[ed25519.PublicKeySize]byte]int), make(map[uint64]int)
+	for _, head := range unchecked {
+		if rank, isListed := ranks[head.height]; !isListed || headCounts[head.attestor] < rank {
+			ranks[head.height] = headCounts[head.attestor]
 		}
+		headCounts[head.attestor]++
 	}
-	slices.Sort(heights)
-	return slices.Compact(heights)
+	return slices.SortedFunc(maps.Keys(ranks), func(a, b uint64) int { return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(b, a)) })
 }
 
 // recordHeader records that the header at height has headerHash on current.
