@@ -1,0 +1,15 @@
+# Other replicas' writes filled the reserve for refutations
+
+It was a known issue, from a model's review of the write quotas. It has no reproduction script.
+
+**Cause.** A replica checked only its own disk before it accepted a claim or a transfer, but every replica stores them. One replica
+with a large disk could fill the reserves of a majority, after which no refutation commits.
+
+**Fix.** Each replica asks the voters for their disk state four times a second. While any is nearly full, it accepts those writes
+only if a reachable majority is not. So a majority always keeps its reserve.
+
+**Test.** `TestReplicaWithSpaceRefusesWritesThatWouldFillTheReserveOfAQuorum`.
+
+**Cost.** Four small calls a second to each peer; not measured. A minority can still fill up, and then counts as failed replicas.
+Refusing writes for its sake was rejected, because one small disk would stop the registry. Nothing is pruned, so many hosts still
+multiply the quotas of transfers and evidence.
