@@ -7,7 +7,6 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/policy"
@@ -67,13 +66,13 @@ func (s *Server) AddSeries(ctx context.Context, request *bcrv1.AddSeriesRequest)
 	if _, err := chainpolicy.ResolveChainFilter(s.config.Genesis.Source.ChainID, 0, "", request.GetDefinition().GetFilter()); err != nil {
 		return nil, err
 	}
-	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeAddSeries(definition))
+	result, err := s.proposeOperatorCommand(ctx, registry.EncodeAddSeries(definition))
 	return &bcrv1.AddSeriesResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // RetireSeries implements AdminService.
 func (s *Server) RetireSeries(ctx context.Context, request *bcrv1.RetireSeriesRequest) (*bcrv1.RetireSeriesResponse, error) {
-	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeRetireSeries(request.GetName()))
+	result, err := s.proposeOperatorCommand(ctx, registry.EncodeRetireSeries(request.GetName()))
 	return &bcrv1.RetireSeriesResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
@@ -83,7 +82,7 @@ func (s *Server) SetPolicyDate(ctx context.Context, request *bcrv1.SetPolicyDate
 	if !slices.ContainsFunc(policy.ListReleases(), func(release policy.Release) bool { return release.Date == date }) {
 		return nil, apierror.New(apierror.InvalidArgument, "policy_date %.20q is not that of a release; this replica's newest is %s", date, policy.NewestDate)
 	}
-	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodePolicyDate(date))
+	result, err := s.proposeOperatorCommand(ctx, registry.EncodePolicyDate(date))
 	return &bcrv1.SetPolicyDateResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
@@ -103,6 +102,6 @@ func (s *Server) SetDesignatedAccounts(ctx context.Context, request *bcrv1.SetDe
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeDesignatedAccounts(accounts))
+	result, err := s.proposeOperatorCommand(ctx, registry.EncodeDesignatedAccounts(accounts))
 	return &bcrv1.SetDesignatedAccountsResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
