@@ -85,19 +85,22 @@ func raceRefutationsWithTheClosingTick(t *testing.T, cluster *memoryCluster) {
 		_, err := refuter.SubmitClaim(t.Context(), request)
 		assert.NoError(t, err)
 		remainingMs := draft.WindowMs
+		previousReadTime, readTime := time.Now(), time.Now()
 		for remainingMs == draft.WindowMs {
 			time.Sleep(2 * pollInterval)
+			previousReadTime, readTime = readTime, time.Now()
 			open, err := refuter.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: claimID})
 			assert.NoError(t, err)
 			remainingMs = open.GetClaim().GetRemainingWindowMs()
 		}
+		readDelayMs := int((time.Since(previousReadTime) - 2*pollInterval).Milliseconds())
 		time.Sleep(time.Duration(int(remainingMs)+i-150) * time.Millisecond)
 		_, refuteErr := refuter.Refute(t.Context(), &bcrv1.RefuteRequest{ClaimId: claimID, Payee: testPayee, Proof: proveEvent(omittedPosition)})
 
 		response, err := cluster.client.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: claimID})
 		assert.NoError(t, err)
-		// remainingMs can be one tick old, and a claim settles at the first tick after its deadline.
-		if lateMs := i - 150; lateMs < -maxTickErrorMs || lateMs > maxTickErrorMs {
+		// remainingMs can be as old as the previous read, and a claim settles at the first tick after its deadline.
+		if lateMs := i - 150; lateMs+readDelayMs < -maxTickErrorMs || lateMs > maxTickErrorMs {
 			assert.Equal(t, lateMs < 0, refuteErr == nil, "the refutation was %d ms late: %v", lateMs, refuteErr)
 		}
 		if sealed := response.GetClaim(); refuteErr == nil {
