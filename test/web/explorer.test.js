@@ -91,6 +91,30 @@ test("the chart shows gaps, the required heights and which claims count", async 
   await waitForSection(page, "Verdict", /^CLEAN/);
 });
 
+test("the result shows the final blocks after a gap as final", async (context) => {
+  const wallet = makeWallet(4);
+  claimWallet(cluster, wallet, "--first-height=100", "--through-height=500", "--wait");
+  const page = await openPage(context, wallet, desktop);
+  for (const title of ["Gap: 0 to 99", "Final: 100 to 500"]) await waitForBar(page, "Result", title);
+  assert.equal(await page.getByTitle("Claimed, not final: 0 ").count(), 0);
+});
+
+test("a wallet may start with 0X", async (context) => {
+  const page = await openPage(context, cleanWallet.replace("0x", "0X"));
+  await waitForSection(page, "Verdict", `CLEAN ${cleanWallet}`);
+});
+
+test("an unconfirmed verdict links to the other replicas", async (context) => {
+  const page = await openPage(context);
+  await page.route(`${cluster.replicaUrls[0]}/**/GetVerdict`, (route) => {
+    const verdict = { wallet: cleanWallet, kind: "VERDICT_KIND_UNKNOWN", reason: "VERDICT_REASON_SOURCE_UNCONFIRMED", gaps: [] };
+    return route.fulfill({ json: { verdict } });
+  });
+  await searchFor(page, cleanWallet);
+  await page.getByRole("region", { name: "Verdict" }).getByRole("link", { name: "Replica 2:" }).click();
+  await waitForSection(page, "Verdict", /^CLEAN/);
+});
+
 test("requirements last across a search, a reload and a new visit", async (context) => {
   const page = await openPage(context, pendingWallet);
   await page.getByText("Your requirements", { exact: true }).click();

@@ -8,6 +8,7 @@ const legend = {
   FINAL: "Final",
   SWEPT: "Checked by watchers",
   OPEN: "Claimed, not final",
+  CLAIMED: "Claimed",
   PARTIAL: "Counts in part",
   EXCLUDED: "Does not count",
   GAP: "Gap",
@@ -38,10 +39,11 @@ export function createCoverageChart(axis, evaluation, { claims, allSeries, targe
     };
     return splitBar(bar, assessClaim(sealed, evaluation));
   });
+  const seriesRows = allSeries.filter(({ tipHeight }) => tipHeight).map((series) => buildSeriesRow(series, evaluation));
   /** @type {[string, Bar[]][]} */
   const rows = [
-    ["Result", listVerdictBars(evaluation, axis)],
-    ...allSeries.filter(({ tipHeight }) => tipHeight).map((series) => buildSeriesRow(series, evaluation)),
+    ["Result", listVerdictBars(evaluation, axis, [...seriesRows.flatMap(([, bars]) => bars), ...claimBars])],
+    ...seriesRows,
     ["Claims that count", claimBars.filter(({ state }) => state !== "EXCLUDED")],
     ["Claims that do not count", claimBars.filter(({ state }) => state === "EXCLUDED")],
   ];
@@ -105,13 +107,28 @@ function buildGapBar({ fromHeight, throughHeight }) {
   return buildBar("GAP", fromHeight, throughHeight);
 }
 
-/** @param {Evaluation} evaluation @param {Range} axis */
-function listVerdictBars({ verdict, requirements }, axis) {
+/**
+ * A verdict's heights end at the first block that lacks their stage, so those of later blocks come from sourceBars.
+ * @param {Evaluation} evaluation
+ * @param {Range} axis
+ * @param {Bar[]} sourceBars Those of the series and the claims.
+ */
+function listVerdictBars({ verdict, requirements }, axis, sourceBars) {
   const eventState = activityNames[requirements.policy.name] ? "ACTIVITY" : "EVENT";
   if (verdict.event) return [buildBar(eventState, verdict.event.position.height, verdict.event.position.height)];
   if (verdict.frozen) return [buildGapBar(axis)];
+  const [final, swept, open] = listStageBars(axis.fromHeight, { ...verdict, tipHeight: verdict.requiredHeight });
+  const laterBars = ["SWEPT", "FINAL"]
+    .flatMap((state) => sourceBars.filter((bar) => bar.state === state))
+    .map((bar) => buildBar(bar.state, bar.fromHeight, Math.min(bar.throughHeight, open.throughHeight)))
+    .filter((bar) => bar.fromHeight > open.fromHeight && bar.fromHeight <= bar.throughHeight);
+  const openHeight = Math.max(open.fromHeight, ...laterBars.map((bar) => bar.throughHeight + 1));
   return [
-    ...listStageBars(axis.fromHeight, { ...verdict, tipHeight: verdict.requiredHeight }),
+    final,
+    swept,
+    buildBar("CLAIMED", open.fromHeight, openHeight - 1),
+    ...laterBars,
+    { ...open, fromHeight: openHeight },
     ...verdict.gaps.flatMap(({ ranges }) => ranges.map(buildGapBar)),
   ];
 }

@@ -4,7 +4,14 @@ import { createElement, createNote } from "./elements.js";
 import { renderOverview } from "./overview.js";
 import { patchChildren } from "./patch.js";
 import { fetchReplicaStatus, isReferrerReplica, renderOutage } from "./replicas.js";
-import { linkNotice, loadRequirements, receiveRequirements, requirementsForm, saveRequirements } from "./requirements.js";
+import {
+  isTransferRoute,
+  linkNotice,
+  loadRequirements,
+  receiveRequirements,
+  requirementsForm,
+  saveRequirements,
+} from "./requirements.js";
 import { getRoute } from "./route.js";
 import { renderSeries } from "./series.js";
 import { renderWallet } from "./wallet.js";
@@ -53,31 +60,39 @@ async function followRoute() {
   }
 }
 
+/** Shows the current route under the stored requirements, which another tab may have changed. */
+function reloadRoute() {
+  receiveRequirements(false);
+  loadRequirements();
+  followRoute();
+}
+
 searchForm.addEventListener("submit", () => {
   const query = searchForm.query.value.trim();
   location.hash = `/${/^(\d+|0x\w{53,})$/i.test(query) ? "claim" : "wallet"}/${encodeURIComponent(query)}`;
 });
-requirementsForm.addEventListener("input", () => {
-  saveRequirements();
+requirementsForm.addEventListener("input", ({ target }) => {
+  const { name, value } = /** @type {HTMLInputElement} */ (target);
+  saveRequirements({ [name]: value.trim() });
   followRoute();
 });
 linkNotice.addEventListener("submit", ({ submitter }) => {
-  saveRequirements(submitter === linkNotice.keep);
+  saveRequirements(submitter === linkNotice.keep ? undefined : {});
   followRoute();
 });
 main.addEventListener("submit", ({ target }) => openMemberPage(/** @type {HTMLFormElement} */ (target)));
 document.addEventListener("submit", (event) => event.preventDefault());
 // After a reload the content arrives too late for the browser to restore the position.
 document.addEventListener("scrollend", () => history.replaceState({ ...history.state, scrollY }, ""));
+const initialHash = location.hash;
+if (isTransferRoute() && (await isReferrerReplica()) && location.hash === initialHash) receiveRequirements(true);
 document.addEventListener("visibilitychange", () => {
   main.classList.add("outdated");
-  if (!document.hidden) followRoute();
+  if (!document.hidden) reloadRoute();
 });
 window.addEventListener("hashchange", ({ oldURL, newURL }) => {
   if (oldURL.split("?")[0].replace(/#\/$/, "") !== newURL.split("?")[0].replace(/#\/$/, "")) scrollTo(0, 0);
-  loadRequirements();
-  followRoute();
+  reloadRoute();
 });
-await receiveRequirements(isReferrerReplica);
-loadRequirements();
-followRoute();
+window.addEventListener("storage", reloadRoute);
+reloadRoute();

@@ -19,15 +19,22 @@ export async function fetchReplicaStatus() {
   return status;
 }
 
-/** Reports whether a link on a replica's page led here. */
+/** Reports whether a link on a replica's page led here. After a reload or Back, the referrer may be that of another route. */
 export async function isReferrerReplica() {
+  const [navigation] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
+  if (navigation?.type !== "navigate") return false;
   const { voters, learners } = await fetchReplicaStatus().catch(() => ({ voters: [], learners: [] }));
   return [...voters, ...learners].some(({ clientUrl }) => document.referrer.startsWith(`${new URL(clientUrl).origin}/`));
 }
 
+/** Returns links to the current route on the other voters. */
+export function listReplicaLinks() {
+  return lastStatus.voters.filter(({ id }) => id !== lastStatus.replicaId).map(createReplicaLink);
+}
+
 /** @param {string} detail */
 export function renderOutage(detail) {
-  const links = lastStatus.voters.filter(({ id }) => id !== lastStatus.replicaId).map(createReplicaLink);
+  const links = listReplicaLinks();
   return createElement(
     "div",
     { role: "alert" },

@@ -15,6 +15,8 @@ const transferParameter = "own";
 /** The defaults are those of `bcr verdict`. @type {Record<string, string>} */
 const defaults = { policy: "never-liquidated", minBond: "0", maxAgeHours: "24", minWindowHours: "0", firstHeight: "0" };
 const fieldNames = Object.keys(defaults);
+/** The sign of a change that makes a verdict stricter. Policies have no order. @type {Record<string, number>} */
+const stricterSigns = { minBond: 1, maxAgeHours: -1, minWindowHours: 1, firstHeight: -1 };
 /** The values that apply to the current page. */
 let fields = defaults;
 
@@ -27,13 +29,24 @@ function readFields(parameters, fallbacks) {
   return Object.fromEntries(fieldNames.map((name) => [name, String(parameters.get(name) ?? fallbacks[name]).trim()]));
 }
 
-function getOwnFields() {
-  return readFields(new URLSearchParams(localStorage.getItem(storageKey) ?? ""), defaults);
+/** Returns only the values that the lender has set on this replica. */
+function getStoredFields() {
+  return new URLSearchParams(localStorage.getItem(storageKey) ?? "");
 }
 
-/** @param {Record<string, string>} ownFields */
-function storeOwnFields(ownFields) {
-  localStorage.setItem(storageKey, String(new URLSearchParams(ownFields)));
+function getOwnFields() {
+  return readFields(getStoredFields(), defaults);
+}
+
+/** Leaves the other fields as they are, because another tab may have set them. @param {Record<string, string>} changes */
+function storeOwnFields(changes) {
+  localStorage.setItem(storageKey, String(new URLSearchParams({ ...Object.fromEntries(getStoredFields()), ...changes })));
+}
+
+/** Returns the values of the current page that are not the lender's own, and undefined for the others. */
+function getLinkFields() {
+  const ownFields = getOwnFields();
+  return Object.fromEntries(fieldNames.map((name) => [name, fields[name] === ownFields[name] ? undefined : fields[name]]));
 }
 
 /** Selects the values for the current route, and shows the form on the pages that it applies to. */
@@ -52,34 +65,53 @@ export function loadRequirements() {
   requirementsForm.hidden = page === "claim" || page === "series" || policies.length === 0;
   linkNotice.hidden = differences.length === 0;
   linkNotice.differences.value = differences.join(", ");
-  const url = page === "wallet" ? `#${buildRoute(fields)}` : undefined;
+  const url = location.hash ? `#${buildRoute(page === "wallet" ? fields : getLinkFields())}` : undefined;
   history.replaceState({ ...history.state, hasOwnRequirements: linkNotice.hidden }, "", url);
 }
 
-/** Makes the form's values, or else the link's, the lender's own, and applies them to the current page. */
-export function saveRequirements(shouldKeepLinkValues = false) {
-  storeOwnFields(shouldKeepLinkValues ? fields : readFields(new FormData(requirementsForm), getOwnFields()));
+/** Makes changes, or else all the link's values, the lender's own, and applies the lender's to the current page. */
+export function saveRequirements(changes = fields) {
+  storeOwnFields(changes);
   history.replaceState({ ...history.state, hasOwnRequirements: true }, "");
   loadRequirements();
 }
 
 /** Returns the current route with the lender's own values, for a link to another replica. */
 export function buildTransferRoute() {
-  return buildRoute({ [transferParameter]: String(new URLSearchParams(getOwnFields())) });
+  return buildRoute({ ...getLinkFields(), [transferParameter]: String(new URLSearchParams(getOwnFields())) });
+}
+
+/** Reports whether the route is one of buildTransferRoute. */
+export function isTransferRoute() {
+  return getRoute().parameters.has(transferParameter);
 }
 
 /**
- * Stores the values of buildTransferRoute if the lender followed that link on another replica. From anywhere else, they
- * are the values of an ordinary link.
- * @param {() => Promise<boolean>} isReferrerReplica
+ * Merges the values of buildTransferRoute with the stored ones if the lender followed that link on another replica. From
+ * anywhere else, they are the values of an ordinary link.
+ * @param {boolean} isFromReplica
  */
-export async function receiveRequirements(isReferrerReplica) {
+export function receiveRequirements(isFromReplica) {
   const { parameters } = getRoute();
   const transferred = parameters.get(transferParameter);
   if (transferred === null) return;
   const received = readFields(new URLSearchParams(transferred), defaults);
-  if (await isReferrerReplica()) storeOwnFields(received);
+  if (isFromReplica) for (const name of fieldNames) received[name] = mergeField(name, received[name]);
   history.replaceState(null, "", `#${buildRoute({ ...readFields(parameters, received), [transferParameter]: undefined })}`);
+}
+
+/**
+ * Stores a value that the lender set on another replica, unless that could weaken one that was set here. Returns the value for
+ * the current page.
+ * @param {string} name
+ * @param {string} received
+ */
+function mergeField(name, received) {
+  const stored = getStoredFields().get(name);
+  const strictnessGain = (Number(received) - Number(stored)) * stricterSigns[name];
+  if (stored !== null && strictnessGain <= 0) return stored;
+  if (received !== defaults[name] && (stored === null || strictnessGain > 0)) storeOwnFields({ [name]: received });
+  return received;
 }
 
 export function parseRequirements() {

@@ -5,7 +5,7 @@ export function getRoute() {
   const [path, query] = location.hash.split("?");
   const [, page = "", encodedKey = ""] = path.split("/");
   // Unlike decodeURIComponent, URLSearchParams accepts a malformed escape.
-  const key = new URLSearchParams(`key=${encodedKey}`).get("key") ?? "";
+  const key = new URLSearchParams(`key=${encodedKey}`).get("key")?.replace(/^0X/, "0x") ?? "";
   return { page, key, parameters: new URLSearchParams(query) };
 }
 

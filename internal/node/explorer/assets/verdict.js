@@ -6,6 +6,7 @@ import {
   createCode,
   createElement,
   createFields,
+  createList,
   createNote,
   createSection,
   formatDuration,
@@ -13,17 +14,19 @@ import {
   formatInteger,
   formatTimestamp,
 } from "./elements.js";
+import { listReplicaLinks } from "./replicas.js";
 
 const operatorStep = "Do not treat the wallet as clean. Ask the registry's operator";
+const unconfirmedStep = "Wait. If this lasts, tell the registry's operator.";
 
 /** The meaning and the next step for each reason of a pending or unknown verdict. @type {Record<string, string[]>} */
 const explanations = {
   FROZEN: ["The registry received conflicting blocks, so no claim counts.", `${operatorStep} to replace the attestors.`],
   AWAITING_CHECKPOINT: ["The registry is waiting for a new block from its source.", `${operatorStep} to check the source.`],
-  HEAD_UNCONFIRMED: ["This replica cannot confirm that it has the latest block.", "Wait, or use another replica."],
+  HEAD_UNCONFIRMED: ["This replica cannot confirm that it has the latest block.", unconfirmedStep],
   SOURCE_UNCONFIRMED: [
     "The attestors have not confirmed the latest block to this replica in the last 30 seconds.",
-    "Wait, or use another replica.",
+    unconfirmedStep,
   ],
   HEAD_IN_FUTURE: ["The registry's latest block is dated in the future, by this device's clock.", "Check the clock."],
   HEAD_TOO_OLD: [
@@ -110,6 +113,7 @@ export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofL
   const { kind, wallet, event, coverage, gaps, gapsTruncated, chainId, sweptHeight, sweptTimestamp } = evaluation.verdict;
   const { policy, minBond, minWindowMs, maxAgeMs, firstHeight } = evaluation.requirements;
   const [meaning, nextStep] = explainVerdict(evaluation);
+  const replicaLinks = nextStep === unconfirmedStep ? listReplicaLinks() : [];
   const minimums = `bond ≥ ${formatInteger(minBond)}, window ≥ ${formatDuration(minWindowMs)}, age ≤ ${formatDuration(maxAgeMs)}`;
   return createElement(
     "section",
@@ -124,6 +128,7 @@ export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofL
     createElement("p", {}, meaning),
     createElement("aside", {}, ...warnings),
     createElement("p", {}, createElement("b", {}, "Next step: "), nextStep),
+    ...(replicaLinks.length > 0 ? [createElement("p", {}, "You can also ask another replica:"), createList(replicaLinks)] : []),
     createFields({
       Event:
         event &&
