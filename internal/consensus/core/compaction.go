@@ -25,6 +25,8 @@ type compaction struct {
 	// durableIndex is the applied index that survives a crash. The log is never compacted above it.
 	durableIndex uint64
 	isSyncing    bool
+	// restartCompactionAt is 0 once the log has been compacted since Raft started.
+	restartCompactionAt time.Duration
 	// retentions has the last RetainLog request of each replica, and nextRequestAt is the time of this one's next.
 	retentions    map[uint64]retention
 	nextRequestAt time.Duration
@@ -42,6 +44,7 @@ func (c *compaction) compactLog() {
 	}
 	index, generation := c.core.state.applied.Index, c.core.state.generation
 	if c.core.log.GetSizeBetween(c.durableIndex, index) < c.core.config.Limits.SyncIntervalBytes {
+		c.compactAfterRestart()
 		return
 	}
 	c.isSyncing = true
@@ -53,10 +56,23 @@ func (c *compaction) compactLog() {
 			c.core.state.handleFailure(err)
 		default:
 			c.durableIndex = index
-			c.core.log.CompactEntries(index, c.getRetainedBytes())
-			c.core.initializeLogMembership(c.core.state.applied.Index, c.core.state.membership.toProto())
+			c.discardEntries()
 		}
 	})
+}
+
+// compactAfterRestart takes the place of the compaction after the sync of a shutdown. Frequent restarts would
+// otherwise prevent every compaction. It first gives the other replicas time to request their entries.
+func (c *compaction) compactAfterRestart() {
+	if c.restartCompactionAt != 0 && c.core.environment.Now() >= c.restartCompactionAt {
+		c.discardEntries()
+	}
+}
+
+func (c *compaction) discardEntries() {
+	c.restartCompactionAt = 0
+	c.core.log.CompactEntries(c.durableIndex, c.getRetainedBytes())
+	c.core.initializeLogMembership(c.core.state.applied.Index, c.core.state.membership.toProto())
 }
 
 // getRetainedBytes adds SyncIntervalBytes to each request, because a replica restarts at its last stored commit index.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -58,6 +59,7 @@ type proposals struct {
 	nextForwardAt time.Duration // of normal commands
 	// unconfirmed holds the forwards without a receipt, oldest first.
 	unconfirmed []*forward
+	monitor     forwardMonitor
 }
 
 // ProposeCommand replicates command and calls done once: with the result of this replica's Apply, with a definite refusal,
@@ -127,6 +129,9 @@ func (p *proposals) forwardQueue(queue pb.Queue, lane lanes.Lane) {
 }
 
 func (p *proposals) handleForwardReceipt(receipt *pb.ForwardReceipt) {
+	if overdue := p.monitor.overdue; overdue != nil && receipt.GetForwardId() <= overdue.id { // The connection is only slow.
+		p.monitor.overdue = nil
+	}
 	p.unconfirmed = slices.DeleteFunc(p.unconfirmed, func(sent *forward) bool {
 		return sent.id == receipt.GetForwardId()
 	})
@@ -151,7 +156,7 @@ func (p *proposals) expireProposals(now time.Duration) {
 		for _, pending := range p.unconfirmed[0].proposals {
 			p.failProposal(pending, err)
 		}
-		p.unconfirmed = p.unconfirmed[1:]
+		p.monitor.overdue, p.unconfirmed = cmp.Or(p.monitor.overdue, p.unconfirmed[0]), p.unconfirmed[1:]
 	}
 	for _, pending := range p.ordered {
 		if now-pending.createdAt < requestTimeout {

@@ -40,6 +40,7 @@ func (c *Core) startRaft() {
 	}
 	c.node = node
 	c.connectToMembers()
+	c.compaction.restartCompactionAt = c.environment.Now() + retainRequestInterval
 	c.quorum.committedAt, c.quorum.contactAt = c.environment.Now(), c.environment.Now()
 	c.election = election{term: c.log.Term}
 	if c.log.GetBase().Index > 0 && c.log.GetSizeAfter(0) < c.config.Limits.RetainedBytes/2 {

@@ -11,8 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wuyan-lending/bcr/internal/base/failstop"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
+
+// lostSequenceGap exceeds the number of lost records, so that none hides a later one if it becomes readable again.
+const lostSequenceGap = 1 << 40
 
 // Config locates a log.
 type Config struct {
@@ -40,6 +44,10 @@ func Open(config Config) (*Log, *Writer, error) {
 			continue
 		}
 		records, err := readSegment(config.FS, writer.getPath(file))
+		if file.isUnreadable = failstop.IsUnreadable(config.FS, err); file.isUnreadable {
+			config.Logger.Error("a Raft log segment is unreadable", "error", err)
+			err = errTailLost
+		}
 		if err != nil && !errors.Is(err, errTailLost) && !errors.Is(err, errTailUncertain) {
 			return nil, nil, fmt.Errorf("read %s: %w", writer.getPath(file), err)
 		}
@@ -55,6 +63,7 @@ func Open(config Config) (*Log, *Writer, error) {
 	if isIntact {
 		writer.unconfirmed = replayed.last
 	} else {
+		log.sequence += lostSequenceGap
 		config.Logger.Error("the Raft log is corrupt and will be copied from a peer", "directory", config.Directory)
 	}
 	return log, writer, nil
@@ -111,6 +120,7 @@ func (r *replay) buildLog() (log *Log, isIntact bool) {
 	}
 	log.Reset(base)
 	log.Append(EntriesFromProto(base.Index+1, r.entries[uint64(len(r.entries))-retainedCount:]))
+	log.recordedIndex = r.last.GetLastIndex()
 	log.Complete, log.CommitIndex = r.last.GetComplete(), r.last.GetCommitIndex()
 	log.TailUncertain, log.Epoch = r.isTailUncertain || r.last.GetTailUncertain(), r.last.GetEpoch()
 	if index := r.membership.GetAppliedIndex(); index >= base.Index && index <= log.CommitIndex {

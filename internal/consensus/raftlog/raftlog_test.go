@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -211,6 +212,38 @@ func TestMissingSegmentMakesLogIncomplete(t *testing.T) {
 	require.NoError(t, disk.Remove(firstSegmentPath))
 	log, _ := openLog(t, disk)
 	require.Equal(t, content{state: State{Term: 1, Vote: 2}}, copyContent(log))
+}
+
+func TestRestartDoesNotWriteEntriesAgain(t *testing.T) {
+	disk := vfs.NewMem()
+	original, _ := writeRecords(t, disk, 30, 1000)
+	for range 3 {
+		log, writer := openLog(t, disk)
+		require.Equal(t, copyContent(original), copyContent(log))
+		record := log.TakeRecord()
+		require.Empty(t, record.GetEntries())
+		require.NoError(t, writer.Write(record))
+	}
+}
+
+func TestUnreadableSegmentIsReplaced(t *testing.T) {
+	disk := vfs.NewMem()
+	writeRecords(t, disk, 5, 10)
+	failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileRead && operation.Path == firstSegmentPath {
+			return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	log, writer := openLog(t, failing)
+	require.False(t, log.Complete)
+	require.NoError(t, writer.appendRecord(log.TakeRecord()))
+	reopened, _ := openLog(t, disk)
+	require.Equal(t, copyContent(log), copyContent(reopened), "a segment that is readable again must not hide later records")
+
+	require.NoError(t, writer.Write(log.TakeRecord()))
+	_, err := disk.Stat(firstSegmentPath)
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }
 
 func TestCompactionDeletesObsoleteSegments(t *testing.T) {

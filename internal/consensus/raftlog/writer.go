@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +23,8 @@ const (
 type segment struct {
 	number   uint64
 	maxIndex uint64 // no entry in the segment has a higher index
+	// isUnreadable excludes the file from reuse.
+	isUnreadable bool
 }
 
 // Writer appends records to segment files. It belongs to one goroutine at a time.
@@ -63,7 +66,8 @@ func (w *Writer) releaseSegments(baseIndex uint64) error {
 	for w.spareCount < len(w.segments)-1 && w.segments[w.spareCount].maxIndex <= baseIndex {
 		w.spareCount++
 	}
-	for ; w.spareCount > maxSpareCount; w.spareCount-- {
+	isUnreadable := func(spare segment) bool { return spare.isUnreadable }
+	for ; w.spareCount > maxSpareCount || slices.ContainsFunc(w.segments[:w.spareCount], isUnreadable); w.spareCount-- {
 		if err := w.config.FS.Remove(w.getPath(w.segments[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("delete a Raft log segment: %w", err)
 		}

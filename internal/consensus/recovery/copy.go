@@ -13,7 +13,9 @@ const (
 	// replica in a crash loop from deposing the leader continuously.
 	MinFenceInterval = 3 * time.Second
 
-	fetchTimeout = 2 * time.Second
+	// fetchTimeout doubles after each expiry, up to maxFetchTimeout, since a slow link may need longer for one batch.
+	fetchTimeout    = 2 * time.Second
+	maxFetchTimeout = 64 * time.Second
 	// maxFetchBatchCount bounds a reply. The count starts at 1 and follows the speed of the link.
 	maxFetchBatchCount = 8
 )
@@ -22,7 +24,7 @@ const (
 type copyState struct {
 	source     uint64
 	request    *pb.Fetch // the unanswered request, if any
-	deadline   time.Duration
+	sentAt     time.Duration
 	batchCount uint64
 }
 
@@ -56,9 +58,11 @@ func (p *Procedure) HandleFetchReply(from uint64, reply *pb.FetchReply) {
 		return
 	}
 	p.copy.request = nil
-	if remaining := p.copy.deadline - p.host.Now(); remaining < fetchTimeout/2 {
+	elapsed := p.host.Now() - p.copy.sentAt
+	p.fetchTimeout = min(max(2*elapsed, p.fetchTimeout/2, fetchTimeout), maxFetchTimeout)
+	if elapsed > fetchTimeout/2 {
 		p.copy.batchCount = max(p.copy.batchCount/2, 1)
-	} else if remaining > fetchTimeout*3/4 && reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_PARTIAL {
+	} else if elapsed < fetchTimeout/4 && reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_PARTIAL {
 		p.copy.batchCount = min(p.copy.batchCount*2, maxFetchBatchCount)
 	}
 	switch reply.GetStatus() {
@@ -87,10 +91,13 @@ func (p *Procedure) continueCopy() {
 	}
 	after, _ := p.log.GetEntryID(p.log.CommitIndex)
 	p.description = fmt.Sprintf("copying the log after index %d from replica %d", after.Index, p.copy.source)
+	if p.fetchTimeout > fetchTimeout {
+		p.description += "; the link is slow or loses messages"
+	}
 	p.copy.request = &pb.Fetch{
 		Nonce: p.host.CreateID(), After: after.ToProto(), BatchCount: p.copy.batchCount, IncludeUncommitted: p.phase == phaseCopyingFloor,
 	}
-	p.copy.deadline = p.host.Now() + fetchTimeout
+	p.copy.sentAt = p.host.Now()
 	p.host.SendFetch(p.copy.source, p.copy.request)
 }
 

@@ -95,6 +95,7 @@ type Procedure struct {
 	latest replies
 	// failureCounts holds the number of failed copies from each replica.
 	failureCounts map[uint64]int
+	fetchTimeout  time.Duration
 	attempt
 }
 
@@ -118,7 +119,7 @@ type attempt struct {
 // Start begins the recovery of log, which the procedure modifies until IsDone.
 func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
 	procedure := &Procedure{
-		id: id, log: log, host: host, addresses: map[uint64]string{}, latest: replies{}, failureCounts: map[uint64]int{},
+		id: id, log: log, host: host, addresses: map[uint64]string{}, latest: replies{}, failureCounts: map[uint64]int{}, fetchTimeout: fetchTimeout,
 	}
 	own := host.DescribeLog()
 	procedure.epoch = own.GetEpoch()
@@ -157,7 +158,8 @@ func (p *Procedure) HandleTimer() {
 			p.advancePhase()
 		}
 	case phaseCopyingCommitted, phaseCopyingFloor:
-		if p.copy.request != nil && p.host.Now() >= p.copy.deadline {
+		if p.copy.request != nil && p.host.Now()-p.copy.sentAt >= p.fetchTimeout {
+			p.fetchTimeout = min(2*p.fetchTimeout, maxFetchTimeout)
 			p.abandonSource(p.copy.source)
 		}
 	}

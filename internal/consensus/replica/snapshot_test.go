@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -113,5 +114,15 @@ func TestSnapshotThatExhaustsDiskRaisesItsRequirement(t *testing.T) {
 	cluster.waitForRefusal(3, "needs 600 MiB of free disk space")
 	cluster.afterLinkQuantum.Store(nil)
 	cluster.disk.availableBytes.Store(600 << 20)
+	cluster.requireReplicated(1, 3)
+}
+
+func TestSnapshotSucceedsAfterDiskWasBrieflyFull(t *testing.T) {
+	cluster := startClusterWithLostDisk(t)
+	cluster.disk.availableBytes.Store(400 << 20)
+	cluster.afterLinkQuantum.Store(new(sync.OnceFunc(func() { cluster.disk.availableBytes.Store(1 << 20) })))
+	cluster.startReplica(3)
+	cluster.waitForRefusal(3, "MiB of free disk space")
+	cluster.disk.availableBytes.Store(400 << 20)
 	cluster.requireReplicated(1, 3)
 }

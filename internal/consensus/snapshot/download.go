@@ -80,13 +80,13 @@ func (d *Download) receiveChunk(reader *bufio.Reader, stateWriter io.Writer) err
 	return d.spool.pushChunk(log)
 }
 
-// checkRemainingSpace ends a download that fills the disk, and makes later ones require more than it began with.
+// checkRemainingSpace ends a download that fills the disk, and makes the next ones require more than it began with.
 func (d *Download) checkRemainingSpace() error {
 	usage, err := d.receiver.fs.GetDiskUsage(d.receiver.directory)
 	if err != nil || usage.AvailBytes >= minAvailableBytes {
 		return err
 	}
-	d.receiver.insufficientBytes = d.initialAvailableBytes
+	d.receiver.recordExhaustion(d.initialAvailableBytes)
 	return d.receiver.checkSpace(d.offer.GetStateBytes(), d.initialAvailableBytes)
 }
 

@@ -19,6 +19,8 @@ const (
 	// minAvailableBytes is the free space at which a download stops, so that the Raft log stays writable.
 	minAvailableBytes = 64 << 20
 	spoolDirectory    = "snapshot-spool"
+
+	minRetryDelay, maxRetryDelay = 2 * time.Second, 5 * time.Minute
 )
 
 // GetRequiredBytes returns the free disk space that a snapshot of stateBytes needs. The old state stays until the new
@@ -29,8 +31,11 @@ func GetRequiredBytes(stateBytes uint64) uint64 { return stateBytes + stateBytes
 type Receiver struct {
 	fs        vfs.FS
 	directory string // of the spool
-	// insufficientBytes is the most free space that a download has exhausted.
+	// insufficientBytes is the free space that the last download has exhausted. Another writer may have been the cause,
+	// so it counts only until retryTime. retryDelay doubles with each such download.
 	insufficientBytes uint64
+	retryTime         time.Time
+	retryDelay        time.Duration
 }
 
 // NewReceiver spools in a subdirectory of parentDirectory, and removes what an interrupted download left there.
@@ -56,6 +61,9 @@ func (r *Receiver) StartDownload(ctx context.Context, stream io.ReadWriteCloser,
 	if err != nil {
 		return nil, err
 	}
+	if time.Now().After(r.retryTime) {
+		r.insufficientBytes = 0
+	}
 	if err := r.checkSpace(offer.GetStateBytes(), usage.AvailBytes); err != nil {
 		return nil, err
 	}
@@ -68,6 +76,11 @@ func (r *Receiver) StartDownload(ctx context.Context, stream io.ReadWriteCloser,
 	}
 	download.startReading(reader)
 	return download, nil
+}
+
+func (r *Receiver) recordExhaustion(availableBytes uint64) {
+	r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
+	r.insufficientBytes, r.retryTime = availableBytes, time.Now().Add(r.retryDelay)
 }
 
 func (r *Receiver) checkSpace(stateBytes, availableBytes uint64) error {

@@ -101,3 +101,32 @@ func TestDiskFromBeforeARestoreIsRefused(t *testing.T) {
 	require.NoError(t, c.waitForAnswer(c.requestRead(wiped)))
 	require.Greater(t, wiped.getStatus().AppliedIndex, restoredIndex+statemachine.CommitIndex(40))
 }
+
+func TestFrequentShutdownsDoNotPreventCompaction(t *testing.T) {
+	c := startCluster(t, 3)
+	_, followers := c.getRoles()
+	target := followers[0]
+	for range 20 {
+		require.NoError(t, target.process.store.Sync())
+		target.restartWithDisk(target.disk)
+		c.runFor(2 * time.Second)
+	}
+	require.Less(t, target.getStatus().LogBytes, c.limits.MaxRetainedBytes+c.limits.SyncIntervalBytes)
+}
+
+func TestRecoveryCatchesUpIfOneBatchTakesLong(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.limits.RetainedBytes, c.limits.BatchBytes = 1<<20, 1<<20
+	c.startHosts()
+	_, followers := c.getRoles()
+	followers[0].killProcess()
+	c.runFor(time.Second)
+	c.intercept = func(sent envelope) bool {
+		isFetchReply := sent.message.GetFetchReply() != nil
+		if isFetchReply {
+			c.scheduleEvent(3*time.Second, func() { c.deliverEnvelope(sent) })
+		}
+		return isFetchReply
+	}
+	c.startHosts()
+}
