@@ -9,7 +9,7 @@ partition then acknowledged claims.
 
 **Fix.** The log stores a membership at or after its base (`core/load.go`). The first start stores the file's, once all initial voters
 name the same ids. An empty replica takes it from a peer's probe reply, or installs a snapshot if no peer's log starts there. A log of
-format 1 gets its membership from the state. If that state was never flushed, the file is the only source, and is read one last time.
+format 1 gets its membership from its own state or a peer's. If no reachable state was ever flushed, the file is read one last time.
 
 **Tests.** `TestEditedInitialMembersDoNotChangeVoters`, `TestFirstStartRequiresEqualInitialMembers` and `TestRandomFaultsWithDamage`
 in the simulation, and `TestMembershipOutlastsReleasedSegments`.

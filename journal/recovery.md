@@ -12,7 +12,7 @@ to seven tolerates three empty disks, which could be exactly those of genesis. H
 
 **A durable "complete" flag.** A replica that is refilling an empty disk has a plausible log, which must not count as a
 witness even after another crash. A damaged record in the middle of the log clears the flag too. Only a damaged last
-record is indistinguishable from a torn write, and that is an old disk like any other.
+record is indistinguishable from a torn write; see bug-k6-damaged-log-tails-lose-acknowledged-claim.md.
 
 **The previous voters must be covered too.** A follower can apply a membership change before the leader does. Going from
 five voters to six, the leader can still commit on `{leader, A, B}`, and three other voters of the six miss all of them.

@@ -12,6 +12,9 @@ import (
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
 
+// fixedGenesisRulesVersion is the first rules version whose replicas refuse a genesis file with another initial state.
+const fixedGenesisRulesVersion = 2
+
 // readApplied returns the last entry that the state reflects, and the membership at that entry. The first state of an
 // epoch has no membership. Jobs may call it.
 func (c *Config) readApplied() (raftlog.EntryID, *pb.Membership, error) {
@@ -67,18 +70,21 @@ func (c *Core) alignLog(applied raftlog.EntryID, epoch uint64) {
 // initializeLogMembership completes a log that was reset or compacted, or has format version 1. membership is
 // that of the state.
 func (c *Core) initializeLogMembership(appliedIndex uint64, membership *pb.Membership) {
-	isChange := func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
 	switch base := c.log.GetBase(); {
-	case c.log.GetMembership() != nil:
-	case membership == nil:
-		if c.log.Complete { // Format version 1 left the first membership to the genesis file.
-			c.log.SetMembership(appliedIndex, newMembership(c.config.InitialMembers).toProto())
-		}
-	case base.Term == 0 && !slices.ContainsFunc(c.log.GetEntries(base.Index, appliedIndex, math.MaxUint64), isChange):
+	case c.log.GetMembership() != nil || membership == nil:
+	case base.Term == 0 && !slices.ContainsFunc(c.log.GetEntries(base.Index, appliedIndex, math.MaxUint64), preventsReplay):
 		c.log.SetMembership(base.Index, &pb.Membership{Members: membership.GetMembers()})
 	default:
 		c.log.SetMembership(appliedIndex, membership)
 	}
+}
+
+// preventsReplay reports whether the start of a log of format version 1 cannot be reconstructed from a state that
+// includes entry. A change hides the first membership, and an early rules version admitted edits of the genesis file.
+func preventsReplay(entry *raftpb.Entry) bool {
+	decoded := decodeEntry(entry)
+	isApplied := decoded.payload.GetTick() != nil || decoded.payload.GetCommand() != nil
+	return decoded.changesMembership || isApplied && decoded.payload.GetRulesVersion() < fixedGenesisRulesVersion
 }
 
 // getInitialMembership returns the membership before the first entry of the epoch, or nil if the log does not have it.
@@ -98,4 +104,13 @@ func (s *state) adoptInitialMembership(epoch uint64, initial *pb.MembershipSnaps
 		s.membership, s.isUsable = membership, true
 	}
 	return s.isUsable
+}
+
+// adoptGenesisMembership is like adoptInitialMembership, with Config.InitialMembers. A membership in the log prevails.
+func (s *state) adoptGenesisMembership() bool {
+	if s.core.log.GetMembership() != nil {
+		return s.isUsable
+	}
+	initial := newMembership(s.core.config.InitialMembers).toProto()
+	return s.adoptInitialMembership(s.core.log.Epoch, &pb.MembershipSnapshot{AppliedIndex: s.applied.Index, Membership: initial})
 }

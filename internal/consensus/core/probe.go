@@ -111,6 +111,8 @@ func (h recoveryHost) AdoptInitialMembership(epoch uint64, initial *pb.Membershi
 	return h.core.state.adoptInitialMembership(epoch, initial)
 }
 
+func (h recoveryHost) AdoptGenesisMembership() bool { return h.core.state.adoptGenesisMembership() }
+
 func (h recoveryHost) SendProbe(to uint64, probe *pb.Probe) {
 	h.Send(to, lanes.Raft, &pb.Message{Body: &pb.Message_Probe{Probe: probe}})
 }

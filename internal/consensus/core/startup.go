@@ -37,10 +37,12 @@ func (c *Core) Vouch() error {
 		return apierror.New(apierror.FailedPrecondition, "replica %d is not waiting in recovery", c.config.ID)
 	case c.startup.recovery.GetRefusal() != nil:
 		return apierror.New(apierror.FailedPrecondition, "replica %d cannot join: %v", c.config.ID, c.startup.recovery.GetRefusal())
-	case !c.log.Complete || !c.state.isUsable:
+	case !c.log.Complete:
 		return apierror.New(apierror.FailedPrecondition, "the disk of replica %d is empty or damaged, so it is not current", c.config.ID)
 	case c.state.isBusy:
 		return apierror.New(apierror.Recovering, "replica %d is replacing its state", c.config.ID)
+	case !c.state.adoptGenesisMembership():
+		return apierror.New(apierror.FailedPrecondition, "the state of replica %d is damaged, so it needs a snapshot", c.config.ID)
 	}
 	c.config.Logger.Warn("the operator vouched for the disk; skipping recovery")
 	c.startup.recovery, c.log.TailUncertain = nil, false

@@ -35,8 +35,7 @@ func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
 			return
 		}
 	}
-	initial := &pb.MembershipSnapshot{AppliedIndex: getLast(own).Index, Membership: &pb.Membership{Members: own.GetMembers()}}
-	if !p.host.AdoptInitialMembership(own.GetEpoch(), initial) {
+	if !p.host.AdoptGenesisMembership() {
 		p.description = fmt.Sprintf("the ids %v of the initial replicas are invalid", voters)
 		return
 	}

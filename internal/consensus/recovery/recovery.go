@@ -61,6 +61,8 @@ type Host interface {
 	IsStateUsable() bool
 	// AdoptInitialMembership stores initial if the state is the first of epoch and lacks it. It returns IsStateUsable.
 	AdoptInitialMembership(epoch uint64, initial *pb.MembershipSnapshot) bool
+	// AdoptGenesisMembership does the same with the membership of the genesis file, unless the log has one.
+	AdoptGenesisMembership() bool
 	// InstallSnapshot replaces the state with a newer one from source, aligns the log with it, and calls done.
 	InstallSnapshot(source uint64, done func(error))
 }

@@ -23,9 +23,14 @@ func (p *Procedure) repairState() (isUsable bool) {
 	if source := p.findSnapshotSource(); source != 0 {
 		p.phase = phaseCopyingCommitted
 		p.installSnapshot(source, p.startAttempt)
-	} else {
-		p.description = "it needs a snapshot, and no reachable member has an intact state"
+		return false
 	}
+	if p.log.Complete && p.log.GetMembership() == nil {
+		// The log has format version 1, and no peer had flushed its state either. Only the genesis file is left.
+		newest := p.probed.selectComplete().findNewest(p.host.DescribeLog())
+		return p.host.HasDiscoveredPeers() && p.checkCoverage(p.probed, newest) && p.host.AdoptGenesisMembership()
+	}
+	p.description = "it needs a snapshot, and no reachable member has an intact state"
 	return false
 }
 

@@ -139,10 +139,16 @@ func scheduleDamage(c *cluster) {
 	})
 }
 
-func (h *host) appendTornRecord() {
+func (h *host) openLog() (*raftlog.Log, *raftlog.Writer) {
 	c := h.cluster
 	log, writer, err := raftlog.Open(raftlog.Config{FS: h.disk.log, Directory: "/log", SegmentBytes: c.limits.SegmentBytes, Logger: c.logger})
 	require.NoError(c.t, err)
+	return log, writer
+}
+
+func (h *host) appendTornRecord() {
+	c := h.cluster
+	log, writer := h.openLog()
 	require.NoError(c.t, writer.Write(log.TakeRecord()))
 	require.NoError(c.t, writer.Close())
 	h.damageLastRecord()

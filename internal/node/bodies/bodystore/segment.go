@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"syscall"
 
 	"github.com/ethereum/go-ethereum/common"
 )
@@ -53,7 +54,9 @@ func appendRecord(buffer []byte, claimID common.Hash, body []byte, keepUntilInde
 // readRecordHeader returns io.EOF at the end of the segment, also within a torn header.
 func readRecordHeader(segment io.ReaderAt, offset int64) (recordHeader, error) {
 	encoded := make([]byte, recordHeaderBytes)
-	if _, err := segment.ReadAt(encoded, offset); err != nil {
+	if _, err := segment.ReadAt(encoded, offset); errors.Is(err, syscall.EIO) {
+		return recordHeader{}, fmt.Errorf("%w: read at offset %d: %w", ErrCorrupt, offset, err)
+	} else if err != nil {
 		return recordHeader{}, err
 	}
 	header := recordHeader{
