@@ -72,10 +72,11 @@ func startClusterWithLostDisk(t *testing.T) *testCluster {
 	return cluster
 }
 
-func (c *testCluster) waitForRefusal(id uint64, pattern string) {
+// waitForRefusal waits for the replica with the lost disk.
+func (c *testCluster) waitForRefusal(pattern string) {
 	c.t.Helper()
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
-		require.Regexp(t, pattern, fmt.Sprint(c.replicas[id].GetStatus().Refusal))
+		require.Regexp(t, pattern, fmt.Sprint(c.replicas[3].GetStatus().Refusal))
 	}, testTimeout, time.Millisecond)
 }
 
@@ -91,7 +92,7 @@ func TestSnapshotThatIsSlowerThanWritesReportsTheCause(t *testing.T) {
 	cluster := startClusterWithLostDisk(t)
 	cluster.setWriteRatio(2)
 	cluster.startReplica(3)
-	cluster.waitForRefusal(3, `last snapshot failed: .* at [\d.]+ Mbit/s, is slower than the cluster's writes`)
+	cluster.waitForRefusal(`last snapshot failed: .* at [\d.]+ Mbit/s, is slower than the cluster's writes`)
 	cluster.afterLinkQuantum.Store(nil)
 	cluster.requireReplicated(1, 3)
 }
@@ -100,7 +101,7 @@ func TestSnapshotIsRefusedUntilDiskHasSpace(t *testing.T) {
 	cluster := startClusterWithLostDisk(t)
 	cluster.disk.availableBytes.Store(40 << 20)
 	cluster.startReplica(3)
-	cluster.waitForRefusal(3, "needs 316 MiB of free disk space, and 40 MiB are free")
+	cluster.waitForRefusal("needs 316 MiB of free disk space, and 40 MiB are free")
 	require.Zero(t, cluster.replicas[3].state.restoreCount.Load())
 	cluster.disk.availableBytes.Store(316 << 20)
 	cluster.requireReplicated(1, 3)
@@ -111,7 +112,7 @@ func TestSnapshotThatExhaustsDiskRaisesItsRequirement(t *testing.T) {
 	cluster.disk.availableBytes.Store(400 << 20)
 	cluster.afterLinkQuantum.Store(new(func() { cluster.disk.availableBytes.Store(1 << 20) }))
 	cluster.startReplica(3)
-	cluster.waitForRefusal(3, "needs 600 MiB of free disk space")
+	cluster.waitForRefusal("needs 600 MiB of free disk space")
 	cluster.afterLinkQuantum.Store(nil)
 	cluster.disk.availableBytes.Store(600 << 20)
 	cluster.requireReplicated(1, 3)
@@ -122,7 +123,7 @@ func TestSnapshotSucceedsAfterDiskWasBrieflyFull(t *testing.T) {
 	cluster.disk.availableBytes.Store(400 << 20)
 	cluster.afterLinkQuantum.Store(new(sync.OnceFunc(func() { cluster.disk.availableBytes.Store(1 << 20) })))
 	cluster.startReplica(3)
-	cluster.waitForRefusal(3, "MiB of free disk space")
+	cluster.waitForRefusal("MiB of free disk space")
 	cluster.disk.availableBytes.Store(400 << 20)
 	cluster.requireReplicated(1, 3)
 }
