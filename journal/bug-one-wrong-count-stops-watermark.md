@@ -1,6 +1,6 @@
 # One wrong count stopped a watermark until a restart
 
-Found by an independent tester, a model. Reproduction: `one-wrong-count-stops-watermark`.
+Found by independent testers, which were models. Reproductions: `one-wrong-count-stops-watermark`, `index-timeout-ends-clean-for-30-seconds`.
 
 **Symptom.** A second index counted one event too many for 3 s. That true claim, and every later one, stayed open.
 

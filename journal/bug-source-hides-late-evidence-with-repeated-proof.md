@@ -1,6 +1,6 @@
 # A source could hide an omitted event from late evidence
 
-Found by an independent tester, a model. Reproduction: `source-hides-late-evidence-with-repeated-proof`.
+Found by independent testers, which were models. Reproductions: `source-hides-late-evidence-with-repeated-proof`, `late-evidence-times-out-with-remote-index`.
 
 **Symptom.** The first source answered every request with one valid proof of a harmless event. The claim was refuted, but the liquidation was never stored,
 although the second source was honest.

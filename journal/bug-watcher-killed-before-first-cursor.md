@@ -1,6 +1,6 @@
 # A watcher without a usable cursor skipped settled claims
 
-Found by an independent tester, a model. Reproduction: `watcher-killed-before-first-cursor`.
+Found by independent testers, which were models. Reproductions: `watcher-killed-before-first-cursor`, `corrupt-cursor-skips-settled-claims`, `watcher-skips-settled-claims-after-restore`.
 
 **Symptom.** A watcher was killed 7 s after its first start. Under sweep threshold 0 a false claim became final, and the restarted watcher never disproved it.
 

@@ -49,6 +49,14 @@ func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension)
 	if apierror.ReasonOf(err) != apierror.NotFound {
 		return err
 	}
+	if t.followsRules(4) {
+		if isConflict, err := t.conflictsWithEarlierEpoch(signed.Checkpoint); err != nil {
+			return err
+		} else if isConflict {
+			t.freezeRegistry()
+			return nil
+		}
+	}
 	if err := t.settings.checkNotFrozen(); err != nil {
 		return err
 	}

@@ -61,6 +61,25 @@ func TestRotationReplacesTheAttestorSet(t *testing.T) {
 	require.Nil(t, state.Refute(seal, firstEvent).Err)
 }
 
+func TestConflictWithAnEarlierAttestorEpochFreezesUnlessItIsRevoked(t *testing.T) {
+	for _, height := range []uint64{11, 20} {
+		state := newRegistryWithRules(t, 3)
+		state.MustApply(encodeRotation(state, 5))
+		state.Chain.Attestors.Epoch++
+		requireRefusal(t, apierror.CheckpointMismatch, state.Apply(registry.EncodeCheckpoint(state.SignFork(height), nil)))
+		state.RulesVersion = 4
+		state.Apply(state.EncodeCheckpoint(20))
+		require.False(t, state.View().IsFrozen())
+		state.MustApply(encodeRotation(state, 5))
+		state.Chain.Attestors.Epoch++
+		require.True(t, state.MustApply(registry.EncodeCheckpoint(state.SignFork(height), nil)).Frozen)
+
+		state.Unfreeze(height - 1)
+		state.Apply(registry.EncodeCheckpoint(state.SignFork(height), nil))
+		require.False(t, state.View().IsFrozen())
+	}
+}
+
 func TestConflictNeedsTwoDifferentCheckpointsAtOneHeight(t *testing.T) {
 	state := newRegistry(t)
 	canonical := state.Chain.SignCheckpoint(15)

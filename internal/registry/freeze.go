@@ -28,6 +28,29 @@ func (t *transaction) applyConflict(conflict *registrypb.Conflict) error {
 	return nil
 }
 
+// conflictsWithEarlierEpoch reports whether a committed checkpoint that is not revoked has another chain at the height of signed.
+func (r *reader) conflictsWithEarlierEpoch(signed ledger.Checkpoint) (bool, error) {
+	if latest := r.settings.checkpoint; latest == nil || signed.Height > latest.Height {
+		return false, nil
+	}
+	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: checkpointTable.makeKey(), UpperBound: checkpointTable.makeKey(signed.AttestorEpoch)})
+	if err != nil {
+		return false, r.database.recordFailure(err)
+	}
+	defer iterator.Close()
+	for valid := iterator.Last(); valid; valid = iterator.SeekLT(checkpointTable.makeKey(signed.AttestorEpoch)) {
+		signed.AttestorEpoch = readNumber(iterator.Key()[1:], 0)
+		switch committed, err := r.loadCheckpoint(signed.AttestorEpoch, signed.Height); {
+		case apierror.ReasonOf(err) == apierror.NotFound:
+		case err != nil:
+			return false, err
+		case committed != signed && !r.settings.isRevoked(signed.AttestorEpoch, signed.Height):
+			return true, nil
+		}
+	}
+	return false, r.database.recordFailure(iterator.Error())
+}
+
 func (t *transaction) freezeRegistry() {
 	if !t.settings.frozen {
 		t.editSettings().frozen = true

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
@@ -92,6 +94,24 @@ func (c Config) probeIndexes(ctx context.Context, dueHeight uint64) error {
 				return fmt.Errorf("index %s, shard %d: %w", probed.name, shardIndex, results[0].Err)
 			}
 		}
+		if err := probeUnlistedShards(ctx, probed, scopes[0]); err != nil {
+			return fmt.Errorf("index %s: %w", probed.name, err)
+		}
 	}
 	return nil
+}
+
+// probeUnlistedShards counts scope for more subjects than one shard has, in case probed is only a shard of an index.
+func probeUnlistedShards(ctx context.Context, probed index.Index, scope claim.Scope) (err error) {
+	var scopes [16]claim.Scope
+	var results [len(scopes)]index.CountResult
+	for i := range scopes {
+		scope.Subject = &common.Address{byte(i + 1)}
+		scopes[i] = scope
+	}
+	probed.CountEvents(ctx, scopes[:], results[:])
+	for _, result := range results {
+		err = cmp.Or(err, result.Err)
+	}
+	return err
 }

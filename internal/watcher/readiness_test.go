@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/watcher"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -49,6 +51,32 @@ func TestReadinessNeedsEveryShard(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.config.Indexes.Add("sharded", index.NewShardSet([]index.Index{f.addIndex(), &fakeIndex{chain: f.chain}}))
 		require.ErrorContains(f, f.checkReady(), "index sharded, shard 1")
+	})
+}
+
+// singleShard refuses the scopes of other shards.
+type singleShard struct {
+	index.Index
+	shard index.Shard
+}
+
+func (s singleShard) CountEvents(_ context.Context, scopes []claim.Scope, results []index.CountResult) {
+	for i, scope := range scopes {
+		if results[i] = (index.CountResult{}); segment.SelectShard(scope.Subject, s.shard.Count) != s.shard.Index {
+			results[i].Err = errors.New("another shard")
+		}
+	}
+}
+
+func TestReadinessFailsForOneShardThatIsGivenAsAWholeIndex(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		for shardCount := uint32(2); shardCount <= 8; shardCount++ {
+			for shardIndex := range shardCount {
+				f.config.Indexes = &watcher.IndexSet{}
+				f.config.Indexes.Add("source", singleShard{shard: index.Shard{Index: shardIndex, Count: shardCount}})
+				require.ErrorContains(f, f.checkReady(), "another shard")
+			}
+		}
 	})
 }
 

@@ -72,3 +72,12 @@ func TestCoverageIsMissingUntilHistoryMeetsTheSuccessor(t *testing.T) {
 		require.Equal(t, expected, Definitions{{Name: "a.v2"}}.DescribeMissingCoverage(&bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{history, next}}, 60))
 	}
 }
+
+func TestCoverageIsMissingUntilAnotherPolicysHistoryMeetsItsSuccessor(t *testing.T) {
+	listed := &bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{
+		{Definition: &bcrv1.SeriesDefinition{Name: "a"}, FinalHeight: new(uint64(60)), SweptHeight: new(uint64(60))},
+		{Definition: &bcrv1.SeriesDefinition{Name: "b.v2.history"}, FinalHeight: new(uint64(49))},
+		{Definition: &bcrv1.SeriesDefinition{Name: "b.v2", FirstHeight: new(uint64(50))}},
+	}}
+	require.Equal(t, "series b.v2.history is not final through height 50", Definitions{{Name: "a"}}.DescribeMissingCoverage(listed, 60))
+}
