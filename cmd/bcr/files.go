@@ -5,18 +5,21 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+	"regexp"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
 // standardStreamPath stands for standard input or standard output.
 const standardStreamPath = "-"
+
+// descriptorPathPattern matches the paths of the process's open file descriptors.
+var descriptorPathPattern = regexp.MustCompile(`^/(dev/(stdout|stderr|fd/\d+)|proc/self/fd/\d+)$`)
 
 // readTextInput calls parse with the content of path as UTF-8. A byte order mark selects UTF-16.
 func readTextInput[Value any](command *cobra.Command, path string, parse func(io.Reader) (Value, error)) (value Value, err error) {
@@ -47,22 +50,23 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 	return replaceOutput(path, write)
 }
 
-// replaceOutput calls write with path. A regular file is replaced only if write succeeds.
+// replaceOutput calls write with path. A regular file is replaced only if write succeeds, also through a symbolic link.
 func replaceOutput(path string, write func(io.Writer) error) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		// A rename would replace the device, pipe or link itself.
-		file, err := os.Create(path)
+	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || descriptorPathPattern.MatchString(path)) {
+		// A rename would replace the device or pipe itself, or detach the file from its descriptor.
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 		if err != nil {
 			return err
 		}
 		return errors.Join(write(file), file.Close())
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	replacement, err := filesystem.NewReplacement(path, 0o666)
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
-	if err := write(file); err != nil {
-		return errors.Join(err, file.Cleanup())
+	defer replacement.Discard()
+	if err := write(replacement); err != nil {
+		return err
 	}
-	return errors.Join(file.CloseAtomicallyReplace(), file.Cleanup())
+	return replacement.Commit()
 }

@@ -8,17 +8,106 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 )
 
-// ReplaceFile creates or replaces the file at path, atomically and durably.
+// maxLinkCount is the limit of Linux on the symbolic links in one path.
+const maxLinkCount = 40
+
+// File is the content and mode of the file at Path.
+type File struct {
+	Path    string
+	Content []byte
+	Mode    fs.FileMode
+}
+
+// ReplaceFile creates or replaces the file at path, atomically and durably. It follows symbolic links.
 func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
-	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+	return ReplaceFiles(File{path, content, mode})
+}
+
+// ReplaceFiles is ReplaceFile for each of files, in order. It replaces none until the content of all is durable, so a full
+// disk or a missing permission changes nothing.
+func ReplaceFiles(files ...File) error {
+	var replacements []*Replacement
+	for _, file := range files {
+		replacement, err := NewReplacement(file.Path, file.Mode)
+		if err != nil {
+			return err
+		}
+		defer replacement.Discard()
+		_, err = replacement.Write(file.Content)
+		if err := cmp.Or(err, replacement.pending.Sync()); err != nil {
+			return err
+		}
+		replacements = append(replacements, replacement)
+	}
+	for _, replacement := range replacements {
+		if err := replacement.Commit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Replacement is the next content of a file, which keeps its previous content until Commit.
+type Replacement struct {
+	pending   *renameio.PendingFile
+	directory string
+}
+
+// NewReplacement starts to replace the file at path, or the target of a symbolic link at path. An existing file keeps its
+// mode. The caller must call Discard.
+func NewReplacement(path string, mode fs.FileMode) (*Replacement, error) {
+	target, err := resolveLinks(path)
+	if err != nil {
+		return nil, err
+	}
+	directory := filepath.Dir(target)
+	pending, err := renameio.NewPendingFile(target, renameio.WithTempDir(directory), renameio.WithPermissions(mode), renameio.WithExistingPermissions())
+	if err != nil {
+		return nil, err
+	}
+	return &Replacement{pending, directory}, nil
+}
+
+func (r *Replacement) Write(content []byte) (int, error) { return r.pending.Write(content) }
+
+// Commit replaces the file, atomically and durably.
+func (r *Replacement) Commit() error {
+	if err := r.pending.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	return SyncDirectory(os.Open, filepath.Dir(path)) // renameio syncs the content but not the rename.
+	return SyncDirectory(os.Open, r.directory) // renameio syncs the content but not the rename.
+}
+
+// Discard removes the temporary file. It does nothing after Commit.
+func (r *Replacement) Discard() {
+	_ = r.pending.Cleanup() // The caller reports the error that prevented Commit.
+}
+
+// resolveLinks differs from filepath.EvalSymlinks in that the file at the end of the links need not exist.
+func resolveLinks(path string) (string, error) {
+	for range maxLinkCount {
+		directory, name := filepath.Split(path)
+		directory, err := filepath.EvalSymlinks(cmp.Or(directory, "."))
+		if err != nil {
+			return "", err
+		}
+		resolved := filepath.Join(directory, name)
+		if path, err = os.Readlink(resolved); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EINVAL) {
+			return resolved, nil
+		} else if err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(path) {
+			path = directory + string(filepath.Separator) + path // Join would remove ".." after a link.
+		}
+	}
+	return "", &fs.PathError{Op: "resolve", Path: path, Err: syscall.ELOOP}
 }
 
 // CreateFile is ReplaceFile for a new file. If path exists, it fails with fs.ErrExist.
