@@ -20,6 +20,10 @@ import (
 const (
 	bodyKeyPrefix    = 'b' // + claim id: location of its newest record
 	cursorKey        = "c" // uint64: see Store.SetCursor
+	damageKeyPrefix  = 'd' // + number of a segment that has lost records: bool
+	endKeyPrefix     = 'e' // + segment number: int64, the size that its indexed records need
+	hasEndsKey       = "h" // bool: every segment with an indexed record has an end
+	lostKeyPrefix    = 'l' // + claim id: bool, see Store.MarkLost
 	progressKey      = "p" // progress
 	segmentKeyPrefix = 's' // + number of a segment not yet searched for orphans: uint64, its keep_until_index
 )
@@ -34,8 +38,10 @@ type progress struct {
 
 func encodeBodyKey(claimID common.Hash) []byte { return append([]byte{bodyKeyPrefix}, claimID[:]...) }
 
-func encodeSegmentKey(segment segmentNumber) []byte {
-	return binary.BigEndian.AppendUint32([]byte{segmentKeyPrefix}, uint32(segment))
+func encodeSegmentKey(segment segmentNumber) []byte { return segment.encodeKey(segmentKeyPrefix) }
+
+func (n segmentNumber) encodeKey(prefix byte) []byte {
+	return binary.BigEndian.AppendUint32([]byte{prefix}, uint32(n))
 }
 
 // indexUpdate sets a key to a fixed-size value, or deletes the key if value is nil.
@@ -136,6 +142,20 @@ func (x *index) findUncollectedSegment() (segment segmentNumber, keepUntilIndex 
 		return iterator.Close()
 	})
 	return segment, keepUntilIndex, err
+}
+
+// scanPrefix visits each key with prefix, without that byte. visit must not use the index.
+func (x *index) scanPrefix(prefix byte, visit func(key, value []byte)) error {
+	return x.useDatabase(func(database *pebble.DB) error {
+		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+		if err != nil {
+			return err
+		}
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			visit(iterator.Key()[1:], iterator.Value())
+		}
+		return iterator.Close()
+	})
 }
 
 // writeUpdates applies updates atomically.

@@ -109,6 +109,9 @@ func (s *Store) reclaimSegment(ctx context.Context, usage segmentUsage) error {
 	if err := copies.Wait(); err != nil {
 		return err
 	}
+	if err := s.index.writeUpdates(indexUpdate{key: usage.segment.encodeKey(endKeyPrefix)}); err != nil {
+		return err
+	}
 	if err := s.index.flushUpdates(); err != nil {
 		return err
 	}

@@ -196,20 +196,28 @@ func (s *Store) readRecord(claimID common.Hash, start location) ([]byte, error) 
 	return readBody(segment, start.Offset, header)
 }
 
-// Has reports whether the index lists a body, without reading it. If the claim was sealed before the call, a
-// body that it reports is never deleted.
+// Has reports whether the index lists a body. It reads only a body in a segment that CheckSegments found damaged.
+// If the claim was sealed before the call, a body that it reports is never deleted.
 func (s *Store) Has(claimID common.Hash) (bool, error) {
 	s.locationMutex.Lock()
-	defer s.locationMutex.Unlock()
 	found, err := s.index.findBody(claimID)
-	return found.Segment != 0, err
+	s.locationMutex.Unlock()
+	if err != nil || found.Segment == 0 {
+		return false, err
+	}
+	var isDamaged bool
+	if err := s.index.readValue(found.Segment.encodeKey(damageKeyPrefix), &isDamaged); err != nil || !isDamaged {
+		return err == nil, err
+	}
+	_, err = s.readRecord(claimID, found)
+	return err == nil, nil
 }
 
 // Cursor states that the store has the body of every claim up to Sequence. It is part of the index, so it
 // reverts whenever the index loses entries.
 type Cursor struct {
 	Sequence uint64
-	// Generation is never 0, and changes when the index is reopened. A replay can lose bodies, so the results
+	// Generation is never 0, and changes when the index is reopened or a segment is found truncated. Both can lose bodies, so the results
 	// of Has in an earlier generation are void.
 	Generation uint64
 }

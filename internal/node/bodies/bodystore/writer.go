@@ -125,7 +125,7 @@ func (w *writer) appendGroup(group []*pendingWrite) error {
 	if w.progress.End.Offset%evictionIntervalBytes < int64(len(w.buffer)) {
 		evictPages(w.file, w.progress.End.Offset/evictionIntervalBytes*evictionIntervalBytes)
 	}
-	return w.publishRecords(updates)
+	return w.publishRecords(append(updates, indexUpdate{w.lastSegment.encodeKey(endKeyPrefix), w.progress.End.Offset}))
 }
 
 // publishRecords adds durable records of the current segment to the index.
@@ -207,6 +207,9 @@ func (w *writer) replaySegments() error {
 	if err != nil {
 		return err
 	}
+	if err := w.store.index.addMissingEnds(); err != nil {
+		return err
+	}
 	w.progress = progress{}
 	if err := w.store.index.readValue([]byte(progressKey), &w.progress); err != nil {
 		return err
@@ -240,7 +243,8 @@ func (w *writer) replayCurrentSegment() error {
 	var updates []indexUpdate
 	err = scanRecords(file, w.progress.End.Offset, func(offset int64, header recordHeader) error {
 		if _, err := readBody(file, offset, header); err == nil {
-			updates = append(updates, indexUpdate{encodeBodyKey(header.claimID), location{segment, offset}})
+			updates = append(updates, indexUpdate{encodeBodyKey(header.claimID), location{segment, offset}},
+				indexUpdate{segment.encodeKey(endKeyPrefix), offset + header.recordBytes()})
 		}
 		w.progress.MaxKeepUntilIndex = max(w.progress.MaxKeepUntilIndex, header.keepUntilIndex)
 		w.progress.End.Offset = offset + header.recordBytes()

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	fetchTimeout = 10 * time.Second
+	defaultFetchTimeout = 10 * time.Second
 	// repairWriteTimeout bounds how long a stalled local disk delays a read that a peer has answered.
 	repairWriteTimeout = 250 * time.Millisecond
 	// The scrub shares the disk with the Raft log, so a body counts as one read for each scrubReadBytes or part of it.
@@ -53,7 +53,7 @@ func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]by
 		s.corruptBodies.Inc()
 		s.config.Logger.Warn("repairing a corrupt body", "claim_id", reference.ClaimID, "error", err)
 	}
-	if body, err = s.fetchBody(ctx, reference); err != nil {
+	if body, err = s.fetchBody(ctx, reference, s.config.FetchTimeout); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, repairWriteTimeout)
@@ -65,12 +65,12 @@ func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]by
 }
 
 // fetchBody asks the peers in random order until one returns a body that matches the members root.
-func (s *Syncer) fetchBody(ctx context.Context, reference Reference) ([]byte, error) {
+func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout time.Duration) ([]byte, error) {
 	peers := s.config.Transport.ListPeers()
 	lackingCount := 1
 	var failure error
 	for _, i := range rand.Perm(len(peers)) {
-		body, err := s.fetchFromPeer(ctx, peers[i], reference)
+		body, err := s.fetchFromPeer(ctx, peers[i], reference, timeout)
 		switch {
 		case err == nil:
 			s.fetchedBodies.Inc()
@@ -93,8 +93,8 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference) ([]byte, er
 	return nil, fmt.Errorf("fetch the body of claim %s: %w", reference.ClaimID, failure)
 }
 
-func (s *Syncer) fetchFromPeer(ctx context.Context, peerID uint64, reference Reference) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+func (s *Syncer) fetchFromPeer(ctx context.Context, peerID uint64, reference Reference, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	body, err := s.config.Transport.Call(ctx, peerID, lanes.Body, methodGet, reference.ClaimID[:])
 	if err != nil {
@@ -122,7 +122,8 @@ func (s *Syncer) scrubBodies(ctx context.Context) error {
 		return err
 	}
 	var lastFailure error
-	for sequence := uint64(0); sequence < cursor.Sequence && limiter.WaitN(ctx, scrubReadsPerListing) == nil; {
+	endSequence := max(cursor.Sequence, s.fetchedSequence.Load())
+	for sequence := uint64(0); sequence < endSequence && limiter.WaitN(ctx, scrubReadsPerListing) == nil; {
 		references, lastSequence, err := s.config.State.ListBodies(sequence)
 		if err != nil || lastSequence <= sequence {
 			return err

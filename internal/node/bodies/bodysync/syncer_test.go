@@ -2,6 +2,7 @@ package bodysync
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"slices"
@@ -275,7 +276,7 @@ func TestReplicaIsIncompleteWhileOnlyHolderIsDisconnected(t *testing.T) {
 	cluster := newCluster(t)
 	cluster.sealClaim(3)
 	require.NoError(t, cluster.replicas[3].config.Transport.Close())
-	require.Eventually(t, func() bool { return cluster.replicas[1].CopyMissing(t.Context()) == nil }, 20*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return errors.Is(cluster.replicas[1].CopyMissing(t.Context()), errNoReachableCopy) }, 20*time.Second, time.Millisecond)
 	_, err := cluster.replicas[1].handleComplete(t.Context(), 2, make([]byte, 8))
 	require.ErrorIs(t, err, errNoReachableCopy)
 }

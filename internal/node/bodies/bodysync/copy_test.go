@@ -1,0 +1,79 @@
+package bodysync
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+)
+
+const firstSegmentPath = "/bodies/00000001.bodies"
+
+// waitForCopyResult repeats CopyMissing on replica 1 until its error is expected.
+func (c *testCluster) waitForCopyResult(expected error) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool { return errors.Is(c.replicas[1].CopyMissing(c.t.Context()), expected) }, 30*time.Second, time.Millisecond)
+}
+
+func TestCopyMissingCopiesTheOtherBodiesAndFailsWhileAHolderIsDisconnected(t *testing.T) {
+	cluster := newCluster(t)
+	for range 2 * maxConcurrentFetches {
+		cluster.sealClaim(3)
+	}
+	available, _ := cluster.sealClaim(2)
+	require.NoError(t, cluster.replicas[3].config.Transport.Close())
+	cluster.waitForCopyResult(errNoReachableCopy)
+	require.True(t, cluster.replicas[1].hasBody(available))
+}
+
+func TestCopyMissingDoesNotWaitForAReplicaThatLackedTheBody(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.sealClaim()
+	cluster.waitForCopyResult(nil)
+	require.NoError(t, cluster.replicas[3].config.Transport.Close())
+	cluster.waitForCopyResult(nil)
+}
+
+func TestCopyMissingReplacesTheBodiesOfADeletedSegment(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.sealClaim(1, 2)
+	cluster.waitForCopyResult(nil)
+	require.NoError(t, cluster.replicas[1].fs.Remove(firstSegmentPath))
+	cluster.waitForCopyResult(nil)
+	require.True(t, cluster.hasEveryBody(1))
+}
+
+func TestScrubContinuesAfterALostBody(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.sealClaim()
+	corrupt, _ := cluster.sealClaim(1, 2)
+	cluster.waitForCopyResult(nil)
+	segment, err := cluster.replicas[1].fs.OpenReadWrite(firstSegmentPath, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = segment.WriteAt([]byte("corrupt"), 0)
+	require.NoError(t, errors.Join(err, segment.Close()))
+	require.ErrorIs(t, cluster.replicas[1].scrubBodies(t.Context()), errNoCopy)
+	cluster.replicas[1].config.Store.WaitForBacklog(t.Context())
+	_, err = cluster.replicas[1].config.Store.Get(corrupt.ClaimID)
+	require.NoError(t, err)
+}
+
+func TestCopyMissingFinishesOnALinkSlowerThanTheFetchTimeout(t *testing.T) {
+	const transferTime = 150 * time.Millisecond
+	cluster := newCluster(t)
+	cluster.sealClaim(2)
+	cluster.replicas[1].config.FetchTimeout = transferTime / 3
+	cluster.replicas[2].config.Transport.HandleCall(methodGet, func(ctx context.Context, peerID uint64, request []byte) ([]byte, error) {
+		if err := wait.Sleep(ctx, transferTime); err != nil {
+			return nil, err
+		}
+		return cluster.replicas[2].handleGet(ctx, peerID, request)
+	})
+	cluster.waitForCopyResult(nil)
+	require.True(t, cluster.hasEveryBody(1))
+}
