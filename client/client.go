@@ -126,9 +126,10 @@ func New(config Config) (*Client, error) {
 	return client, nil
 }
 
-// NewAdmin returns a client of the AdminService that presents the operator's token.
+// NewAdmin returns a client of the AdminService that presents the operator's token. A call may take hours, but leaves a replica
+// that has been silent for 12 s.
 func (c *Client) NewAdmin(token string) bcrv1connect.AdminServiceClient {
-	return bcrv1connect.NewAdminServiceClient(bearerClient{c.replicas, token}, placeholderURL,
+	return bcrv1connect.NewAdminServiceClient(bearerClient{livenessClient{c.replicas}, token}, placeholderURL,
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.addCommandID)), c.withFailover(adminAttemptTimeout))
 }
 

@@ -50,11 +50,15 @@ type replicaSet struct {
 	sealedCount  atomic.Uint64
 }
 
-func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
-	target, ok := request.Context().Value(attemptURLKey{}).(*url.URL)
-	if !ok {
-		target = s.urls[s.currentIndex.Load()]
+func (s *replicaSet) getTarget(ctx context.Context) *url.URL {
+	if target, ok := ctx.Value(attemptURLKey{}).(*url.URL); ok {
+		return target
 	}
+	return s.urls[s.currentIndex.Load()]
+}
+
+func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
+	target := s.getTarget(request.Context())
 	// Attempts share one header map, which the transport may still be reading for a canceled attempt.
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host, request.Host = target.Scheme, target.Host, target.Host
