@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/node/confirm"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
@@ -41,8 +42,9 @@ type observation struct {
 	voters []*bcrv1.LinkMember
 
 	// registry is nil, and the remaining fields are zero, if the replica could not read its state.
-	registry *bcrv1.GetRegistryResponse
-	series   []*bcrv1.Series
+	registry     *bcrv1.GetRegistryResponse
+	series       []*bcrv1.Series
+	defaultTerms []claim.Term
 	// lastSealIndex is the commit index of the last claim, and oldestOpenIndex that of the oldest open one. Both are 0 if
 	// no claim is open.
 	lastSealIndex, oldestOpenIndex uint64
@@ -248,7 +250,7 @@ func (a assessment) assessReplicas() *bcrv1.Link {
 // describeOverdueSeries names a series that lacks a claim which was possible overdueAge ago. It excuses a new series that
 // is catching up beside a current one. hasAdvanced reports whether any series gained heights in that time.
 func (a assessment) describeOverdueSeries() (problem string, hasAdvanced bool) {
-	dueHeight, isDue := a.getDueHeight()
+	dueHeight, _ := a.getDueHeight()
 	problemWithoutCurrent, hasCurrent := "no series is active: see bcr series add", false
 	for _, series := range a.series {
 		if series.GetRetired() {
@@ -263,7 +265,7 @@ func (a assessment) describeOverdueSeries() (problem string, hasAdvanced bool) {
 		if gaps, earlierGaps := series.GetGaps(), earlier.GetGaps(); len(gaps) > 0 && len(earlierGaps) > 0 && gaps[0].GetFromHeight() == earlierGaps[0].GetFromHeight() {
 			problem = fmt.Sprintf("series %s has a gap at height %d", name, gaps[0].GetFromHeight())
 		}
-		if !isDue || dueHeight < series.GetDefinition().GetFirstHeight() || series.TipHeight != nil && series.GetTipHeight() >= dueHeight {
+		if a.isCurrent(series) {
 			hasCurrent = true
 			continue
 		}
@@ -290,6 +292,8 @@ func (a assessment) assessKeepers() *bcrv1.Link {
 	link := newLink(keepersLink, members, 1)
 	if problem, hasAdvanced := a.describeOverdueSeries(); problem != "" {
 		markFailed(link, "New blocks are not covered, because %s.", problem)
+	} else if !a.coversDefaultPolicy() {
+		markFailed(link, "New blocks are not covered, because the active series lack terms of %s: see bcr series add.", policy.NeverLiquidated)
 	} else if hasAdvanced && isFailed(link) {
 		link.State, link.Detail = bcrv1.LinkState_LINK_STATE_DEGRADED, "A series advances, but no designated keeper reports that it is ready."
 	}

@@ -1,0 +1,42 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// listDefaultTerms returns the terms of the policy of a default verdict, or none on a chain without built-in policies.
+func listDefaultTerms(view *registry.View) ([]claim.Term, error) {
+	catalog, err := view.GetPolicyCatalog()
+	for _, builtin := range catalog.ListBuiltins() {
+		if builtin.Name == policy.NeverLiquidated {
+			return builtin.Filter.Terms(), err
+		}
+	}
+	return nil, err
+}
+
+// isCurrent reports whether series has every claim that was possible overdueAge ago.
+func (a assessment) isCurrent(series *bcrv1.Series) bool {
+	dueHeight, isDue := a.getDueHeight()
+	return !isDue || dueHeight < series.GetDefinition().GetFirstHeight() || series.TipHeight != nil && series.GetTipHeight() >= dueHeight
+}
+
+// coversDefaultPolicy reports whether each term of the default policy is in an active and current series.
+func (a assessment) coversDefaultPolicy() bool {
+	isCovered := map[claim.Term]bool{}
+	for _, series := range a.series {
+		definition, err := claim.SeriesDefinitionFromProto(series.GetDefinition())
+		if err != nil || series.GetRetired() || !a.isCurrent(series) {
+			continue
+		}
+		for _, term := range definition.Filter.Terms() {
+			isCovered[term] = true
+		}
+	}
+	return !slices.ContainsFunc(a.defaultTerms, func(term claim.Term) bool { return !isCovered[term] })
+}
