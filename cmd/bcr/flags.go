@@ -29,7 +29,11 @@ type connectionFlags struct {
 func (f *connectionFlags) bindFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringVar(&f.genesisPath, "genesis", os.Getenv("BCR_GENESIS"), "the registry's genesis `file` (BCR_GENESIS)")
-	flags.StringSliceVar(&f.registryURLs, "registry", getEnvList("BCR_REGISTRY"), "replica `URLs` in place of those in genesis (BCR_REGISTRY)")
+	f.bindRegistry(command)
+}
+
+func (f *connectionFlags) bindRegistry(command *cobra.Command) {
+	command.PersistentFlags().StringSliceVar(&f.registryURLs, "registry", getEnvList("BCR_REGISTRY"), "replica `URLs` in place of those in genesis (BCR_REGISTRY)")
 }
 
 func (f *connectionFlags) bindSource(command *cobra.Command) {

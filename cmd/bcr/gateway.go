@@ -18,6 +18,7 @@ func init() { registerCommand(newGatewayCommand) }
 
 func newGatewayCommand() *cobra.Command {
 	var config gateway.Config
+	var connection connectionFlags
 	command := &cobra.Command{
 		Use:   "gateway --data-dir DIRECTORY",
 		Short: "Run a gateway, which verifies claims for the replicas",
@@ -25,10 +26,16 @@ func newGatewayCommand() *cobra.Command {
 			"and passes them to the replicas in batches. It holds no state, so it can be stopped at any time.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			clientConfig, err := connection.getClientConfig()
+			if err != nil {
+				return err
+			}
+			config.RegistryURLs = clientConfig.ReplicaURLs
 			return ballast.RunWithBallast(func() error { return gateway.Run(command.Context(), config) })
 		},
 	}
 	command.Flags().StringVar(&config.DataDirectory, "data-dir", "", "the gateway's `directory`, written by bcr init gateway")
+	connection.bindRegistry(command)
 	cliflag.BindListener(command.Flags(), &config.Listener, "")
 	requireFlags(command, "data-dir")
 	return command

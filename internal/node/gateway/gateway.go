@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/node/api"
 	"github.com/wuyan-lending/bcr/internal/node/headers"
@@ -30,6 +31,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // Config configures Run. Only DataDirectory is required.
@@ -38,8 +40,10 @@ type Config struct {
 	DataDirectory string
 	// Listener defaults to the host and port of the gateway's client URL, and to its own certificate.
 	Listener httpserver.Config
-	Dial     transport.DialFunc
-	Logger   *slog.Logger
+	// RegistryURLs are client URLs of replicas, which name the members once those of genesis are replaced.
+	RegistryURLs []string
+	Dial         transport.DialFunc
+	Logger       *slog.Logger
 }
 
 // uploadMemoryBytes bounds the claims in progress. A gateway has no other use for its memory.
@@ -86,12 +90,22 @@ func Run(ctx context.Context, config Config) error {
 		peerAddresses[replica.ID] = replica.PeerAddress
 	}
 
+	httpClient, err := client.NewHTTPClient(identity.Genesis.CACertificate)
+	if err != nil {
+		return err
+	}
+	defer httpClient.CloseIdleConnections()
+
 	var background sync.WaitGroup
 	defer background.Wait()
 	backgroundCtx, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackground()
 	background.Go(func() { table.Run(backgroundCtx) })
-	background.Go(func() { replicas.pollReplicas(backgroundCtx, peerAddresses) })
+	var seeds []bcrv1connect.RegistryServiceClient
+	for _, url := range config.RegistryURLs {
+		seeds = append(seeds, bcrv1connect.NewRegistryServiceClient(httpClient, url, client.WithDefaults()))
+	}
+	background.Go(func() { replicas.pollReplicas(backgroundCtx, peerAddresses, seeds...) })
 
 	checkReady := func() error { return cmp.Or(replicas.checkReady(), cache.checkFilled()) }
 	mux := httpserver.NewMux(metrics, checkReady)

@@ -17,6 +17,8 @@ import (
 	"github.com/wuyan-lending/bcr/internal/node/sealing"
 	"github.com/wuyan-lending/bcr/internal/node/sealing/sealingpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
@@ -24,6 +26,9 @@ const (
 	statusInterval = 50 * time.Millisecond
 	// statusTimeout is the silence after which a replica's batches go to another one.
 	statusTimeout = time.Second
+
+	discoveryInterval = 500 * time.Millisecond
+	discoveryTimeout  = 5 * time.Second
 )
 
 // peerTransport is the part of transport.Transport that a gateway uses.
@@ -70,12 +75,40 @@ func newReplicaSet(endpoint peerTransport, followStatus func(previous, next *sea
 	return set
 }
 
-// pollReplicas starts with peerAddresses, and follows the membership until ctx ends.
-func (s *replicaSet) pollReplicas(ctx context.Context, peerAddresses map[uint64]string) {
+// pollReplicas starts with peerAddresses and the members that seeds name, and follows the membership until ctx ends.
+func (s *replicaSet) pollReplicas(ctx context.Context, peerAddresses map[uint64]string, seeds ...bcrv1connect.RegistryServiceClient) {
 	s.mutex.Lock()
 	s.setMembers(ctx, peerAddresses)
 	s.mutex.Unlock()
+	for _, seed := range seeds {
+		s.pollers.Go(func() {
+			for wait.Sleep(ctx, discoveryInterval) == nil {
+				if s.checkReady() != nil {
+					s.discoverMembers(ctx, seed)
+				}
+			}
+		})
+	}
 	s.pollers.Wait()
+}
+
+// discoverMembers adds the members that seed names. The peer transport authenticates them, and the next newer status
+// replaces the list.
+func (s *replicaSet) discoverMembers(ctx context.Context, seed bcrv1connect.RegistryServiceClient) {
+	callCtx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	status, err := seed.GetReplicaStatus(callCtx, &bcrv1.GetReplicaStatusRequest{})
+	if err != nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	peerAddresses := map[uint64]string{}
+	for _, voter := range status.GetVoters() {
+		peerAddresses[voter.GetId()] = voter.GetPeerAddress()
+	}
+	maps.Copy(peerAddresses, s.peerAddresses)
+	s.setMembers(ctx, peerAddresses)
 }
 
 // setMembers requires s.mutex. ctx is that of pollReplicas.
