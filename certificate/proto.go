@@ -49,10 +49,7 @@ func FromProto(message *bcrv1.Certificate) (*Certificate, error) {
 	for _, text := range message.GetProof() {
 		parsed.Proof = append(parsed.Proof, parser.ParseHash("proof", text))
 	}
-	for _, succession := range message.GetSuccessions() {
-		parsed.Successions = append(parsed.Successions,
-			Succession{parseSignerSet(&parser, succession.GetNextSet()), parseSignatures(&parser, succession.GetSignatures())})
-	}
+	parsed.Successions = parseSuccessions(&parser, message.GetSuccessions())
 	if message.GetVerdict() != nil {
 		verdict, err := VerdictFromProto(message.GetVerdict())
 		if err != nil {
@@ -141,4 +138,18 @@ func formatSignatures(signatures []claim.Signature) (texts []string) {
 		texts = append(texts, signature.Hex())
 	}
 	return texts
+}
+
+// SuccessionsFromProto is the inverse of Succession.ToProto for each of messages. It verifies nothing.
+func SuccessionsFromProto(messages []*bcrv1.Succession) ([]Succession, error) {
+	var parser hexfield.FieldParser
+	successions := parseSuccessions(&parser, messages)
+	return successions, parser.Err()
+}
+
+func parseSuccessions(parser *hexfield.FieldParser, messages []*bcrv1.Succession) (successions []Succession) {
+	for _, message := range messages {
+		successions = append(successions, Succession{parseSignerSet(parser, message.GetNextSet()), parseSignatures(parser, message.GetSignatures())})
+	}
+	return successions
 }

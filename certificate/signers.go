@@ -101,3 +101,9 @@ func (s SignerSet) ApplySuccessions(registryID common.Hash, successions []Succes
 	}
 	return current, nil
 }
+
+// SignerChange is the operator's record that NextSet had replaced every earlier set by Timestamp, in Unix seconds.
+type SignerChange struct {
+	NextSet   SignerSet
+	Timestamp uint64
+}

@@ -36,8 +36,11 @@ type Requirements struct {
 	RegistryID common.Hash
 	ChainID    uint64
 	// SignerSet is that of the genesis file, or a verified successor, which then excludes the earlier sets.
-	SignerSet  SignerSet
-	PolicyHash common.Hash
+	SignerSet SignerSet
+	// SignerChanges are those of the genesis file. A set that one of them replaced can certify no later block, and name no
+	// other successor.
+	SignerChanges []SignerChange
+	PolicyHash    common.Hash
 	// Raise MinRegistryEpoch after a restore, and MinAttestorEpoch after an unfreeze.
 	MinRegistryEpoch, MinAttestorEpoch uint64
 	// MaxAge bounds the time from the swept block to Now. The defaults are DefaultMaxAge and the current time.
@@ -47,7 +50,11 @@ type Requirements struct {
 
 // Verify returns nil only if c proves that wallet is CLEAN under required.
 func (c *Certificate) Verify(required Requirements, wallet common.Address) error {
-	if err := c.verifyStatement(required); err != nil {
+	var sweptTimestamp uint64
+	if c.Verdict != nil {
+		sweptTimestamp = c.Verdict.SweptTimestamp
+	}
+	if err := c.verifyStatement(required, sweptTimestamp); err != nil {
 		return err
 	}
 	switch {
@@ -64,7 +71,11 @@ func (c *Certificate) Verify(required Requirements, wallet common.Address) error
 // VerifyBook returns nil only if verdicts are exactly the book that c certifies under required, and no CLEAN one has
 // expired or is from the future. The caller reads the kind of each.
 func (c *Certificate) VerifyBook(required Requirements, verdicts []Verdict) error {
-	if err := c.verifyStatement(required); err != nil {
+	var sweptTimestamp uint64
+	for _, verdict := range verdicts {
+		sweptTimestamp = max(sweptTimestamp, verdict.SweptTimestamp)
+	}
+	if err := c.verifyStatement(required, sweptTimestamp); err != nil {
 		return err
 	}
 	if len(verdicts) == 0 || NewBookTree(verdicts).Root() != c.BookRoot {
@@ -73,7 +84,7 @@ func (c *Certificate) VerifyBook(required Requirements, verdicts []Verdict) erro
 	return required.checkAge(verdicts...)
 }
 
-func (c *Certificate) verifyStatement(required Requirements) error {
+func (c *Certificate) verifyStatement(required Requirements, sweptTimestamp uint64) error {
 	switch {
 	case c.Verdict == nil && !c.IsBook():
 		return fmt.Errorf("%w: it has neither a verdict nor a book root", ErrWallet)
@@ -86,7 +97,16 @@ func (c *Certificate) verifyStatement(required Requirements) error {
 	case c.Policy.Hash() != required.PolicyHash:
 		return fmt.Errorf("%w: it has policy hash %s, expected %s", ErrPolicy, c.Policy.Hash(), required.PolicyHash)
 	}
-	trusted, err := required.SignerSet.ApplySuccessions(required.RegistryID, c.Successions)
+	known := required.SignerSet
+	for _, change := range required.SignerChanges {
+		switch sequence := change.NextSet.Sequence; {
+		case sequence > c.SignerSet.Sequence && sweptTimestamp > change.Timestamp:
+			return fmt.Errorf("%w: set %d was retired by timestamp %d, but certifies a block of timestamp %d", ErrSignerSet, c.SignerSet.Sequence, change.Timestamp, sweptTimestamp)
+		case sequence <= c.SignerSet.Sequence && sequence > known.Sequence:
+			known = change.NextSet
+		}
+	}
+	trusted, err := known.ApplySuccessions(required.RegistryID, c.Successions)
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type Genesis struct {
 	DesignatedAccounts claim.DesignatedAccounts `json:"designated_accounts,omitzero"`
 	// Unfreezes is no part of the initial state. `bcr cluster unfreeze` adds to it for offline verifiers, and replicas ignore it.
 	Unfreezes []Unfreeze `json:"unfreezes,omitempty"`
+	// SignerChanges succeed Signers. `bcr cluster remove` adds to them for offline verifiers, and replicas ignore them.
+	SignerChanges []SignerChange `json:"signer_changes,omitempty"`
 }
 
 // Replica identifies one member of the cluster.
@@ -75,6 +77,14 @@ func (g *Genesis) validateSeries() error {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// CheckRegistryID returns an error if a replica reports another registry than expected, which is zero without a genesis file.
+func CheckRegistryID(expected common.Hash, reported string) error {
+	if expected != (common.Hash{}) && reported != expected.Hex() {
+		return fmt.Errorf("the replica serves registry %s, but the genesis file names %s", reported, expected)
 	}
 	return nil
 }

@@ -18,11 +18,34 @@ func (s Signers) BuildSet(sequence uint64) certificate.SignerSet {
 	return certificate.SignerSet{Sequence: sequence, Signers: slices.SortedFunc(maps.Values(s), common.Address.Cmp)}
 }
 
+// SignerChange is the JSON form of a certificate.SignerChange.
+type SignerChange struct {
+	Sequence  uint64           `json:"sequence"`
+	Signers   []common.Address `json:"signers"`
+	Timestamp uint64           `json:"timestamp"`
+}
+
+// AddSignerChange adds added to g.SignerChanges. Of two records of one set, it keeps the earlier timestamp.
+func (g *Genesis) AddSignerChange(added SignerChange) {
+	if index := slices.IndexFunc(g.SignerChanges, func(known SignerChange) bool { return known.Sequence == added.Sequence }); index >= 0 {
+		g.SignerChanges[index].Timestamp = min(g.SignerChanges[index].Timestamp, added.Timestamp)
+		return
+	}
+	g.SignerChanges = append(g.SignerChanges, added)
+}
+
+func (g *Genesis) listSignerChanges() (changes []certificate.SignerChange) {
+	for _, change := range g.SignerChanges {
+		changes = append(changes, certificate.SignerChange{NextSet: certificate.SignerSet{Sequence: change.Sequence, Signers: change.Signers}, Timestamp: change.Timestamp})
+	}
+	return changes
+}
+
 // BuildRequirements returns the default requirements for this registry's certificates under policy.
 func (g *Genesis) BuildRequirements(policy certificate.Policy) certificate.Requirements {
 	return certificate.Requirements{
 		RegistryID: g.RegistryID, ChainID: g.Source.ChainID, SignerSet: g.Signers.BuildSet(0), PolicyHash: policy.Hash(),
-		MinAttestorEpoch: g.getUnfreezeEpoch(),
+		MinAttestorEpoch: g.getUnfreezeEpoch(), SignerChanges: g.listSignerChanges(),
 	}
 }
 

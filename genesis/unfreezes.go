@@ -3,6 +3,7 @@ package genesis
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -57,6 +58,35 @@ func (u Unfreeze) Revokes(checkpoint ledger.Checkpoint) bool {
 // AddUnfreeze adds added to g.Unfreezes, in place of any record of the same attestor epoch.
 func (g *Genesis) AddUnfreeze(added Unfreeze) {
 	g.Unfreezes = append(slices.DeleteFunc(g.Unfreezes, func(earlier Unfreeze) bool { return earlier.Attestors.Epoch == added.Attestors.Epoch }), added)
+}
+
+// MergeRevocations adds what only other revokes, if that is a genesis of the same registry.
+func (g *Genesis) MergeRevocations(other *Genesis) {
+	if other.RegistryID != g.RegistryID {
+		return
+	}
+	for _, unfreeze := range other.Unfreezes {
+		g.MergeUnfreeze(unfreeze)
+	}
+	if maps.Equal(other.Signers, g.Signers) {
+		for _, change := range other.SignerChanges {
+			g.AddSignerChange(change)
+		}
+	}
+}
+
+// MergeUnfreeze is AddUnfreeze, unless a record of the same attestor epoch revokes at least as much.
+func (g *Genesis) MergeUnfreeze(added Unfreeze) {
+	if !slices.ContainsFunc(g.Unfreezes, func(known Unfreeze) bool {
+		return known.Attestors.Epoch == added.Attestors.Epoch && known.LastGoodHeight <= added.LastGoodHeight
+	}) {
+		g.AddUnfreeze(added)
+	}
+}
+
+// HasUnfreeze reports whether g records an unfreeze to attestorEpoch or a later one. It is true for 0.
+func (g *Genesis) HasUnfreeze(attestorEpoch uint64) bool {
+	return g.getUnfreezeEpoch() >= attestorEpoch
 }
 
 // getUnfreezeEpoch returns the attestor epoch that the latest unfreeze started, or 0.

@@ -137,6 +137,11 @@ func newCertificateRequirementsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		for _, change := range required.SignerChanges { // A contract trusts only one set.
+			if change.NextSet.Sequence > required.SignerSet.Sequence {
+				required.SignerSet = change.NextSet
+			}
+		}
 		return writeJSON(command.OutOrStdout(), &bcrv1.CertificateRequirements{
 			RegistryId: required.RegistryID.Hex(), ChainId: required.ChainID, SignerSet: required.SignerSet.ToProto(), PolicyHash: required.PolicyHash.Hex(),
 			MinRegistryEpoch: required.MinRegistryEpoch, MinAttestorEpoch: required.MinAttestorEpoch, MaxAgeSeconds: uint64(required.MaxAge / time.Second),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -111,22 +112,13 @@ func newAddReplicaCommand(flags *clusterFlags) *cobra.Command {
 	return command
 }
 
-func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
-	return newReplicaCommand("remove ID", "Remove a replica once the others hold its bodies", func(command *cobra.Command, id uint64) error {
-		if _, err := flags.findMember(command.Context(), id); err != nil {
-			return err
-		}
-		return callAdmin(command, flags, fmt.Sprintf("Replica %d is removed", id),
-			bcrv1connect.AdminServiceClient.RemoveReplica, &bcrv1.RemoveReplicaRequest{ReplicaId: id})
-	})
-}
-
 func (f *clusterFlags) findMember(ctx context.Context, id uint64) (*cliv1.ReplicaReport, error) {
 	status, err := f.fetchClusterStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, report := range status.GetReplicas() {
+	// A replica that answered at another URL than its member entry is listed last.
+	for _, report := range slices.Backward(status.GetReplicas()) {
 		if report.GetReplicaId() == id {
 			return report, nil
 		}

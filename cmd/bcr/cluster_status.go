@@ -10,10 +10,12 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	"github.com/wuyan-lending/bcr/genesis"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -48,7 +50,8 @@ func newClusterStatusCommand(flags *clusterFlags) *cobra.Command {
 	return command
 }
 
-// fetchClusterStatus asks the configured replicas, and reports the members that the most advanced one names.
+// fetchClusterStatus asks the configured replicas, and reports the members that the most advanced one names. If that one is
+// not ready, its membership may be outdated, so the other replicas that answered are reported too.
 func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*cliv1.ClusterStatus, error) {
 	config, err := f.getClientConfig()
 	if err != nil {
@@ -73,7 +76,7 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*cliv1.ClusterSt
 				report := &cliv1.ReplicaReport{ClientUrl: url}
 				reports[url] = report
 				group.Go(func() {
-					fillReport(ctx, report, newReplicaClient(url))
+					fillReport(ctx, report, newReplicaClient(url), config.RegistryID)
 				})
 			}
 			ordered = append(ordered, reports[url])
@@ -83,7 +86,7 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*cliv1.ClusterSt
 	}
 	configured := fetchReports(config.ReplicaURLs)
 	newest := slices.MaxFunc(configured, func(left, right *cliv1.ReplicaReport) int {
-		return cmp.Compare(left.GetStatus().GetCommitIndex(), right.GetStatus().GetCommitIndex())
+		return cmp.Or(getStateRank(left)-getStateRank(right), cmp.Compare(left.GetStatus().GetCommitIndex(), right.GetStatus().GetCommitIndex()))
 	})
 	members := slices.Concat(newest.GetStatus().GetVoters(), newest.GetStatus().GetLearners())
 	if len(members) == 0 {
@@ -98,6 +101,14 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*cliv1.ClusterSt
 		status.Replicas[i].ReplicaId = member.GetId()
 	}
 	markRestartable(status.GetReplicas(), len(newest.GetStatus().GetVoters()))
+	for _, report := range configured {
+		isListed := slices.ContainsFunc(status.GetReplicas(), func(listed *cliv1.ReplicaReport) bool {
+			return listed.GetStatus().GetReplicaId() == report.GetStatus().GetReplicaId()
+		})
+		if !newest.GetStatus().GetReady() && report.GetStatus() != nil && !isListed {
+			status.Replicas = append(status.Replicas, report)
+		}
+	}
 	readCtx, cancel := context.WithTimeout(ctx, replicaStatusTimeout)
 	defer cancel()
 	// The replica's report says why it cannot be read.
@@ -105,6 +116,18 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*cliv1.ClusterSt
 	health, _ := newReplicaClient(newest.GetClientUrl()).GetHealth(readCtx, &bcrv1.GetHealthRequest{})
 	status.Health = health.GetHealth()
 	return status, nil
+}
+
+// getStateRank is 0 for a silent replica, 1 for one that answers, and 2 for a ready one.
+func getStateRank(report *cliv1.ReplicaReport) int {
+	switch {
+	case report.GetStatus().GetReady():
+		return 2
+	case report.GetStatus() != nil:
+		return 1
+	default:
+		return 0
+	}
 }
 
 // markRestartable takes the reports of all members, of which the first voterCount are the voters. The majority that
@@ -128,13 +151,20 @@ func formatRestartable(report *cliv1.ReplicaReport) string {
 	return "no"
 }
 
-func fillReport(ctx context.Context, report *cliv1.ReplicaReport, replica bcrv1connect.RegistryServiceClient) {
+// fillReport gives a replica of another registry than registryID an error and no status.
+func fillReport(ctx context.Context, report *cliv1.ReplicaReport, replica bcrv1connect.RegistryServiceClient, registryID common.Hash) {
 	ctx, cancel := context.WithTimeout(ctx, replicaStatusTimeout)
 	defer cancel()
-	var err error
-	if report.Status, err = replica.GetReplicaStatus(ctx, &bcrv1.GetReplicaStatusRequest{}); err != nil {
-		report.Error = err.Error()
+	status, err := replica.GetReplicaStatus(ctx, &bcrv1.GetReplicaStatusRequest{})
+	// The status says why a replica cannot be read.
+	if registry, readErr := replica.GetRegistry(ctx, newStaleRegistryRequest()); err == nil && readErr == nil {
+		err = genesis.CheckRegistryID(registryID, registry.GetRegistryId())
 	}
+	if err != nil {
+		report.Error = err.Error()
+		return
+	}
+	report.Status, report.ReplicaId = status, status.GetReplicaId()
 }
 
 func formatReplicas(cluster *cliv1.ClusterStatus) string {

@@ -30,12 +30,20 @@ const maxClockSkewSeconds = 60n;
 const maxSignatureS = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0n;
 const leafParameters = parseAbiParameters("address, uint8, uint64, uint64, uint64");
 
+/** The operator's record that nextSet had replaced every earlier set by timestamp, in Unix seconds. */
+export interface SignerChange {
+  nextSet: SignerSet;
+  timestamp: bigint;
+}
+
 /** What the consumer of a certificate trusts and accepts. Never take a value from the certificate itself. */
 export interface Requirements {
   registryId: string;
   chainId: bigint;
   /** That of the genesis file, or a verified successor, which then excludes the earlier sets. */
   signerSet: SignerSet;
+  /** From parseGenesis. A set that one of them replaced can certify no later block, and name no other successor. */
+  signerChanges?: SignerChange[];
   /** The result of hashPolicy. */
   policyHash: string;
   wallet: string;
@@ -153,7 +161,8 @@ async function verifyStatement(certificate: Certificate, required: Requirements)
   if (!policyHash || !isSameHex(policyHash, required.policyHash)) {
     throw new CertificateError("WrongPolicy", `the certificate has policy hash ${policyHash}, expected ${required.policyHash}`);
   }
-  const signerSet = await applySuccessions(required, certificate.successions);
+  const knownSet = findKnownSet(certificate, required);
+  const signerSet = await applySuccessions({ ...required, signerSet: knownSet }, certificate.successions);
   const signerSetHash = computeStructHash("SignerSet", signerSet);
   if (!certificate.signerSet || computeStructHash("SignerSet", certificate.signerSet) !== signerSetHash) {
     throw new CertificateError(
@@ -162,6 +171,23 @@ async function verifyStatement(certificate: Certificate, required: Requirements)
     );
   }
   return { signerSet, fields: { registryId, registryEpoch, attestorEpoch, chainId, signerSet: signerSetHash, policyHash } };
+}
+
+/** Returns the last set in required that does not follow the certificate's. It throws if that was retired before its block. */
+function findKnownSet(certificate: Certificate, { signerSet, signerChanges = [] }: Requirements): SignerSet {
+  const sequence = certificate.signerSet?.sequence ?? 0n;
+  const sweptTimestamp = certificate.verdict?.sweptTimestamp ?? 0n;
+  let known = signerSet;
+  for (const { nextSet, timestamp } of signerChanges) {
+    if (nextSet.sequence > sequence && sweptTimestamp > timestamp) {
+      throw new CertificateError(
+        "UntrustedSignerSet",
+        `signer set ${sequence} was retired by timestamp ${timestamp}, but certifies a block of timestamp ${sweptTimestamp}`,
+      );
+    }
+    if (nextSet.sequence <= sequence && nextSet.sequence > known.sequence) known = nextSet;
+  }
+  return known;
 }
 
 /** Verifies the successions that follow the trusted set, and returns the last set. */

@@ -42,3 +42,27 @@ test("a genesis file with an unfreeze refuses the certificates of earlier attest
   await verifyAfterUnfreeze("3");
   await assert.rejects(verifyAfterUnfreeze("4"), { code: "OldEpoch" });
 });
+
+test("a genesis file with a signer change refuses the retired set's later blocks and other successors", async () => {
+  const verifyAfterChange = (name, delaySeconds) => {
+    const { requirements, certificate } = vectors.find((vector) => vector.name === name);
+    const { signers } = requirements.signer_set;
+    const timestamp = Number(certificate.verdict.swept_timestamp) + delaySeconds;
+    const file = {
+      registry_id: requirements.registry_id,
+      source: { chain_id: requirements.chain_id },
+      signers: { ...signers },
+      replicas: [],
+      signer_changes: [{ sequence: 1, signers: signers.slice(1), timestamp }],
+    };
+    return verifyCertificate(parseCertificate(JSON.stringify(certificate)), {
+      ...parseGenesis(JSON.stringify(file)),
+      policyHash: requirements.policy_hash,
+      wallet: requirements.wallet,
+      nowTimestamp: BigInt(requirements.now_timestamp),
+    });
+  };
+  await verifyAfterChange("valid wallet", 0);
+  await assert.rejects(verifyAfterChange("valid wallet", -1), { code: "UntrustedSignerSet" });
+  await assert.rejects(verifyAfterChange("valid after signer changes", 0), { code: "InvalidSignatures" });
+});

@@ -74,8 +74,15 @@ func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplica
 	if err := s.certifier.RemoveSigner(ctx, request.GetReplicaId()); err != nil {
 		return nil, err
 	}
+	successions, err := s.certifier.ListSuccessions(ctx) // A replica that has removed itself cannot read.
+	if err != nil {
+		return nil, err
+	}
 	commitIndex, err := s.config.Replica.RemoveMember(ctx, request.GetReplicaId())
-	return &bcrv1.RemoveReplicaResponse{CommitIndex: uint64(commitIndex)}, err
+	if err != nil {
+		return nil, err
+	}
+	return &bcrv1.RemoveReplicaResponse{CommitIndex: uint64(commitIndex), Successions: successions}, nil
 }
 
 // RevokeGateway implements AdminService.

@@ -16,6 +16,7 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // addressTimeout is how long a paused or partitioned signer delays a change of signers.
@@ -58,6 +59,12 @@ func (c *Certifier) loadStatement(view *registry.View, target *statement) error 
 func (c *Certifier) readStatement(ctx context.Context) (*statement, error) {
 	current := new(statement)
 	return current, c.config.Replica.ReadState(ctx, func(view *registry.View) error { return c.loadStatement(view, current) })
+}
+
+// ListSuccessions returns the successions from the signers of genesis to the current ones.
+func (c *Certifier) ListSuccessions(ctx context.Context) ([]*bcrv1.Succession, error) {
+	current, err := c.readStatement(ctx)
+	return current.ToProto().GetSuccessions(), err
 }
 
 func decodeSigners(change *registrypb.SignerChange) genesis.Signers {

@@ -154,8 +154,10 @@ func (x *RemoveReplicaRequest) GetReplicaId() uint64 {
 }
 
 type RemoveReplicaResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// They lead from the signers of the genesis file to the current ones.
+	Successions   []*Succession `protobuf:"bytes,2,rep,name=successions,proto3" json:"successions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *RemoveReplicaResponse) GetCommitIndex() uint64 {
 		return x.CommitIndex
 	}
 	return 0
+}
+
+func (x *RemoveReplicaResponse) GetSuccessions() []*Succession {
+	if x != nil {
+		return x.Successions
+	}
+	return nil
 }
 
 type RevokeGatewayRequest struct {
@@ -1450,16 +1459,17 @@ var File_bcr_v1_admin_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x12bcr/v1/admin.proto\x12\x06bcr.v1\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\">\n" +
+	"\x12bcr/v1/admin.proto\x12\x06bcr.v1\x1a\x18bcr/v1/certificate.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\">\n" +
 	"\x11AddReplicaRequest\x12)\n" +
 	"\areplica\x18\x01 \x01(\v2\x0f.bcr.v1.ReplicaR\areplica\"7\n" +
 	"\x12AddReplicaResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"5\n" +
 	"\x14RemoveReplicaRequest\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x01 \x01(\x04R\treplicaId\":\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\"p\n" +
 	"\x15RemoveReplicaResponse\x12!\n" +
-	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"5\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x124\n" +
+	"\vsuccessions\x18\x02 \x03(\v2\x12.bcr.v1.SuccessionR\vsuccessions\"5\n" +
 	"\x14RevokeGatewayRequest\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\":\n" +
@@ -1594,55 +1604,57 @@ var file_bcr_v1_admin_proto_goTypes = []any{
 	(*StreamBackupResponse)(nil),          // 29: bcr.v1.StreamBackupResponse
 	(*BackupReport)(nil),                  // 30: bcr.v1.BackupReport
 	(*Replica)(nil),                       // 31: bcr.v1.Replica
-	(*SweepQuorum)(nil),                   // 32: bcr.v1.SweepQuorum
-	(*Limits)(nil),                        // 33: bcr.v1.Limits
-	(*SeriesDefinition)(nil),              // 34: bcr.v1.SeriesDefinition
-	(*DesignatedAccounts)(nil),            // 35: bcr.v1.DesignatedAccounts
-	(*AttestorSet)(nil),                   // 36: bcr.v1.AttestorSet
+	(*Succession)(nil),                    // 32: bcr.v1.Succession
+	(*SweepQuorum)(nil),                   // 33: bcr.v1.SweepQuorum
+	(*Limits)(nil),                        // 34: bcr.v1.Limits
+	(*SeriesDefinition)(nil),              // 35: bcr.v1.SeriesDefinition
+	(*DesignatedAccounts)(nil),            // 36: bcr.v1.DesignatedAccounts
+	(*AttestorSet)(nil),                   // 37: bcr.v1.AttestorSet
 }
 var file_bcr_v1_admin_proto_depIdxs = []int32{
 	31, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
-	32, // 1: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
-	33, // 2: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
-	34, // 3: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
-	35, // 4: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
-	36, // 5: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
-	30, // 6: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
-	0,  // 7: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
-	2,  // 8: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
-	4,  // 9: bcr.v1.AdminService.RevokeGateway:input_type -> bcr.v1.RevokeGatewayRequest
-	6,  // 10: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
-	8,  // 11: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
-	10, // 12: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
-	12, // 13: bcr.v1.AdminService.AddSeries:input_type -> bcr.v1.AddSeriesRequest
-	16, // 14: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
-	14, // 15: bcr.v1.AdminService.SetPolicyDate:input_type -> bcr.v1.SetPolicyDateRequest
-	18, // 16: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
-	20, // 17: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
-	22, // 18: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
-	24, // 19: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
-	26, // 20: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
-	28, // 21: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
-	1,  // 22: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
-	3,  // 23: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
-	5,  // 24: bcr.v1.AdminService.RevokeGateway:output_type -> bcr.v1.RevokeGatewayResponse
-	7,  // 25: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
-	9,  // 26: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
-	11, // 27: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
-	13, // 28: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
-	17, // 29: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
-	15, // 30: bcr.v1.AdminService.SetPolicyDate:output_type -> bcr.v1.SetPolicyDateResponse
-	19, // 31: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
-	21, // 32: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
-	23, // 33: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
-	25, // 34: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
-	27, // 35: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
-	29, // 36: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
-	22, // [22:37] is the sub-list for method output_type
-	7,  // [7:22] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	32, // 1: bcr.v1.RemoveReplicaResponse.successions:type_name -> bcr.v1.Succession
+	33, // 2: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
+	34, // 3: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
+	35, // 4: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
+	36, // 5: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
+	37, // 6: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
+	30, // 7: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
+	0,  // 8: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
+	2,  // 9: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
+	4,  // 10: bcr.v1.AdminService.RevokeGateway:input_type -> bcr.v1.RevokeGatewayRequest
+	6,  // 11: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
+	8,  // 12: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
+	10, // 13: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
+	12, // 14: bcr.v1.AdminService.AddSeries:input_type -> bcr.v1.AddSeriesRequest
+	16, // 15: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
+	14, // 16: bcr.v1.AdminService.SetPolicyDate:input_type -> bcr.v1.SetPolicyDateRequest
+	18, // 17: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
+	20, // 18: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
+	22, // 19: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
+	24, // 20: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
+	26, // 21: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
+	28, // 22: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
+	1,  // 23: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
+	3,  // 24: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
+	5,  // 25: bcr.v1.AdminService.RevokeGateway:output_type -> bcr.v1.RevokeGatewayResponse
+	7,  // 26: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
+	9,  // 27: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
+	11, // 28: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
+	13, // 29: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
+	17, // 30: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
+	15, // 31: bcr.v1.AdminService.SetPolicyDate:output_type -> bcr.v1.SetPolicyDateResponse
+	19, // 32: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
+	21, // 33: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
+	23, // 34: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
+	25, // 35: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
+	27, // 36: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
+	29, // 37: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
+	23, // [23:38] is the sub-list for method output_type
+	8,  // [8:23] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_admin_proto_init() }
@@ -1650,6 +1662,7 @@ func file_bcr_v1_admin_proto_init() {
 	if File_bcr_v1_admin_proto != nil {
 		return
 	}
+	file_bcr_v1_certificate_proto_init()
 	file_bcr_v1_series_proto_init()
 	file_bcr_v1_types_proto_init()
 	type x struct{}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wuyan-lending/bcr/certificate"
+	"github.com/wuyan-lending/bcr/genesis"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
+	return newReplicaCommand("remove ID", "Remove a replica once the others hold its bodies", func(command *cobra.Command, id uint64) error {
+		status, err := flags.fetchClusterStatus(command.Context())
+		if err != nil {
+			return err
+		}
+		// The call is also needed for a former member, whose bodies an interrupted command may not have waited for.
+		summary := fmt.Sprintf("Replica %d is not a member", id)
+		if slices.ContainsFunc(status.GetReplicas(), func(report *cliv1.ReplicaReport) bool { return report.GetReplicaId() == id }) {
+			summary = fmt.Sprintf("Replica %d is removed", id)
+		}
+		var response *bcrv1.RemoveReplicaResponse
+		removeReplica := func(admin bcrv1connect.AdminServiceClient, ctx context.Context, request *bcrv1.RemoveReplicaRequest) (*bcrv1.RemoveReplicaResponse, error) {
+			response, err = admin.RemoveReplica(ctx, request)
+			return response, err
+		}
+		if err := callAdmin(command, flags, summary, removeReplica, &bcrv1.RemoveReplicaRequest{ReplicaId: id}); err != nil || len(response.GetSuccessions()) == 0 {
+			return err
+		}
+		if flags.genesisPath == "" {
+			_, err = fmt.Fprintln(command.ErrOrStderr(), "Repeat the command with --genesis, to record the change of signers for those who verify certificates.")
+			return err
+		}
+		if err := flags.recordSignerChange(response.GetSuccessions()); err != nil {
+			return fmt.Errorf("replica %d is removed, but the genesis file is unchanged; repeat the command with --genesis set to a current, writable copy: %w", id, err)
+		}
+		_, err = fmt.Fprintf(command.ErrOrStderr(), "%s records the change of signers. Publish it to everyone who verifies certificates.\n", flags.genesisPath)
+		return err
+	})
+}
+
+func (f *connectionFlags) recordSignerChange(messages []*bcrv1.Succession) error {
+	document, genesisErr := f.loadGenesis()
+	successions, parseErr := certificate.SuccessionsFromProto(messages)
+	if err := cmp.Or(genesisErr, parseErr); err != nil {
+		return err
+	}
+	current, err := document.Signers.BuildSet(0).ApplySuccessions(document.RegistryID, successions)
+	if err != nil {
+		return err
+	}
+	document.AddSignerChange(genesis.SignerChange{Sequence: current.Sequence, Signers: current.Signers, Timestamp: uint64(time.Now().Unix())})
+	return document.Save(f.genesisPath)
+}
