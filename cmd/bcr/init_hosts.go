@@ -146,12 +146,20 @@ func writeHostFiles(command *cobra.Command, layout provision.Layout) error {
 }
 
 func newInitHostsCommand(layout *provision.Layout) *cobra.Command {
-	return &cobra.Command{
+	var connection connectionFlags
+	command := &cobra.Command{
 		Use:   "hosts",
 		Short: "Write each host's files again, after a replica directory was added or deleted",
 		Long: "Write each host's files again, after a replica directory was added or deleted.\n\n" +
 			"A new host gets new keys, which you then designate. On an EVM chain, first put its JSON-RPC URL in rpc-ID.url in the cluster directory.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return writeHostFiles(command, *layout) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := connection.importRevocations(command, *layout); err != nil {
+				return err
+			}
+			return writeHostFiles(command, *layout)
+		},
 	}
+	connection.bindFlags(command)
+	return command
 }

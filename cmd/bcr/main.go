@@ -65,6 +65,7 @@ func newRootCommand() *cobra.Command {
 		}
 		root.AddCommand(command)
 	}
+	addInitialKeyFlags(root)
 	cliflag.EnforceSyntax(root)
 	addUsageToArgumentErrors(root)
 	return root

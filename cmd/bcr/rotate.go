@@ -15,9 +15,14 @@ func newRotateCommand() *cobra.Command {
 	const installOnReplicas = "Copy each replica's files to its host, and restart the replicas one at a time."
 	const installGenesis = installOnReplicas + "\nGive genesis.json or ca.crt to every other daemon and client."
 	var layout provision.Layout
+	var connection connectionFlags
 	command := &cobra.Command{Use: "rotate", Short: "Replace the TLS certificates, their authority, the signing keys or the operator token"}
+	connection.bindFlags(command)
 	addStep := func(name, summary string, rotate func(provision.Layout) ([]string, error), nextStep string) *cobra.Command {
 		step := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+			if err := connection.importRevocations(command, layout); err != nil {
+				return err
+			}
 			paths, err := rotate(layout)
 			if err != nil {
 				return err

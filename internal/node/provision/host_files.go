@@ -118,6 +118,11 @@ func (h *InstalledHost) checkPorts() error {
 // HostsDirectory returns the directory that WriteHostFiles fills.
 func (l Layout) HostsDirectory() string { return l.joinPath("hosts") }
 
+// listHostPaths returns the existing files in HostsDirectory that a host installs at installedPath.
+func (l Layout) listHostPaths(installedPath string) []string {
+	return l.listPaths("hosts/*" + installedPath)
+}
+
 // HasHostFiles reports whether l has files of WriteHostFiles, which a change of keys or genesis outdates.
 func (l Layout) HasHostFiles() bool { return l.HasHosts() && isPresent(l.HostsDirectory()) }
 
@@ -126,9 +131,13 @@ func (l Layout) PrometheusConfigPath() string { return l.joinPath("prometheus.ym
 
 // WriteHostFiles writes the units, configuration and keys of the host of each replica directory in layout. It generates
 // the keys that a host lacks, but does not designate them. A host gets no other host's key, and no replica's data.
+// It deletes the keys of each replica whose directory is gone.
 func WriteHostFiles(layout Layout) ([]*InstalledHost, error) {
 	hosts, err := loadHosts(layout)
 	if err != nil {
+		return nil, err
+	}
+	if err := deleteRemovedReplicaKeys(layout, hosts); err != nil {
 		return nil, err
 	}
 	targets := map[Role][]string{}
@@ -185,9 +194,9 @@ func writeHost(layout Layout, hosts []*InstalledHost, hostIndex int) error {
 		}
 	}
 	config := Host{installedPaths, PreferHost(ListURLs(hosts, Source), hostIndex), PreferHost(ListURLs(hosts, Attestor), hostIndex)}
-	copies := map[string]string{
-		origin.Genesis: config.Genesis, origin.AttestorKey: config.AttestorKey, origin.RelayKey: config.RelayKey,
-		origin.WatcherKey: config.WatcherKey, origin.KeeperKey: config.KeeperKey,
+	copies := map[string]string{origin.Genesis: config.Genesis}
+	for role, installedPath := range config.getKeyPaths() {
+		copies[origin.getKeyPaths()[role]] = getInitialKeyPath(installedPath)
 	}
 	if origin.RPCURL == "" {
 		config.RPCURL = ""
@@ -199,6 +208,11 @@ func writeHost(layout Layout, hosts []*InstalledHost, hostIndex int) error {
 	}
 	for from, to := range copies {
 		if err := copyFile(from, filepath.Join(host.Directory, to)); err != nil {
+			return err
+		}
+	}
+	for role, installedPath := range config.getKeyPaths() {
+		if err := host.withdrawKey(installedPath, origin.getKeyPaths()[role]); err != nil {
 			return err
 		}
 	}
@@ -228,11 +242,16 @@ func (h *InstalledHost) ensureKeys(paths HostPaths) error {
 func writeUnits(host *InstalledHost, config Host, replicaURLs []string) error {
 	unitDirectory := filepath.Join(host.Directory, "etc/systemd/system")
 	for _, role := range Roles {
+		arguments, keyDirectory := append(config.ListArguments(role), host.listListenerArguments(role)...), ""
+		if keyPath, hasKey := config.getKeyPaths()[role]; hasKey {
+			arguments, keyDirectory = append(arguments, "--initial-key", getInitialKeyPath(keyPath)), filepath.Dir(keyPath)
+		}
 		err := renderTemplate(filepath.Join(unitDirectory, fmt.Sprintf("bcr-%s.service", role)), "bcr.service", map[string]string{
-			"Role":      string(role),
-			"Variable":  fmt.Sprintf("BCR_%s_ARGS", strings.ToUpper(string(role))),
-			"Registry":  strings.Join(replicaURLs, ","),
-			"Arguments": strings.Join(append(config.ListArguments(role), host.listListenerArguments(role)...), " "),
+			"Role":         string(role),
+			"Variable":     fmt.Sprintf("BCR_%s_ARGS", strings.ToUpper(string(role))),
+			"Registry":     strings.Join(replicaURLs, ","),
+			"Arguments":    strings.Join(arguments, " "),
+			"KeyDirectory": keyDirectory,
 		})
 		if err != nil {
 			return err

@@ -96,7 +96,7 @@ func InitializeCluster(layout Layout, config Config) (*genesis.Genesis, error) {
 		}
 		replicaIDs = append(replicaIDs, replica.ID)
 	}
-	document.Signers, _, err = publishSigners(layout, replicaIDs)
+	document.Signers, err = publishSigners(layout, replicaIDs)
 	return document, err
 }
 

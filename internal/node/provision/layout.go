@@ -102,8 +102,20 @@ func readKeyPair(pathPrefix string) (pki.KeyPair, error) {
 }
 
 func writeKeyPair(pathPrefix string, pair pki.KeyPair) error {
-	if err := filesystem.ReplaceFile(pathPrefix+keyExtension, pair.KeyPEM, privateFileMode); err != nil {
-		return err
+	return filesystem.ReplaceFiles(listKeyPairFiles(pathPrefix, pair)...)
+}
+
+func listKeyPairFiles(pathPrefix string, pair pki.KeyPair) []filesystem.File {
+	return []filesystem.File{
+		{Path: pathPrefix + keyExtension, Content: pair.KeyPEM, Mode: privateFileMode},
+		{Path: pathPrefix + certificateExtension, Content: pair.CertificatePEM, Mode: publicFileMode},
 	}
-	return filesystem.ReplaceFile(pathPrefix+certificateExtension, pair.CertificatePEM, publicFileMode)
+}
+
+// replaceFiles is filesystem.ReplaceFiles, and returns the paths of files.
+func replaceFiles(files []filesystem.File) (paths []string, _ error) {
+	for _, file := range files {
+		paths = append(paths, file.Path)
+	}
+	return paths, filesystem.ReplaceFiles(files...)
 }

@@ -21,6 +21,12 @@ const replicaFormatVersion = 1
 type replicaSettings struct {
 	FormatVersion int `json:"format_version"`
 	genesis.Replica
+	RestoredEpoch uint64 `json:"restored_epoch,omitempty"`
+}
+
+func (s replicaSettings) encodeFile() ([]byte, error) {
+	content, err := json.MarshalIndent(s, "", "  ")
+	return append(content, '\n'), err
 }
 
 // Replica is the content of a replica directory.
@@ -33,6 +39,8 @@ type Replica struct {
 	DataDirectory      string
 	// SignerKey is nil if Genesis has no signers.
 	SignerKey *ecdsa.PrivateKey
+	// RestoredEpoch is the registry epoch of the restore that filled DataDirectory, or 0.
+	RestoredEpoch uint64
 }
 
 // LoadReplica reads a replica directory and checks that its files belong together.
@@ -71,6 +79,7 @@ func LoadReplica(directory string) (*Replica, error) {
 		APIKeyPath:         filepath.Join(directory, apiName+keyExtension),
 		DataDirectory:      GetDataDirectory(directory),
 		SignerKey:          signerKey,
+		RestoredEpoch:      settings.RestoredEpoch,
 	}, nil
 }
 
@@ -103,7 +112,7 @@ func AddReplica(layout Layout, replica genesis.Replica) error {
 	if err != nil {
 		return err
 	}
-	settings, err := json.MarshalIndent(replicaSettings{replicaFormatVersion, replica}, "", "  ")
+	settings, err := replicaSettings{FormatVersion: replicaFormatVersion, Replica: replica}.encodeFile()
 	if err != nil {
 		return err
 	}
@@ -118,7 +127,7 @@ func AddReplica(layout Layout, replica genesis.Replica) error {
 		document.Save(filepath.Join(directory, genesisFile)),
 		issueKeyPair(layout, filepath.Join(directory, peerName), issuePeer),
 		IssueServerCertificate(layout, filepath.Join(directory, apiName), clientURL.Hostname()),
-		filesystem.ReplaceFile(filepath.Join(directory, replicaFile), append(settings, '\n'), publicFileMode),
+		filesystem.ReplaceFile(filepath.Join(directory, replicaFile), settings, publicFileMode),
 	); err != nil {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
@@ -133,4 +142,25 @@ func ReplaceGenesis(layout Layout, document *genesis.Genesis) error {
 		}
 	}
 	return document.Save(layout.GenesisPath())
+}
+
+// RecordRestore saves document in layout and in the directory of each replica and gateway. The replicas of document then
+// serve only the registry epoch restoredEpoch.
+func RecordRestore(layout Layout, document *genesis.Genesis, restoredEpoch uint64) error {
+	var files []filesystem.File
+	for _, replica := range document.Replicas {
+		path := filepath.Join(layout.ReplicaDirectory(replica.ID), replicaFile)
+		settings, readErr := readSettings(path)
+		settings.RestoredEpoch = restoredEpoch
+		content, encodeErr := settings.encodeFile()
+		if err := cmp.Or(readErr, encodeErr); err != nil {
+			return err
+		}
+		files = append(files, filesystem.File{Path: path, Content: content, Mode: publicFileMode})
+	}
+	genesisFiles, err := buildGenesisFiles(layout, func(replaced *genesis.Genesis) { *replaced = *document })
+	if err != nil {
+		return err
+	}
+	return filesystem.ReplaceFiles(append(files, genesisFiles...)...)
 }

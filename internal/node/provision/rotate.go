@@ -1,9 +1,12 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -16,16 +19,16 @@ import (
 )
 
 // Each function here changes only the cluster directory, returns the paths that it wrote, and can be repeated after
-// an interruption.
+// an interruption. If it cannot write one of its files, it replaces none.
 
 // RotateOperatorToken replaces the operator token, and its hash in every genesis file.
 func RotateOperatorToken(layout Layout) ([]string, error) {
 	token := rand.Text()
-	paths, err := updateGenesis(layout, func(document *genesis.Genesis) { document.OperatorTokenHash = sha256.Sum256([]byte(token)) })
+	files, err := buildGenesisFiles(layout, func(document *genesis.Genesis) { document.OperatorTokenHash = sha256.Sum256([]byte(token)) })
 	if err != nil {
 		return nil, err
 	}
-	return append(paths, layout.OperatorTokenPath()), filesystem.ReplaceFile(layout.OperatorTokenPath(), []byte(token+"\n"), privateFileMode)
+	return replaceFiles(append(files, filesystem.File{Path: layout.OperatorTokenPath(), Content: []byte(token + "\n"), Mode: privateFileMode}))
 }
 
 // AddAuthority generates the authority that issues all later certificates. The earlier ones stay trusted.
@@ -35,34 +38,31 @@ func AddAuthority(layout Layout) ([]string, error) {
 		return nil, err
 	}
 	pair := authority.KeyPair()
-	paths, err := updateGenesis(layout, func(document *genesis.Genesis) {
+	files, err := buildGenesisFiles(layout, func(document *genesis.Genesis) {
 		document.CACertificate = string(pair.CertificatePEM) + document.CACertificate
 		pair.CertificatePEM = []byte(document.CACertificate)
 	})
 	if err != nil {
 		return nil, err
 	}
-	pathPrefix := layout.joinPath(authorityName)
-	return append(paths, pathPrefix+certificateExtension, pathPrefix+keyExtension), writeKeyPair(pathPrefix, pair)
+	return replaceFiles(append(files, listKeyPairFiles(layout.joinPath(authorityName), pair)...))
 }
 
 // RotateCertificates replaces each certificate that one of the cluster's authorities issued, and its key.
-func RotateCertificates(layout Layout) (paths []string, _ error) {
+func RotateCertificates(layout Layout) ([]string, error) {
 	authority, issued, err := loadIssuedCertificates(layout)
 	if err != nil {
 		return nil, err
 	}
+	var files []filesystem.File
 	for _, previous := range issued {
 		pair, err := authority.ReissueKeyPair(previous.certificate)
-		if err == nil {
-			err = writeKeyPair(previous.pathPrefix, pair)
-		}
-		if err != nil {
+		if err := cmp.Or(err, previous.checkKeyFile()); err != nil {
 			return nil, err
 		}
-		paths = append(paths, previous.pathPrefix+certificateExtension, previous.pathPrefix+keyExtension)
+		files = append(files, listKeyPairFiles(previous.pathPrefix, pair)...)
 	}
-	return paths, nil
+	return replaceFiles(files)
 }
 
 // RetireAuthorities ends the trust in all but the newest authority. It fails while a certificate depends on another.
@@ -78,30 +78,11 @@ func RetireAuthorities(layout Layout) ([]string, error) {
 		}
 	}
 	certificate, path := authority.EncodeCertificate(), layout.joinPath(authorityName+certificateExtension)
-	paths, err := updateGenesis(layout, func(document *genesis.Genesis) { document.CACertificate = string(certificate) })
+	files, err := buildGenesisFiles(layout, func(document *genesis.Genesis) { document.CACertificate = string(certificate) })
 	if err != nil {
 		return nil, err
 	}
-	return append(paths, path), filesystem.ReplaceFile(path, certificate, publicFileMode)
-}
-
-// updateGenesis edits the genesis file of layout, and copies it to every replica directory, including added ones.
-func updateGenesis(layout Layout, edit func(*genesis.Genesis)) ([]string, error) {
-	document, err := genesis.Load(layout.GenesisPath())
-	if err != nil {
-		return nil, err
-	}
-	if _, err := os.Stat(layout.joinPath(replicaFile)); err == nil {
-		return nil, fmt.Errorf("%s is one replica's directory; expected the cluster directory that bcr init wrote", layout)
-	}
-	edit(document)
-	paths := append(layout.listNodePaths(genesisFile), layout.GenesisPath())
-	for _, path := range paths {
-		if err := document.Save(path); err != nil {
-			return nil, err
-		}
-	}
-	return paths, nil
+	return replaceFiles(append(files, filesystem.File{Path: path, Content: certificate, Mode: publicFileMode}))
 }
 
 // listNodePaths is listPaths in the directory of each replica and gateway.
@@ -120,6 +101,15 @@ func (l Layout) listPaths(pattern string) (paths []string) {
 type issuedCertificate struct {
 	pathPrefix  string
 	certificate *x509.Certificate
+}
+
+// checkKeyFile fails if the path of the certificate's key holds anything else, which may be the only copy of another key.
+func (c issuedCertificate) checkKeyFile() error {
+	certificatePath, keyPath := c.pathPrefix+certificateExtension, c.pathPrefix+keyExtension
+	if _, err := tls.LoadX509KeyPair(certificatePath, keyPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is not the key of %s, and would be overwritten; rename one of them: %w", keyPath, certificatePath, err)
+	}
+	return nil
 }
 
 // loadIssuedCertificates returns the newest authority, and the certificates in layout and its replica directories that

@@ -82,3 +82,64 @@ func TestSignerRotationGivesTheVotersNewKeys(t *testing.T) {
 	require.False(t, originalKey.Equal(rotated.SignerKey))
 	require.Equal(t, genesis.Signers{2: crypto.PubkeyToAddress(rotated.SignerKey.PublicKey)}, rotated.Genesis.Signers)
 }
+
+// readFiles returns the content of each file in layout.
+func readFiles(t *testing.T, layout provision.Layout) map[string][]byte {
+	contents := map[string][]byte{}
+	require.NoError(t, filepath.WalkDir(string(layout), func(path string, entry os.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			contents[path], err = os.ReadFile(path)
+		}
+		return err
+	}))
+	return contents
+}
+
+func TestCertificateRotationRefusesToOverwriteAnotherKey(t *testing.T) {
+	layout := initializeLayout(t)
+	pathPrefix := filepath.Join(string(layout), "funded")
+	require.NoError(t, provision.IssueServerCertificate(layout, pathPrefix+"-tls", "source.test"))
+	require.NoError(t, os.Rename(pathPrefix+"-tls.crt", pathPrefix+".crt"))
+	expected := readFiles(t, layout)
+	_, err := provision.RotateCertificates(layout)
+	require.ErrorContains(t, err, "funded.key is not the key of")
+	require.Equal(t, expected, readFiles(t, layout))
+}
+
+func TestFailedRotationChangesNoFile(t *testing.T) {
+	for unwritableName, rotate := range map[string]func(provision.Layout) ([]string, error){
+		"operator.token":     provision.RotateOperatorToken,
+		"ca.crt":             provision.AddAuthority,
+		"replica-2/peer.key": provision.RotateCertificates,
+		"replica-2/signer.key": func(layout provision.Layout) ([]string, error) {
+			return provision.RotateSigners(layout, []uint64{1, 2})
+		},
+	} {
+		layout := initializeLayout(t)
+		path := filepath.Join(string(layout), unwritableName)
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.Symlink("unmounted/file", path))
+		expected := readFiles(t, layout)
+		_, err := rotate(layout)
+		require.ErrorIs(t, err, os.ErrNotExist)
+		require.Equal(t, expected, readFiles(t, layout))
+	}
+}
+
+func TestRotationKeepsTheUnfreezesOfEveryGenesisFile(t *testing.T) {
+	layout := initializeLayout(t)
+	replicaPath := filepath.Join(layout.ReplicaDirectory(2), "genesis.json")
+	expected, err := genesis.Load(replicaPath)
+	require.NoError(t, err)
+	unfreeze := genesis.Unfreeze{LastGoodHeight: 200, Attestors: expected.Attestors}
+	unfreeze.Attestors.Epoch++
+	expected.AddUnfreeze(unfreeze)
+	require.NoError(t, expected.Save(replicaPath))
+	_, err = provision.RotateSigners(layout, []uint64{1, 2})
+	require.NoError(t, err)
+	for _, path := range []string{replicaPath, layout.GenesisPath()} {
+		rotated, err := genesis.Load(path)
+		require.NoError(t, err)
+		require.Equal(t, expected.Unfreezes, rotated.Unfreezes)
+	}
+}

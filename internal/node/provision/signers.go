@@ -1,13 +1,14 @@
 package provision
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
 const signerKeyFile = "signer" + keyExtension
@@ -18,33 +19,36 @@ func (l Layout) getSignerKeyPath(replicaID uint64) string {
 
 // RotateSigners gives each voter a new certificate signing key, and makes those keys the signers of every genesis file.
 // It returns the paths that it wrote.
-func RotateSigners(layout Layout, voterIDs []uint64) (keyPaths []string, _ error) {
+func RotateSigners(layout Layout, voterIDs []uint64) ([]string, error) {
+	var keyFiles []filesystem.File
+	signers := genesis.Signers{}
 	for _, id := range voterIDs {
-		if _, err := readSettings(filepath.Join(layout.ReplicaDirectory(id), replicaFile)); err != nil {
+		_, settingsErr := readSettings(filepath.Join(layout.ReplicaDirectory(id), replicaFile))
+		key, keyErr := crypto.GenerateKey()
+		if err := cmp.Or(settingsErr, keyErr); err != nil {
 			return nil, fmt.Errorf("replica %d: %w", id, err)
 		}
-		keyPaths = append(keyPaths, layout.getSignerKeyPath(id))
+		signers[id] = crypto.PubkeyToAddress(key.PublicKey)
+		keyFiles = append(keyFiles, filesystem.File{Path: layout.getSignerKeyPath(id), Content: fmt.Appendf(nil, "%x\n", crypto.FromECDSA(key)), Mode: privateFileMode})
 	}
-	if _, err := genesis.Load(layout.GenesisPath()); err != nil {
+	genesisFiles, err := buildGenesisFiles(layout, func(document *genesis.Genesis) { document.Signers, document.SignerChanges = signers, nil })
+	if err != nil {
 		return nil, err
 	}
-	for _, path := range keyPaths {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-	}
-	_, genesisPaths, err := publishSigners(layout, voterIDs)
-	return append(keyPaths, genesisPaths...), err
+	return replaceFiles(append(keyFiles, genesisFiles...))
 }
 
-// publishSigners generates the missing signing keys of voterIDs, and names them all in every genesis file.
-func publishSigners(layout Layout, voterIDs []uint64) (signers genesis.Signers, genesisPaths []string, err error) {
+// publishSigners names the signing keys of voterIDs in every genesis file.
+func publishSigners(layout Layout, voterIDs []uint64) (signers genesis.Signers, err error) {
 	signers = genesis.Signers{}
 	for _, id := range voterIDs {
 		if signers[id], err = EnsureAccountKey(layout.getSignerKeyPath(id)); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	genesisPaths, err = updateGenesis(layout, func(document *genesis.Genesis) { document.Signers = signers })
-	return signers, genesisPaths, err
+	files, err := buildGenesisFiles(layout, func(document *genesis.Genesis) { document.Signers = signers })
+	if err != nil {
+		return nil, err
+	}
+	return signers, filesystem.ReplaceFiles(files...)
 }

@@ -1,0 +1,105 @@
+package node_test
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/node/gateway"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func TestRemovalIsRepeatableAndRecordsTheSigners(t *testing.T) {
+	t.Parallel()
+	cluster := startCertifyingCluster(t)
+	earlier := cluster.certifyWallet(pastPolicy)
+	cluster.runCommand("remove", 5)
+	cluster.RemoveReplica(5)
+	require.Contains(t, cluster.runCommand("remove", 5), "is not a member")
+	var err error
+	cluster.Genesis, err = genesis.Load(cluster.Layout.GenesisPath())
+	require.NoError(t, err)
+	require.Len(t, cluster.buildRequirements().SignerChanges, 1)
+	cluster.requireCertified(1, 4)
+	require.NoError(t, earlier.Verify(cluster.buildRequirements(), emptyHistory.wallet))
+}
+
+func TestAddingAVoterWithAnotherClientURLIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	changed := cluster.GetReplica(1).ToProto()
+	changed.ClientUrl += "/other"
+	_, err := cluster.admin.AddReplica(t.Context(), &bcrv1.AddReplicaRequest{Replica: changed})
+	require.ErrorContains(t, err, "which cannot change")
+}
+
+func TestGatewayStartsAfterEveryReplicaOfGenesisIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	added, err := cluster.AddReplica()
+	require.NoError(t, err)
+	cluster.runCommand("add", added.ID, "--peer-address", added.PeerAddress, "--client-url", added.ClientURL)
+	for _, initial := range cluster.Genesis.Replicas {
+		cluster.runCommand("remove", initial.ID, "--registry", added.ClientURL)
+		cluster.RemoveReplica(initial.ID)
+	}
+	url := "http://" + devnettest.FindFreeAddress(t)
+	require.NoError(t, provision.AddGateway(cluster.Layout, 1, url))
+	config := gateway.Config{DataDirectory: cluster.Layout.GatewayDirectory(1), RegistryURLs: []string{added.ClientURL}}
+	t.Cleanup(load.StartTask(t.Context(), func(ctx context.Context) { assert.NoError(t, gateway.Run(ctx, config)) }))
+	cluster.waitUntil(func() bool {
+		response, err := http.Get(url + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+}
+
+func TestRotationNeedsTheGenesisFileOfAnUnfreeze(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	freezeRegistry(t, cluster)
+	unfreezeRegistry(cluster, 2)
+	publishedPath := filepath.Join(t.TempDir(), "genesis.json")
+	require.NoError(t, os.Rename(cluster.Layout.GenesisPath(), publishedPath))
+	require.NoError(t, cluster.Genesis.Save(cluster.Layout.GenesisPath()))
+	rotateToken := func(arguments ...string) (string, error) {
+		arguments = append([]string{"rotate", "token", "--dir", string(cluster.Layout)}, arguments...)
+		output, err := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), arguments...).CombinedOutput()
+		return string(output), err
+	}
+	cluster.waitUntil(func() bool { // The command gives the registry only 5 s.
+		output, err := rotateToken()
+		return err != nil && strings.Contains(output, "lacks the unfreeze to attestor epoch 2")
+	})
+	output, err := rotateToken("--genesis", publishedPath)
+	require.NoError(t, err, output)
+	rotated, err := genesis.Load(cluster.Layout.GenesisPath())
+	require.NoError(t, err)
+	require.Len(t, rotated.Unfreezes, 1)
+}
+
+func TestKeepersLinkFailsWithoutASeriesOfTheDefaultPolicy(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	definition := claim.SeriesDefinition{Name: "other", Filter: testFilter, Bond: 2, WindowMs: minWindowMs, FirstHeight: new(getChain().Head() + 1)}
+	_, err := cluster.admin.AddSeries(t.Context(), &bcrv1.AddSeriesRequest{Definition: definition.ToProto()})
+	require.NoError(t, err)
+	cluster.waitUntil(func() bool {
+		response, _ := cluster.client.GetHealth(t.Context(), &bcrv1.GetHealthRequest{})
+		return slices.ContainsFunc(response.GetHealth().GetLinks(), func(link *bcrv1.Link) bool {
+			return link.GetState() == bcrv1.LinkState_LINK_STATE_FAILED && strings.Contains(link.GetDetail(), "lack terms of never-liquidated")
+		})
+	})
+}
