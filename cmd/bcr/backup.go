@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/node/backup"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -32,10 +33,14 @@ func newBackupCommand() *cobra.Command {
 				return err
 			}
 			defer registry.Close()
+			config, err := flags.getClientConfig()
+			if err != nil {
+				return err
+			}
 			var report *bcrv1.BackupReport
 			err = writeOutput(command, arguments[0], func(output io.Writer) (err error) {
 				report, err = backup.Download(command.Context(), registry, token, output, progress.NewLogger("backing up"))
-				return err
+				return cmp.Or(err, genesis.CheckRegistryID(config.RegistryID, report.GetRegistryId()))
 			})
 			if err != nil || arguments[0] == standardStreamPath {
 				return err
@@ -66,7 +71,7 @@ func newRestoreCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar((*string)(&config.Layout), "dir", "", "cluster `directory` from bcr init whose replicas have never run (required)")
+	flags.StringVar((*string)(&config.Layout), "dir", "", "cluster `directory` from bcr init --source whose replicas have never run (required)")
 	flags.Uint64Var(&config.Epoch, "epoch", 0, "new registry `epoch`, above every earlier one (default: the Unix time)")
 	flags.BoolVar(&config.Freeze, "freeze", false, "start frozen, so that bcr cluster unfreeze can replace lost or faulty attestors")
 	flags.BoolVar(&config.FirstReplicaOnly, "first-replica-only", false, "fill only the first replica's data directory, which you copy to the others")

@@ -79,6 +79,9 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 		return apierror.New(apierror.InvalidArgument,
 			"attestor epoch %d is not above the frozen epoch %d", attestors.Epoch, t.settings.attestors.Epoch)
 	}
+	if t.rulesVersion >= 4 {
+		revocation.Attestors = attestors.ToProto()
+	}
 	edited := t.editSettings()
 	edited.frozen, edited.attestors = false, attestors
 	edited.revocations = append(slices.Clip(edited.revocations), revocation)
@@ -114,3 +117,6 @@ func (r *reader) findLatestValidCheckpoint() (*ledger.Checkpoint, error) {
 	}
 	return nil, r.database.recordFailure(iterator.Error())
 }
+
+// ListRevocations returns the revocation of each unfreeze, oldest first. The caller must not modify them.
+func (v *View) ListRevocations() []*registrypb.Revocation { return v.settings.revocations }

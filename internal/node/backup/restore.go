@@ -52,6 +52,10 @@ func Restore(ctx context.Context, config RestoreConfig) (*bcrv1.BackupReport, er
 	if err != nil {
 		return nil, err
 	}
+	if config.Layout.HasHostFiles() {
+		return nil, fmt.Errorf("%s would install another registry than the backup's: restore into a directory from bcr init --source, "+
+			"and run bcr init hosts afterwards", config.Layout.HostsDirectory())
+	}
 	var directories []string
 	for _, replica := range cluster.Replicas {
 		directory := provision.GetDataDirectory(config.Layout.ReplicaDirectory(replica.ID))
@@ -65,11 +69,14 @@ func Restore(ctx context.Context, config RestoreConfig) (*bcrv1.BackupReport, er
 	}
 	job := restoration{RestoreConfig: config, cluster: cluster, fs: vfs.Default, directory: directories[0]}
 	if err = job.restoreFile(ctx, config.Path); err == nil {
+		err = writeManifest(directories[0])
+	}
+	if err == nil {
 		err = copyDirectory(ctx, directories[0], directories[1:], config.ReportProgress)
 	}
 	if err == nil {
 		// Until this write, a replica refuses to start on the state, which is of another registry than its genesis.
-		err = provision.ReplaceGenesis(config.Layout, job.document)
+		err = provision.RecordRestore(config.Layout, job.document, config.Epoch)
 	}
 	if err != nil {
 		for _, directory := range directories {
@@ -147,6 +154,9 @@ func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err 
 	}
 	defer view.Release()
 	r.report = BuildReport(view)
+	if err := addUnfreezes(r.document, view); err != nil {
+		return err
+	}
 	if err := r.restoreBodies(ctx, stream, view); err != nil {
 		return err
 	}
@@ -180,7 +190,7 @@ func (r *restoration) readGenesis(stream io.Reader) error {
 		return errors.New("backup is of this cluster directory, whose replicas could rejoin: create a new one with bcr init")
 	}
 	r.document.Replicas, r.document.CACertificate, r.document.OperatorTokenHash = r.cluster.Replicas, r.cluster.CACertificate, r.cluster.OperatorTokenHash
-	r.document.Signers = r.cluster.Signers
+	r.document.Signers, r.document.SignerChanges = r.cluster.Signers, nil
 	return nil
 }
 

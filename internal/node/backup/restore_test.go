@@ -179,3 +179,33 @@ func FuzzRestoreStream(f *testing.F) {
 		}
 	})
 }
+
+func TestRestoredGenesisHasEveryUnfreezeOfTheState(t *testing.T) {
+	_, document := initializeCluster(t)
+	state := registrytest.New(t, func(config *registry.Config) { config.Genesis.RegistryID = document.RegistryID })
+	var expected []genesis.Unfreeze
+	for epoch := uint64(2); epoch <= 3; epoch++ {
+		unfreeze := genesis.Unfreeze{LastGoodHeight: 100 * epoch, Attestors: document.Attestors}
+		unfreeze.Attestors.Epoch = epoch
+		require.NoError(t, state.Store.BeginEpoch(epoch, true))
+		state.MustApply(registry.EncodeUnfreeze(unfreeze.Attestors, unfreeze.LastGoodHeight))
+		expected = append(expected, unfreeze)
+	}
+	var stream bytes.Buffer
+	require.NoError(t, Write(t.Context(), &stream, document, state.View(), nil))
+	layout, _ := initializeCluster(t)
+	_, err := Restore(t.Context(), RestoreConfig{Path: writeFile(t, stream.Bytes()), Layout: layout, Epoch: 4})
+	require.NoError(t, err)
+	restored, err := genesis.Load(layout.GenesisPath())
+	require.NoError(t, err)
+	require.ElementsMatch(t, expected, restored.Unfreezes)
+}
+
+func TestRestoreRefusesADirectoryWithHostFiles(t *testing.T) {
+	stream, _ := buildStream(t)
+	layout, _ := initializeCluster(t)
+	require.NoError(t, os.Mkdir(layout.HostsDirectory(), 0o700))
+	require.NoError(t, os.WriteFile(layout.GetHostPaths(1).AttestorKey, nil, 0o600))
+	_, err := Restore(t.Context(), RestoreConfig{Path: writeFile(t, stream), Layout: layout, Epoch: 2})
+	require.ErrorContains(t, err, "would install another registry")
+}

@@ -1,5 +1,6 @@
 // Package audit checks a running registry through its API: it recomputes every balance and settlement from the
-// decision feed, checks each series against the feed and each body against its root, and compares the replicas' state hashes.
+// decision feed, checks each series against the feed and each body against its root, and compares the replicas' memberships
+// and state hashes.
 package audit
 
 import (
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/ledger"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
@@ -65,7 +67,7 @@ func Run(ctx context.Context, config Config) (*cliv1.AuditReport, error) {
 	}
 	defer registry.Close()
 	summary, err := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-	if err != nil {
+	if err := cmp.Or(err, genesis.CheckRegistryID(config.Client.RegistryID, summary.GetRegistryId())); err != nil {
 		return nil, err
 	}
 	a := &auditor{
@@ -93,6 +95,9 @@ func Run(ctx context.Context, config Config) (*cliv1.AuditReport, error) {
 
 // runChecks replays the feed to learn the accounts, reads their balances, and replays on to each read's index.
 func (a *auditor) runChecks(ctx context.Context) error {
+	if err := a.compareMemberships(ctx); err != nil {
+		return err
+	}
 	if a.config.OperatorToken != "" {
 		if err := a.compareStateHashes(ctx); err != nil {
 			return err

@@ -63,7 +63,7 @@ func (m *mockCluster) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*
 }
 
 func (m *mockCluster) GetReplicaStatus(context.Context, *bcrv1.GetReplicaStatusRequest) (*bcrv1.GetReplicaStatusResponse, error) {
-	return &bcrv1.GetReplicaStatusResponse{Voters: []*bcrv1.Replica{{Id: 1, ClientUrl: m.url}, {Id: 2, ClientUrl: m.url}}}, nil
+	return applyTamper(m, &bcrv1.GetReplicaStatusResponse{Ready: true, Voters: []*bcrv1.Replica{{Id: 1, ClientUrl: m.url}, {Id: 2, ClientUrl: m.url + "/"}}}, nil)
 }
 
 func (m *mockCluster) PinState(context.Context, *bcrv1.PinStateRequest) (*bcrv1.PinStateResponse, error) {
@@ -215,7 +215,29 @@ func TestOutageThatBeginsAtABodyIsNotAViolation(t *testing.T) {
 	require.ErrorContains(t, err, "read claim")
 }
 
+func TestOutageThatEndsAfterABodyIsNotAViolation(t *testing.T) {
+	var hasFailed atomic.Bool
+	config := startMock(t, func(message proto.Message) error {
+		if _, ok := message.(*bcrv1.GetBodyResponse); ok && !hasFailed.Swap(true) {
+			return apierror.New(apierror.Unavailable, "the replica is shutting down")
+		}
+		return nil
+	})
+	config.Client.RetryTimeout = time.Nanosecond
+	report, err := audit.Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, report.GetViolations())
+}
+
+func TestAnotherRegistryIsAnError(t *testing.T) {
+	config := startMock(t, func(proto.Message) error { return nil })
+	config.Client.RegistryID = common.MaxHash
+	_, err := audit.Run(t.Context(), config)
+	require.ErrorContains(t, err, "but the genesis file names")
+}
+
 func TestEachDefectIsReported(t *testing.T) {
+	var statusCount atomic.Uint64
 	var once sync.Once
 	for expected, tamper := range map[string]func(proto.Message) error{
 		"but the feed gives": editResponse(func(r *bcrv1.GetBalanceResponse) { r.Available++ }),
@@ -230,6 +252,7 @@ func TestEachDefectIsReported(t *testing.T) {
 		"is unreadable":         editResponse(func(r *bcrv1.GetBodyResponse) { r.Body = r.Body[:len(r.Body)-1] }),
 		"positions of claim":    editResponse(func(r *bcrv1.GetClaimResponse) { r.Positions = nil }),
 		"have different states": editResponse(func(r *bcrv1.GetStateHashResponse) { once.Do(func() { r.StateHash = "0x01" }) }),
+		"different memberships": editResponse(func(r *bcrv1.GetReplicaStatusResponse) { r.Voters[1].Id += statusCount.Add(1) }),
 		"it is not open": editResponse(func(r *bcrv1.StreamDecisionsResponse) {
 			r.Decisions[finalizationIndex].Kind = r.Decisions[refutationIndex].Kind
 		}),

@@ -28,10 +28,12 @@ func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision,
 		request := &bcrv1.GetClaimRequest{Consistency: requireIndex(decision), ClaimId: claimID, IncludePositions: true}
 		stored, readErr := a.registry.GetClaim(ctx, request)
 		err := readErr
-		if err == nil {
-			if err = check(ctx, decision, stored); apierror.IsRetryable(err) {
-				_, readErr = a.registry.GetClaim(ctx, request) // This distinguishes an outage from a lost body.
+		// The second attempt is for an outage that ended just after the first.
+		for attempt := 0; attempt < 2 && readErr == nil; attempt++ {
+			if err = check(ctx, decision, stored); !apierror.IsRetryable(err) {
+				break
 			}
+			_, readErr = a.registry.GetClaim(ctx, request) // This distinguishes an outage from a lost body.
 		}
 		if apierror.IsRetryable(readErr) {
 			return fmt.Errorf("read claim %s: %w", claimID, readErr)

@@ -203,8 +203,10 @@ type Revocation struct {
 	LastGoodHeight uint64                 `protobuf:"varint,2,opt,name=last_good_height,json=lastGoodHeight,proto3" json:"last_good_height,omitempty"`
 	// The number of heights up to last_good_height that no remaining checkpoint attested.
 	UnattestedCount uint64 `protobuf:"varint,3,opt,name=unattested_count,json=unattestedCount,proto3" json:"unattested_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The set that the unfreeze installed. Absent before rules version 4.
+	Attestors     *v1.AttestorSet `protobuf:"bytes,4,opt,name=attestors,proto3" json:"attestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revocation) Reset() {
@@ -256,6 +258,13 @@ func (x *Revocation) GetUnattestedCount() uint64 {
 		return x.UnattestedCount
 	}
 	return 0
+}
+
+func (x *Revocation) GetAttestors() *v1.AttestorSet {
+	if x != nil {
+		return x.Attestors
+	}
+	return nil
 }
 
 // Claim is the immutable record of a sealed claim.
@@ -1186,12 +1195,13 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\vpolicy_date\x18( \x01(\tR\n" +
 	"policyDate\x12%\n" +
 	"\x0eoperator_index\x182 \x01(\x04R\roperatorIndex\x12%\n" +
-	"\x0eoperator_nonce\x183 \x01(\x06R\roperatorNonce\"\x88\x01\n" +
+	"\x0eoperator_nonce\x183 \x01(\x06R\roperatorNonce\"\xbb\x01\n" +
 	"\n" +
 	"Revocation\x12%\n" +
 	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12(\n" +
 	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\x12)\n" +
-	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\"\xb8\x06\n" +
+	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\x121\n" +
+	"\tattestors\x18\x04 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\"\xb8\x06\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\fR\aaccount\x12%\n" +
@@ -1316,12 +1326,13 @@ var file_bcr_internal_registry_v1_records_proto_goTypes = []any{
 	(*v1.Limits)(nil),             // 14: bcr.v1.Limits
 	(*v1.SweepQuorum)(nil),        // 15: bcr.v1.SweepQuorum
 	(*v1.DesignatedAccounts)(nil), // 16: bcr.v1.DesignatedAccounts
-	(v1.ClaimStatus)(0),           // 17: bcr.v1.ClaimStatus
-	(*v1.EventProof)(nil),         // 18: bcr.v1.EventProof
-	(v1.Reason)(0),                // 19: bcr.v1.Reason
-	(*v1.Balance)(nil),            // 20: bcr.v1.Balance
-	(*v1.AppliedTransfer)(nil),    // 21: bcr.v1.AppliedTransfer
-	(*v1.Evidence)(nil),           // 22: bcr.v1.Evidence
+	(*v1.AttestorSet)(nil),        // 17: bcr.v1.AttestorSet
+	(v1.ClaimStatus)(0),           // 18: bcr.v1.ClaimStatus
+	(*v1.EventProof)(nil),         // 19: bcr.v1.EventProof
+	(v1.Reason)(0),                // 20: bcr.v1.Reason
+	(*v1.Balance)(nil),            // 21: bcr.v1.Balance
+	(*v1.AppliedTransfer)(nil),    // 22: bcr.v1.AppliedTransfer
+	(*v1.Evidence)(nil),           // 23: bcr.v1.Evidence
 }
 var file_bcr_internal_registry_v1_records_proto_depIdxs = []int32{
 	12, // 0: bcr.internal.registry.v1.Settings.source:type_name -> bcr.v1.SourceDescriptor
@@ -1330,20 +1341,21 @@ var file_bcr_internal_registry_v1_records_proto_depIdxs = []int32{
 	14, // 3: bcr.internal.registry.v1.Settings.limits:type_name -> bcr.v1.Limits
 	15, // 4: bcr.internal.registry.v1.Settings.sweep:type_name -> bcr.v1.SweepQuorum
 	16, // 5: bcr.internal.registry.v1.Settings.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
-	4,  // 6: bcr.internal.registry.v1.Series.runs:type_name -> bcr.internal.registry.v1.Run
-	4,  // 7: bcr.internal.registry.v1.Series.last_retired_run:type_name -> bcr.internal.registry.v1.Run
-	17, // 8: bcr.internal.registry.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
-	18, // 9: bcr.internal.registry.v1.Settlement.omission:type_name -> bcr.v1.EventProof
-	19, // 10: bcr.internal.registry.v1.Outcome.reason:type_name -> bcr.v1.Reason
-	20, // 11: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
-	21, // 12: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
-	22, // 13: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
-	11, // 14: bcr.internal.registry.v1.SignerChange.signers:type_name -> bcr.internal.registry.v1.SignerChange.SignersEntry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 6: bcr.internal.registry.v1.Revocation.attestors:type_name -> bcr.v1.AttestorSet
+	4,  // 7: bcr.internal.registry.v1.Series.runs:type_name -> bcr.internal.registry.v1.Run
+	4,  // 8: bcr.internal.registry.v1.Series.last_retired_run:type_name -> bcr.internal.registry.v1.Run
+	18, // 9: bcr.internal.registry.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
+	19, // 10: bcr.internal.registry.v1.Settlement.omission:type_name -> bcr.v1.EventProof
+	20, // 11: bcr.internal.registry.v1.Outcome.reason:type_name -> bcr.v1.Reason
+	21, // 12: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
+	22, // 13: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
+	23, // 14: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
+	11, // 15: bcr.internal.registry.v1.SignerChange.signers:type_name -> bcr.internal.registry.v1.SignerChange.SignersEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_records_proto_init() }

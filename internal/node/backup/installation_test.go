@@ -1,0 +1,75 @@
+package backup_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func TestRestoredReplicaServesOnlyTheRestoredData(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "registry.backup")
+	original := startCluster(t, newClusterConfig(t, 1))
+	original.populateRegistry()
+	original.runAsOperator(new(bcrv1.BackupReport), "backup", path)
+	config := original.initializeSuccessor()
+	config.Binary = devnettest.BuildBinary(t)
+	runCommand(t, new(bcrv1.BackupReport), "restore", "--dir", config.Directory, path)
+	oldData, restoredData := provision.GetDataDirectory(original.Layout.ReplicaDirectory(1)), filepath.Join(t.TempDir(), "data")
+	installedData := provision.GetDataDirectory(provision.Layout(config.Directory).ReplicaDirectory(1))
+	require.NoError(t, os.Rename(installedData, restoredData))
+	installData := func(directories ...string) {
+		require.NoError(t, os.RemoveAll(installedData))
+		for _, directory := range directories {
+			require.NoError(t, exec.CommandContext(t.Context(), "cp", "-R", directory+"/.", installedData).Run())
+		}
+	}
+	for _, test := range []struct {
+		directories []string
+		expected    string
+	}{
+		{[]string{oldData, restoredData}, "differs from what bcr restore wrote"},
+		{[]string{oldData}, "but bcr restore started epoch"},
+		{nil, "but bcr restore started epoch"},
+	} {
+		installData(test.directories...)
+		processes, err := devnet.Start(t.Context(), config)
+		if err == nil {
+			require.NoError(t, processes.Close())
+		}
+		require.ErrorContains(t, err, test.expected)
+	}
+	installData(restoredData)
+	var audited cliv1.AuditReport
+	startCluster(t, config).runAsOperator(&audited, "audit")
+	require.EqualValues(t, 3, audited.GetClaimCount())
+}
+
+func TestCommandsNoticeAnotherRegistry(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, newClusterConfig(t, 1)), t.TempDir()
+	other, genesisPath := *cluster.Genesis, filepath.Join(directory, "genesis.json")
+	other.RegistryID[0]++
+	require.NoError(t, other.Save(genesisPath))
+	for _, arguments := range [][]string{{"cluster", "status"}, {"audit"}, {"backup", filepath.Join(directory, "registry.backup")}} {
+		arguments = append(arguments, "--genesis", genesisPath, "--token-file", cluster.Layout.OperatorTokenPath())
+		// The status gives a replica only 2 s.
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			output, err := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), arguments...).CombinedOutput()
+			require.Error(collector, err)
+			require.Contains(collector, string(output), "but the genesis file names")
+		}, time.Minute, 50*time.Millisecond)
+	}
+	require.NoFileExists(t, filepath.Join(directory, "registry.backup"))
+}

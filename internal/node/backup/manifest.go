@@ -1,0 +1,82 @@
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+)
+
+// manifestFile lists the files of a restored data directory with their sizes, until its replica first starts.
+const manifestFile = "RESTORED"
+
+// listFileSizes returns the size of each file in the stores of dataDirectory, by its relative path.
+func listFileSizes(dataDirectory string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for _, store := range []string{provision.LogDirectory, provision.StateDirectory, provision.BodiesDirectory, provision.HeadersDirectory} {
+		err := fs.WalkDir(os.DirFS(dataDirectory), store, func(name string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			info, err := entry.Info()
+			if err == nil {
+				sizes[name] = info.Size()
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return sizes, nil
+}
+
+func writeManifest(dataDirectory string) error {
+	sizes, err := listFileSizes(dataDirectory)
+	if err != nil {
+		return err
+	}
+	content, err := json.Marshal(sizes)
+	if err != nil {
+		return err
+	}
+	return filesystem.ReplaceFile(filepath.Join(dataDirectory, manifestFile), content, 0o600)
+}
+
+// AcceptRestoredFiles must precede the opening of a replica's stores. At the first start after a restore, it fails unless
+// dataDirectory has exactly the restored files: the stores cannot tell them from those of an earlier cluster.
+func AcceptRestoredFiles(dataDirectory string) error {
+	path := filepath.Join(dataDirectory, manifestFile)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var expected map[string]int64
+	if err == nil {
+		err = json.Unmarshal(content, &expected)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	actual, err := listFileSizes(dataDirectory)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Concat(slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected))) {
+		actualSize, isPresent := actual[name]
+		if expectedSize, isExpected := expected[name]; isPresent != isExpected || actualSize != expectedSize {
+			return fmt.Errorf("%s differs from what bcr restore wrote, for example in %s: move that directory away, and copy the restored one again", dataDirectory, name)
+		}
+	}
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return filesystem.SyncDirectory(os.Open, dataDirectory)
+}
