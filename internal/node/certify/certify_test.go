@@ -33,6 +33,8 @@ type fixedReplica struct {
 	kind bcrv1.VerdictKind
 	// losesQuorum makes it refuse requests after its read.
 	losesQuorum bool
+	// headTimestamp, unless 0, makes the verdict unknown under a policy that requires a later one.
+	headTimestamp uint64
 }
 
 func (r fixedReplica) CancelOnRefusal(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -43,10 +45,13 @@ func (r fixedReplica) CancelOnRefusal(ctx context.Context) (context.Context, con
 	return ctx, cancel
 }
 
-func (r fixedReplica) ReadVerdicts(ctx context.Context, _ *verdict.Policy, wallets []common.Address, read func(*registry.View) error) ([]*bcrv1.Verdict, error) {
+func (r fixedReplica) ReadVerdicts(ctx context.Context, required *verdict.Policy, wallets []common.Address, read func(*registry.View) error) ([]*bcrv1.Verdict, error) {
 	if r.kind == cutOff {
 		<-ctx.Done()
 		return nil, context.DeadlineExceeded
+	}
+	if r.headTimestamp != 0 && r.headTimestamp < required.MinHeadTimestamp {
+		r.kind = bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN
 	}
 	return []*bcrv1.Verdict{{Wallet: wallets[0].Hex(), Kind: r.kind}}, read(r.view)
 }
@@ -95,7 +100,8 @@ func TestSignerRefusesTheFalseUnknownOfAProposerWithAWrongClock(t *testing.T) {
 	gate.WrapProcedure(verdictMethod, false, nil)
 	key, initial := crypto.ToECDSAUnsafe(crypto.Keccak256()), *state.Config.Genesis
 	initial.Signers = genesis.Signers{1: crypto.PubkeyToAddress(key.PublicKey)}
-	signer := New(Config{&initial, key, fixedReplica{view: state.View(), kind: clean}, transporttest.NewCluster(t, 1)[0], gate, newPolicyParser(state.View())})
+	replica := fixedReplica{view: state.View(), kind: clean, headTimestamp: uint64(time.Now().Add(45*time.Second - time.Hour).Unix())}
+	signer := New(Config{&initial, key, replica, transporttest.NewCluster(t, 1)[0], gate, newPolicyParser(state.View())})
 	checkProposal := func(kind bcrv1.VerdictKind, clockOffset time.Duration) error {
 		_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
 			_, err := signer.checkVerdicts(ctx, &certifypb.Proposal{
@@ -108,7 +114,7 @@ func TestSignerRefusesTheFalseUnknownOfAProposerWithAWrongClock(t *testing.T) {
 		return err
 	}
 	require.NoError(t, checkProposal(unknown, 0))
-	for _, clockOffset := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+	for _, clockOffset := range []time.Duration{-2 * time.Hour, 2 * time.Hour, 50 * time.Second} {
 		require.Equal(t, apierror.Unavailable, apierror.ReasonOf(checkProposal(unknown, clockOffset)))
 		require.NoError(t, checkProposal(clean, clockOffset))
 	}

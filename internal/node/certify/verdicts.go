@@ -2,6 +2,7 @@ package certify
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -99,9 +100,6 @@ func (c *Certifier) checkVerdicts(ctx context.Context, proposal *certifypb.Propo
 	if err != nil {
 		return common.Hash{}, err
 	}
-	// A proposer whose wall clock is wrong reads a false unknown verdict, which looks like an earlier one.
-	nowTimestamp := uint64(time.Now().Unix())
-	hasSameClock := max(nowTimestamp, proposal.GetNowTimestamp()) <= ledger.GetMaxTimestamp(min(nowTimestamp, proposal.GetNowTimestamp()))
 	wallets := make([]common.Address, len(proposed))
 	for i := range proposed {
 		wallets[i] = proposed[i].Wallet
@@ -110,15 +108,43 @@ func (c *Certifier) checkVerdicts(ctx context.Context, proposal *certifypb.Propo
 	if err != nil {
 		return common.Hash{}, err
 	}
+	if err := c.checkProposerClock(ctx, proposal, proposed, own); err != nil {
+		return common.Hash{}, err
+	}
 	return admission.RunOnWorker(ctx, func() (common.Hash, error) {
 		for i := range proposed {
-			if !isSupported(proposed[i], own[i]) || !hasSameClock && proposed[i].Kind != own[i].GetKind() {
+			if !isSupported(proposed[i], own[i]) {
 				return common.Hash{}, apierror.New(apierror.Unavailable, "the verdict on %s is %s through height %d here, not %s through height %d",
 					wallets[i], own[i].GetKind(), own[i].GetSweptHeight(), proposed[i].Kind, proposed[i].SweptHeight)
 			}
 		}
 		return current.setVerdicts(proposed, proposal.GetIsBook()), nil
 	})
+}
+
+// checkProposerClock returns an error if the proposer's wall clock may be why a proposed verdict has another kind than this
+// replica's own. A wrong clock gives a false unknown verdict, which looks like an earlier one.
+func (c *Certifier) checkProposerClock(ctx context.Context, proposal *certifypb.Proposal, proposed []certificate.Verdict, own []*bcrv1.Verdict) error {
+	var wallets []common.Address
+	var differing []*bcrv1.Verdict
+	for i := range proposed {
+		if proposed[i].Kind != own[i].GetKind() {
+			wallets, differing = append(wallets, proposed[i].Wallet), append(differing, own[i])
+		}
+	}
+	if len(wallets) == 0 {
+		return nil
+	}
+	ownTimestamp, proposedTimestamp := uint64(time.Now().Unix()), proposal.GetNowTimestamp()
+	if max(ownTimestamp, proposedTimestamp) <= ledger.GetMaxTimestamp(min(ownTimestamp, proposedTimestamp)) {
+		message := proto.CloneOf(proposal.GetPolicy())
+		message.NowTimestamp = proposedTimestamp
+		_, onProposerClock, err := c.readVerdicts(ctx, message, wallets)
+		if err != nil || slices.EqualFunc(onProposerClock, differing, func(first, second *bcrv1.Verdict) bool { return first.GetKind() == second.GetKind() }) {
+			return err
+		}
+	}
+	return apierror.New(apierror.Unavailable, "a verdict may depend on the clock, which is at %d here and at %d on the proposer", ownTimestamp, proposedTimestamp)
 }
 
 // isSupported reports whether own, which is read after proposed, is the same verdict or differs only by added coverage.
