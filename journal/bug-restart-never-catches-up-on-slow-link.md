@@ -8,6 +8,9 @@ Found by independent testers, which were models. Reproduction: `restart-never-ca
 
 **Fix.** The timeout doubles after each expiry, up to 64 s, and shrinks again with faster replies. The status says that the link is slow.
 
-**Test.** `TestRecoveryCatchesUpIfOneBatchTakesLong`.
+That alone failed the reproduction. After recovery, the leader repeated its first append of 1 MiB after every heartbeat response, and the
+copies filled the link. A repetition therefore carries no entries (`trimRepeatedProbe`).
 
-**Cost.** After several expiries, a source that has stopped is noticed later. A link must still carry one batch in 64 s. No attempt failed.
+**Tests.** `TestRecoveryCatchesUpIfOneBatchTakesLong` and `TestUnansweredAppendIsNotRepeatedWithItsEntries`.
+
+**Cost.** After several expiries, a source that has stopped is noticed later. A link must still carry one batch in 64 s.

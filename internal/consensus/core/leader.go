@@ -41,6 +41,8 @@ type leadership struct {
 // follower is what a leader knows of another replica, in addition to Raft's progress.
 type follower struct {
 	lastAppend sentAppend
+	// batchStartIndex is the first index of the last append that had entries.
+	batchStartIndex uint64
 	// acknowledgedAt is the time of its last MsgAppResp that was no rejection.
 	acknowledgedAt    time.Duration
 	applyBacklogBytes uint64

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // A batch costs several messages, and an append also an fsync on every replica, whatever its size. Each kind of
@@ -72,6 +73,19 @@ func (c *Core) suppressMessage(message *raftpb.Message) bool {
 	default:
 		return false
 	}
+}
+
+// trimRepeatedProbe removes the entries from a repeated append to a follower whose position is unknown. Raft sends one
+// after every heartbeat response, which would queue many copies of a batch on a slow link.
+func (c *Core) trimRepeatedProbe(message *raftpb.Message) {
+	if c.leadership == nil || len(message.GetEntries()) == 0 {
+		return
+	}
+	receiver, firstIndex := c.leadership.getFollower(message.GetTo()), message.GetIndex()+1
+	if receiver.batchStartIndex == firstIndex && c.node.Status().Progress[message.GetTo()].State == tracker.StateProbe {
+		message.Entries = nil
+	}
+	receiver.batchStartIndex = firstIndex
 }
 
 func (f *follower) suppressAppend(now time.Duration, message *raftpb.Message) bool {

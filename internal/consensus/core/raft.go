@@ -150,7 +150,7 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 		}
 		return
 	}
-	if c.suppressMessage(message) {
+	if c.trimRepeatedProbe(message); c.suppressMessage(message) {
 		return
 	}
 	lane := lanes.Raft

@@ -130,3 +130,28 @@ func TestRecoveryCatchesUpIfOneBatchTakesLong(t *testing.T) {
 	}
 	c.startHosts()
 }
+
+func TestUnansweredAppendIsNotRepeatedWithItsEntries(t *testing.T) {
+	c := startCluster(t, 3)
+	_, followers := c.getRoles()
+	target := followers[0]
+	c.partitionNetwork(target)
+	c.runFor(time.Second)
+	c.healNetwork()
+	copyCounts := map[uint64]int{} // by the index of the entry
+	c.intercept = func(sent envelope) bool {
+		message := decodeRaftMessage(t, sent)
+		if sent.to != target.id || message.GetType() != raftpb.MsgApp {
+			return false
+		}
+		for _, entry := range message.GetEntries() {
+			copyCounts[entry.GetIndex()]++
+			require.LessOrEqual(t, copyCounts[entry.GetIndex()], 2)
+		}
+		c.scheduleEvent(time.Second, func() { c.deliverEnvelope(sent) })
+		return true
+	}
+	c.runFor(1900 * time.Millisecond)
+	c.healNetwork()
+	c.waitUntilReady(target)
+}
