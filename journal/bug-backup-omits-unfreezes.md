@@ -8,10 +8,11 @@
 
 **Fix:** The restore derives `unfreezes` from the state. Under rules version 4 a revocation stores its attestors. For an older one whose set is
 unknown, the record names the next known set. A restore also loses later gateway revocations, but its new authority refuses those gateways.
+The replicas thus need no copy of the operator's genesis file, a step that could bring back a rotated token.
 
 **Tests:** `TestRestoredGenesisHasEveryUnfreezeOfTheState`.
 
-**Reproductions:** `backup-omits-unfreezes`.
+**Reproductions:** `backup-omits-unfreezes`, `unfreeze-reinstates-rotated-token`.
 
 **Cost:** The state's settings grow by one attestor set for each unfreeze.
 

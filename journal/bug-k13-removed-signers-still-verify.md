@@ -8,10 +8,10 @@
 
 **Fix:** `bcr init hosts` deletes those keys. `bcr cluster remove` records the new set and the time in the genesis file. The Go and TypeScript verifiers
 then refuse an earlier set's later blocks and other successors. A backdated forgery is identical to an honest earlier certificate, so it
-verifies until it expires. `remove` can be repeated, which also finishes its wait for bodies. `add` refuses another client URL for a voter.
+verifies until it expires. `remove` can be repeated, which also finishes its wait for bodies.
 
 **Tests:** `TestHostFilesKeepNoKeyOfARemovedReplica`, `TestRetiredSignersCertifyNoLaterBlockAndNameNoOtherSuccessor`,
-`TestRemovalIsRepeatableAndRecordsTheSigners`, `TestAddingAVoterWithAnotherClientURLIsRefused`, and `certificate.test.js`.
+`TestRemovalIsRepeatableAndRecordsTheSigners`, and `certificate.test.js`.
 
 **Reproductions:** `k13-removed-signers-still-verify`.
 

@@ -13,7 +13,7 @@ and reads a body a second time before it calls it unreadable, since an outage ma
 **Tests:** `TestRestoreRefusesADirectoryWithHostFiles`, `TestRestoredReplicaServesOnlyTheRestoredData`, `TestCommandsNoticeAnotherRegistry`,
 `TestEachDefectIsReported`, `TestOutageThatEndsAfterABodyIsNotAViolation`.
 
-**Reproductions:** `restore-leaves-host-files-of-empty-registry`.
+**Reproductions:** `restore-leaves-host-files-of-empty-registry`, `audit-reports-outage-as-unreadable-body`.
 
 **Cost:** One more read for each replica in the status. The audit waits twice for a lost body.
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
@@ -98,7 +99,11 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*cliv1.ClusterSt
 	}
 	status := &cliv1.ClusterStatus{Replicas: fetchReports(memberURLs)}
 	for i, member := range members {
-		status.Replicas[i].ReplicaId = member.GetId()
+		report := proto.CloneOf(status.GetReplicas()[i]) // Members with the same URL share a report.
+		if report.GetStatus() != nil && report.GetReplicaId() != member.GetId() {
+			report.Status, report.Error = nil, fmt.Sprintf("replica %d answers at this URL: correct it with bcr cluster add", report.GetReplicaId())
+		}
+		report.ReplicaId, status.Replicas[i] = member.GetId(), report
 	}
 	markRestartable(status.GetReplicas(), len(newest.GetStatus().GetVoters()))
 	for _, report := range configured {

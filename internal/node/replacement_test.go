@@ -37,13 +37,17 @@ func TestRemovalIsRepeatableAndRecordsTheSigners(t *testing.T) {
 	require.NoError(t, earlier.Verify(cluster.buildRequirements(), emptyHistory.wallet))
 }
 
-func TestAddingAVoterWithAnotherClientURLIsRefused(t *testing.T) {
+func TestWrongClientURLIsReportedAndCanBeCorrected(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	changed := cluster.GetReplica(1).ToProto()
-	changed.ClientUrl += "/other"
-	_, err := cluster.admin.AddReplica(t.Context(), &bcrv1.AddReplicaRequest{Replica: changed})
-	require.ErrorContains(t, err, "which cannot change")
+	last := cluster.GetReplica(5)
+	for _, url := range []string{cluster.GetReplica(4).ClientURL, last.ClientURL} {
+		cluster.runCommand("add", last.ID, "--peer-address", last.PeerAddress, "--client-url", url)
+		cluster.waitUntil(func() bool {
+			output, _ := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), "cluster", "status", "--genesis", cluster.Layout.GenesisPath()).Output()
+			return strings.Contains(string(output), url) && strings.Contains(string(output), "replica 4 answers at this URL") == (url != last.ClientURL)
+		})
+	}
 }
 
 func TestGatewayStartsAfterEveryReplicaOfGenesisIsReplaced(t *testing.T) {

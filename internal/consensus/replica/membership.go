@@ -40,10 +40,7 @@ func (r *Replica) AddMember(ctx context.Context, member Member) (commitIndex sta
 		case found && existing.PeerAddress != member.PeerAddress:
 			return nil, apierror.New(apierror.FailedPrecondition,
 				"replica %d is a member with peer address %s; remove it first", member.ID, existing.PeerAddress)
-		case found && !existing.Learner && existing.ClientURL != member.ClientURL:
-			return nil, apierror.New(apierror.FailedPrecondition,
-				"replica %d is a voter with client URL %s, which cannot change; replace the replica", member.ID, existing.ClientURL)
-		case found && !existing.Learner:
+		case found && !existing.Learner && existing.ClientURL == member.ClientURL:
 			return nil, nil
 		}
 		member.Learner = !found

@@ -45,9 +45,10 @@ type mockCluster struct {
 	bcrv1connect.UnimplementedAdminServiceHandler
 	view *registry.View
 	// pinIndex precedes the last decisions, as if they were committed during the audit.
-	pinIndex uint64
-	url      string
-	tamper   func(response proto.Message) error
+	pinIndex  uint64
+	replicaID uint64
+	url       string
+	tamper    func(response proto.Message) error
 }
 
 func applyTamper[Response proto.Message](cluster *mockCluster, response Response, err error) (Response, error) {
@@ -63,7 +64,7 @@ func (m *mockCluster) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*
 }
 
 func (m *mockCluster) GetReplicaStatus(context.Context, *bcrv1.GetReplicaStatusRequest) (*bcrv1.GetReplicaStatusResponse, error) {
-	return applyTamper(m, &bcrv1.GetReplicaStatusResponse{Ready: true, Voters: []*bcrv1.Replica{{Id: 1, ClientUrl: m.url}, {Id: 2, ClientUrl: m.url + "/"}}}, nil)
+	return applyTamper(m, &bcrv1.GetReplicaStatusResponse{ReplicaId: m.replicaID, Ready: true, Voters: []*bcrv1.Replica{{Id: 1, ClientUrl: m.url}, {Id: 2, ClientUrl: m.url + "/second"}}}, nil)
 }
 
 func (m *mockCluster) PinState(context.Context, *bcrv1.PinStateRequest) (*bcrv1.PinStateResponse, error) {
@@ -133,13 +134,18 @@ func startMock(t *testing.T, tamper func(proto.Message) error) audit.Config {
 	cluster.view = state.View()
 
 	mux := http.NewServeMux()
-	mux.Handle(bcrv1connect.NewRegistryServiceHandler(cluster))
-	mux.Handle(bcrv1connect.NewAdminServiceHandler(cluster))
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	cluster.url = "http://" + server.Listener.Addr().String()
+	for i, prefix := range []string{"", "/second"} {
+		replica, services := *cluster, http.NewServeMux()
+		replica.replicaID = uint64(i + 1)
+		services.Handle(bcrv1connect.NewRegistryServiceHandler(&replica))
+		services.Handle(bcrv1connect.NewAdminServiceHandler(&replica))
+		mux.Handle(prefix+"/", http.StripPrefix(prefix, services))
+	}
 	server.Start()
 	t.Cleanup(server.Close)
 	return audit.Config{Client: client.Config{ReplicaURLs: []string{server.URL}}, OperatorToken: "token"}
@@ -249,10 +255,11 @@ func TestEachDefectIsReported(t *testing.T) {
 			members, _ = new(ledger.Event).Decode(members)
 			r.Body = bodycodec.CompressMembers(members)
 		}),
-		"is unreadable":         editResponse(func(r *bcrv1.GetBodyResponse) { r.Body = r.Body[:len(r.Body)-1] }),
-		"positions of claim":    editResponse(func(r *bcrv1.GetClaimResponse) { r.Positions = nil }),
-		"have different states": editResponse(func(r *bcrv1.GetStateHashResponse) { once.Do(func() { r.StateHash = "0x01" }) }),
-		"different memberships": editResponse(func(r *bcrv1.GetReplicaStatusResponse) { r.Voters[1].Id += statusCount.Add(1) }),
+		"is unreadable":             editResponse(func(r *bcrv1.GetBodyResponse) { r.Body = r.Body[:len(r.Body)-1] }),
+		"positions of claim":        editResponse(func(r *bcrv1.GetClaimResponse) { r.Positions = nil }),
+		"have different states":     editResponse(func(r *bcrv1.GetStateHashResponse) { once.Do(func() { r.StateHash = "0x01" }) }),
+		"different memberships":     editResponse(func(r *bcrv1.GetReplicaStatusResponse) { r.Voters[1].Id += statusCount.Add(1) }),
+		"answers at its client URL": editResponse(func(r *bcrv1.GetReplicaStatusResponse) { r.ReplicaId = 1 }),
 		"it is not open": editResponse(func(r *bcrv1.StreamDecisionsResponse) {
 			r.Decisions[finalizationIndex].Kind = r.Decisions[refutationIndex].Kind
 		}),

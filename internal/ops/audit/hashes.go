@@ -31,7 +31,7 @@ func (a *auditor) compareStateHashes(ctx context.Context) error {
 		a.report.StateHashes = append(a.report.StateHashes, result)
 		requests.Go(func() {
 			var err error
-			if result.StateHash, err = a.fetchStateHash(ctx, replica.GetClientUrl(), pin.GetCommitIndex()); err != nil {
+			if result.StateHash, err = a.fetchStateHash(ctx, replica, pin.GetCommitIndex()); err != nil {
 				a.addViolation(pin.GetCommitIndex(), fmt.Errorf("replica %d gave no state hash: %w", replica.GetId(), err))
 			}
 		})
@@ -49,14 +49,21 @@ func (a *auditor) compareStateHashes(ctx context.Context) error {
 	return nil
 }
 
-func (a *auditor) fetchStateHash(ctx context.Context, replicaURL string, commitIndex uint64) (string, error) {
+func (a *auditor) fetchStateHash(ctx context.Context, member *bcrv1.Replica, commitIndex uint64) (string, error) {
 	config := a.config.Client
-	config.ReplicaURLs = []string{replicaURL}
+	config.ReplicaURLs = []string{member.GetClientUrl()}
 	replica, err := client.New(config)
 	if err != nil {
 		return "", err
 	}
 	defer replica.Close()
+	status, err := replica.GetReplicaStatus(ctx, &bcrv1.GetReplicaStatusRequest{})
+	if err != nil {
+		return "", err
+	}
+	if status.GetReplicaId() != member.GetId() {
+		return "", fmt.Errorf("replica %d answers at its client URL %s", status.GetReplicaId(), member.GetClientUrl())
+	}
 	response, err := replica.NewAdmin(a.config.OperatorToken).GetStateHash(ctx, &bcrv1.GetStateHashRequest{CommitIndex: commitIndex})
 	return response.GetStateHash(), err
 }
