@@ -2,18 +2,18 @@ package bodystore
 
 import (
 	"io/fs"
-	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
-func failReads(disk vfs.FS, paths ...string) vfs.FS {
+func failReads(disk vfs.FS, path string) vfs.FS {
 	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if (operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt) && slices.Contains(paths, operation.Path) {
+		if (operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt) && operation.Path == path {
 			return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
 		}
 		return nil
@@ -29,5 +29,17 @@ func TestBodiesOfUnreadableSegmentAreReplaceable(t *testing.T) {
 	store.openFiles(failReads(disk, store.getSegmentPath(1)))
 	store.requireError(0, ErrNotFound)
 	store.putRange(0, recordsPerSegment, 1)
+	store.requireRange(0, 25)
+}
+
+func TestUnreadableIndexIsRebuilt(t *testing.T) {
+	disk := vfs.NewMem()
+	store := openStore(t, disk)
+	store.putRange(0, 25, 1)
+	store.reopenFiles(disk) // The manifest gets a name that a rebuilt index does not use.
+	require.NoError(t, store.Close())
+	manifest, err := atomicfs.ReadMarker(disk, store.index.directory, "manifest")
+	require.NoError(t, err)
+	store.openFiles(failReads(disk, disk.PathJoin(store.index.directory, manifest)))
 	store.requireRange(0, 25)
 }

@@ -63,7 +63,7 @@ func (w *writer) runWriteLoop() {
 			w.store.index.startFlush()
 		case <-healthTicks:
 			if failure := w.store.index.checkHealth(); failure != nil {
-				err := w.recoverIndex(failstop.IsCorruption(failure))
+				err := w.recoverIndex(failstop.IsCorruption(failure) || failstop.IsUnreadable(w.store.config.FS, failure))
 				w.store.config.Logger.Warn("reopened the body index", "cause", failure, "error", err)
 			}
 		}
@@ -173,7 +173,7 @@ func (w *writer) recoverIndex(isCorrupt bool) error {
 	w.store.generation++
 	w.store.index.closeDatabase()
 	if !isCorrupt {
-		if err := w.openIndex(); err == nil || isDiskFailure(err) {
+		if err := w.openIndex(); err == nil || isDiskFailure(err) && !failstop.IsUnreadable(w.store.config.FS, err) {
 			return err
 		}
 	}
