@@ -164,24 +164,32 @@ func (f *indexFlags) openWriter(ctx context.Context) (*remote.Upstream, *index.W
 	return upstream, writer, err
 }
 
-// newUpstream trusts the attestors of the descriptor or genesis file, and after a rotation those of the registry.
+// newUpstream trusts the registry's current attestors, or those of the descriptor if no registry is named.
 func (f *indexFlags) newUpstream() (*remote.Upstream, error) {
 	sources, err := f.connection.newSource()
 	if err != nil {
 		return nil, err
 	}
 	descriptor, err := f.connection.loadDescriptor("--descriptor", f.descriptorPath)
-	getAttestors := func(ctx context.Context, epoch uint64) (ledger.AttestorSet, error) {
-		if epoch > descriptor.Attestors.Epoch {
-			current, err := f.connection.fetchDescriptor(ctx)
-			if err != nil {
-				return ledger.AttestorSet{}, fmt.Errorf("read the rotated attestor set: %w", err)
-			}
-			descriptor.Attestors = current.Attestors
-		}
-		return descriptor.Attestors, nil
+	if err != nil {
+		return nil, err
 	}
-	return &remote.Upstream{Sources: sources, Source: descriptor.Source, GetAttestors: getAttestors}, err
+	upstream := &remote.Upstream{Sources: sources, Source: descriptor.Source}
+	if f.connection.genesisPath == "" && len(f.connection.registryURLs) == 0 {
+		upstream.GetAttestors = func(_ context.Context, epoch uint64) (ledger.AttestorSet, error) {
+			if epoch > descriptor.Attestors.Epoch {
+				return ledger.AttestorSet{}, fmt.Errorf("only the registry has the attestors of epoch %d: set --genesis (BCR_GENESIS)", epoch)
+			}
+			return descriptor.Attestors, nil
+		}
+		return upstream, nil
+	}
+	registry, err := f.connection.newClient()
+	if err != nil {
+		return nil, err
+	}
+	upstream.GetAttestors = (&remote.RegistryAttestors{GetRegistry: registry.GetRegistry}).GetAttestors
+	return upstream, nil
 }
 
 func printIndexCoverage(command *cobra.Command, coverage index.Coverage) error {

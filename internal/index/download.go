@@ -27,6 +27,20 @@ type Peer interface {
 	CopySegment(ctx context.Context, info SegmentInfo, output io.Writer) error
 }
 
+// GetCoverageWithDigests is GetCoverage for a peer. An unreadable segment gets no digest.
+func (r *Reader) GetCoverageWithDigests() (Coverage, error) {
+	if err := r.refreshSegments(); err != nil {
+		return Coverage{}, err
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	coverage := r.describeSegments()
+	for i, opened := range r.segments {
+		coverage.Segments[i].Digest, _ = opened.GetDigest()
+	}
+	return coverage, nil
+}
+
 // OpenSegmentFile opens a segment of the directory for a peer to copy.
 func (r *Reader) OpenSegmentFile(name string) (*os.File, error) {
 	if err := checkSegmentName(name); err != nil {
@@ -47,8 +61,8 @@ func checkSegmentName(name string) error {
 	return nil
 }
 
-// Download makes directory a copy of the index of peer, and returns its coverage. It keeps intact segments that are
-// already there, so it resumes and updates a copy. It verifies checksums, but only Verify checks the content.
+// Download makes directory a copy of the index of peer, and returns its coverage. It keeps intact segments that have
+// the digests of the peer's, so it resumes and updates a copy. It verifies checksums, but only Verify checks the content.
 func Download(ctx context.Context, directory string, peer Peer, onProgress func(Progress)) (Coverage, error) {
 	lock, err := lockDirectory(directory, slog.Default())
 	if err != nil {
@@ -90,6 +104,10 @@ func (d *download) copySegments(ctx context.Context) error {
 	if err := checkFreeBytes(d.directory, d.progress.Total); err != nil {
 		return err
 	}
+	// The peer's blocks need not lead to the checkpoint of the local ones.
+	if err := removeFilesDurably(d.directory, checkpointName); err != nil {
+		return err
+	}
 	for _, info := range missing {
 		if err := d.copySegment(ctx, info); err != nil {
 			return err
@@ -128,7 +146,7 @@ func (d *download) compareDirectory() (missing []SegmentInfo, obsolete []string,
 		}
 		if i := slices.IndexFunc(missing, func(info SegmentInfo) bool { return info.Name == name }); i < 0 {
 			obsolete = append(obsolete, name)
-		} else if checkErr == nil {
+		} else if checkErr == nil && d.hasDigest(missing[i]) {
 			missing = slices.Delete(missing, i, i+1)
 		}
 	}
@@ -136,6 +154,17 @@ func (d *download) compareDirectory() (missing []SegmentInfo, obsolete []string,
 		return d.coverage.Segments, nil, err
 	}
 	return missing, obsolete, nil
+}
+
+// hasDigest reports whether the local segment of the name of info has its digest.
+func (d *download) hasDigest(info SegmentInfo) bool {
+	opened, err := segment.Open(d.directory, info.Name)
+	if err != nil {
+		return false
+	}
+	defer opened.Close()
+	digest, err := opened.ComputeDigest()
+	return err == nil && digest == info.Digest
 }
 
 func (d *download) copySegment(ctx context.Context, info SegmentInfo) error {

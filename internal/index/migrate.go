@@ -54,7 +54,7 @@ func migrateSegments(ctx context.Context, directory string, logger *slog.Logger)
 		logger.Info("migrating an index segment", "directory", directory, "name", name, "format_version", segment.FormatVersion)
 		input, err := segment.Open(directory, name)
 		if err == nil {
-			err = errors.Join(migrateSegment(ctx, directory, input), input.Close())
+			err = errors.Join(segment.CatchPageFaults(func() error { return migrateSegment(ctx, directory, input) }, input), input.Close())
 		}
 		if err != nil {
 			return fmt.Errorf("migrate index segment %s from format version 2: %w", name, err)

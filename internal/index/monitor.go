@@ -43,6 +43,11 @@ func (m *Monitor) ListHeights(ctx context.Context, scope claim.Scope, limit Limi
 	return blocks, err
 }
 
+// RecordFailure remembers a query that met corruption outside the index. repeatQuery runs it again.
+func (m *Monitor) RecordFailure(repeatQuery func(context.Context) error) {
+	m.failedQuery.Store(&repeatQuery)
+}
+
 // CheckIntact returns an error from the time that a query meets a corrupt page until that query succeeds.
 func (m *Monitor) CheckIntact(ctx context.Context) error {
 	query := m.failedQuery.Load()

@@ -82,7 +82,7 @@ func (r *Reader) refreshSegments() error {
 	for range maxListingAttempts {
 		names, _, err := listSegmentFiles(r.directory)
 		if err == nil {
-			segments, openErr := r.openSegments(names, epoch)
+			segments, openErr := r.openSegments(names)
 			err = r.replaceSegments(segments, epoch, errors.Join(epochErr, openErr))
 		}
 		if err != nil {
@@ -95,15 +95,21 @@ func (r *Reader) refreshSegments() error {
 	return nil
 }
 
-// openSegments reuses the open segments, unless they are corrupt or of another attestor epoch: their files may
-// have been rebuilt under the same names.
-func (r *Reader) openSegments(names []string, epoch uint64) (segments []*search.Target, openErr error) {
+// openSegments reuses the open segments, unless they are corrupt or their files have been replaced or rewritten. A
+// segment whose own file is damaged stays in use, so that its queries report corruption and not a gap.
+func (r *Reader) openSegments(names []string) (segments []*search.Target, openErr error) {
 	for _, name := range names {
-		isReusable := func(opened *search.Target) bool { return opened.Name == name && !opened.IsCorrupt.Load() }
-		if i := slices.IndexFunc(r.segments, isReusable); i >= 0 && epoch == r.attestorEpoch {
+		var isSameFile, isUnmodified bool
+		i := slices.IndexFunc(r.segments, func(opened *search.Target) bool { return opened.Name == name })
+		if i >= 0 {
+			isSameFile, isUnmodified = r.segments[i].CompareFile(r.directory)
+		}
+		if isUnmodified && !r.segments[i].IsCorrupt.Load() {
 			segments = append(segments, r.segments[i])
 		} else if opened, err := openMigratedSegment(r.directory, name); err == nil {
 			segments = append(segments, search.NewTarget(opened))
+		} else if isSameFile {
+			segments = append(segments, r.segments[i])
 		} else {
 			openErr = errors.Join(openErr, err)
 		}
@@ -132,9 +138,14 @@ func (r *Reader) GetCoverage(context.Context) (Coverage, error) {
 	return r.getMappedCoverage(), nil
 }
 
-func (r *Reader) getMappedCoverage() (coverage Coverage) {
+func (r *Reader) getMappedCoverage() Coverage {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
+	return r.describeSegments()
+}
+
+// describeSegments is getMappedCoverage for a caller that holds mutex.
+func (r *Reader) describeSegments() (coverage Coverage) {
 	coverage.AttestorEpoch = r.attestorEpoch
 	for _, opened := range r.segments {
 		coverage.SourceID, coverage.Shard = opened.Summary.SourceID, opened.Summary.Shard

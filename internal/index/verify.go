@@ -63,8 +63,10 @@ func verifySegment(ctx context.Context, directory string, original *segment.Segm
 		}
 	}
 	rebuilt := writer.segments[0]
-	if bytes.Equal(rebuilt.Data, original.Data) {
-		return nil
+	var isEqual bool
+	err = segment.CatchPageFaults(func() error { isEqual = bytes.Equal(rebuilt.Data, original.Data); return nil }, rebuilt.Segment, original)
+	if err != nil || isEqual {
+		return err
 	}
 	var detail string
 	if expectedCount := rebuilt.Summary.PostingCount; summary.PostingCount != expectedCount {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gofrs/flock"
 
@@ -58,6 +59,8 @@ type Writer struct {
 	config WriterConfig
 	tuning tuning
 	lock   *flock.Flock
+	// checkpoint is the content of checkpointName, or nil.
+	checkpoint atomic.Pointer[ledger.Checkpoint]
 
 	// appendMutex is held while heights are added. It guards builder and the tail.
 	appendMutex sync.Mutex
@@ -86,7 +89,8 @@ func OpenWriter(ctx context.Context, config WriterConfig) (*Writer, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	err = reader.openErr
+	checkpoint, err := loadCheckpoint(config.Directory)
+	err = cmp.Or(err, reader.openErr)
 	for _, opened := range reader.segments {
 		err = cmp.Or(err, opened.CheckIdentity(config.Source.ID, config.Shard))
 	}
@@ -98,6 +102,7 @@ func OpenWriter(ctx context.Context, config WriterConfig) (*Writer, error) {
 		Reader: reader, config: config, tuning: defaultTuning, lock: lock,
 		mergeRequests: make(chan struct{}, 1), stopMerges: cancel,
 	}
+	writer.checkpoint.Store(checkpoint)
 	writer.mergeLoop.Go(func() { writer.runMerges(ctx) })
 	return writer, nil
 }

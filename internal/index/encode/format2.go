@@ -35,7 +35,7 @@ func NewFormat2Merger(ctx context.Context, input *segment.Segment) (*Merger, err
 		movedRecords: make([][]owned[inputRecord], 1<<input.PartitionBits),
 	}
 	err := parallel.ForEach(ctx, len(format.movedRecords), func(partitionIndex int) error {
-		return format.scanPartition(&segment.Reader{Segment: input}, uint64(partitionIndex))
+		return segment.CatchPageFaults(func() error { return format.scanPartition(&segment.Reader{Segment: input}, uint64(partitionIndex)) }, input)
 	})
 	if err != nil {
 		return nil, err

@@ -71,7 +71,9 @@ func newFormatMerger(format inputFormat, inputs []*segment.Segment) (*Merger, er
 	if merged.keys, err = mergeKeys(format, inputs, merged.outputKeyIDs); err != nil {
 		return nil, err
 	}
-	assignKeyIDs(merged.keys)
+	if err := segment.CatchPageFaults(func() error { assignKeyIDs(merged.keys); return nil }, inputs...); err != nil {
+		return nil, err
+	}
 	keyIDs := make([]uint32, len(merged.keys))
 	for keyIndex, key := range merged.keys {
 		keyIDs[keyIndex] = key.KeyID
@@ -98,7 +100,9 @@ func (m *Merger) WriteSegment(ctx context.Context, output io.Writer, workerCount
 		workers.Wait()
 	}()
 	for range min(uint64(workerCount), partitionCount) {
-		workers.Go(func() { cancel(m.newWorker().runJobs(ctx, jobs)) })
+		workers.Go(func() {
+			cancel(segment.CatchPageFaults(func() error { return m.newWorker().runJobs(ctx, jobs) }, m.inputs...))
+		})
 	}
 	encoder := segmentEncoder{output: output}
 	var startedCount uint64
@@ -123,7 +127,7 @@ func (m *Merger) WriteSegment(ctx context.Context, output io.Writer, workerCount
 	if m.postingCount.Load() != m.Summary.PostingCount {
 		return m.newInputError("the posting counts of the records and of the footer differ")
 	}
-	err := encoder.finishSegment(m.keys, &m.Summary)
+	err := segment.CatchPageFaults(func() error { return encoder.finishSegment(m.keys, &m.Summary) }, m.inputs...)
 	for _, input := range m.inputs { // m.keys alias the key tables of the inputs.
 		err = cmp.Or(err, input.VerifyPagesFrom(input.KeysOffset))
 	}

@@ -8,6 +8,12 @@ import (
 
 // mergeKeys returns the union of the inputs' keys, and sets keyIDs[i] to the index in it of each key id of inputs[i].
 func mergeKeys(format inputFormat, inputs []*segment.Segment, keyIDs [][]uint32) (merged []segment.TableKey, err error) {
+	err = segment.CatchPageFaults(func() (err error) { merged, err = mergeKeyTables(format, inputs, keyIDs); return err }, inputs...)
+	return merged, err
+}
+
+// mergeKeyTables is mergeKeys without protection from page faults.
+func mergeKeyTables(format inputFormat, inputs []*segment.Segment, keyIDs [][]uint32) (merged []segment.TableKey, err error) {
 	if len(inputs) == 1 {
 		reader := segment.Reader{Segment: inputs[0]}
 		merged, keyIDs[0] = make([]segment.TableKey, reader.KeyCount), make([]uint32, reader.KeyCount)

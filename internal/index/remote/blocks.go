@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,10 @@ import (
 const (
 	checkpointTimeout = 10 * time.Second
 	sourceCallTimeout = time.Minute
+	// otherCheckpointsTimeout is how long FetchCheckpoint waits for the other sources once it has a checkpoint.
+	otherCheckpointsTimeout = time.Second
+	// minFetchedBytes is below the size at which an honest source ends a response.
+	minFetchedBytes = 1 << 20
 	// A retryable failure of a bulk call is retried bulkRetryCount times, for about 50 s in total.
 	bulkRetryCount = 10
 	minRetryDelay  = 50 * time.Millisecond
@@ -52,16 +57,36 @@ func NewAttestedBlocks(service bcrv1connect.SourceServiceClient, source ledger.S
 	return &AttestedBlocks{upstream: &Upstream{Sources: client.AsSourceSet(service), Source: source}, Checkpoint: checkpoint}
 }
 
-// FetchCheckpoint returns the blocks under a source's latest checkpoint, once the threshold has attested it.
+// FetchCheckpoint returns the blocks under the highest checkpoint of the sources that the threshold has attested.
 func (u *Upstream) FetchCheckpoint(ctx context.Context) (*AttestedBlocks, error) {
-	blocks, _, err := client.CallSources(ctx, u.Sources, 0, func(ctx context.Context, source client.Source) (*AttestedBlocks, error) {
-		signed, err := fetchUnverifiedCheckpoint(ctx, source)
-		if err != nil {
-			return nil, err
+	highest, first, err := client.CallSources(ctx, u.Sources, 0, u.fetchSourceCheckpoint)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, otherCheckpointsTimeout)
+	defer cancel()
+	others := slices.DeleteFunc(u.Sources.ListSources(), func(source client.Source) bool { return source.Name == first.Name && source.URL == first.URL })
+	results := make(chan *AttestedBlocks)
+	for _, source := range others {
+		go func() {
+			blocks, _ := u.fetchSourceCheckpoint(ctx, source) // One working source suffices.
+			results <- blocks
+		}()
+	}
+	for range others {
+		if blocks := <-results; blocks != nil && blocks.Checkpoint.Height > highest.Checkpoint.Height {
+			highest = blocks
 		}
-		return u.verifyCheckpoint(ctx, signed)
-	})
-	return blocks, err
+	}
+	return highest, nil
+}
+
+func (u *Upstream) fetchSourceCheckpoint(ctx context.Context, source client.Source) (*AttestedBlocks, error) {
+	signed, err := fetchUnverifiedCheckpoint(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	return u.verifyCheckpoint(ctx, signed)
 }
 
 func fetchUnverifiedCheckpoint(ctx context.Context, source client.Source) (ledger.SignedCheckpoint, error) {
@@ -124,13 +149,22 @@ func (b *AttestedBlocks) ScanBlocks(ctx context.Context, from, through uint64, v
 	return nil
 }
 
-// fetchBlocks returns at least one packed, unverified block from the height from.
-func fetchBlocks(ctx context.Context, source client.Source, from, through uint64) ([][]byte, error) {
-	response, err := source.GetBlocks(ctx, &bcrv1.GetBlocksRequest{FromHeight: from, ThroughHeight: through})
-	if count := uint64(len(response.GetBlocks())); err == nil && (count == 0 || count > through-from+1) {
-		err = fmt.Errorf("the source sent %d blocks for heights %d to %d", count, from, through)
+// fetchBlocks returns packed, unverified blocks from the height from: all of them, or at least minFetchedBytes. So a
+// source that sends few blocks at a time exceeds the hedge delay as a slow one does.
+func fetchBlocks(ctx context.Context, source client.Source, from, through uint64) (blocks [][]byte, _ error) {
+	for size := 0; from <= through && size < minFetchedBytes; {
+		response, err := source.GetBlocks(ctx, &bcrv1.GetBlocksRequest{FromHeight: from, ThroughHeight: through})
+		if err != nil {
+			return nil, err
+		}
+		if count := uint64(len(response.GetBlocks())); count == 0 || count > through-from+1 {
+			return nil, fmt.Errorf("the source sent %d blocks for heights %d to %d", count, from, through)
+		}
+		for _, packed := range response.GetBlocks() {
+			blocks, from, size = append(blocks, packed), from+1, size+len(packed)
+		}
 	}
-	return response.GetBlocks(), err
+	return blocks, nil
 }
 
 func (b *AttestedBlocks) fetchHeaders(ctx context.Context, source client.Source, from, through uint64) ([]ledger.Header, error) {
@@ -150,7 +184,7 @@ func (b *AttestedBlocks) fetchHeaders(ctx context.Context, source client.Source,
 
 // BuildIndex indexes the blocks that writer lacks. If they are most of the source, it first checks the free disk.
 func (b *AttestedBlocks) BuildIndex(ctx context.Context, writer *index.Writer, onProgress func(index.Progress)) error {
-	if err := b.bindAttestorEpoch(ctx, writer); err != nil {
+	if err := b.bindCheckpoint(ctx, writer); err != nil {
 		return err
 	}
 	if writer.NextHeight() <= (b.upstream.Source.FirstHeight+b.Checkpoint.Height)/2 {
@@ -160,19 +194,6 @@ func (b *AttestedBlocks) BuildIndex(ctx context.Context, writer *index.Writer, o
 		}
 	}
 	return writer.ExtendIndex(ctx, b.Checkpoint.Height, b.ScanBlocks, onProgress)
-}
-
-// bindAttestorEpoch gives an empty index the checkpoint's epoch. An index with blocks keeps its epoch, because nothing
-// shows that a later checkpoint is of the same chain.
-func (b *AttestedBlocks) bindAttestorEpoch(ctx context.Context, writer *index.Writer) error {
-	coverage, err := writer.GetCoverage(ctx)
-	if err != nil {
-		return err
-	}
-	if len(coverage.Segments) == 0 {
-		return writer.SetAttestorEpoch(b.Checkpoint.AttestorEpoch)
-	}
-	return index.CheckAttestorEpoch(coverage.AttestorEpoch, b.Checkpoint.AttestorEpoch)
 }
 
 // estimateEventCount extrapolates the number of events under the checkpoint from evenly spaced blocks.

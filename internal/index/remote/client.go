@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
@@ -124,6 +125,7 @@ func (c *Client) GetCoverage(ctx context.Context) (index.Coverage, error) {
 			Name:        segment.GetName(),
 			Size:        segment.GetSize(),
 			EventCount:  segment.GetEventCount(),
+			Digest:      common.HexToHash(segment.GetDigest()), // A missing or malformed digest matches no segment.
 		})
 	}
 	coverage.AttestorEpoch = response.GetAttestorEpoch()

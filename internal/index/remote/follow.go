@@ -33,7 +33,7 @@ type Follower struct {
 	Logger     *slog.Logger
 	OnProgress func(index.Progress)
 
-	// mutex guards the changes of Writer, and attestedHeight, which is that of the highest verified checkpoint.
+	// mutex guards the changes of Writer, and attestedHeight, which is that of the highest verified checkpoint of the latest epoch.
 	mutex          sync.Mutex
 	attestedHeight uint64
 	// currentAt is the last time at which a source answered and the index covered attestedHeight.
@@ -74,12 +74,17 @@ func (f *Follower) catchUp(ctx context.Context, source client.Source) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if signed.Height >= f.Writer.NextHeight() {
+	// The attestors of a later epoch may reject blocks that the index already has.
+	bound := f.Writer.GetCheckpoint()
+	isLaterEpoch := bound != nil && signed.AttestorEpoch > bound.AttestorEpoch
+	if signed.Height >= f.Writer.NextHeight() || isLaterEpoch {
 		blocks, err := f.Upstream.verifyCheckpoint(ctx, signed)
 		if err != nil {
 			return err
 		}
-		f.attestedHeight = max(f.attestedHeight, signed.Height)
+		if isLaterEpoch || signed.Height > f.attestedHeight {
+			f.attestedHeight = signed.Height
+		}
 		if err := blocks.BuildIndex(ctx, f.Writer, f.OnProgress); err != nil {
 			return err
 		}

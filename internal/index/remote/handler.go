@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
@@ -81,8 +82,8 @@ func (h *handler) ListHeights(ctx context.Context, request *bcrv1.ListHeightsReq
 	return response, nil
 }
 
-func (h *handler) GetCoverage(ctx context.Context, _ *bcrv1.GetCoverageRequest) (*bcrv1.GetCoverageResponse, error) {
-	coverage, err := h.reader.GetCoverage(ctx)
+func (h *handler) GetCoverage(context.Context, *bcrv1.GetCoverageRequest) (*bcrv1.GetCoverageResponse, error) {
+	coverage, err := h.reader.GetCoverageWithDigests()
 	if err != nil {
 		return nil, err
 	}
@@ -95,13 +96,16 @@ func CoverageToProto(coverage index.Coverage) *bcrv1.GetCoverageResponse {
 		SourceId: coverage.SourceID.Hex(), ShardIndex: coverage.Shard.Index, ShardCount: coverage.Shard.Count,
 		AttestorEpoch: coverage.AttestorEpoch,
 	}
-	for _, info := range coverage.Segments {
+	for i, info := range coverage.Segments {
 		response.Segments = append(response.Segments, &bcrv1.IndexSegment{
 			Name:       info.Name,
 			Heights:    &bcrv1.HeightRange{FromHeight: info.From, ThroughHeight: info.Through},
 			Size:       info.Size,
 			EventCount: info.EventCount,
 		})
+		if info.Digest != (common.Hash{}) {
+			response.Segments[i].Digest = info.Digest.Hex()
+		}
 	}
 	return response
 }

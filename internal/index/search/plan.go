@@ -92,14 +92,17 @@ func (t *Target) getPlan(filter *claim.Filter) (*queryPlan, error) {
 	search := TakeSearcher(0)
 	defer search.Release()
 	search.beginSegment(t.Segment)
-	keyIDs, keyIDsByOwner := search.findKeyIDs(filter)
-	if err := search.VerifyReadPages(); err != nil {
+	var keyIDs []uint64
+	var keyIDsByOwner map[common.Address][]uint64
+	if err := search.readSegment(t.Segment, func() { keyIDs, keyIDsByOwner = search.findKeyIDs(filter) }); err != nil {
 		return nil, err
 	}
 	plan := newQueryPlan(keyIDs)
 	for owner, ownerKeyIDs := range keyIDsByOwner {
-		plan.selections = append(plan.selections, search.selectInRecord(t.Segment, owner, newQueryPlan(ownerKeyIDs))...)
-		if err := search.VerifyReadPages(); err != nil {
+		err := search.readSegment(t.Segment, func() {
+			plan.selections = append(plan.selections, search.selectInRecord(t.Segment, owner, newQueryPlan(ownerKeyIDs))...)
+		})
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -32,12 +32,15 @@ type Target struct {
 	*segment.Segment
 	planCache      *cache.Cache[common.Hash, *queryPlan]
 	getOwnerFilter func() ownerFilter
+	// GetDigest is ComputeDigest, computed once.
+	GetDigest func() (common.Hash, error)
 }
 
 // NewTarget returns a target with empty caches.
 func NewTarget(opened *segment.Segment) *Target {
 	target := &Target{Segment: opened, planCache: cache.New[common.Hash, *queryPlan](planCacheBytes)}
 	target.getOwnerFilter = sync.OnceValue(target.buildOwnerFilter)
+	target.GetDigest = sync.OnceValues(opened.ComputeDigest)
 	return target
 }
 
@@ -95,18 +98,20 @@ func ComputeStageLength(scopes []claim.Scope) (length int) {
 func (s *Searcher) AddCounts(scopes []claim.Scope, results []CountResult, segments ...*Target) {
 	s.prepareQueries(scopes)
 	for _, target := range segments {
-		s.selectPostings(target, scopes, results)
-		s.findBounds()
-		s.prefetchTags()
-		for i := range s.selections {
-			results[s.selections[i].queryIndex].Count += s.countSelection(&s.selections[i])
-		}
-		if s.VerifyReadPages() == nil {
+		err := s.readSegment(target.Segment, func() {
+			s.selectPostings(target, scopes, results)
+			s.findBounds()
+			s.prefetchTags()
+			for i := range s.selections {
+				results[s.selections[i].queryIndex].Count += s.countSelection(&s.selections[i])
+			}
+		})
+		if err == nil {
 			continue
 		}
 		for i := range scopes {
 			if results[i].Err == nil && target.overlapsScope(&scopes[i]) {
-				results[i] = CountResult{Err: s.Err}
+				results[i] = CountResult{Err: err}
 			}
 		}
 	}
@@ -116,12 +121,23 @@ func (s *Searcher) AddCounts(scopes []claim.Scope, results []CountResult, segmen
 func (s *Searcher) AppendHeights(heights []uint64, target *Target, scope *claim.Scope, maxLength int) ([]uint64, error) {
 	scopes := []claim.Scope{*scope}
 	s.prepareQueries(scopes)
-	s.selectPostings(target, scopes, make([]CountResult, 1))
-	s.findBounds()
-	for _, selected := range s.selections {
-		heights = s.appendSelectedHeights(heights, selected, maxLength)
+	err := s.readSegment(target.Segment, func() {
+		s.selectPostings(target, scopes, make([]CountResult, 1))
+		s.findBounds()
+		for _, selected := range s.selections {
+			heights = s.appendSelectedHeights(heights, selected, maxLength)
+		}
+	})
+	return heights, err
+}
+
+// readSegment calls search, and verifies the pages of target that it has read.
+func (s *Searcher) readSegment(target *segment.Segment, search func()) error {
+	err := segment.CatchPageFaults(func() error { search(); return s.VerifyReadPages() }, target)
+	if err != nil { // A page fault interrupts a search, which leaves unfinished work in its batches.
+		s.candidates, s.ranks, s.prefetches = candidateBatch{}, rankBatch{}, prefetchQueue{}
 	}
-	return heights, s.VerifyReadPages()
+	return err
 }
 
 func (s *Searcher) prepareQueries(scopes []claim.Scope) {

@@ -26,6 +26,8 @@ type Info struct {
 	Name       string
 	Size       uint64
 	EventCount uint64
+	// Digest is the result of Segment.ComputeDigest, or zero if it is unknown.
+	Digest common.Hash
 }
 
 var segmentNamePattern = regexp.MustCompile(`^(\d{15})-(\d{15})\.(?:segment|tail)$`)

@@ -122,11 +122,13 @@ func (s *Segment) verifyPage(page uint64) error {
 }
 
 // VerifyPagesFrom verifies the data from a byte offset on.
-func (s *Segment) VerifyPagesFrom(offset uint64) (err error) {
-	for page := offset / PageSize; page < CountPages(s.DataSize) && err == nil; page++ {
-		err = s.verifyPage(page)
-	}
-	return err
+func (s *Segment) VerifyPagesFrom(offset uint64) error {
+	return CatchPageFaults(func() (err error) {
+		for page := offset / PageSize; page < CountPages(s.DataSize) && err == nil; page++ {
+			err = s.verifyPage(page)
+		}
+		return err
+	}, s)
 }
 
 // VerifyChecksums verifies every page of the data.

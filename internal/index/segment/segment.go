@@ -66,6 +66,8 @@ type Segment struct {
 	Name     string
 	Data     BitString
 	isMapped bool
+	// fileInfo describes the file when it was mapped.
+	fileInfo os.FileInfo
 
 	HeightCount   uint64
 	KeyWidth      uint64
@@ -100,18 +102,23 @@ func Open(directory, name string) (*Segment, error) {
 
 // Map maps a segment file and checks that it has the heights of name. The mapping outlives file.
 func Map(file *os.File, name string) (*Segment, error) {
+	fileInfo, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
 	mapping, err := mmap.Map(file, mmap.RDONLY, 0)
 	if err != nil {
 		return nil, fmt.Errorf("map index segment %s: %w", name, err)
 	}
-	opened, err := Decode(name, mapping)
+	var opened *Segment
+	err = CatchPageFaults(func() (err error) { opened, err = Decode(name, mapping); return err }, &Segment{Name: name, Data: BitString(mapping)})
 	if heights, _ := ParseName(name); err == nil && heights != opened.Summary.HeightRange {
 		err = opened.markCorrupt("it has " + opened.Summary.String())
 	}
 	if err != nil {
 		return nil, errors.Join(err, mapping.Unmap())
 	}
-	opened.isMapped = true
+	opened.isMapped, opened.fileInfo = true, fileInfo
 	opened.AdviseMemory(mappingAdvice)
 	return opened, nil
 }
@@ -176,7 +183,7 @@ func (s *Segment) AdviseMemory(advice int) {
 
 // GetInfo describes the segment's file.
 func (s *Segment) GetInfo() Info {
-	return Info{s.Summary.HeightRange, s.Name, uint64(len(s.Data)), s.Summary.EventCount}
+	return Info{HeightRange: s.Summary.HeightRange, Name: s.Name, Size: uint64(len(s.Data)), EventCount: s.Summary.EventCount}
 }
 
 func (s *Segment) markCorrupt(cause string) error {
