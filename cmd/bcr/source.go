@@ -199,14 +199,15 @@ func (f *sourceServeFlags) serveSource(command *cobra.Command, dataDirectory str
 	if err != nil {
 		return err
 	}
-	opened, err := f.chain.openSource(command.Context(), source.Config{DataDirectory: dataDirectory, RemoteSigners: signers, Logger: slog.Default()})
+	hasRegistry := f.connection.genesisPath != "" || len(f.connection.registryURLs) > 0
+	opened, err := f.chain.openSource(command.Context(), source.Config{DataDirectory: dataDirectory, RemoteSigners: signers, HasRegistry: hasRegistry, Logger: slog.Default()})
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
 
 	group, ctx := errgroup.WithContext(command.Context())
-	if f.connection.genesisPath != "" || len(f.connection.registryURLs) > 0 {
+	if hasRegistry {
 		registry, err := f.newRelayClient()
 		if err != nil {
 			return err

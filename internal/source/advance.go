@@ -15,7 +15,7 @@ import (
 )
 
 // CheckFreeDisk fails if dataDirectory has too little free disk to build a chain of this size. A
-// directory whose first build has reached its signature needs none.
+// directory whose first build has reached its signature has passed the check already.
 func CheckFreeDisk(dataDirectory string, blockCount, eventCount uint64, shard index.Shard) error {
 	if _, err := os.Stat(filepath.Join(dataDirectory, signedStateFile)); err == nil {
 		return nil
@@ -28,11 +28,15 @@ func CheckFreeDisk(dataDirectory string, blockCount, eventCount uint64, shard in
 
 // Build brings the headers, the index, the group tables and the checkpoint up to the chain's head. After an interruption it
 // resumes from what is durable. The phases that onProgress sees are "headers", those of the index, and "groups". If the
-// threshold of attestors is out of reach, it leaves the checkpoint to Run.
+// threshold of attestors is out of reach, it leaves the checkpoint and the index to Run.
 func (s *Source) Build(ctx context.Context, onProgress func(index.Progress)) (err error) {
+	var attestErr error
 	for isBehind := true; isBehind; {
 		if isBehind, err = s.addBlocks(ctx, onProgress); err != nil {
 			return err
+		}
+		if attestErr = s.publishCheckpoint(ctx, onProgress); attestErr != nil && apierror.ReasonOf(attestErr) != apierror.TooFewAttestors {
+			return attestErr
 		}
 		for hasBacklog := true; hasBacklog; {
 			if hasBacklog, err = s.extendGroups(ctx, onProgress); err != nil {
@@ -40,11 +44,10 @@ func (s *Source) Build(ctx context.Context, onProgress func(index.Progress)) (er
 			}
 		}
 	}
-	if err = s.publishCheckpoint(ctx); apierror.ReasonOf(err) == apierror.TooFewAttestors {
-		s.logger.Warn("the head is not attested", "error", err)
-		return nil
+	if attestErr != nil {
+		s.logger.Warn("the head is not attested, and so not indexed", "error", attestErr)
 	}
-	return err
+	return nil
 }
 
 // Run follows the chain until ctx ends. GetStallReason reports a failure, which Run retries. onProgress
@@ -59,7 +62,7 @@ func (s *Source) Run(ctx context.Context, pollInterval time.Duration, onProgress
 			isBehind, err := s.addBlocks(ctx, onProgress)
 			return isBehind, cmp.Or(err, s.checkHeadReadable())
 		})
-		err = cmp.Or(err, s.publishCheckpoint(ctx))
+		err = cmp.Or(err, s.publishCheckpoint(ctx, onProgress))
 		hasBacklog, groupsErr := s.extendGroups(ctx, onProgress)
 		return isBehind || hasBacklog, cmp.Or(err, groupsErr)
 	})
@@ -78,7 +81,7 @@ func (s *Source) extendGroups(ctx context.Context, onProgress func(index.Progres
 	return progress.Done < progress.Total, nil
 }
 
-// addBlocks stores the headers of, and indexes, the blocks of one Chain.Sync, also those that precede a failure.
+// addBlocks stores the headers of the blocks of one Chain.Sync, also those that precede a failure.
 func (s *Source) addBlocks(ctx context.Context, onProgress func(index.Progress)) (isBehind bool, err error) {
 	nextHeight, isBehind, syncErr := s.Chain.Sync(ctx)
 	if err := s.resolveChainID(); err != nil {
@@ -90,17 +93,7 @@ func (s *Source) addBlocks(ctx context.Context, onProgress func(index.Progress))
 			onProgress(index.Progress{Phase: "headers", Done: reachedHeight - firstHeight, Total: nextHeight - firstHeight})
 		}
 	})
-	if err == nil {
-		err = s.extendIndex(ctx, onProgress)
-	}
 	return isBehind, cmp.Or(err, syncErr)
-}
-
-func (s *Source) extendIndex(ctx context.Context, onProgress func(index.Progress)) error {
-	if nextHeight := s.Headers.NextHeight(); s.Index.NextHeight() < nextHeight {
-		return s.Index.ExtendIndex(ctx, nextHeight-1, s.scanBlocks, onProgress)
-	}
-	return nil
 }
 
 // scanBlocks is an index.ScanFunc that checks each block against its header.
@@ -133,23 +126,27 @@ func readMatchingBlock(chain Chain, header ledger.Header, block *ledger.Block) e
 	return nil
 }
 
-// publishCheckpoint attests the highest indexed height that the attestors have reached.
-func (s *Source) publishCheckpoint(ctx context.Context) error {
-	nextHeight := min(s.Headers.NextHeight(), s.Index.NextHeight())
+// publishCheckpoint attests and indexes the highest height of the header log that the attestors have reached.
+func (s *Source) publishCheckpoint(ctx context.Context, onProgress func(index.Progress)) error {
+	if err := s.extendIndex(ctx, onProgress); err != nil {
+		return err
+	}
+	nextHeight := s.Headers.NextHeight()
+	if s.awaitsAttestors.Load() {
+		nextHeight = s.Index.NextHeight()
+	}
 	if nextHeight == s.Headers.Source().FirstHeight || s.hasCheckpoint(s.GetAttestors().Epoch, nextHeight-1) {
 		return nil
 	}
 	signed, err := s.Attest(ctx, nextHeight-1)
 	if err != nil {
-		return err
+		return cmp.Or(s.discardRejectedIndex(ctx), err)
 	}
 	if s.hasCheckpoint(signed.AttestorEpoch, signed.Height) {
 		return apierror.New(apierror.TooFewAttestors, "the threshold of attestors has not reached height %d", signed.Height+1)
 	}
-	if signed.Height+1 == s.Index.NextHeight() {
-		if err := s.Index.SetAttestorEpoch(signed.AttestorEpoch); err != nil {
-			return err
-		}
+	if err := s.indexAttestedBlocks(ctx, signed.Checkpoint, onProgress); err != nil {
+		return err
 	}
 	s.checkpoint.Store(&signed)
 	select {

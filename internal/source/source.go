@@ -41,6 +41,9 @@ type Config struct {
 	OpenChain func(source ledger.Source, nextHeight uint64) (Chain, error)
 	// RemoteSigners sign in addition to the keys in the data directory.
 	RemoteSigners []attestor.Signer
+	// HasRegistry means that SetAttestors will be called. The descriptor's attestors may then be retired, so until that
+	// call they attest no further block for an index that already has some.
+	HasRegistry bool
 	// Shard is the part of the index that the source keeps. The zero value is all of it.
 	Shard  index.Shard
 	Logger *slog.Logger
@@ -49,8 +52,8 @@ type Config struct {
 // Source is an open data directory. One goroutine calls Build or Run; the other methods and the exported
 // fields are safe for concurrent use.
 //
-// A block enters the header log, then the index, and is attested last. So whatever a checkpoint covers can
-// be counted and proven. Groups only makes proofs faster, and may lag.
+// A block enters the header log, is attested, and then enters the index. Its checkpoint is published last. So the index
+// has only attested blocks, and whatever a checkpoint covers can be counted and proven. Groups only makes proofs faster, and may lag.
 type Source struct {
 	signingDirectory
 	Chain  Chain
@@ -65,6 +68,8 @@ type Source struct {
 
 	collector attestor.Collector
 	attestors atomic.Pointer[ledger.AttestorSet]
+	// awaitsAttestors is set while Config.HasRegistry withholds attestations.
+	awaitsAttestors atomic.Bool
 	// designated holds the []common.Address of SetDesignated.
 	designated atomic.Value
 	// checkpoint is the latest attested checkpoint, or nil.
@@ -125,6 +130,10 @@ func (s *Source) openComponents(ctx context.Context, config Config) error {
 		return err
 	}
 	s.closers = append(s.closers, s.Index)
+	if err := s.discardIndexOfOtherHeaders(ctx); err != nil {
+		return err
+	}
+	s.awaitsAttestors.Store(config.HasRegistry && s.Index.NextHeight() > descriptor.Source.FirstHeight)
 	if s.Groups, err = groups.Open(filepath.Join(config.DataDirectory, groupsDirectory), s.Chain, s.Headers, config.Logger); err != nil {
 		return err
 	}
@@ -137,7 +146,10 @@ func (s *Source) GetAttestors() ledger.AttestorSet { return *s.attestors.Load() 
 
 // SetAttestors replaces the attestor set until the source is closed. The set is a registry's state, which
 // the data directory does not store.
-func (s *Source) SetAttestors(set ledger.AttestorSet) { s.attestors.Store(&set) }
+func (s *Source) SetAttestors(set ledger.AttestorSet) {
+	s.attestors.Store(&set)
+	s.awaitsAttestors.Store(false)
+}
 
 // GetCheckpoint returns the latest attested checkpoint, or nil. The caller must not modify it.
 func (s *Source) GetCheckpoint() *ledger.SignedCheckpoint { return s.checkpoint.Load() }

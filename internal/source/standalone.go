@@ -60,17 +60,21 @@ func OpenAttestor(dataDirectory string, source ledger.Source, keys []ed25519.Pri
 // Signer returns the signer of the headers that Run computes.
 func (a *StandaloneAttestor) Signer() *attestor.Attestor { return a.signer }
 
-// CheckReady returns an error while the attestor is stalled, makes no progress or has no header to sign.
+// CheckReady returns an error while the attestor is stalled, makes no progress or can sign no header.
 func (a *StandaloneAttestor) CheckReady() error {
 	if reason := a.GetStallReason(); reason != "" {
 		return errors.New(reason)
 	}
-	return cmp.Or(a.Headers.CheckCovered(a.Headers.Source().FirstHeight), a.checkProgress())
+	return cmp.Or(a.Headers.CheckCovered(a.Headers.Source().FirstHeight), a.signer.CheckSigned(), a.checkProgress())
 }
 
 // Run follows the chain with extendLog until ctx ends.
 func (a *StandaloneAttestor) Run(ctx context.Context, extendLog ExtendFunc, pollInterval time.Duration) {
 	a.pollChain(ctx, pollInterval, func() (bool, error) {
-		return a.readHead(func() (bool, error) { return extendLog(ctx, a.Headers) })
+		isBehind, err := a.readHead(func() (bool, error) { return extendLog(ctx, a.Headers) })
+		if err == nil && !isBehind {
+			err = a.signer.CheckSigned()
+		}
+		return isBehind, err
 	})
 }

@@ -82,22 +82,37 @@ func (a *Attestor) prepareCheckpoint(attestorEpoch, height uint64) (ledger.Check
 func (a *Attestor) recordSigning(checkpoint ledger.Checkpoint) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if signed := a.highestSigned; signed != nil {
-		reproduced, err := a.log.BuildCheckpoint(signed.AttestorEpoch, signed.Height)
-		if err != nil {
-			return fmt.Errorf("reproduce the signed checkpoint at height %d: %w", signed.Height, err)
-		}
-		if reproduced != *signed {
-			return apierror.New(apierror.CheckpointMismatch,
-				"the header log conflicts with the checkpoint signed at height %d, so this attestor signs nothing", signed.Height)
-		}
-		if checkpoint.Height <= signed.Height {
-			return nil
-		}
+	if err := a.reproduceSigned(); err != nil || a.highestSigned != nil && checkpoint.Height <= a.highestSigned.Height {
+		return err
 	}
 	if err := statefile.Save(a.statePath, checkpoint); err != nil {
 		return err
 	}
 	a.highestSigned = &checkpoint
+	return nil
+}
+
+// CheckSigned returns an error while the attestor signs nothing, because its log does not reproduce the highest signed
+// checkpoint.
+func (a *Attestor) CheckSigned() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.reproduceSigned()
+}
+
+// reproduceSigned is CheckSigned for a caller that holds mutex.
+func (a *Attestor) reproduceSigned() error {
+	signed := a.highestSigned
+	if signed == nil {
+		return nil
+	}
+	reproduced, err := a.log.BuildCheckpoint(signed.AttestorEpoch, signed.Height)
+	if err != nil {
+		return fmt.Errorf("reproduce the signed checkpoint at height %d: %w", signed.Height, err)
+	}
+	if reproduced != *signed {
+		return apierror.New(apierror.CheckpointMismatch,
+			"the header log conflicts with the checkpoint signed at height %d, so this attestor signs nothing", signed.Height)
+	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -49,11 +50,13 @@ func (r signResult) isBehind(height uint64) bool { return r.err == nil && r.sign
 // collectAt asks every signer for the checkpoint at height, and returns as soon as the threshold has signed.
 // Otherwise agreedHeights has the highest height that each attestor signed in agreement with the log.
 func (c Collector) collectAt(ctx context.Context, set ledger.AttestorSet, height uint64) (_ ledger.SignedCheckpoint, agreedHeights []uint64, _ error) {
+	var pollers sync.WaitGroup
+	defer pollers.Wait() // A local signer must not write to a data directory that has been closed.
 	ctx, cancel := context.WithTimeout(ctx, signTimeout)
 	defer cancel()
 	results := make(chan signResult)
 	for _, signer := range c.Signers {
-		go pollSigner(ctx, signer, set.Epoch, height, results)
+		pollers.Go(func() { pollSigner(ctx, signer, set.Epoch, height, results) })
 	}
 	var attestations []ledger.Attestation
 	var failures []error

@@ -90,6 +90,9 @@ func TestLiquidationOnGethIsProvenOnceFinalized(t *testing.T) {
 	checkpoint, err := built.Headers.BuildCheckpoint(1, built.Headers.NextHeight()-1)
 	require.NoError(t, err)
 	require.EqualValues(t, finalizedHeight, checkpoint.Height)
+	require.Zero(t, built.Index.NextHeight())
+	require.NoError(t, built.Index.SetCheckpoint(checkpoint)) // In place of an attestation.
+	require.NoError(t, built.Build(t.Context(), sourcetest.IgnoreProgress))
 
 	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
 	require.NoError(t, err)

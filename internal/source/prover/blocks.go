@@ -4,9 +4,11 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wuyan-lending/bcr/internal/base/cache"
+	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/merkle"
 )
@@ -27,7 +29,7 @@ type blockCache struct {
 	loads    singleflight.Group
 }
 
-func (c *blockCache) loadBlock(reader ledger.BlockReader, height uint64) (*hashedBlock, error) {
+func (c *blockCache) loadBlock(reader ledger.BlockReader, headers *headerlog.Log, height uint64) (*hashedBlock, error) {
 	c.creation.Do(func() { c.blocks = cache.New[uint64, *hashedBlock](maxCachedEvents) })
 	loaded, err, _ := c.loads.Do(strconv.FormatUint(height, 10), func() (any, error) {
 		if cached, isCached := c.blocks.Get(height); isCached {
@@ -37,6 +39,9 @@ func (c *blockCache) loadBlock(reader ledger.BlockReader, height uint64) (*hashe
 		err := reader.ReadBlock(height, &block.Block)
 		if err == nil {
 			block.BuildTree(&block.tree)
+			err = headers.CheckEventsRoots([]uint64{height}, []common.Hash{block.tree.Root()})
+		}
+		if err == nil {
 			c.blocks.Add(height, block, 1+len(block.Events))
 		}
 		return block, err

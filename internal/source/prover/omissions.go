@@ -41,7 +41,7 @@ func (p *Prover) ProveEvents(scope claim.Scope, checkpointHeight uint64, exclude
 	if err := p.checkProvable(&scope, checkpointHeight); err != nil {
 		return nil, err
 	}
-	block, err := p.hashedBlocks.loadBlock(p.Blocks, scope.FromHeight)
+	block, err := p.hashedBlocks.loadBlock(p.Blocks, p.Headers, scope.FromHeight)
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ func (p *Prover) listLogIndexes(wholeBlock claim.Scope) ([]uint32, error) {
 	if err := p.checkProvable(&wholeBlock, wholeBlock.ThroughHeight); err != nil {
 		return nil, err
 	}
-	block, err := p.hashedBlocks.loadBlock(p.Blocks, wholeBlock.FromHeight)
+	block, err := p.hashedBlocks.loadBlock(p.Blocks, p.Headers, wholeBlock.FromHeight)
 	if err != nil {
 		return nil, err
 	}

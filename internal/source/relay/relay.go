@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,6 +34,9 @@ type Registry interface {
 
 // Run relays until ctx ends. It keeps no state, so any number of sources may relay to one registry.
 func Run(ctx context.Context, origin *source.Source, registry Registry, logger *slog.Logger) {
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	reporter.Go(func() { reportConflicts(ctx, origin, registry, logger) })
 	warnings := rate.Sometimes{Interval: warningInterval}
 	for {
 		if err := relayCheckpoint(ctx, origin, registry); err != nil && ctx.Err() == nil {

@@ -19,13 +19,12 @@ import (
 const blocksResponseBytes = 2 << 20
 
 func (s *service) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
-	// The header log, unlike the checkpoint, does not depend on attestors being reachable after a restart.
 	log := s.source.Headers
 	statement, err := s.parseDraft(request)
 	if err := cmp.Or(err, log.CheckCovered(log.Source().FirstHeight)); err != nil {
 		return nil, err
 	}
-	if err := statement.CheckSealable(log.Source(), log.NextHeight()-1); err != nil {
+	if err := cmp.Or(statement.CheckSealable(log.Source(), log.NextHeight()-1), s.source.CheckAttested(statement.ThroughHeight)); err != nil {
 		return nil, err
 	}
 	provenMembers, err := s.getBulkProver(ctx).CompleteClaim(ctx, &statement, request.GetCompressMembers())
@@ -79,7 +78,8 @@ func (s *service) GetHeaders(ctx context.Context, request *bcrv1.GetHeadersReque
 }
 
 func (s *service) GetBlocks(ctx context.Context, request *bcrv1.GetBlocksRequest) (*bcrv1.GetBlocksResponse, error) {
-	if err := s.source.Headers.CheckRange(request.GetFromHeight(), request.GetThroughHeight()); err != nil {
+	rangeErr := s.source.Headers.CheckRange(request.GetFromHeight(), request.GetThroughHeight())
+	if err := cmp.Or(rangeErr, s.source.CheckAttested(request.GetThroughHeight())); err != nil {
 		return nil, err
 	}
 	response := &bcrv1.GetBlocksResponse{}

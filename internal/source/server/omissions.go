@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/wuyan-lending/bcr/claim"
@@ -9,7 +10,7 @@ import (
 )
 
 func (s *service) ProveEvents(_ context.Context, request *bcrv1.ProveEventsRequest) (*bcrv1.ProveEventsResponse, error) {
-	scope, err := claim.ScopeFromProto(request.GetScope())
+	scope, err := s.parseAttestedScope(request.GetScope(), request.GetCheckpointHeight())
 	if err != nil {
 		return nil, err
 	}
@@ -18,12 +19,21 @@ func (s *service) ProveEvents(_ context.Context, request *bcrv1.ProveEventsReque
 }
 
 func (s *service) FindOmissions(ctx context.Context, request *bcrv1.FindOmissionsRequest) (*bcrv1.FindOmissionsResponse, error) {
-	scope, err := claim.ScopeFromProto(request.GetScope())
+	scope, err := s.parseAttestedScope(request.GetScope(), request.GetCheckpointHeight())
 	if err != nil {
 		return nil, err
 	}
 	proofs, err := s.prover.FindOmissions(ctx, scope, request.GetCheckpointHeight(), request.GetPositions())
 	return &bcrv1.FindOmissionsResponse{Proofs: convertProofs(proofs)}, err
+}
+
+// parseAttestedScope refuses a scope with unattested blocks, because the caller cannot verify an empty answer.
+func (s *service) parseAttestedScope(message *bcrv1.Scope, checkpointHeight uint64) (claim.Scope, error) {
+	scope, err := claim.ScopeFromProto(message)
+	if err != nil {
+		return scope, err
+	}
+	return scope, cmp.Or(scope.CheckAttested(s.source.Headers.Source(), checkpointHeight), s.source.CheckAttested(scope.ThroughHeight))
 }
 
 func convertProofs(proofs []ledger.EventProof) []*bcrv1.EventProof {

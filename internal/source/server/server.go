@@ -50,7 +50,7 @@ func (s *service) newHandler(metrics *prometheus.Registry) http.Handler {
 	config := admission.Config{IsDesignated: s.source.IsDesignated, Audience: s.source.Headers.Source().ID, SeparatesHosts: true}
 	mux.Handle(remote.NewHandler(s.source.Index.Reader, s.monitor, config))
 	config.Metrics, config.CountRefusal = metrics, func(className, _ string, _ error) { refusals.WithLabelValues(className).Inc() }
-	mux.Handle(admission.NewGate(config).WrapService(bcrv1connect.NewSourceServiceHandler(s, httpserver.WithDefaults())))
+	mux.Handle(admission.NewGate(config).WrapService(bcrv1connect.NewSourceServiceHandler(monitoredService{s}, httpserver.WithDefaults())))
 	return mux
 }
 

@@ -1,0 +1,41 @@
+package attestor
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// FindConflict returns a checkpoint of another chain that the threshold of set signs at the height of checkpoint, or
+// nil. It does not depend on the log, which may be of either chain.
+func (c Collector) FindConflict(ctx context.Context, set ledger.AttestorSet, checkpoint ledger.Checkpoint) *ledger.SignedCheckpoint {
+	ctx, cancel := context.WithTimeout(ctx, signTimeout)
+	defer cancel()
+	checkpoint.AttestorEpoch = set.Epoch
+	results := make(chan signResult, len(c.Signers))
+	for _, signer := range c.Signers {
+		go func() {
+			signed, err := signer.SignCheckpoint(ctx, set.Epoch, checkpoint.Height)
+			results <- signResult{signed, err}
+		}()
+	}
+	attestations := make(map[ledger.Checkpoint][]ledger.Attestation)
+	for range c.Signers {
+		result := <-results
+		other := result.signed.Checkpoint
+		if result.err != nil || other.Height != checkpoint.Height || other == checkpoint {
+			continue
+		}
+		for _, attestation := range result.signed.Attestations {
+			hasSameKey := func(counted ledger.Attestation) bool { return counted.PublicKey.Equal(attestation.PublicKey) }
+			if set.VerifyAttestation(other, attestation) == nil && !slices.ContainsFunc(attestations[other], hasSameKey) {
+				attestations[other] = append(attestations[other], attestation)
+			}
+		}
+		if conflicting := (ledger.SignedCheckpoint{Checkpoint: other, Attestations: attestations[other]}); set.VerifyCheckpoint(checkpoint.SourceID, conflicting) == nil {
+			return &conflicting
+		}
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const conflictCheckInterval = 2 * time.Second
+
+// reportConflicts calls reportConflict until ctx ends. It has a goroutine of its own, because it waits for silent attestors.
+func reportConflicts(ctx context.Context, origin *source.Source, registry Registry, logger *slog.Logger) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for wait.Sleep(ctx, conflictCheckInterval) == nil {
+		if err := reportConflict(ctx, origin, registry); err != nil && ctx.Err() == nil {
+			warnings.Do(func() { logger.Warn("conflict check failed", "error", err) })
+		}
+	}
+}
+
+// reportConflict freezes the registry if its attestors sign another chain than the committed one. The source's own
+// checkpoints cannot show that while it has the committed chain itself.
+func reportConflict(ctx context.Context, origin *source.Source, registry Registry) error {
+	state, err := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	if err != nil || state.GetFrozen() || state.GetCheckpoint() == nil {
+		return err
+	}
+	committed, err := ledger.CheckpointFromProto(state.GetCheckpoint())
+	if err := cmp.Or(err, origin.Headers.Source().CheckID(committed.SourceID)); err != nil {
+		return err
+	}
+	if conflicting := origin.FindConflict(ctx, committed); conflicting != nil {
+		_, err = registry.SubmitCheckpoint(ctx, &bcrv1.SubmitCheckpointRequest{Checkpoint: conflicting.ToProto()})
+	}
+	return err
+}

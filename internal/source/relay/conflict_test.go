@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/source"
+	"github.com/wuyan-lending/bcr/internal/source/attestor"
+	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+func TestSourceOfTheCommittedChainReportsAThresholdOfAttestorsOnAnotherChain(t *testing.T) {
+	chain, fork := sourcetest.NewChain(3), sourcetest.NewChain(2)
+	fork.AddBlock(ledger.Event{})
+	fork.AddBlock()
+	for _, forkedCount := range []int{chain.Attestors.Threshold - 1, chain.Attestors.Threshold} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(time.Unix(int64(fork.Header(fork.Head()).Timestamp), 0))) // The fake clock starts before the blocks.
+			directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+			descriptor, err := source.Init(directory, source.InitOptions{ExternalKeys: chain.Attestors.PublicKeys})
+			require.NoError(t, err)
+			newSigner := func(signed sourcetest.Chain, keyCount int) attestor.Signer {
+				opened, err := source.OpenAttestor(t.TempDir(), descriptor.Source, chain.Keys[:keyCount], logger)
+				require.NoError(t, err)
+				t.Cleanup(func() { require.NoError(t, opened.Close()) })
+				require.NoError(t, opened.Headers.ExtendLog(t.Context(), signed, signed.Head()+1, func() {}))
+				return opened.Signer()
+			}
+			origin, err := source.Open(t.Context(), source.Config{
+				DataDirectory: directory, Logger: logger, OpenChain: func(ledger.Source, uint64) (source.Chain, error) { return chain, nil },
+				RemoteSigners: []attestor.Signer{newSigner(chain, len(chain.Keys)), newSigner(fork, forkedCount), newSigner(fork, 1)},
+			})
+			require.NoError(t, err)
+			defer origin.Close()
+			require.NoError(t, origin.Build(t.Context(), sourcetest.IgnoreProgress))
+
+			registry := newRegistry(origin)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			Run(ctx, origin, registry, logger)
+			if forkedCount < chain.Attestors.Threshold {
+				require.Empty(t, registry.submissions)
+				return
+			}
+			submitted := registry.requireSubmission(t)
+			require.Equal(t, origin.GetCheckpoint().Height, submitted.Height)
+			require.NotEqual(t, origin.GetCheckpoint().HeadersRoot, submitted.HeadersRoot)
+		})
+	}
+}
