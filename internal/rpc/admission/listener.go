@@ -14,12 +14,12 @@ import (
 // may be a designated account's, which shows only in its first request.
 type listener struct {
 	net.Listener
-	connections resource
+	connections, headerMemory resource
 }
 
 // NewListener bounds the connections of socket and, unless config is nil, serves TLS with a bounded rate of handshakes.
 func NewListener(socket net.Listener, config *tls.Config) net.Listener {
-	bounded := &listener{Listener: socket, connections: newResource(maxConnections)}
+	bounded := &listener{Listener: socket, connections: newResource(maxConnections), headerMemory: newResource(headerCapacityBytes)}
 	if config == nil {
 		return bounded
 	}
@@ -35,7 +35,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		slot := l.connections.openLease(getHost(socket.RemoteAddr().String()))
-		accepted := &connection{Conn: socket, connections: l.connections, slot: slot}
+		accepted := &connection{Conn: socket, connections: l.connections, headerMemory: l.headerMemory, slot: slot}
 		if slot.acquireAmount(1) || slot.replaceOldest() {
 			slot.setAbort(accepted.sendReset, false)
 			return accepted, nil
@@ -48,7 +48,7 @@ func (l *listener) Accept() (net.Conn, error) {
 // connection holds a lease until it is closed.
 type connection struct {
 	net.Conn
-	connections resource
+	connections, headerMemory resource
 
 	mutex    sync.Mutex
 	slot     *lease
@@ -102,15 +102,15 @@ func (c *connection) getPrincipal() principal {
 
 type connectionKey struct{}
 
-// ConfigureServer connects the requests of server to its listener, which must come from NewListener.
-func ConfigureServer(server *http.Server) {
+// ConfigureServer connects the requests of server to admitted, which must come from NewListener, and returns the listener
+// to serve. server must accept unencrypted HTTP/2, as which it sees HTTP/2 over TLS too.
+func ConfigureServer(server *http.Server, admitted net.Listener) net.Listener {
 	server.Handler = limitStreams(server.Handler)
 	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
-		if encrypted, ok := socket.(*tls.Conn); ok {
-			socket = encrypted.NetConn()
-		}
-		return context.WithValue(ctx, connectionKey{}, socket)
+		return context.WithValue(ctx, connectionKey{}, socket.(*headerConnection).carrier)
 	}
+	server.ConnState = func(socket net.Conn, state http.ConnState) { socket.(*headerConnection).setState(state) }
+	return headerListener{admitted}
 }
 
 // limitStreams counts each HTTP/2 stream as a connection. No class covers a stream whose refusal, or the buffered end of
@@ -127,6 +127,13 @@ func limitStreams(next http.Handler) http.Handler {
 		defer slot.close()
 		if !slot.acquireAmount(1) {
 			panic(http.ErrAbortHandler) // Unlike a response, a reset is not subject to flow control.
+		}
+		if excessBytes := measureHeaders(request.Header) - freeHeaderBytes; excessBytes > 0 {
+			memory := carrier.headerMemory.openLease(carrier.getPrincipal())
+			defer memory.close()
+			if !memory.extendAmount(excessBytes) {
+				panic(http.ErrAbortHandler)
+			}
 		}
 		next.ServeHTTP(writer, request)
 		// These calls fail only if the client has gone or stalled. net/http would buffer an open body during the flush.

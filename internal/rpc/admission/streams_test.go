@@ -45,3 +45,22 @@ func TestUnreadStreamsPastTheLimitResetOnlyTheirOwnHost(t *testing.T) {
 		require.Empty(t, connections.public.holders)
 	})
 }
+
+func TestHeadersOfOpenStreamsShareABudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connections := newResource(maxConnections)
+		carrier := &connection{connections: connections, headerMemory: newResource(mib), slot: connections.openLease(getHost("host:1"))}
+		openStream := func(fieldCount int) {
+			request := newRequest(context.WithValue(t.Context(), connectionKey{}, carrier), "host:1")
+			request.ProtoMajor, request.Header["A"] = 2, make([]string, fieldCount)
+			limitStreams(waitForCancellation).ServeHTTP(httptest.NewRecorder(), request)
+		}
+		for range 12 {
+			go openStream(1000)
+		}
+		synctest.Wait()
+		go openStream(10)
+		require.PanicsWithValue(t, http.ErrAbortHandler, func() { openStream(1000) })
+		synctest.Wait()
+	})
+}

@@ -26,6 +26,7 @@ const (
 	drainTimeout         = 3 * time.Second
 	writeByteTimeout     = 10 * time.Second
 	maxHeaderBytes       = 32 << 10
+	maxFrameBytes        = 16 << 10 // A connection keeps a buffer for its largest frame.
 	maxConcurrentStreams = 1000
 	preflightMaxAge      = 2 * time.Hour
 )
@@ -99,6 +100,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 		Protocols: &protocols,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxConcurrentStreams,
+			MaxReadFrameSize:              maxFrameBytes,
 			MaxReceiveBufferPerConnection: admission.ReceiveBufferBytes,
 			MaxReceiveBufferPerStream:     admission.ReceiveBufferBytes,
 			WriteByteTimeout:              writeByteTimeout,
@@ -108,7 +110,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
-	admission.ConfigureServer(server)
+	listener = admission.ConfigureServer(server, listener)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	select {
