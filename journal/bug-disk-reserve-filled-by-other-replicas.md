@@ -6,10 +6,11 @@ It was a known issue, from a model's review of the write quotas. It has no repro
 with a large disk could fill the reserves of a majority, after which no refutation commits.
 
 **Fix.** Each replica asks the voters for their disk state four times a second. While any is nearly full, it accepts those writes
-only if a reachable majority is not. So a majority always keeps its reserve.
+only if a reachable majority is not. So a majority always keeps its reserve. A nearly full replica also takes no new body, and
+postpones its background copies.
 
-**Test.** `TestReplicaWithSpaceRefusesWritesThatWouldFillTheReserveOfAQuorum`.
+**Tests.** `TestReplicaWithSpaceRefusesWritesThatWouldFillTheReserveOfAQuorum`, `TestNearlyFullReplicaStoresNoBodyUntilItHasSpace`.
 
-**Cost.** Four small calls a second to each peer; not measured. A minority can still fill up, and then counts as failed replicas.
+**Cost.** Four small calls a second to each peer; not measured. The log can still fill a minority, which then counts as failed.
 Refusing writes for its sake was rejected, because one small disk would stop the registry. Nothing is pruned, so many hosts still
 multiply the quotas of transfers and evidence.

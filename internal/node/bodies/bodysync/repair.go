@@ -56,6 +56,9 @@ func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]by
 	if body, err = s.fetchBody(ctx, reference, s.config.FetchTimeout); err != nil {
 		return nil, err
 	}
+	if s.config.CheckDiskSpace() != nil {
+		return body, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, repairWriteTimeout)
 	defer cancel()
 	if err := s.config.Store.Put(ctx, reference.ClaimID, body, s.config.State.GetAppliedIndex()); err != nil {

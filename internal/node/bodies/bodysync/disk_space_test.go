@@ -1,0 +1,28 @@
+package bodysync
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+)
+
+func TestNearlyFullReplicaStoresNoBodyUntilItHasSpace(t *testing.T) {
+	cluster := newCluster(t)
+	nearlyFull, refusal := cluster.replicas[3], error(apierror.New(apierror.StorageFailure, "the disk is nearly full"))
+	nearlyFull.config.CheckDiskSpace = func() error { return refusal }
+	reference, members := cluster.sealClaim(1, 2)
+	_, err := nearlyFull.ReplicateBody(t.Context(), reference.ClaimID, bodycodec.CompressMembers(members), []uint64{3})
+	require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(err))
+	for range 2 {
+		require.ErrorIs(t, nearlyFull.copyOverdueBodies(t.Context()), refusal)
+	}
+	require.False(t, cluster.hasEveryBody(3))
+	require.EqualValues(t, 1, nearlyFull.GetMissingCount())
+
+	refusal = nil
+	require.NoError(t, nearlyFull.copyOverdueBodies(t.Context()))
+	require.True(t, cluster.hasEveryBody(3))
+}
