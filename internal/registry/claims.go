@@ -174,14 +174,23 @@ func (l *claimLoader) loadDeadline(stored storedClaim) (ClockReading, error) {
 	if stored.settlement != nil || stored.sequence > l.counters.StartedThrough {
 		return ClockReading(stored.settlement.GetDeadlineClockMs()), nil
 	}
-	_, value, err := l.windowStarts.seekKey(windowStartTable.makeKey(uint64(stored.sequence)))
+	start, err := l.loadWindowStart(&l.windowStarts, stored.sequence)
+	if err != nil {
+		return 0, err
+	}
+	return addSaturating(max(start, l.counters.EpochStartMs), stored.record.GetWindowMs()), nil
+}
+
+// loadWindowStart returns the start that a tick gave to the window of sequence, which must not exceed StartedThrough.
+func (r *reader) loadWindowStart(windowStarts *tableCursor, sequence Sequence) (ClockReading, error) {
+	_, value, err := windowStarts.seekKey(windowStartTable.makeKey(uint64(sequence)))
 	if err != nil {
 		return 0, err
 	}
 	if len(value) != numberSize {
-		return 0, l.database.recordCorruption("window start of claim %d is missing", stored.sequence)
+		return 0, r.database.recordCorruption("window start of claim %d is missing", sequence)
 	}
-	return addSaturating(max(ClockReading(readNumber(value, 0)), l.counters.EpochStartMs), stored.record.GetWindowMs()), nil
+	return ClockReading(readNumber(value, 0)), nil
 }
 
 // scanRecords calls visit for up to maxCount claims from fromSequence. record is valid only during the call.

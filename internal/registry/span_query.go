@@ -4,6 +4,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
+// maxStartDelayMs is far above the start delay of any tick. A window starts at most this long before that of an earlier claim.
+const maxStartDelayMs = 60_000
+
 // SpanVisitor receives a span that is valid only during the call. It must not use the WalletReader that calls it.
 type SpanVisitor func(*Span) error
 
@@ -65,6 +68,24 @@ func (w *WalletReader) CoversRange(span *Span, stage Stage) (bool, error) {
 		return false, nil
 	}
 	return w.settled.containsClaim(span.LastSequence)
+}
+
+// MayHaveStage reports whether a claim of group may have reached stage. No claim is final before the end of its window.
+func (w *WalletReader) MayHaveStage(group *Span, stage Stage) (bool, error) {
+	switch stage {
+	case StageOpen:
+		return true, nil
+	case StageSwept:
+		if sweptSequence, err := w.view.GetSweptSequence(); err != nil || group.FirstSequence <= sweptSequence {
+			return true, err
+		}
+	}
+	counters := &w.view.counters
+	if isSettled := group.FirstSequence <= counters.SettledThrough; isSettled || group.FirstSequence > counters.StartedThrough {
+		return isSettled, nil
+	}
+	start, err := w.view.loadWindowStart(&w.windowStarts, group.FirstSequence)
+	return addSaturating(start, group.MinWindowMs) <= addSaturating(counters.ClockMs, maxStartDelayMs), err
 }
 
 // IsRevoked reports whether an unfreeze has withdrawn the block at height from the checkpoint of a claim of span.

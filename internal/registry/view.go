@@ -45,6 +45,9 @@ func (v *View) tryAcquire() bool {
 	return false
 }
 
+// Retain adds a use of v, which needs its own call of Release. The caller must not have released v.
+func (v *View) Retain() { v.references.Add(1) }
+
 // Release ends the caller's use of v. The methods that cannot return an error stay usable.
 func (v *View) Release() {
 	if v.references.Add(-1) == 0 {

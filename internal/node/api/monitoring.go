@@ -36,6 +36,7 @@ func (s *Server) StreamVerdicts(
 	if err != nil {
 		return err
 	}
+	defer monitor.Close()
 	request.Reset() // Connect retains it until the stream ends.
 	for {
 		if err := s.CheckReady(); err != nil {

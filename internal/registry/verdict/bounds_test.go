@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
@@ -239,14 +238,15 @@ func TestOwnPartialClaimsCountAfterThoseOfAThirdParty(t *testing.T) {
 func TestLargeEvaluationsAreLimitedUnlessTheCallerLimitsThem(t *testing.T) {
 	const claimCount, maxLargeCount = 20_000, 2
 	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
-	state.AddBlocks(1)
+	state.AddBlocks(2)
 	required := &verdict.Policy{Filter: getNeverLiquidated(t)}
 	sealOneHeightClaims(state, required.Filter, claimCount, func(index uint64, statement *claim.Claim) {
 		thirdPartyPatterns["alternating partial filters"](index, statement)
-		statement.ThroughHeight = 0
+		statement.FromHeight = min(index%registry.GroupSize, 1) // A search opens each group, and retains its other claims.
+		statement.ThroughHeight = statement.FromHeight
 	})
 	evaluate := func(ctx context.Context, onYield func()) error {
-		_, err := evaluator.Evaluate(verdict.WithYield(ctx, func() error { onYield(); return nil }), state.View(), required, time.Now(), registrytest.Borrower)
+		_, err := evaluator.ListClaims(verdict.WithYield(ctx, func() error { onYield(); return nil }), state.View(), required, registrytest.Borrower, verdict.Page{Size: 1})
 		return err
 	}
 	var totalYieldCount int
@@ -258,6 +258,10 @@ func TestLargeEvaluationsAreLimitedUnlessTheCallerLimitsThem(t *testing.T) {
 		if depth == maxLargeCount {
 			require.ErrorIs(t, evaluate(t.Context(), func() {}), verdict.ErrLargeEvaluation)
 			require.NoError(t, evaluate(verdict.WithoutSizeLimit(t.Context()), func() {}))
+			lender := newSubscriber(t, *required, []common.Address{registrytest.Borrower})
+			lender.resumeOn(t, evaluator)
+			requireVerdict(t, unknown, historyUnclaimed, readLinearizably(t, evaluator, state, required, registrytest.Borrower))
+			requireVerdict(t, unknown, historyUnclaimed, lender.checkAllVerdicts(t, state.View(), time.Now())[0])
 			return
 		}
 		yieldCount := 0
@@ -278,13 +282,10 @@ func TestSpanLimitFailsNeitherACleanVerdictNorAStream(t *testing.T) {
 	required := &verdict.Policy{Filter: getNeverLiquidated(t), TargetHeight: 1999}
 	sealOneHeightClaims(state, required.Filter, 2000, thirdPartyPatterns["alternating partial filters"])
 	state.AdvanceClock(registrytest.WindowMs)
-	_, err := evaluator.Evaluate(t.Context(), state.View(), &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}, now, registrytest.Borrower)
-	require.Equal(t, apierror.LimitExceeded, apierror.ReasonOf(err))
+	requireVerdict(t, unknown, historyUnclaimed, readLinearizably(t, evaluator, state, required, registrytest.Borrower))
 	lender := newSubscriber(t, *required, []common.Address{registrytest.Borrower, common.MaxAddress})
 	lender.evaluator.SetMaxSpanCount(1000)
-	lender.receiveResponse(t, state.View(), now)
-	changedCount, pendingCount := lender.receiveResponse(t, state.View(), now)
-	require.Equal(t, []int{1, 1}, []int{changedCount, pendingCount})
+	lender.checkAllVerdicts(t, state.View(), now)
 
 	definition := state.NewSeriesDefinition() // The claims with its filter have priority.
 	definition.Filter, definition.FirstHeight = required.Filter, new(uint64)

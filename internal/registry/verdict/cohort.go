@@ -39,6 +39,8 @@ type sharedState struct {
 
 // sharedProgress is the difference between two sharedStates.
 type sharedProgress struct {
+	// previousIndex and currentIndex are the commit indexes of the two states.
+	previousIndex, currentIndex registry.CommitIndex
 	// hasLoss reports that any wallet may have lost coverage or events.
 	hasLoss bool
 	// hasSweep reports that more claims on wallets are swept.
@@ -59,6 +61,7 @@ func loadSharedState(view *registry.View) (shared sharedState, err error) {
 
 func (s *sharedState) compareWith(previous *sharedState) sharedProgress {
 	progress := sharedProgress{
+		previousIndex: previous.commitIndex, currentIndex: s.commitIndex,
 		hasLoss:    s.lineage != previous.lineage || s.sweptSequence < previous.sweptSequence, // New watchers withdraw the sweep.
 		lostHeight: math.MaxUint64,
 		hasSweep:   s.sweptSequence > previous.sweptSequence,
@@ -71,6 +74,11 @@ func (s *sharedState) compareWith(previous *sharedState) sharedProgress {
 		progress.addSeriesChanges(previousRanges, s.series[i].Ranges)
 	}
 	return progress
+}
+
+// mayHaveChanged reports whether p may include a change of kind to the wallet with slots. view has the later state of p.
+func (p *sharedProgress) mayHaveChanged(view *registry.View, slots registry.WalletSlots, kind registry.ChangeKind) bool {
+	return p.hasLoss || p.currentIndex != p.previousIndex && view.MayHaveChanged(slots, kind, p.previousIndex)
 }
 
 func (p *sharedProgress) addSeriesChanges(previous, current []registry.SeriesRange) {

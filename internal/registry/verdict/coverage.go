@@ -1,10 +1,8 @@
 package verdict
 
 import (
-	"math"
 	"slices"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -15,14 +13,6 @@ const maxNamedIDs = 16
 
 // Page selects claims from all those of a verdict's coverage.
 type Page struct{ Offset, Size uint64 }
-
-func (p *path) findMinBond() uint64 {
-	minBond := uint64(math.MaxUint64)
-	for _, next := range p.spans {
-		minBond = min(minBond, next.MinBond)
-	}
-	return minBond
-}
 
 // findMaxFirstBond returns an upper bound on the bonds at the policy's first height.
 func (e *evaluation) findMaxFirstBond() (maxBond uint64) {
@@ -38,10 +28,8 @@ func (e *evaluation) findMaxFirstBond() (maxBond uint64) {
 
 // maximizeBond returns the highest minimum bond with which the spans of longest's selection reach the policy's target, as
 // longest does. Another claim can only raise it. The returned path reaches the target with such bonds, and ends where longest ends.
-// If the search needs half of maxSpanCount, the bond is a lower bound, so that the verdict does not fail.
 func (e *evaluation) maximizeBond(longest *search) (path, uint64, error) {
-	best, low, high := longest.path, longest.findMinBond(), e.findMaxFirstBond()
-	e.reservedSpanCount = e.maxSpanCount / 2
+	best, low, high := longest.path, longest.lowestBond, e.findMaxFirstBond()
 	// A search that prefers high bonds usually finds the result, so every other step of the binary search tests low+1.
 	for stepCount := 0; low < high; stepCount++ {
 		probe := longest.selection
@@ -53,17 +41,15 @@ func (e *evaluation) maximizeBond(longest *search) (path, uint64, error) {
 			err = candidate.extendPath(e.policy.isReachedBy)
 		}
 		switch {
-		case apierror.ReasonOf(err) == apierror.LimitExceeded:
-			high = low
 		case err != nil:
 			return path{}, 0, err
 		case e.policy.isReachedBy(candidate.frontier):
-			best, low = candidate.path, candidate.findMinBond()
+			best, low = candidate.path, candidate.lowestBond
 		default:
 			high = probe.minBond - 1
 		}
 	}
-	if e.reservedSpanCount = 0; best.frontier == longest.frontier {
+	if best.frontier == longest.frontier {
 		return best, low, nil
 	}
 	extended, err := e.findLongestPath(best, longest.selection)
@@ -74,7 +60,7 @@ func (e *evaluation) maximizeBond(longest *search) (path, uint64, error) {
 }
 
 // describeCoverage returns the API form of longest, which reaches the policy's target.
-func (e *evaluation) describeCoverage(longest *search, page Page) (*bcrv1.Coverage, error) {
+func (e *evaluation) describeCoverage(longest *search) (*bcrv1.Coverage, error) {
 	best, minBond, err := e.maximizeBond(longest)
 	if err != nil {
 		return nil, err
@@ -87,12 +73,13 @@ func (e *evaluation) describeCoverage(longest *search, page Page) (*bcrv1.Covera
 	}
 	_, described.BurnIfRefuted = claim.SplitBond(minBond)
 	for _, next := range best.spans {
-		if next.seriesID != 0 {
+		if described.ClaimCount = next.claimOffset; next.seriesID != 0 {
 			addSeriesID(described, next.seriesID)
-		} else if err := e.addClaimIDs(described, next, page); err != nil {
+		} else if err := e.addClaimIDs(described, next.span, e.page); err != nil {
 			return nil, err
 		}
 	}
+	described.ClaimCount = best.claimCount
 	described.IdsTruncated = described.GetIdsTruncated() || uint64(len(described.GetClaimIds())) < described.GetClaimCount()
 	return described, nil
 }
@@ -106,8 +93,9 @@ func (e *evaluation) addClaimIDs(described *bcrv1.Coverage, added *span, page Pa
 	if !added.IsGroup() {
 		described.ClaimIds = append(described.ClaimIds, added.ClaimID.Hex())
 		described.ClaimCount++
+		return nil
 	}
-	children, err := e.loadChildren(added)
+	children, err := e.readChildren(added)
 	for i := 0; i < len(children) && err == nil; i++ {
 		err = e.addClaimIDs(described, &children[i], page)
 	}

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,8 +21,11 @@ const (
 	defaultMaxSpanCount = 1 << 20
 )
 
-// ErrLargeEvaluation refuses an evaluation that needs much memory while too many others do. See WithoutSizeLimit.
+// ErrLargeEvaluation refuses an evaluation that needs much memory while too many others do. See WithoutSizeLimit. The searches
+// of a verdict instead continue with little memory.
 var ErrLargeEvaluation = apierror.New(apierror.Overloaded, "%d other requests are reading more than %d claims of a wallet", maxLargeEvaluations, maxSmallSpanCount)
+
+var errSpanLimit = apierror.New(apierror.LimitExceeded, "the request needs more than %d claims of the wallet in memory", defaultMaxSpanCount)
 
 type (
 	yieldKey     struct{}
@@ -59,13 +63,15 @@ type evaluation struct {
 	// isLarge reports that the evaluation holds a unit of largeEvaluations.
 	isLarge     bool
 	isUnlimited func() bool
+	// needsRepeatablePath forbids a search to continue with little memory, which can select other claims for the same coverage.
+	needsRepeatablePath bool
+	// page selects the claims that a path retains.
+	page Page
 
 	// These describe the selected wallet. spanCount includes the children of groups.
 	seriesSpans, walletSpans []span
 	spanCount                int
 	spanBuffer               *spanBuffer
-	// reservedSpanCount is the part of maxSpanCount that the current search must leave to later ones.
-	reservedSpanCount int
 
 	// These are the results of the latest selectSeries and buildGapFilter.
 	series        *seriesCoverage
@@ -149,15 +155,49 @@ func (e *evaluation) loadChildren(parent *span) ([]span, error) {
 	return parent.children, nil
 }
 
-func (e *evaluation) appendSpan(spans *[]span, stored *registry.Span) error {
-	if e.spanCount+e.reservedSpanCount >= e.maxSpanCount {
-		return apierror.New(apierror.LimitExceeded, "the evaluation of the policy needs more than %d claims of the wallet", e.maxSpanCount)
+// readChildren is loadChildren while the evaluation has memory to retain the children. After that, each call reads them again.
+func (e *evaluation) readChildren(group *span) ([]span, error) {
+	if group.children != nil {
+		return group.children, nil
 	}
-	if e.spanCount++; e.spanCount > maxSmallSpanCount && !e.isLarge && !e.isUnlimited() {
+	if e.reserveSpans(2*(e.spanCount+registry.GroupSize)) == nil { // The other half is for the heaps of a search.
+		return e.loadChildren(group)
+	}
+	children := make([]span, 0, registry.GroupSize)
+	err := e.reader.VisitChildren(&group.Span, func(stored *registry.Span) error {
+		children = append(children, span{Span: *stored, isTransient: true})
+		return e.recordWork(1)
+	})
+	return children, err
+}
+
+// reserveSpans returns an error unless the evaluation may hold spanCount spans.
+func (e *evaluation) reserveSpans(spanCount int) error {
+	if spanCount > e.maxSpanCount {
+		return errSpanLimit
+	}
+	if spanCount > maxSmallSpanCount && !e.isLarge && !e.isUnlimited() {
 		if e.isLarge = e.largeEvaluations.TryAcquire(1); !e.isLarge {
 			return ErrLargeEvaluation
 		}
 	}
+	return nil
+}
+
+// isHeapFull reports whether spans has its quarter of the memory that the evaluation can get.
+func (e *evaluation) isHeapFull(spans *spanHeap) (bool, error) {
+	err := e.reserveSpans(4 * spans.Len())
+	if e.needsRepeatablePath && errors.Is(err, ErrLargeEvaluation) {
+		return true, err
+	}
+	return err != nil, nil
+}
+
+func (e *evaluation) appendSpan(spans *[]span, stored *registry.Span) error {
+	if err := e.reserveSpans(e.spanCount + 1); err != nil {
+		return err
+	}
+	e.spanCount++
 	*spans = append(*spans, span{Span: *stored})
 	return e.recordWork(1)
 }

@@ -85,7 +85,7 @@ func (l *rangeList) reachesHeight(height uint64) bool {
 
 // skipGap moves the frontier of s, which has met a gap, to the start of the next span.
 func (s *search) skipGap() {
-	s.frontier, s.spans = frontier{nextHeight: max(s.nextHeight, s.getUpcomingHeight())}, s.spans[:0]
+	s.path = path{frontier: frontier{nextHeight: max(s.nextHeight, s.getUpcomingHeight())}, partials: s.partials}
 }
 
 // collectGaps adds to lists what s leaves uncovered through lastHeight, or through the end of the first span that satisfies

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sort"
 	"time"
 	"unsafe"
@@ -24,8 +23,8 @@ const (
 	// An update takes up to walletsPerUpdate wallets from each queue, and begins no search after updateDuration.
 	walletsPerUpdate = 512
 	updateDuration   = 100 * time.Millisecond
-	// A search that outlasts updateDuration is abandoned for a new event, and in any case after maxUpdateDuration.
-	maxUpdateDuration = 3 * time.Second
+	// A search is slow if it outlasts updateDuration, or yields more than maxQuickYieldCount times.
+	maxQuickYieldCount = 64
 	// maxPendingDuration is how long a subscriber keeps a clean verdict that the Monitor cannot confirm.
 	maxPendingDuration = 5 * time.Second
 	// The cursor of a verdict without an event is cleanCursor plus its reason.
@@ -41,6 +40,8 @@ type queueKind int
 const (
 	eventQueue queueKind = iota
 	searchQueue
+	// slowQueue has the wallets whose search is slow, so that they delay no other wallet. See slowSearch.
+	slowQueue
 	queueCount
 )
 
@@ -63,7 +64,7 @@ type monitoredWallet struct {
 
 // Monitor finds the changes of the verdicts on a set of wallets under one policy. An update decides the outcome once for each
 // cohort, and reads only the wallets whose verdict an entry may have changed. A new claim cannot change a clean verdict, so
-// it costs no read. One goroutine owns the Monitor. See journal/verdict-monitoring.md.
+// it costs no read. One goroutine owns the Monitor, and must call Close. See journal/verdict-monitoring.md.
 type Monitor struct {
 	evaluator *Evaluator
 	// wallets ascends by address.
@@ -79,6 +80,8 @@ type Monitor struct {
 	// shared is that of the previous update.
 	shared  sharedState
 	changes []*bcrv1.VerdictChange
+	// slow is the unfinished search of the first wallet of slowQueue, or nil.
+	slow *slowSearch
 }
 
 // NewMonitor returns a Monitor in which every wallet is pending. cursors is empty, or has one element for each wallet.
@@ -125,13 +128,16 @@ func (m *Monitor) Update(ctx context.Context, view *registry.View, required *Pol
 	if err := m.searchQueuedWallets(ctx, run); err != nil {
 		return nil, err
 	}
+	if err := m.searchSlowWallets(ctx, run); err != nil {
+		return nil, err
+	}
 	m.withdrawOutdatedVerdicts()
 	response := &bcrv1.StreamVerdictsResponse{CommitIndex: uint64(view.CommitIndex()), RegistryEpoch: view.Epoch(), PendingCount: uint32(m.pendingCount)}
 	response.Changes, m.changes = m.changes, nil
 	return response, nil
 }
 
-func (w *monitoredWallet) isPending() bool { return w.isQueued[eventQueue] || w.isQueued[searchQueue] }
+func (w *monitoredWallet) isPending() bool { return w.isQueued != [queueCount]bool{} }
 
 func (m *Monitor) enqueueWallet(index int, kind queueKind) {
 	wallet := &m.wallets[index]
@@ -163,19 +169,8 @@ func (m *Monitor) advanceToView(run *evaluation) error {
 	}
 	for index := range m.wallets {
 		wallet := &m.wallets[index]
-		hasChanged := func(kind registry.ChangeKind) bool {
-			return progress.hasLoss || shared.commitIndex != m.shared.commitIndex && run.view.MayHaveChanged(wallet.slots, kind, m.shared.commitIndex)
-		}
-		if wallet.cohort == nil || hasChanged(registry.CoverageLoss) || wallet.claimsEndHeight > progress.lostHeight {
-			wallet.cohort = nil
-		} else {
-			wallet.isLowerBound = wallet.isLowerBound || wallet.cohort.isSuccessorLowerBound || hasChanged(registry.CoverageGain)
-			wallet.cohort = wallet.cohort.successor
-		}
-		if wallet.cohort != nil {
-			wallet.cohort.hasMembers = true
-		}
-		if hasChanged(registry.EventChange) {
+		wallet.advanceCohort(run.view, &progress)
+		if progress.mayHaveChanged(run.view, wallet.slots, registry.EventChange) {
 			m.enqueueWallet(index, eventQueue)
 		} else if !wallet.isQueued[eventQueue] {
 			m.resolveWallet(run, index)
@@ -184,6 +179,18 @@ func (m *Monitor) advanceToView(run *evaluation) error {
 	maps.DeleteFunc(cohorts, func(_ cohortKey, candidate *cohort) bool { return !candidate.hasMembers })
 	m.shared, m.cohorts = shared, cohorts
 	return nil
+}
+
+// advanceCohort moves w to the successor of its cohort, or to none if it may have lost coverage.
+func (w *monitoredWallet) advanceCohort(view *registry.View, progress *sharedProgress) {
+	if w.cohort == nil || progress.mayHaveChanged(view, w.slots, registry.CoverageLoss) || w.claimsEndHeight > progress.lostHeight {
+		w.cohort = nil
+		return
+	}
+	w.isLowerBound = w.isLowerBound || w.cohort.isSuccessorLowerBound || progress.mayHaveChanged(view, w.slots, registry.CoverageGain)
+	if w.cohort = w.cohort.successor; w.cohort != nil {
+		w.cohort.hasMembers = true
+	}
 }
 
 // findKnownOutcome returns the outcome of a wallet without a proven event, unless it needs a search.
@@ -207,29 +214,30 @@ func (m *Monitor) resolveWallet(run *evaluation, index int) {
 	if decided, isKnown := wallet.findKnownOutcome(run.head); isKnown {
 		wallet.pendingSince = m.elapsedTime
 		m.recordVerdict(wallet, decided, nil)
-	} else {
+	} else if !wallet.isQueued[slowQueue] {
 		m.enqueueWallet(index, searchQueue)
 	}
 }
 
-// searchQueuedWallets updates the first wallets of searchQueue. An abandoned one goes to the end of the queue.
+// searchQueuedWallets updates the first wallets of searchQueue, or moves them to slowQueue.
 func (m *Monitor) searchQueuedWallets(ctx context.Context, run *evaluation) error {
-	startTime, yield, nextCheck := time.Now(), run.yield, updateDuration
-	run.yield = func() error {
-		if elapsed := time.Since(startTime); elapsed > nextCheck {
-			if nextCheck = elapsed + updateDuration; elapsed > maxUpdateDuration || m.mayHaveNewEvent(run.view) {
+	startTime, yield := time.Now(), run.yield
+	defer func() { run.yield = yield }()
+	for range min(len(m.queues[searchQueue]), walletsPerUpdate) {
+		index, searchStartTime, yieldCount := int(m.queues[searchQueue][0]), time.Now(), 0
+		run.yield = func() error {
+			if yieldCount++; yieldCount > maxQuickYieldCount || time.Since(searchStartTime) > updateDuration {
 				return errSearchAbandoned
 			}
+			return yield()
 		}
-		return yield()
-	}
-	for range min(len(m.queues[searchQueue]), walletsPerUpdate) {
-		err := m.updateWallet(ctx, run, &m.wallets[m.queues[searchQueue][0]])
-		if reason := apierror.ReasonOf(err); errors.Is(err, errSearchAbandoned) || reason == apierror.Overloaded || reason == apierror.LimitExceeded {
-			m.queues[searchQueue] = append(m.queues[searchQueue][1:], m.queues[searchQueue][0])
+		switch err := m.updateWallet(ctx, run, &m.wallets[index]); {
+		case errors.Is(err, errSearchAbandoned):
+			m.enqueueWallet(index, slowQueue)
+		case isRefusal(err):
+			m.rotateQueue(searchQueue)
 			return nil
-		}
-		if err != nil {
+		case err != nil:
 			return err
 		}
 		if m.dequeueWallet(searchQueue); time.Since(startTime) > updateDuration {
@@ -239,22 +247,28 @@ func (m *Monitor) searchQueuedWallets(ctx context.Context, run *evaluation) erro
 	return nil
 }
 
+// isRefusal reports whether err denies a worker or memory to one search, which can be repeated later.
+func isRefusal(err error) bool {
+	reason := apierror.ReasonOf(err)
+	return reason == apierror.Overloaded || reason == apierror.LimitExceeded
+}
+
+// rotateQueue moves the first wallet of a queue to its end.
+func (m *Monitor) rotateQueue(kind queueKind) {
+	m.queues[kind] = append(m.queues[kind][1:], m.queues[kind][0])
+}
+
 // withdrawOutdatedVerdicts replaces the clean verdicts that have been pending for maxPendingDuration. Any other is safe to keep.
 func (m *Monitor) withdrawOutdatedVerdicts() {
 	for _, queue := range m.queues {
 		for _, index := range queue {
 			if wallet := &m.wallets[index]; wallet.cursor == cleanCursor && m.elapsedTime-wallet.pendingSince > maxPendingDuration {
-				m.recordVerdict(wallet, explainReason(bcrv1.VerdictReason_VERDICT_REASON_STREAM_BEHIND), nil)
+				behind := explainReason(bcrv1.VerdictReason_VERDICT_REASON_STREAM_BEHIND)
+				behind.needsWalletClaim = wallet.isQueued[slowQueue] // The other wallets are current, so this is no outage.
+				m.recordVerdict(wallet, behind, nil)
 			}
 		}
 	}
-}
-
-// mayHaveNewEvent reports whether a wallet may have an event that the subscriber lacks, in view or after it.
-func (m *Monitor) mayHaveNewEvent(view *registry.View) bool {
-	return slices.ContainsFunc(m.wallets, func(wallet monitoredWallet) bool {
-		return wallet.isQueued[eventQueue] || view.MayHaveChanged(wallet.slots, registry.EventChange, view.CommitIndex())
-	})
 }
 
 // updateEvent records the latest proven event of wallet, if there is one.
@@ -277,18 +291,26 @@ func (m *Monitor) updateWallet(ctx context.Context, run *evaluation, wallet *mon
 	}
 	decided, isKnown := wallet.findKnownOutcome(run.head)
 	if !isKnown {
-		key, err := run.findCohortKey(wallet.address)
-		if err != nil {
+		if err := wallet.searchClaims(run, m.cohorts); err != nil {
 			return err
 		}
-		for i := range run.walletSpans {
-			wallet.claimsEndHeight = max(wallet.claimsEndHeight, run.walletSpans[i].ThroughHeight+1)
-		}
-		wallet.cohort, wallet.isLowerBound = run.joinCohort(m.cohorts, key), false
 		decided = wallet.cohort.outcome
 	}
 	wallet.pendingSince = m.elapsedTime
 	m.recordVerdict(wallet, decided, nil)
+	return nil
+}
+
+// searchClaims moves w, which is selected in the reader of run, to its exact cohort among cohorts.
+func (w *monitoredWallet) searchClaims(run *evaluation, cohorts map[cohortKey]*cohort) error {
+	key, err := run.findCohortKey(w.address)
+	if err != nil {
+		return err
+	}
+	for i := range run.walletSpans {
+		w.claimsEndHeight = max(w.claimsEndHeight, run.walletSpans[i].ThroughHeight+1)
+	}
+	w.cohort, w.isLowerBound = run.joinCohort(cohorts, key), false
 	return nil
 }
 
@@ -302,7 +324,8 @@ func (m *Monitor) recordVerdict(wallet *monitoredWallet, decided outcome, proven
 	if wallet.cursor == cursor {
 		return
 	}
-	if count := len(m.changes); count == 0 || m.changes[count-1].GetCursor() != cursor || proven != nil {
+	if count := len(m.changes); count == 0 || m.changes[count-1].GetCursor() != cursor || proven != nil ||
+		m.changes[count-1].GetNeedsWalletClaim() != decided.needsWalletClaim {
 		m.changes = append(m.changes, &bcrv1.VerdictChange{
 			Cursor: cursor, Kind: decided.kind, Reason: decided.reason, Remedy: decided.remedy, NeedsWalletClaim: decided.needsWalletClaim,
 		})

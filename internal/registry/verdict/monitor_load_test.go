@@ -35,6 +35,7 @@ func newCleanBook(t *testing.T) *cleanBook {
 	state.AdvanceClock(registrytest.WindowMs)
 	required := verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1, MaxLag: maxLag}
 	book := &cleanBook{subscriber: newSubscriber(t, required, deriveWallets(bookWalletCount)), t: t, state: state, now: time.Now()}
+	t.Cleanup(book.monitor.Close)
 	book.checkAllVerdicts(t, state.View(), book.now)
 	return book
 }

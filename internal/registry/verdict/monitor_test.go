@@ -38,12 +38,16 @@ func newSubscriber(t require.TestingT, required verdict.Policy, wallets []common
 }
 
 func (s *subscriber) resumeOnNewReplica(t require.TestingT) {
+	s.resumeOn(t, verdict.NewEvaluator(loadInlineMembers))
+}
+
+func (s *subscriber) resumeOn(t require.TestingT, evaluator *verdict.Evaluator) {
 	var cursors []uint64
 	for _, wallet := range s.wallets {
 		cursors = append(cursors, s.latest[hexfield.FormatAddress(wallet)].GetCursor())
 	}
 	var err error
-	s.evaluator = verdict.NewEvaluator(loadInlineMembers)
+	s.evaluator = evaluator
 	s.monitor, err = s.evaluator.NewMonitor(s.wallets, cursors)
 	require.NoError(t, err)
 }

@@ -50,7 +50,7 @@ type outcome struct {
 	kind   bcrv1.VerdictKind
 	reason bcrv1.VerdictReason
 	remedy string
-	// needsWalletClaim is that of bcrv1.VerdictChange. Only a cohort sets it.
+	// needsWalletClaim is that of bcrv1.VerdictChange. Only a Monitor sets it.
 	needsWalletClaim bool
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"math"
+	"slices"
 
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
@@ -15,6 +16,8 @@ type span struct {
 	seriesID uint64
 	// knownStage is the stage of a series' span, and a lower bound for any other.
 	knownStage registry.Stage
+	// isTransient reports that the span's group does not retain it.
+	isTransient bool
 	// terms is the terms of the policy that the span's filter includes. It is nil until findTerms needs it.
 	terms *termSet
 	// children is nil until loadChildren needs it.
@@ -47,9 +50,26 @@ func (f frontier) getLastHeight() *uint64 {
 // path is spans that cover every term of a policy up to a frontier.
 type path struct {
 	frontier
-	spans []*span
+	// spans has those of the series, and those with a claim in the evaluation's page.
+	spans []pathSpan
+	// claimCount is the number of the claims on the wallet. lowestBond is that of all spans, or 0 without spans.
+	claimCount, lowestBond uint64
 	// partials has, for each term, the span with only some of the terms that reaches furthest. It is nil without such spans.
 	partials []*partialSpan
+}
+
+type pathSpan struct {
+	*span
+	// claimOffset is the claimCount of the path before the span.
+	claimOffset uint64
+}
+
+func (p *path) recordSpan(added *span, page Page) {
+	isSeries := added.seriesID != 0
+	if isSeries || p.claimCount+added.ClaimCount > page.Offset && max(p.claimCount, page.Offset)-page.Offset < page.Size {
+		p.spans = append(p.spans, pathSpan{added, p.claimCount})
+	}
+	p.claimCount, p.lowestBond = p.claimCount+added.ClaimCount, min(cmp.Or(p.lowestBond, added.MinBond), added.MinBond)
 }
 
 type partialSpan struct {
@@ -80,9 +100,9 @@ func (s *span) getEnd() frontier {
 }
 
 // addSpan adds a span that includes the height of the frontier.
-func (p *path) addSpan(added *span, termCount int, hasAllTerms bool) {
+func (p *path) addSpan(added *span, termCount int, hasAllTerms bool, page Page) {
 	if hasAllTerms {
-		p.spans = append(p.spans, added)
+		p.recordSpan(added, page)
 		p.frontier = added.getEnd()
 	} else {
 		if p.partials == nil {
@@ -95,11 +115,11 @@ func (p *path) addSpan(added *span, termCount int, hasAllTerms bool) {
 			}
 		}
 	}
-	p.combinePartials()
+	p.combinePartials(page)
 }
 
 // combinePartials moves the frontier as far as the partial spans cover every term together.
-func (p *path) combinePartials() {
+func (p *path) combinePartials(page Page) {
 	var shortest *span
 	for termIndex, partial := range p.partials {
 		if p.getTermFrontier(termIndex).nextHeight == p.nextHeight {
@@ -111,7 +131,8 @@ func (p *path) combinePartials() {
 	}
 	for _, partial := range p.partials {
 		if !partial.isInPath {
-			p.spans, partial.isInPath = append(p.spans, partial.span), true
+			partial.isInPath = true
+			p.recordSpan(partial.span, page)
 		}
 	}
 	if shortest != nil {
@@ -151,6 +172,8 @@ func compareBonds(left, right *span) int {
 
 // search extends a path over the spans of one wallet. It reads a group only if that includes the height of the frontier and
 // no span that it prefers gets further. The frontier that it reaches does not depend on that preference.
+//
+// Its memory is bounded for any number of claims: see overflow and evictedHeight.
 type search struct {
 	*evaluation
 	path
@@ -159,6 +182,11 @@ type search struct {
 	maxSequence registry.Sequence
 	// current has the spans that start at or below the frontier, and upcoming has the others.
 	current, upcoming spanHeap
+	// overflow is a stack of the spans for which current had no room. They are examined first, so it has a few for each level of groups.
+	overflow []*span
+	// evictedHeight is the lowest start of the spans for which upcoming had no room, or math.MaxUint64. To pass it, the
+	// search reads the wallet's record again.
+	evictedHeight uint64
 	// endHeight is above every span in the heaps, and claimsEndHeight above those that are not from a series.
 	endHeight, claimsEndHeight uint64
 }
@@ -170,13 +198,17 @@ func (e *evaluation) beginSearch(start path, selected selection, compare func(le
 		evaluation: e, path: start, selection: selected, maxSequence: maxSequence,
 		current: spanHeap{compare: compare}, upcoming: spanHeap{compare: compareStarts},
 	}
-	s.addCandidates(e.seriesSpans)
-	s.addCandidates(e.walletSpans)
-	return s, err
+	return s, cmp.Or(err, s.addRoots())
+}
+
+// addRoots makes every span a candidate. current and overflow must be empty.
+func (s *search) addRoots() error {
+	s.upcoming.spans, s.evictedHeight = nil, math.MaxUint64
+	return cmp.Or(s.addCandidates(s.seriesSpans), s.addCandidates(s.walletSpans))
 }
 
 // addCandidates adds those of spans whose bounds allow a claim that counts.
-func (s *search) addCandidates(spans []span) {
+func (s *search) addCandidates(spans []span) error {
 	for i := range spans {
 		next := &spans[i]
 		mayHaveStage := next.knownStage >= s.minStage || next.seriesID == 0 && next.FirstSequence <= s.maxSequence
@@ -186,20 +218,49 @@ func (s *search) addCandidates(spans []span) {
 		if s.endHeight = max(s.endHeight, next.ThroughHeight+1); next.seriesID == 0 {
 			s.claimsEndHeight = max(s.claimsEndHeight, next.ThroughHeight+1)
 		}
-		if next.FromHeight <= s.nextHeight {
-			heap.Push(&s.current, next)
-		} else {
-			heap.Push(&s.upcoming, next)
+		if next.isTransient {
+			next = new(*next) // A pointer into spans would retain all of them.
+		}
+		if err := s.pushCandidate(next); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+func (s *search) pushCandidate(next *span) error {
+	if next.FromHeight <= s.nextHeight {
+		isFull, err := s.isHeapFull(&s.current)
+		if isFull {
+			s.overflow = append(s.overflow, next)
+		} else {
+			heap.Push(&s.current, next)
+		}
+		return err
+	}
+	if next.FromHeight >= s.evictedHeight {
+		return nil
+	}
+	heap.Push(&s.upcoming, next)
+	isFull, err := s.isHeapFull(&s.upcoming)
+	if spans := s.upcoming.spans; isFull {
+		slices.SortFunc(spans, compareStarts) // A sorted slice is a heap.
+		s.evictedHeight = spans[len(spans)/2].FromHeight
+		s.upcoming.spans = slices.Delete(spans, len(spans)/2, len(spans))
+	}
+	return err
 }
 
 // getUpcomingHeight returns the lowest start of an upcoming span, or math.MaxUint64 if the frontier has passed them all.
 func (s *search) getUpcomingHeight() uint64 {
-	if s.upcoming.Len() == 0 || s.nextHeight >= s.endHeight {
+	switch {
+	case s.nextHeight >= s.endHeight:
 		return math.MaxUint64
+	case s.upcoming.Len() == 0:
+		return s.evictedHeight
+	default:
+		return s.upcoming.spans[0].FromHeight
 	}
-	return s.upcoming.spans[0].FromHeight
 }
 
 // extendPath moves the frontier until it meets a gap, or satisfies isDone, which may be nil.
@@ -208,15 +269,23 @@ func (s *search) extendPath(isDone func(frontier) bool) error {
 		if err := s.recordWork(1); err != nil {
 			return err
 		}
-		switch {
-		case s.getUpcomingHeight() <= s.nextHeight:
-			heap.Push(&s.current, heap.Pop(&s.upcoming))
-		case s.current.Len() == 0:
-			return nil
+		var err error
+		switch last := len(s.overflow) - 1; {
+		case last >= 0:
+			next := s.overflow[last]
+			s.overflow = s.overflow[:last]
+			err = s.examineSpan(next)
+		case s.upcoming.Len() > 0 && s.getUpcomingHeight() <= s.nextHeight:
+			err = s.pushCandidate(heap.Pop(&s.upcoming).(*span))
+		case s.current.Len() > 0:
+			err = s.examineSpan(heap.Pop(&s.current).(*span))
+		case s.evictedHeight <= s.nextHeight:
+			err = s.addRoots()
 		default:
-			if err := s.examineSpan(heap.Pop(&s.current).(*span)); err != nil {
-				return err
-			}
+			return nil
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -236,12 +305,19 @@ func (s *search) examineSpan(next *span) error {
 	case err != nil:
 		return err
 	case isCoverage:
-		s.addSpan(next, len(s.policy.Filter.Terms()), *terms == s.allTerms)
+		s.addSpan(next, len(s.policy.Filter.Terms()), *terms == s.allTerms, s.page)
+		return nil
+	case !next.IsGroup():
 		return nil
 	}
-	children, err := s.loadChildren(next)
-	s.addCandidates(children)
-	return err
+	if mayCount, err := s.reader.MayHaveStage(&next.Span, s.minStage); err != nil || !mayCount {
+		return err
+	}
+	children, err := s.readChildren(next)
+	if err != nil {
+		return err
+	}
+	return s.addCandidates(children)
 }
 
 // isCoverage reports whether every claim of next counts. A group must also start at the frontier, so that none of its claims
@@ -258,11 +334,13 @@ func (s *search) isCoverage(next *span) (bool, error) {
 	return s.reader.CoversRange(&next.Span, s.minStage)
 }
 
-// findLongestPath returns a search that has extended start as far as the selected spans allow.
+// findLongestPath returns a finished search that has extended start as far as the selected spans allow.
 func (e *evaluation) findLongestPath(start path, selected selection) (*search, error) {
 	s, err := e.beginSearch(start, selected, comparePriorities)
 	if err != nil {
 		return nil, err
 	}
-	return s, s.extendPath(nil)
+	err = s.extendPath(nil)
+	s.current.spans, s.upcoming.spans = nil, nil // The next search needs their memory.
+	return s, err
 }

@@ -48,7 +48,7 @@ func NewEvaluator(loadMembers MemberLoader) *Evaluator {
 
 // Evaluate returns the verdicts on wallets, in the same order. The lag of the head is measured back from now.
 func (e *Evaluator) Evaluate(ctx context.Context, view *registry.View, required *Policy, now time.Time, wallets ...common.Address) ([]*bcrv1.Verdict, error) {
-	return e.evaluatePage(ctx, view, required, now, Page{Size: maxNamedIDs}, wallets)
+	return e.evaluatePage(ctx, view, required, now, nil, wallets)
 }
 
 // ListClaims returns the coverage of the verdict on wallet with one page of its claims, whatever the tail. It returns
@@ -56,15 +56,16 @@ func (e *Evaluator) Evaluate(ctx context.Context, view *registry.View, required 
 func (e *Evaluator) ListClaims(ctx context.Context, view *registry.View, required *Policy, wallet common.Address, page Page) (*bcrv1.Coverage, error) {
 	withoutTail := *required
 	withoutTail.MaxLag = 0
-	verdicts, err := e.evaluatePage(ctx, view, &withoutTail, time.Time{}, page, []common.Address{wallet})
+	verdicts, err := e.evaluatePage(ctx, view, &withoutTail, time.Time{}, &page, []common.Address{wallet})
 	if err != nil {
 		return nil, err
 	}
 	return verdicts[0].GetCoverage(), nil
 }
 
+// evaluatePage names the claims in page, or the first maxNamedIDs if it is nil.
 func (e *Evaluator) evaluatePage(
-	ctx context.Context, view *registry.View, required *Policy, now time.Time, page Page, wallets []common.Address,
+	ctx context.Context, view *registry.View, required *Policy, now time.Time, page *Page, wallets []common.Address,
 ) ([]*bcrv1.Verdict, error) {
 	run, err := e.beginEvaluation(ctx, view, required)
 	if err != nil {
@@ -72,6 +73,9 @@ func (e *Evaluator) evaluatePage(
 	}
 	defer run.releaseResources()
 	run.head = e.heads.findRequiredHead(view, required, now)
+	if run.page.Size = maxNamedIDs; page != nil {
+		run.page, run.needsRepeatablePath = *page, true
+	}
 	order := make([]int, len(wallets))
 	for i := range order {
 		order[i] = i
@@ -80,7 +84,7 @@ func (e *Evaluator) evaluatePage(
 	verdicts := make([]*bcrv1.Verdict, len(wallets))
 	for _, i := range order {
 		verdicts[i] = &bcrv1.Verdict{Wallet: hexfield.FormatAddress(wallets[i]), Frozen: view.IsFrozen(), ChainId: view.Source().ChainID, PolicyVersion: required.version}
-		decided, err := run.evaluateWallet(ctx, wallets[i], page, verdicts[i])
+		decided, err := run.evaluateWallet(ctx, wallets[i], verdicts[i])
 		if err != nil {
 			return nil, err
 		}
@@ -91,7 +95,7 @@ func (e *Evaluator) evaluatePage(
 
 // evaluateWallet sets the event of verdict, or else its heights and its coverage or gaps. A claim that holds a match has
 // recorded it as a proven event, so once no event is found, every claim is free of matches.
-func (e *evaluation) evaluateWallet(ctx context.Context, wallet common.Address, page Page, verdict *bcrv1.Verdict) (outcome, error) {
+func (e *evaluation) evaluateWallet(ctx context.Context, wallet common.Address, verdict *bcrv1.Verdict) (outcome, error) {
 	proven, err := e.findEvent(ctx, wallet)
 	if err != nil {
 		return outcome{}, err
@@ -122,7 +126,7 @@ func (e *evaluation) evaluateWallet(ctx context.Context, wallet common.Address, 
 		history, err = e.findLongestPath(e.policy.getEmptyPath(), e.policy.getSelection(claimedLayer))
 	}
 	if err == nil {
-		verdict.Coverage, err = e.describeCoverage(history, page)
+		verdict.Coverage, err = e.describeCoverage(history)
 	}
 	return decided, err
 }

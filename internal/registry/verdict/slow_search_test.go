@@ -1,0 +1,121 @@
+package verdict_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// slowWallet is a new subscriber of the borrower, who is clean through height 9 by ownSeal. That claim omits an event of
+// unrelatedTerm at height 0. A search of the borrower takes several updates.
+type slowWallet struct {
+	*subscriber
+	t       *testing.T
+	state   *registrytest.Registry
+	ownSeal *registry.Seal
+	now     time.Time
+}
+
+var unrelatedTerm = claim.Term{Contract: common.Address{9}, Topic0: common.Hash{9}, Slot: claim.Topic1}
+
+func newSlowWallet(t *testing.T) *slowWallet {
+	state := registrytest.New(t)
+	state.AddBlocks(1, ledgertest.NewEvent(unrelatedTerm, registrytest.Borrower))
+	state.AddBlocks(10)
+	own := state.NewClaim(0, 9)
+	own.Filter = state.NewFilter(registrytest.Liquidation, unrelatedTerm)
+	wallet := &slowWallet{t: t, state: state, now: time.Now(), ownSeal: state.Seal(own, ledger.Position{})}
+	sealOneHeightClaims(state, own.Filter, 200, func(index uint64, statement *claim.Claim) {
+		statement.FromHeight, statement.ThroughHeight, statement.Filter = 0, 10, state.NewFilter(modelTerms[index%2])
+	})
+	state.AdvanceClock(registrytest.WindowMs)
+	wallet.subscriber = newSubscriber(t, verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 9}, []common.Address{registrytest.Borrower})
+	t.Cleanup(wallet.monitor.Close)
+	return wallet
+}
+
+// updateSlowly receives one response, during which each yield outlasts an update. It returns the borrower's last change, or nil.
+func (w *slowWallet) updateSlowly(onYield func()) *bcrv1.VerdictChange {
+	view, err := w.state.Store.View()
+	require.NoError(w.t, err)
+	defer view.Release()
+	ctx := verdict.WithYield(w.t.Context(), func() error {
+		onYield()
+		time.Sleep(101 * time.Millisecond)
+		return nil
+	})
+	response, err := w.monitor.Update(ctx, view, &w.policy, w.now)
+	require.NoError(w.t, err)
+	w.applyChanges(w.t, response)
+	return w.latest[hexfield.FormatAddress(registrytest.Borrower)]
+}
+
+func (w *slowWallet) receiveFirstChange(onYield func()) *bcrv1.VerdictChange {
+	for range 30 {
+		if change := w.updateSlowly(onYield); change != nil {
+			return change
+		}
+	}
+	require.FailNow(w.t, "the search did not end in 30 updates")
+	return nil
+}
+
+func TestSlowSearchEndsDespiteConstantClaimsWithUnrelatedEvents(t *testing.T) {
+	for targetHeight, expected := range map[uint64]bcrv1.VerdictKind{9: clean, 10: unknown} {
+		t.Run(expected.String(), func(t *testing.T) {
+			t.Parallel()
+			wallet := newSlowWallet(t)
+			wallet.policy.TargetHeight = targetHeight
+			change := wallet.receiveFirstChange(func() {
+				statement := wallet.state.NewClaim(0, 0)
+				statement.Filter = wallet.state.NewFilter(unrelatedTerm)
+				wallet.state.Seal(statement)
+			})
+			require.Equal(t, expected, change.GetKind())
+		})
+	}
+}
+
+func TestSlowSearchReportsNoCleanThatALaterEntryEnded(t *testing.T) {
+	for expected, apply := range map[bcrv1.VerdictReason]func(*slowWallet){
+		historyUnclaimed: func(wallet *slowWallet) {
+			require.Nil(wallet.t, wallet.state.SubmitEvidence(wallet.ownSeal, ledger.Position{}).Err)
+		},
+		eventProven: func(wallet *slowWallet) {
+			wallet.state.AddBlocks(1, liquidation)
+			wallet.state.Seal(wallet.state.NewClaim(11, 11))
+		},
+		bcrv1.VerdictReason_VERDICT_REASON_FROZEN: func(wallet *slowWallet) { wallet.state.Freeze() },
+	} {
+		t.Run(expected.String(), func(t *testing.T) {
+			t.Parallel()
+			wallet := newSlowWallet(t)
+			require.Nil(t, wallet.updateSlowly(func() {}))
+			apply(wallet)
+			require.Equal(t, expected, wallet.receiveFirstChange(func() {}).GetReason())
+			wallet.checkAllVerdicts(t, wallet.state.View(), time.Now())
+		})
+	}
+}
+
+func TestSlowSearchThatIsBehindIsNoOutageOfTheBook(t *testing.T) {
+	wallet := newSlowWallet(t)
+	requireVerdict(t, clean, noReason, wallet.checkAllVerdicts(t, wallet.state.View(), wallet.now)[0])
+	require.Nil(t, wallet.state.SubmitEvidence(wallet.ownSeal, ledger.Position{}).Err)
+	require.Equal(t, clean, wallet.updateSlowly(func() {}).GetKind())
+	wallet.now = wallet.now.Add(6 * time.Second)
+	change := wallet.updateSlowly(func() {})
+	require.Equal(t, streamBehind, change.GetReason())
+	require.True(t, change.GetNeedsWalletClaim())
+}
