@@ -90,6 +90,12 @@ test("a dead source is shown as failed, also beside a CLEAN verdict", async (con
   await waitForSection(page, "Health", /blocked by the sources.*Attestors FAILED.*Sources FAILED.*no answer/);
 });
 
+test("a dead source is named for its failed call, which needs no 10 s of silence", async (context) => {
+  const page = await openCleanVerdict(context);
+  await killProcesses(context, "source");
+  await waitForSection(page, "Verdict", /Sources FAILED.*the latest call failed/);
+});
+
 test("dead watchers are shown as failed", async (context) => {
   const page = await openCleanVerdict(context);
   await killProcesses(context, ...watcherNames.slice(1));

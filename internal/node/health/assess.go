@@ -63,6 +63,8 @@ type sourceState struct {
 	// nextHeight follows its checkpoint, and is 0 without one.
 	nextHeight  uint64
 	stallReason string
+	// hasFailedCall reports that a later call got no answer.
+	hasFailedCall bool
 }
 
 type reporter struct {
@@ -197,12 +199,25 @@ func (a assessment) assessSources() *bcrv1.Link {
 	var members []*bcrv1.LinkMember
 	for _, source := range a.sources {
 		problem := a.describeSilence("answer", source.answeredAt)
+		// A daemon reports the loss of its sources at once. Until overdueAge, its own link would otherwise count as the cause.
+		if source.hasFailedCall && a.hasReportedProblem() {
+			problem = cmp.Or(problem, "no answer") + ": the latest call failed"
+		}
 		if dueHeight, isKnown := a.getDueHeight(); problem == "" && isKnown && source.nextHeight <= dueHeight {
 			problem = fmt.Sprintf("it has not attested height %d: %s", dueHeight, cmp.Or(source.stallReason, "it is catching up"))
 		}
 		members = append(members, &bcrv1.LinkMember{Name: source.name, Problem: problem})
 	}
 	return newLink(sourcesLink, members, 1)
+}
+
+func (o *observation) hasReportedProblem() bool {
+	for _, latest := range o.reports {
+		if latest.problem != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // getAttestableHeight returns the highest head that the threshold of attestors had reached, or 0.

@@ -156,12 +156,12 @@ func (m *Monitor) pollSource(ctx context.Context, sourceIndex int) {
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = observationInterval {
 		callCtx, cancel := context.WithTimeout(ctx, overdueAge/2)
 		response, err := m.config.Sources[sourceIndex].GetSource(callCtx, &bcrv1.GetSourceRequest{})
-		if cancel(); err != nil {
-			continue // The assessment reports the silence.
-		}
+		cancel()
 		m.mutex.Lock()
 		state := &m.sources[sourceIndex]
-		state.answeredAt, state.stallReason, state.nextHeight = time.Now(), sanitizeText(response.GetStallReason()), 0
+		if state.hasFailedCall = err != nil; err == nil {
+			state.answeredAt, state.stallReason, state.nextHeight = time.Now(), sanitizeText(response.GetStallReason()), 0
+		}
 		if checkpoint := response.GetCheckpoint().GetCheckpoint(); checkpoint != nil {
 			state.nextHeight = checkpoint.GetHeight() + 1
 		}
