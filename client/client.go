@@ -58,7 +58,8 @@ type Config struct {
 	// Key is the account key of a designated watcher, keeper or relay, whose requests then use the capacity that replicas
 	// reserve for it. Any other key, or nil, gets ordinary capacity. Key requires RegistryID.
 	Key *ecdsa.PrivateKey
-	// RegistryID, from genesis, is the only registry that accepts the credential signed with Key.
+	// RegistryID, from genesis, is the only registry that accepts the credential signed with Key. If it is set, a replica of
+	// another registry refuses every call with WrongRegistry, except those for its status and those of the operator.
 	RegistryID common.Hash
 	// DialContext, unless nil, opens the connections, for example from a chosen address or through a tunnel.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
@@ -100,6 +101,9 @@ func New(config Config) (*Client, error) {
 	}
 	if !config.StartsAtFirstReplica {
 		replicas.currentIndex.Store(rand.Int64N(int64(len(config.ReplicaURLs))))
+	}
+	if config.RegistryID != (common.Hash{}) {
+		replicas.registryID = config.RegistryID.Hex()
 	}
 	if config.Key != nil {
 		if config.RegistryID == (common.Hash{}) {

@@ -20,6 +20,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
+	"github.com/wuyan-lending/bcr/internal/base/registryid"
 	"github.com/wuyan-lending/bcr/internal/base/upload"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -41,6 +42,8 @@ type attemptURLKey struct{}
 type replicaSet struct {
 	httpClient *http.Client
 	urls       []*url.URL
+	// registryID is empty without Config.RegistryID.
+	registryID string
 	// credentials is nil without Config.Key.
 	credentials  *credential.Issuer
 	currentIndex atomic.Int64
@@ -63,6 +66,9 @@ func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host, request.Host = target.Scheme, target.Host, target.Host
 	request.URL.Path = strings.TrimSuffix(target.Path, "/") + request.URL.Path
+	if s.registryID != "" {
+		request.Header.Set(registryid.Header, s.registryID)
+	}
 	if err := s.credentials.SetHeader(request.Header); err != nil {
 		return nil, err
 	}
