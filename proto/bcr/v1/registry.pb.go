@@ -3470,7 +3470,7 @@ type GetGapsResponse struct {
 	// The heights at which at least one term lacks coverage, ascending and not adjacent. If there are over 16 ranges, the
 	// 16th spans the rest.
 	Ranges []*HeightRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	// Up to 64 matching events in those ranges that are already proven. A claim that omits one is false.
+	// The first 64 matching events in those ranges that are already proven; GetHistory has the rest. A claim that omits one is false.
 	ProvenPositions []*Position `protobuf:"bytes,3,rep,name=proven_positions,json=provenPositions,proto3" json:"proven_positions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -250,7 +250,9 @@ type BookSubmissionReport struct {
 	// Wallets that needed none.
 	CoveredCount uint64 `protobuf:"varint,4,opt,name=covered_count,json=coveredCount,proto3" json:"covered_count,omitempty"`
 	// Invalid rows, and wallets whose claim was refused.
-	FailedCount   uint64 `protobuf:"varint,5,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	FailedCount uint64 `protobuf:"varint,5,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	// Wallets that lack only heights newer than an open claim of the account, and got no second one.
+	DeferredCount uint64 `protobuf:"varint,6,opt,name=deferred_count,json=deferredCount,proto3" json:"deferred_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *BookSubmissionReport) GetCoveredCount() uint64 {
 func (x *BookSubmissionReport) GetFailedCount() uint64 {
 	if x != nil {
 		return x.FailedCount
+	}
+	return 0
+}
+
+func (x *BookSubmissionReport) GetDeferredCount() uint64 {
+	if x != nil {
+		return x.DeferredCount
 	}
 	return 0
 }
@@ -1103,14 +1112,15 @@ const file_bcr_cli_v1_cli_proto_rawDesc = "" +
 	"\vlast_wallet\x18\x06 \x01(\tR\n" +
 	"lastWallet\"?\n" +
 	"\x10SubmissionReport\x12+\n" +
-	"\x06claims\x18\x01 \x03(\v2\x13.bcr.v1.SealedClaimR\x06claims\"\xc9\x01\n" +
+	"\x06claims\x18\x01 \x03(\v2\x13.bcr.v1.SealedClaimR\x06claims\"\xf0\x01\n" +
 	"\x14BookSubmissionReport\x12%\n" +
 	"\x0ethrough_height\x18\x01 \x01(\x04R\rthroughHeight\x12!\n" +
 	"\fwallet_count\x18\x02 \x01(\x04R\vwalletCount\x12\x1f\n" +
 	"\vclaim_count\x18\x03 \x01(\x04R\n" +
 	"claimCount\x12#\n" +
 	"\rcovered_count\x18\x04 \x01(\x04R\fcoveredCount\x12!\n" +
-	"\ffailed_count\x18\x05 \x01(\x04R\vfailedCount\"\xba\x01\n" +
+	"\ffailed_count\x18\x05 \x01(\x04R\vfailedCount\x12%\n" +
+	"\x0edeferred_count\x18\x06 \x01(\x04R\rdeferredCount\"\xba\x01\n" +
 	"\x10RefutationReport\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x124\n" +
