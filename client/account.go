@@ -54,7 +54,7 @@ func (a *Account) getRegistry(ctx context.Context, minHeight uint64) (*bcrv1.Get
 	}
 	expiry := time.Now().Add(registryCacheTime)
 	response, err := a.client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-	if err == nil && response.GetCheckpoint() != nil {
+	if err == nil && response.GetCheckpoint() != nil && !response.GetFrozen() {
 		a.recent.Store(&recentRegistry{response, expiry})
 	}
 	return response, err
@@ -72,21 +72,9 @@ func (a *Account) Transfer(ctx context.Context, recipient common.Address, amount
 		return nil, err
 	}
 	request := &bcrv1.SubmitTransferRequest{Transfer: transfer.ToProto(), Signature: signature.Hex()}
-	return sendUntilKnown(ctx, "transfer "+transfer.ID().Hex(), a.client.SubmitTransfer, request)
-}
-
-// SubmitClaim fills in the statement's Authorization, signs the statement and has it sealed.
-func (a *Account) SubmitClaim(ctx context.Context, statement claim.Claim, provenMembers []byte) (*bcrv1.SubmitClaimResponse, error) {
-	var err error
-	if statement.Authorization, err = a.newAuthorization(ctx); err != nil {
-		return nil, err
-	}
-	signature, err := statement.Sign(a.key)
-	if err != nil {
-		return nil, err
-	}
-	request := &bcrv1.SubmitClaimRequest{Claim: statement.ToEncodedProto(), Signature: signature.Hex(), ProvenMembers: provenMembers}
-	return sendUntilKnown(ctx, "claim "+statement.ID().Hex(), a.client.SubmitClaim, request)
+	return sendUntilKnown(ctx, "transfer "+transfer.ID().Hex(), func() (*bcrv1.SubmitTransferResponse, error) {
+		return a.client.SubmitTransfer(ctx, request)
+	})
 }
 
 func (a *Account) newAuthorization(ctx context.Context) (claim.Authorization, error) {
@@ -105,10 +93,10 @@ func (a *Account) newAuthorization(ctx context.Context) (claim.Authorization, er
 }
 
 // sendUntilKnown repeats a write while an earlier attempt may have been applied. Errors start with name.
-func sendUntilKnown[Request, Response any](ctx context.Context, name string, send func(context.Context, *Request) (*Response, error), request *Request) (*Response, error) {
-	response, err := send(ctx, request)
+func sendUntilKnown[Response any](ctx context.Context, name string, send func() (*Response, error)) (*Response, error) {
+	response, err := send()
 	for canLearn := true; canLearn && apierror.ReasonOf(err) == apierror.OutcomeUnknown && wait.Sleep(ctx, maxBackoff) == nil; {
-		if response, err = send(ctx, request); err != nil {
+		if response, err = send(); err != nil {
 			canLearn = apierror.ReasonOf(err) != apierror.FailedPrecondition
 			err = getOutcome(apierror.From(err), true)
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -73,40 +72,25 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 	if err != nil {
 		return nil, err
 	}
-	if history.MayOmitProvenEvents {
-		gaps.ProvenPositions = nil
+	plan := claimPlan{registry: registry, windowMs: cmp.Or(history.WindowMs, limits.MinWindowMs), mayOmitProvenEvents: history.MayOmitProvenEvents}
+	plan.getBond = func(proven claim.ProvenMembers) uint64 {
+		return cmp.Or(history.Bond, max(history.MinBond, limits.GetMinBond(scope.Filter, proven.GetMembersSize())))
 	}
-	reviewClaim := func(statement *claim.Claim, proven claim.ProvenMembers) error {
-		statement.Bond = cmp.Or(history.Bond, max(history.MinBond, limits.GetMinBond(scope.Filter, proven.GetMembersSize())))
-		return checkProvenEvents(&statement.Scope, proven, gaps.GetProvenPositions())
-	}
-	windowMs := cmp.Or(history.WindowMs, limits.MinWindowMs)
 	var seals []*bcrv1.SubmitClaimResponse
 	for _, gap := range gaps.GetRanges() {
 		scope.FromHeight, scope.ThroughHeight = gap.GetFromHeight(), gap.GetThroughHeight()
-		gapSeals, err := a.claimRanges(ctx, source, scope, reviewClaim, windowMs)
+		if len(gaps.GetProvenPositions()) > 0 && !history.MayOmitProvenEvents { // GetGaps has only the first positions.
+			if plan.requiredPositions, err = a.client.listProvenPositions(ctx, registry, &scope); err != nil {
+				return seals, err
+			}
+		}
+		gapSeals, err := a.claimRanges(ctx, source, scope, plan)
 		seals = append(seals, gapSeals...)
 		if err != nil {
 			return seals, err
 		}
 	}
 	return seals, nil
-}
-
-// checkProvenEvents returns an error if proven lacks one of required that lies in the range of scope.
-func checkProvenEvents(scope *claim.Scope, proven claim.ProvenMembers, required []*bcrv1.Position) error {
-	if len(required) == 0 {
-		return nil
-	}
-	members, err := proven.ListPositions()
-	for _, message := range required {
-		position := ledger.PositionFromProto(message)
-		if err == nil && scope.FromHeight <= position.Height && position.Height <= scope.ThroughHeight && !slices.Contains(members, position) {
-			return apierror.New(apierror.MembersMismatch,
-				"the source omitted the event at %s, which the registry already holds, so the claim was not signed: use another source", position)
-		}
-	}
-	return err
 }
 
 func (h History) getScope(registry *bcrv1.GetRegistryResponse) (claim.Scope, error) {
@@ -136,34 +120,47 @@ func (h History) getScope(registry *bcrv1.GetRegistryResponse) (claim.Scope, err
 // members and its own bond. On an error it also returns the claims that it has sealed.
 //
 // The source chooses only the members and where the range is split. A source that omits an event costs the
-// account its bond.
+// account its bond, unless the registry holds that event of the scope's subject: such a claim is not signed.
 func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, bond, windowMs uint64) ([]*bcrv1.SubmitClaimResponse, error) {
-	return a.claimRanges(ctx, source, scope, func(statement *claim.Claim, _ claim.ProvenMembers) error {
-		statement.Bond = bond
-		return nil
-	}, windowMs)
+	if err := scope.Validate(); err != nil {
+		return nil, err
+	}
+	registry, err := a.getRegistry(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	plan := claimPlan{registry: registry, windowMs: windowMs, getBond: func(claim.ProvenMembers) uint64 { return bond }}
+	if plan.requiredPositions, err = a.client.listProvenPositions(ctx, registry, &scope); err != nil {
+		return nil, err
+	}
+	return a.claimRanges(ctx, source, scope, plan)
 }
 
-// claimRanges calls reviewClaim on each prepared claim, to set its bond or to prevent its signature.
-func (a *Account) claimRanges(
-	ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope,
-	reviewClaim func(*claim.Claim, claim.ProvenMembers) error, windowMs uint64,
-) ([]*bcrv1.SubmitClaimResponse, error) {
+// claimPlan is what the claims over one scope have in common.
+type claimPlan struct {
+	// registry was read before the first call of a source.
+	registry *bcrv1.GetRegistryResponse
+	windowMs uint64
+	getBond  func(claim.ProvenMembers) uint64
+	// requiredPositions are the events that a source must not omit.
+	requiredPositions   []ledger.Position
+	mayOmitProvenEvents bool
+}
+
+func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, plan claimPlan) ([]*bcrv1.SubmitClaimResponse, error) {
 	var seals []*bcrv1.SubmitClaimResponse
 	sources, previousMemberCount := AsSourceSet(source), uint32(0)
 	for refusalCount := 0; ; {
-		statement := claim.Claim{Scope: scope, WindowMs: windowMs}
-		provenMembers, prover, err := a.prepareClaim(ctx, sources, &statement)
+		statement := claim.Claim{Scope: scope, WindowMs: plan.windowMs}
+		provenMembers, prover, err := a.prepareClaim(ctx, sources, &statement, plan.requiredPositions)
 		if err != nil {
 			return seals, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
 		}
 		if len(seals) > 0 && previousMemberCount+statement.MemberCount <= claim.MaxMembers {
 			return seals, fmt.Errorf("the source split the range at height %d without need, which would lock another bond", scope.FromHeight)
 		}
-		if err := reviewClaim(&statement, provenMembers); err != nil {
-			return seals, err
-		}
-		seal, err := a.SubmitClaim(ctx, statement, provenMembers)
+		statement.Bond = plan.getBond(provenMembers)
+		seal, err := a.signAndSeal(ctx, submission{statement, provenMembers, plan.registry, plan.mayOmitProvenEvents})
 		if IsProofRefusal(err) {
 			prover.ReportWrongAnswer()
 			if refusalCount++; refusalCount < len(sources.sources) {
@@ -182,8 +179,10 @@ func (a *Account) claimRanges(
 }
 
 // prepareClaim sets the statement's member count and root, and lowers its ThroughHeight if the source splits
-// the range. It also returns the source that proved the members.
-func (a *Account) prepareClaim(ctx context.Context, sources *SourceSet, statement *claim.Claim) (provenMembers []byte, _ Source, _ error) {
+// the range. It also returns the source that proved the members. A source that omits one of requiredPositions has failed.
+func (a *Account) prepareClaim(
+	ctx context.Context, sources *SourceSet, statement *claim.Claim, requiredPositions []ledger.Position,
+) (provenMembers []byte, _ Source, _ error) {
 	request := &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
 	type preparation struct {
 		claim.Claim
@@ -201,7 +200,8 @@ func (a *Account) prepareClaim(ctx context.Context, sources *SourceSet, statemen
 		if prepared.ThroughHeight < statement.FromHeight || prepared.ThroughHeight > statement.ThroughHeight {
 			return preparation{}, fmt.Errorf("the source returned through_height %d, outside the requested range", prepared.ThroughHeight)
 		}
-		return preparation{prepared, response.GetProvenMembers()}, nil
+		prepared.FromHeight = statement.FromHeight
+		return preparation{prepared, response.GetProvenMembers()}, checkProvenEvents(&prepared.Scope, response.GetProvenMembers(), requiredPositions)
 	}
 	prepared, source, err := CallSources(ctx, sources, searchBlockCount, prepareWith)
 	backoff, deadline := wait.Backoff{Min: minBackoff, Max: maxBackoff}, time.Now().Add(a.client.config.RetryTimeout)

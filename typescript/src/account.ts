@@ -1,6 +1,6 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { createClient } from "@connectrpc/connect";
-import { bytesToHex, type Hex } from "viem";
+import { bytesToHex, type Hex, hashTypedData } from "viem";
 import type { Client } from "./client.js";
 import { buildTypedData, type TypedData } from "./eip712.js";
 import { RegistryError, requireField } from "./errors.js";
@@ -14,13 +14,15 @@ import {
   type SubmitTransferResponse,
 } from "./generated/bcr/v1/registry_pb.js";
 import { SourceService } from "./generated/bcr/v1/source_pb.js";
-import { type Authorization, AuthorizationSchema } from "./generated/bcr/v1/types_pb.js";
+import { type Authorization, AuthorizationSchema, type Claim, ClaimSchema } from "./generated/bcr/v1/types_pb.js";
 import type { Policy } from "./generated/bcr/v1/verdict_pb.js";
+import { decodeMembers } from "./members.js";
 import {
   type ClaimPlan,
   type ClaimTerms,
   checkProvenEvents,
   containsHeight,
+  describeOmission,
   findGaps,
   type PreparedClaim,
   prepareClaims,
@@ -28,6 +30,7 @@ import {
   type Source,
 } from "./plan.js";
 import { hashFilter } from "./policy.js";
+import { findOmittedPosition } from "./proven-events.js";
 
 /** How long, on the challenge clock, a signed request can be applied. */
 const requestLifetimeMs = 600_000n;
@@ -85,7 +88,7 @@ export class Account {
     const claims: PreparedClaim[] = [];
     for (const range of ranges)
       claims.push(...(await prepareClaims(source, this.#createAuthorization(state), terms, state, range)));
-    for (const claim of claims) checkProvenEvents(claim, provenPositions);
+    if (provenPositions.length > 0) for (const claim of claims) await checkProvenEvents(this.client, state, claim);
     const { available } = await this.client.registry.getBalance({ account });
     return { terms, claims, totalBond: claims.reduce((sum, claim) => sum + claim.bond, 0n), availableBalance: available };
   }
@@ -113,18 +116,22 @@ export class Account {
       } finally {
         if (!isNeeded) await this.store.delete(key);
       }
-      if (isNeeded) seals.push(await this.#sendClaim(key, request, options, false));
+      if (isNeeded) seals.push(await this.#sendClaim(key, request, state, options, false));
     }
     return seals;
   }
 
-  /** Resends the signed claim about wallet whose outcome is unknown, if the store has one. */
+  /**
+   * Resends the signed claim about wallet whose outcome is unknown, if the store has one. An unsealed claim that omits an event
+   * which the registry holds is deleted instead, and the call rejects with OUTCOME_UNKNOWN.
+   */
   async resendStoredClaim(wallet: string, options: RetryOptions = {}): Promise<SubmitClaimResponse | undefined> {
-    const key = this.#getStoreKey(wallet, await this.client.registry.getRegistry({}, options));
+    const state = await this.client.registry.getRegistry({}, options);
+    const key = this.#getStoreKey(wallet, state);
     const stored = await this.store.get(key);
     if (!stored) return undefined;
     try {
-      return await this.#sendClaim(key, fromBinary(SubmitClaimRequestSchema, stored), options, true);
+      return await this.#sendClaim(key, fromBinary(SubmitClaimRequestSchema, stored), state, options, true);
     } catch (error) {
       if (error instanceof RegistryError && error.reason === Reason.EXPIRED) return undefined;
       throw error;
@@ -133,22 +140,79 @@ export class Account {
 
   async #isStillNeeded(claim: PreparedClaim, terms: ClaimTerms, state: GetRegistryResponse): Promise<boolean> {
     const { ranges, provenPositions } = await findGaps(this.client, this.signer.address, terms, state);
-    checkProvenEvents(claim, provenPositions);
+    if (provenPositions.length > 0) await checkProvenEvents(this.client, state, claim);
     return ranges.some((range) => containsHeight(range, claim.scope.fromHeight));
   }
 
-  async #signClaim({ scope, bond, members, provenMembers }: PreparedClaim, { windowMs }: ClaimTerms, state: GetRegistryResponse) {
+  async #signClaim(prepared: PreparedClaim, { windowMs }: ClaimTerms, state: GetRegistryResponse) {
+    const { scope, bond, members, provenMembers, attestorEpoch } = prepared;
     const authorization = this.#createAuthorization(state);
-    const claim = { authorization, scope, bond, windowMs, memberCount: members.events.length, membersRoot: members.root };
-    const values = { ...authorization, ...scope, ...claim, hasSubject: true, filterHash: hashFilter(scope.filter) };
-    const signature = await this.signer.signTypedData(buildTypedData("Claim", values));
-    return create(SubmitClaimRequestSchema, { claim, signature, provenMembers });
+    const claim = create(ClaimSchema, {
+      authorization,
+      scope,
+      bond,
+      windowMs,
+      memberCount: members.events.length,
+      membersRoot: members.root,
+    });
+    const signature = await this.signer.signTypedData(buildClaimTypedData(claim));
+    return create(SubmitClaimRequestSchema, { claim, signature, provenMembers, attestorEpoch });
+  }
+
+  /** Deletes key from the store and throws, if the claim of request is not sealed and omits an event that the registry holds. */
+  async #checkResend(key: string, request: SubmitClaimRequest, state: GetRegistryResponse, options: RetryOptions) {
+    const claim = requireField(request.claim, "claim");
+    const members = decodeMembers(request.provenMembers);
+    const omitted = await findOmittedPosition(
+      this.client,
+      state,
+      { scope: requireField(claim.scope, "scope"), members },
+      options,
+    );
+    if (!omitted) return;
+    try {
+      await this.client.registry.getClaim({ claimId: hashTypedData(buildClaimTypedData(claim)) }, options);
+    } catch (error) {
+      if (!(error instanceof RegistryError) || error.reason !== Reason.NOT_FOUND) throw error;
+      await this.store.delete(key);
+      throw new RegistryError(
+        Reason.MEMBERS_MISMATCH,
+        `the source ${describeOmission(omitted)}, so the claim was not resent: use another source`,
+      );
+    }
+  }
+
+  /** Moves request to a later attestor epoch after a rotation, which replaces no block, but not after an unfreeze. */
+  async #submitUnlessUnfrozen(request: SubmitClaimRequest, options: RetryOptions): Promise<SubmitClaimResponse> {
+    try {
+      return await this.client.registry.submitClaim(request, options);
+    } catch (error) {
+      if (!(error instanceof RegistryError) || error.retryable || request.attestorEpoch === 0n) throw error;
+      if (error.reason !== Reason.FAILED_PRECONDITION && error.reason !== Reason.OUTCOME_UNKNOWN) throw error;
+      // A failed read must not replace the outcome of the write.
+      const { checkpoint, unfreezeEpoch } = await this.client.registry.listSeries({}, options).catch(() => Promise.reject(error));
+      if (!checkpoint || checkpoint.attestorEpoch <= request.attestorEpoch || unfreezeEpoch > request.attestorEpoch) throw error;
+      request.attestorEpoch = checkpoint.attestorEpoch;
+      throw new RegistryError(error.reason, error.message, { retryable: true });
+    }
   }
 
   /** Deletes key from the store once the outcome of request is known. */
-  async #sendClaim(key: string, request: SubmitClaimRequest, options: RetryOptions, mayBeApplied: boolean) {
+  async #sendClaim(
+    key: string,
+    request: SubmitClaimRequest,
+    state: GetRegistryResponse,
+    options: RetryOptions,
+    mayBeApplied: boolean,
+  ) {
+    let isResend = mayBeApplied;
+    const sendRequest = async () => {
+      if (isResend) await this.#checkResend(key, request, state, options).catch(throwInconclusive);
+      isResend = true;
+      return this.#submitUnlessUnfrozen(request, options);
+    };
     try {
-      const seal = await sendUntilKnown(() => this.client.registry.submitClaim(request, options), options, mayBeApplied);
+      const seal = await sendUntilKnown(sendRequest, options, mayBeApplied);
       await this.store.delete(key);
       return seal;
     } catch (error) {
@@ -167,4 +231,20 @@ export class Account {
     const expiryClockMs = clockMs + requestLifetimeMs;
     return create(AuthorizationSchema, { account: this.signer.address, registryId, registryEpoch, salt, expiryClockMs });
   }
+}
+
+function buildClaimTypedData(claim: Claim): TypedData {
+  const scope = requireField(claim.scope, "scope");
+  return buildTypedData("Claim", {
+    ...claim.authorization,
+    ...scope,
+    ...claim,
+    hasSubject: true,
+    filterHash: hashFilter(scope.filter),
+  });
+}
+
+/** The refusal of a read says nothing about an earlier attempt of a write. */
+function throwInconclusive(error: unknown): never {
+  throw error instanceof RegistryError ? new RegistryError(error.reason, error.message, { retryable: error.retryable }) : error;
 }

@@ -1,6 +1,6 @@
 // Decides which claims a wallet needs, and checks what the untrusted source returns for them.
 import { create } from "@bufbuild/protobuf";
-import type { Client as ServiceClient } from "@connectrpc/connect";
+import type { CallOptions, Client as ServiceClient } from "@connectrpc/connect";
 import type { Client } from "./client.js";
 import { RegistryError, requireField } from "./errors.js";
 import { ClaimStatus, type SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
@@ -11,6 +11,7 @@ import { type Authorization, type Limits, type Position, type Scope, ScopeSchema
 import type { Policy } from "./generated/bcr/v1/verdict_pb.js";
 import { decodeMembers, type Members, maxMemberCount } from "./members.js";
 import { defaultMaxAgeMs, encodeFilter, getUnixTime, hashFilter } from "./policy.js";
+import { findOmittedPosition } from "./proven-events.js";
 
 /** A claim locks the registry's min_bond for each so many bytes of its members and filter. */
 const bytesPerMinBond = 4096;
@@ -32,6 +33,8 @@ export interface PreparedClaim {
   bond: bigint;
   members: Members;
   provenMembers: Uint8Array;
+  /** Of the latest checkpoint when the members were counted. A later unfreeze invalidates the claim. */
+  attestorEpoch: bigint;
 }
 
 /** What to show a borrower before signing. */
@@ -50,7 +53,7 @@ interface Range {
 
 export interface Gaps {
   ranges: Range[];
-  /** Events in ranges that the registry already holds. */
+  /** The first events in ranges that the registry already holds. */
   provenPositions: Position[];
 }
 
@@ -116,6 +119,7 @@ export async function prepareClaims(
   { fromHeight, throughHeight }: Range,
 ): Promise<PreparedClaim[]> {
   const { sourceId } = requireField(state.source, "source");
+  const { attestorEpoch } = requireField(state.checkpoint, "checkpoint");
   const encoded = encodeFilter(terms.policy.filter);
   const claims: PreparedClaim[] = [];
   while (fromHeight <= throughHeight) {
@@ -131,7 +135,7 @@ export async function prepareClaims(
     }
     const sizeBond =
       requireField(state.limits, "limits").minBond * BigInt(Math.floor((encoded.length + members.packedSize) / bytesPerMinBond));
-    claims.push({ scope, bond: getMaximum(terms.bond, sizeBond), members, provenMembers });
+    claims.push({ scope, bond: getMaximum(terms.bond, sizeBond), members, provenMembers, attestorEpoch });
     fromHeight = scope.throughHeight + 1n;
   }
   return claims;
@@ -149,13 +153,19 @@ function checkReturnedScope(returned: Scope, requested: Scope): void {
   }
 }
 
-/** Throws if the claim lacks one of provenPositions that lies in its range. */
-export function checkProvenEvents({ scope, members }: PreparedClaim, provenPositions: Position[]): void {
-  for (const { height, logIndex } of provenPositions.filter((position) => containsHeight(scope, position.height))) {
-    if (!members.events.some(({ position }) => position?.height === height && position.logIndex === logIndex)) {
-      throw createSourceError(`omitted the event at height ${height}, log ${logIndex}, which the registry already holds`);
-    }
-  }
+/** Throws MEMBERS_MISMATCH if claim omits an event that the registry holds. */
+export async function checkProvenEvents(
+  client: Client,
+  state: GetRegistryResponse,
+  claim: PreparedClaim,
+  options?: CallOptions,
+): Promise<void> {
+  const omitted = await findOmittedPosition(client, state, claim, options);
+  if (omitted) throw createSourceError(describeOmission(omitted));
+}
+
+export function describeOmission({ height, logIndex }: Position): string {
+  return `omitted the event at height ${height}, log ${logIndex}, which the registry already holds`;
 }
 
 function createSourceError(fault: string): RegistryError {

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// submission is a claim that is ready to sign.
+type submission struct {
+	statement     claim.Claim
+	provenMembers claim.ProvenMembers
+	// registry is the state in which the members were counted.
+	registry            *bcrv1.GetRegistryResponse
+	mayOmitProvenEvents bool
+}
+
+// SubmitClaim fills in the statement's Authorization, signs the statement and has it sealed. The caller vouches for its
+// members. It fails with FailedPrecondition if an unfreeze, which may replace the claimed blocks, precedes the seal.
+func (a *Account) SubmitClaim(ctx context.Context, statement claim.Claim, provenMembers []byte) (*bcrv1.SubmitClaimResponse, error) {
+	registry, err := a.getRegistry(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	return a.signAndSeal(ctx, submission{statement: statement, provenMembers: provenMembers, registry: registry, mayOmitProvenEvents: true})
+}
+
+func (a *Account) signAndSeal(ctx context.Context, prepared submission) (*bcrv1.SubmitClaimResponse, error) {
+	var err error
+	if prepared.statement.Authorization, err = a.newAuthorization(ctx); err != nil {
+		return nil, err
+	}
+	signature, err := prepared.statement.Sign(a.key)
+	if err != nil {
+		return nil, err
+	}
+	sendCount := 0
+	return sendUntilKnown(ctx, "claim "+prepared.statement.ID().Hex(), func() (*bcrv1.SubmitClaimResponse, error) {
+		if sendCount++; sendCount > 1 && !prepared.mayOmitProvenEvents {
+			if err := a.client.checkResend(ctx, &prepared); err != nil {
+				return nil, err
+			}
+		}
+		return a.client.submitUnlessUnfrozen(ctx, &prepared, signature.Hex())
+	})
+}
+
+// submitUnlessUnfrozen binds the claim to an attestor epoch. It follows a rotation, which replaces no block, but no unfreeze.
+func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission, signature string) (*bcrv1.SubmitClaimResponse, error) {
+	preparedEpoch := prepared.registry.GetSource().GetAttestors().GetEpoch()
+	for checkpointEpoch := cmp.Or(prepared.registry.GetCheckpoint().GetAttestorEpoch(), preparedEpoch); ; {
+		seal, refusal := c.SubmitClaim(ctx, &bcrv1.SubmitClaimRequest{
+			Claim: prepared.statement.ToEncodedProto(), Signature: signature, ProvenMembers: prepared.provenMembers, AttestorEpoch: checkpointEpoch,
+		})
+		if apierror.ReasonOf(refusal) != apierror.FailedPrecondition {
+			return seal, refusal
+		}
+		current, err := c.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
+		if err != nil || current.GetUnfreezeEpoch() > preparedEpoch || current.GetCheckpoint().GetAttestorEpoch() <= checkpointEpoch {
+			return nil, refusal
+		}
+		checkpointEpoch = current.GetCheckpoint().GetAttestorEpoch()
+	}
+}
+
+// checkResend returns an error if the claim is not sealed, and omits an event that was proven after its signature. No error
+// is conclusive, because an earlier attempt may still be in flight.
+func (c *Client) checkResend(ctx context.Context, prepared *submission) error {
+	required, err := c.listProvenPositions(ctx, prepared.registry, &prepared.statement.Scope)
+	if err == nil && checkProvenEvents(&prepared.statement.Scope, prepared.provenMembers, required) != nil {
+		_, err = c.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: prepared.statement.ID().Hex()})
+		if apierror.ReasonOf(err) == apierror.NotFound {
+			return apierror.New(apierror.FailedPrecondition, "the claim omits an event which the registry already holds, so it was not resent")
+		}
+	}
+	if err != nil && !apierror.IsRetryable(err) {
+		return apierror.New(apierror.FailedPrecondition, "the claim was not resent: %v", err)
+	}
+	return err
+}
