@@ -51,6 +51,9 @@ func (v *View) GetMaxSequence(stage Stage) (Sequence, error) {
 	}
 }
 
+// GetMaxSealedTimestamp bounds the timestamps of the blocks of every claim that was sealed after an earlier view of v's Lineage.
+func (v *View) GetMaxSealedTimestamp() uint64 { return v.maxSealedTimestamp }
+
 // CoversRange reports whether the claims of span cover its whole range for its filter, and have reached stage. The answer
 // is exact for one claim. For a group, false means that its children must be examined.
 func (w *WalletReader) CoversRange(span *Span, stage Stage) (bool, error) {

@@ -24,6 +24,8 @@ type state struct {
 	series []*registrypb.Series
 	// No span with a higher sequence than maxFinalSequence is final. The bound is not stored, and differs between replicas.
 	maxFinalSequence Sequence
+	// maxSealedTimestamp is the latest last block of the claims that were sealed since the state was loaded. It is not stored either.
+	maxSealedTimestamp uint64
 	// migratedThrough is the last claim whose span has the current format, and whose status is counted. See migrateSpans.
 	migratedThrough Sequence
 }

@@ -63,8 +63,9 @@ type monitoredWallet struct {
 }
 
 // Monitor finds the changes of the verdicts on a set of wallets under one policy. An update decides the outcome once for each
-// cohort, and reads only the wallets whose verdict an entry may have changed. A new claim cannot change a clean verdict, so
-// it costs no read. One goroutine owns the Monitor, and must call Close. See journal/verdict-monitoring.md.
+// cohort, and reads only the wallets whose verdict an entry may have changed. A new claim cannot change a clean verdict
+// unless it reaches a block in the future, so it costs no read.
+// One goroutine owns the Monitor, and must call Close. See journal/verdict-monitoring.md.
 type Monitor struct {
 	evaluator *Evaluator
 	// wallets ascends by address.
@@ -80,6 +81,8 @@ type Monitor struct {
 	// shared is that of the previous update.
 	shared  sharedState
 	changes []*bcrv1.VerdictChange
+	// maxTimestamp bounds the last blocks of the series, and of the claims on the wallets that have a cohort.
+	maxTimestamp uint64
 	// slow is the unfinished search of the first wallet of slowQueue, or nil.
 	slow *slowSearch
 }
@@ -162,6 +165,7 @@ func (m *Monitor) advanceToView(run *evaluation) error {
 	if err != nil {
 		return err
 	}
+	m.maxTimestamp = max(m.maxTimestamp, run.view.GetMaxSealedTimestamp())
 	progress := shared.compareWith(&m.shared)
 	cohorts, err := run.advanceCohorts(m.cohorts, &progress)
 	if err != nil {
@@ -194,14 +198,16 @@ func (w *monitoredWallet) advanceCohort(view *registry.View, progress *sharedPro
 }
 
 // findKnownOutcome returns the outcome of a wallet without a proven event, unless it needs a search.
-func (w *monitoredWallet) findKnownOutcome(head requiredHead) (_ outcome, isKnown bool) {
+func (m *Monitor) findKnownOutcome(run *evaluation, w *monitoredWallet) (_ outcome, isKnown bool) {
 	switch {
-	case head.isRefused():
-		return explainReason(head.refusal), true
+	case run.head.isRefused():
+		return explainReason(run.head.refusal), true
 	case w.cohort == nil:
 		return outcome{}, false
+	case w.isLowerBound:
+		return w.cohort.outcome, w.cohort.kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN && !run.policy.isInFuture(frontier{lastTimestamp: m.maxTimestamp})
 	default:
-		return w.cohort.outcome, !w.isLowerBound || w.cohort.kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN
+		return w.cohort.outcome, true
 	}
 }
 
@@ -211,7 +217,7 @@ func (m *Monitor) resolveWallet(run *evaluation, index int) {
 	if wallet.hasEvent {
 		return
 	}
-	if decided, isKnown := wallet.findKnownOutcome(run.head); isKnown {
+	if decided, isKnown := m.findKnownOutcome(run, wallet); isKnown {
 		wallet.pendingSince = m.elapsedTime
 		m.recordVerdict(wallet, decided, nil)
 	} else if !wallet.isQueued[slowQueue] {
@@ -289,9 +295,9 @@ func (m *Monitor) updateWallet(ctx context.Context, run *evaluation, wallet *mon
 	if err := m.updateEvent(ctx, run, wallet); err != nil || wallet.hasEvent {
 		return err
 	}
-	decided, isKnown := wallet.findKnownOutcome(run.head)
+	decided, isKnown := m.findKnownOutcome(run, wallet)
 	if !isKnown {
-		if err := wallet.searchClaims(run, m.cohorts); err != nil {
+		if err := m.searchClaims(run, wallet, m.cohorts); err != nil {
 			return err
 		}
 		decided = wallet.cohort.outcome
@@ -302,14 +308,16 @@ func (m *Monitor) updateWallet(ctx context.Context, run *evaluation, wallet *mon
 }
 
 // searchClaims moves w, which is selected in the reader of run, to its exact cohort among cohorts.
-func (w *monitoredWallet) searchClaims(run *evaluation, cohorts map[cohortKey]*cohort) error {
+func (m *Monitor) searchClaims(run *evaluation, w *monitoredWallet, cohorts map[cohortKey]*cohort) error {
 	key, err := run.findCohortKey(w.address)
 	if err != nil {
 		return err
 	}
 	for i := range run.walletSpans {
 		w.claimsEndHeight = max(w.claimsEndHeight, run.walletSpans[i].ThroughHeight+1)
+		m.maxTimestamp = max(m.maxTimestamp, run.walletSpans[i].ThroughTimestamp)
 	}
+	m.maxTimestamp = max(m.maxTimestamp, run.series.end.lastTimestamp)
 	w.cohort, w.isLowerBound = run.joinCohort(cohorts, key), false
 	return nil
 }

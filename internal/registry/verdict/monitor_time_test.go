@@ -77,6 +77,22 @@ func TestStreamIsNotCleanWhileItsHeadIsInTheFuture(t *testing.T) {
 	lender.requireReason(t, state, start.Add(time.Second), noReason)
 }
 
+func TestStreamIsNotCleanOnceAClaimOnTheWalletReachesTheFuture(t *testing.T) {
+	for _, isSealedBeforeRestart := range []bool{false, true} {
+		state, start := newCleanRegistry(t), time.Now()
+		lender := newLender(t, state, state.Chain.Header(9).Timestamp-ledger.MaxClockSkewSeconds, start)
+		lender.requireReason(t, state, start, noReason)
+		state.AddBlocks(1)
+		state.Seal(state.NewClaim(10, 10))
+		if isSealedBeforeRestart {
+			state.Restart(func() {})
+		}
+		lender.requireReason(t, state, start, noReason)
+		state.AdvanceClock(registrytest.WindowMs)
+		lender.requireReason(t, state, start, headInFuture)
+	}
+}
+
 func TestStreamFollowsTheConfirmationOfItsHead(t *testing.T) {
 	state, start := newCleanRegistry(t), time.Now()
 	lender := newLender(t, state, state.Chain.Header(9).Timestamp, start)

@@ -51,7 +51,7 @@ func (m *Monitor) beginSlowSearch(ctx context.Context, current *evaluation, wall
 			}
 			return nil
 		}
-		slow.err = slow.wallet.searchClaims(run, slow.cohorts)
+		slow.err = m.searchClaims(run, &slow.wallet, slow.cohorts)
 	})
 	m.slow = slow
 	return nil
@@ -73,7 +73,7 @@ func (m *Monitor) searchSlowWallets(ctx context.Context, run *evaluation) error 
 // continueSlowSearch does the work between two yields for the first wallet of slowQueue.
 func (m *Monitor) continueSlowSearch(ctx context.Context, run *evaluation) error {
 	wallet, slow := &m.wallets[m.queues[slowQueue][0]], m.slow
-	if _, isKnown := wallet.findKnownOutcome(run.head); isKnown || wallet.hasEvent {
+	if _, isKnown := m.findKnownOutcome(run, wallet); isKnown || wallet.hasEvent {
 		m.Close()
 		m.dequeueWallet(slowQueue) // Its verdict is recorded, or follows the read of its events.
 		return nil
@@ -107,7 +107,7 @@ func (m *Monitor) recordSlowSearch(ctx context.Context, run *evaluation, wallet 
 	}
 	wallet.cohort, wallet.isLowerBound, wallet.claimsEndHeight = searched.cohort, false, searched.claimsEndHeight
 	wallet.advanceCohort(run.view, &progress)
-	decided, isKnown := wallet.findKnownOutcome(run.head)
+	decided, isKnown := m.findKnownOutcome(run, wallet)
 	if !isKnown {
 		if decided = searched.cohort.outcome; decided.kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
 			wallet.pendingSince = finished.elapsedTime
