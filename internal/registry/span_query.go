@@ -91,6 +91,38 @@ func (w *WalletReader) MayHaveStage(group *Span, stage Stage) (bool, error) {
 	return addSaturating(start, group.MinWindowMs) <= addSaturating(counters.ClockMs, maxStartDelayMs), err
 }
 
+// GetMinDeadline returns a lower bound on the deadlines of the open claims of span, which is exact for one claim.
+func (w *WalletReader) GetMinDeadline(span *Span) (ClockReading, error) {
+	start, err := w.findOpenWindowStart(span.FirstSequence)
+	if span.IsGroup() {
+		start -= min(start, maxStartDelayMs)
+	}
+	return addSaturating(start, span.MinWindowMs), err
+}
+
+// GetMaxDeadline is GetMinDeadline for the upper bound.
+func (w *WalletReader) GetMaxDeadline(span *Span) (ClockReading, error) {
+	start, err := w.findOpenWindowStart(span.LastSequence)
+	if span.IsGroup() {
+		start = addSaturating(start, maxStartDelayMs)
+	}
+	return addSaturating(start, span.MaxWindowMs), err
+}
+
+// HasStartedWindows reports whether a tick has started the window of every claim of span.
+func (v *View) HasStartedWindows(span *Span) bool {
+	return span.LastSequence <= v.counters.StartedThrough
+}
+
+// findOpenWindowStart returns the start of an open claim's window, or the clock if no tick has started it.
+func (w *WalletReader) findOpenWindowStart(sequence Sequence) (ClockReading, error) {
+	if sequence > w.view.counters.StartedThrough {
+		return w.view.ClockMs(), nil
+	}
+	start, err := w.view.loadWindowStart(&w.windowStarts, sequence)
+	return max(start, w.view.counters.EpochStartMs), err
+}
+
 // IsRevoked reports whether an unfreeze has withdrawn the block at height from the checkpoint of a claim of span.
 func (v *View) IsRevoked(span *Span, height uint64) bool {
 	return v.settings.isRevoked(span.minAttestorEpoch, height)

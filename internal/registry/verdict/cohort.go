@@ -22,11 +22,19 @@ type cohortKey struct {
 // cohort stands for the monitored wallets with one key at one view.
 type cohort struct {
 	outcome
+	// expiry is nil unless the outcome depends on the deadlines of each wallet's open claims.
+	expiry *cohortExpiry
 	// successor is the cohort of these wallets at the next view, or nil if each needs a search.
 	successor *cohort
 	// isSuccessorLowerBound reports that claims on these wallets may cover more than the key of successor says.
 	isSuccessorLowerBound bool
 	hasMembers            bool
+}
+
+// cohortExpiry has the outcome of those wallets of a cohort whose open claims become final too late.
+type cohortExpiry struct {
+	history historyFrontiers
+	outcome outcome
 }
 
 // sharedState is what changes the coverage of wallets that no entry names.
@@ -112,6 +120,11 @@ func (p *sharedProgress) hasGainAt(height uint64, stage registry.Stage) bool {
 	return slices.ContainsFunc(p.gains[stage], func(gain heightRange) bool { return gain.from <= height && height <= gain.through })
 }
 
+// mayExtendLayer reports whether a series may newly count at height in selected. With a long window, it counts in claimedLayer only once final.
+func (p *sharedProgress) mayExtendLayer(height uint64, selected layer) bool {
+	return p.hasGainAt(height, layerStages[selected]) || selected == claimedLayer && p.hasGainAt(height, registry.StageFinal)
+}
+
 // findCohortKey searches the claims of wallet, which is selected in the reader.
 func (e *evaluation) findCohortKey(wallet common.Address) (cohortKey, error) {
 	if err := e.loadSpans(wallet, registry.StageOpen); err != nil {
@@ -133,11 +146,20 @@ func (e *evaluation) findCohortKey(wallet common.Address) (cohortKey, error) {
 func (e *evaluation) joinCohort(cohorts map[cohortKey]*cohort, key cohortKey) *cohort {
 	joined := cohorts[key]
 	if joined == nil {
-		joined = &cohort{outcome: e.decideOutcome(&key.frontiers)}
-		joined.needsWalletClaim = e.needsWalletClaim(joined.reason, &key.frontiers)
+		joined = &cohort{outcome: e.decideCohortOutcome(&key.frontiers)}
+		if frontiers := key.frontiers; e.dependsOnDeadlines(&frontiers) {
+			frontiers[claimedLayer] = frontiers[finalLayer]
+			joined.expiry = &cohortExpiry{key.frontiers.getHistory(), e.decideCohortOutcome(&frontiers)}
+		}
 		cohorts[key] = joined
 	}
 	return joined
+}
+
+func (e *evaluation) decideCohortOutcome(frontiers *frontierSet) outcome {
+	decided := e.decideOutcome(frontiers)
+	decided.needsWalletClaim = e.needsWalletClaim(decided.reason, frontiers)
+	return decided
 }
 
 // advanceCohorts sets the successor of each of previous, and returns the successors.
@@ -159,7 +181,7 @@ func (e *evaluation) advanceCohorts(previous map[cohortKey]*cohort, progress *sh
 // mayExtendClaims reports whether p may let the claims on a wallet with key move one of its frontiers.
 func (p *sharedProgress) mayExtendClaims(key *cohortKey) bool {
 	for selected, end := range key.frontiers {
-		if key.hasLaterClaims[selected] && p.hasGainAt(end.nextHeight, layerStages[selected]) {
+		if key.hasLaterClaims[selected] && p.mayExtendLayer(end.nextHeight, layer(selected)) {
 			return true
 		}
 	}
@@ -175,7 +197,7 @@ func (e *evaluation) advanceKey(key *cohortKey, progress *sharedProgress) (isKno
 	for selected, end := range key.frontiers {
 		if end.nextHeight > progress.lostHeight { // The height before the loss supplies the timestamp.
 			end = frontier{nextHeight: max(progress.lostHeight, e.policy.FirstHeight+1) - 1}
-		} else if !progress.hasGainAt(end.nextHeight, layerStages[selected]) {
+		} else if !progress.mayExtendLayer(end.nextHeight, layer(selected)) {
 			continue
 		}
 		extended, err := e.findLongestPath(path{frontier: end}, e.policy.getSelection(layer(selected)))

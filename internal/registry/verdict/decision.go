@@ -30,7 +30,7 @@ func (p *Policy) getSelection(selected layer) selection {
 	if selected == sweptLayer || selected == tailLayer {
 		return selection{minStage: layerStages[selected]}
 	}
-	return selection{layerStages[selected], p.MinBond, p.MinWindowMs}
+	return selection{minStage: layerStages[selected], minBond: p.MinBond, minWindowMs: p.MinWindowMs, maxAgeMs: uint64(p.maxAge.Milliseconds())}
 }
 
 func (p *Policy) getEmptyPath() path { return path{frontier: frontier{nextHeight: p.FirstHeight}} }

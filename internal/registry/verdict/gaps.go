@@ -108,10 +108,10 @@ func (s *search) collectGaps(lists *gapLists, lastHeight uint64, isTarget func(f
 	}
 }
 
-// collectHistoryGaps adds to lists what a layer lacks from start to the policy's target, and returns the height after that.
+// collectHistoryGaps adds to lists what selected lacks from start to the policy's target, and returns the height after that.
 // The state does not map timestamps to heights, so a gap before a timestamp that no span reaches extends to the latest
 // checkpoint. For a term whose spans reach that checkpoint, the gap is the next height.
-func (e *evaluation) collectHistoryGaps(lists *gapLists, start frontier, selected layer) (uint64, error) {
+func (e *evaluation) collectHistoryGaps(lists *gapLists, start frontier, selected selection) (uint64, error) {
 	if e.policy.isReachedBy(start) {
 		return start.nextHeight, nil
 	}
@@ -120,7 +120,7 @@ func (e *evaluation) collectHistoryGaps(lists *gapLists, start frontier, selecte
 		checkpoint, _ := e.view.LatestCheckpoint()
 		lastHeight = checkpoint.Height
 	}
-	history, err := e.beginSearch(path{frontier: start}, e.policy.getSelection(selected), comparePriorities)
+	history, err := e.beginSearch(path{frontier: start}, selected, comparePriorities)
 	if err == nil {
 		lastHeight, err = history.collectGaps(lists, lastHeight, e.policy.isReachedBy)
 	}
@@ -132,8 +132,8 @@ func (e *evaluation) collectHistoryGaps(lists *gapLists, start frontier, selecte
 	return lastHeight + 1, err
 }
 
-// listGaps returns what a layer lacks from start to the policy's target, and what no span covers from there to head.
-func (e *evaluation) listGaps(start frontier, selected layer, head requiredHead) ([]gap, error) {
+// listGaps returns what selected lacks from start to the policy's target, and what no span covers from there to head.
+func (e *evaluation) listGaps(start frontier, selected selection, head requiredHead) ([]gap, error) {
 	lists := gapLists{{}}
 	tailHeight, err := e.collectHistoryGaps(&lists, start, selected)
 	if tailStart := (frontier{nextHeight: tailHeight}); err == nil && !head.isReachedBy(tailStart) {
@@ -258,7 +258,7 @@ func (e *Evaluator) GetGaps(ctx context.Context, view *registry.View, required *
 	if err != nil {
 		return nil, err
 	}
-	gaps, err := run.listGaps(required.getEmptyPath().frontier, selected, requiredHead{})
+	gaps, err := run.listGaps(required.getEmptyPath().frontier, required.getSelection(selected), requiredHead{})
 	merged := mergeGaps(gaps)
 	return merged.toProto(), err
 }

@@ -60,6 +60,8 @@ type monitoredWallet struct {
 	pendingSince time.Duration
 	// cohort is nil if the wallet has a proven event, or its coverage is unknown.
 	cohort *cohort
+	// deadlines is that of the wallet's last search, or nil.
+	deadlines *deadlineCheck
 }
 
 // Monitor finds the changes of the verdicts on a set of wallets under one policy. An update decides the outcome once for each
@@ -191,6 +193,9 @@ func (w *monitoredWallet) advanceCohort(view *registry.View, progress *sharedPro
 		w.cohort = nil
 		return
 	}
+	if w.deadlines != nil && w.deadlines.mayChangeWith(progress) {
+		w.deadlines = nil
+	}
 	w.isLowerBound = w.isLowerBound || w.cohort.isSuccessorLowerBound || progress.mayHaveChanged(view, w.slots, registry.CoverageGain)
 	if w.cohort = w.cohort.successor; w.cohort != nil {
 		w.cohort.hasMembers = true
@@ -206,8 +211,14 @@ func (m *Monitor) findKnownOutcome(run *evaluation, w *monitoredWallet) (_ outco
 		return outcome{}, false
 	case w.isLowerBound:
 		return w.cohort.outcome, w.cohort.kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN && !run.policy.isInFuture(frontier{lastTimestamp: m.maxTimestamp})
-	default:
+	case w.cohort.expiry == nil:
 		return w.cohort.outcome, true
+	case w.deadlines == nil || !w.deadlines.isCurrent(w.cohort.expiry.history, run.getClockOffset()):
+		return outcome{}, false
+	case run.policy.isReachedBy(w.deadlines.end):
+		return w.cohort.outcome, true
+	default:
+		return w.cohort.expiry.outcome, true
 	}
 }
 
@@ -300,7 +311,7 @@ func (m *Monitor) updateWallet(ctx context.Context, run *evaluation, wallet *mon
 		if err := m.searchClaims(run, wallet, m.cohorts); err != nil {
 			return err
 		}
-		decided = wallet.cohort.outcome
+		decided, _ = m.findKnownOutcome(run, wallet)
 	}
 	wallet.pendingSince = m.elapsedTime
 	m.recordVerdict(wallet, decided, nil)
@@ -318,7 +329,13 @@ func (m *Monitor) searchClaims(run *evaluation, w *monitoredWallet, cohorts map[
 		m.maxTimestamp = max(m.maxTimestamp, run.walletSpans[i].ThroughTimestamp)
 	}
 	m.maxTimestamp = max(m.maxTimestamp, run.series.end.lastTimestamp)
-	w.cohort, w.isLowerBound = run.joinCohort(cohorts, key), false
+	var deadlines *deadlineCheck
+	if run.dependsOnDeadlines(&key.frontiers) {
+		if deadlines, err = run.checkDeadlines(&key.frontiers); err != nil {
+			return err
+		}
+	}
+	w.cohort, w.isLowerBound, w.deadlines = run.joinCohort(cohorts, key), false, deadlines
 	return nil
 }
 

@@ -35,6 +35,8 @@ type Policy struct {
 	// An age is 0 if it does not apply.
 	maxAge, maxHeadAge time.Duration
 	fixedTimestamp     uint64
+	// ageLimitMs is the lender's time minus maxAge, in Unix milliseconds.
+	ageLimitMs uint64
 	// The lender's clock read startTimestamp at startTime.
 	startTimestamp uint64
 	startTime      time.Time
@@ -128,6 +130,7 @@ func (p *Policy) AdvanceClock(now time.Time) {
 	subtractAge := func(age time.Duration) uint64 { return nowTimestamp - min(uint64(age/time.Second), nowTimestamp) }
 	if p.maxAge != 0 {
 		p.TargetTimestamp = max(subtractAge(p.maxAge), p.fixedTimestamp, minTargetTimestamp)
+		p.ageLimitMs = subtractAge(p.maxAge)*1000 + uint64((now.Sub(p.startTime) % time.Second).Milliseconds())
 	}
 	if p.maxHeadAge != 0 {
 		p.MinHeadTimestamp = subtractAge(p.maxHeadAge)

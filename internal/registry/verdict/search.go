@@ -28,6 +28,15 @@ type span struct {
 type selection struct {
 	minStage             registry.Stage
 	minBond, minWindowMs uint64
+	// maxAgeMs, unless 0, excludes the open claims of a series whose window is not shorter.
+	maxAgeMs uint64
+	// deadlines, unless nil, excludes the open claims on the wallet that become final too late.
+	deadlines *deadlineCheck
+}
+
+// exceedsMaxAge reports whether every block of a claim with windowMs is too old once the claim is final.
+func (s *selection) exceedsMaxAge(windowMs uint64) bool {
+	return s.maxAgeMs != 0 && windowMs >= s.maxAgeMs
 }
 
 // frontier is the end of coverage without a gap.
@@ -215,6 +224,9 @@ func (s *search) addCandidates(spans []span) error {
 		if !mayHaveStage || next.ThroughHeight < s.nextHeight || next.MaxBond < s.minBond || next.MaxWindowMs < s.minWindowMs {
 			continue
 		}
+		if next.seriesID != 0 && next.knownStage != registry.StageFinal && s.exceedsMaxAge(next.MinWindowMs) {
+			continue
+		}
 		if s.endHeight = max(s.endHeight, next.ThroughHeight+1); next.seriesID == 0 {
 			s.claimsEndHeight = max(s.claimsEndHeight, next.ThroughHeight+1)
 		}
@@ -310,7 +322,11 @@ func (s *search) examineSpan(next *span) error {
 	case !next.IsGroup():
 		return nil
 	}
-	if mayCount, err := s.reader.MayHaveStage(&next.Span, s.minStage); err != nil || !mayCount {
+	minStage, err := s.findMinStage(next, s.reader.GetMinDeadline)
+	if err != nil {
+		return err
+	}
+	if mayCount, err := s.reader.MayHaveStage(&next.Span, minStage); err != nil || !mayCount {
 		return err
 	}
 	children, err := s.readChildren(next)
@@ -331,7 +347,11 @@ func (s *search) isCoverage(next *span) (bool, error) {
 	case next.IsGroup() && (next.FromHeight != s.nextHeight || next.terms == nil || s.getTermFrontier(next.terms.getFirstTerm()).nextHeight != s.nextHeight):
 		return false, nil
 	}
-	return s.reader.CoversRange(&next.Span, s.minStage)
+	minStage, err := s.findMinStage(next, s.reader.GetMaxDeadline)
+	if err != nil {
+		return false, err
+	}
+	return s.reader.CoversRange(&next.Span, minStage)
 }
 
 // findLongestPath returns a finished search that has extended start as far as the selected spans allow.

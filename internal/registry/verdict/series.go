@@ -33,8 +33,8 @@ type seriesCoverage struct {
 }
 
 type activeSeries struct {
-	firstHeight uint64
-	terms       *termSet
+	firstHeight, bond, windowMs uint64
+	terms                       *termSet
 }
 
 // needsWalletClaim reports whether reason is about a block of the tail for which the active series lack a term of the policy.
@@ -45,15 +45,21 @@ func (e *evaluation) needsWalletClaim(reason bcrv1.VerdictReason, frontiers *fro
 	} else if reason != bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED {
 		return false
 	}
+	return !e.hasActiveSeries(missingHeight, e.policy.getSelection(tailLayer))
+}
+
+// hasActiveSeries reports whether the active series whose claims count in selected have every term of the policy from height on.
+func (e *evaluation) hasActiveSeries(height uint64, selected selection) bool {
 	for term := range e.allTerms.listTerms {
 		claimsTerm := func(series activeSeries) bool {
-			return series.firstHeight <= missingHeight && series.terms.hasTerm(term)
+			return series.firstHeight <= height && series.terms.hasTerm(term) &&
+				series.bond >= selected.minBond && series.windowMs >= selected.minWindowMs && !selected.exceedsMaxAge(series.windowMs)
 		}
 		if !slices.ContainsFunc(e.series.active, claimsTerm) {
-			return true
+			return false
 		}
 	}
-	return false
+	return true
 }
 
 // selectSeries makes a wallet without claims the subject of searches. Consecutive wallets and requests mostly share its spans.
@@ -94,7 +100,7 @@ func (e *evaluation) loadSeriesCoverage(key seriesKey) (*seriesCoverage, error) 
 // addSeries adds the ranges of series. A search prefers them to claims on the wallet, because they need no read.
 func (c *seriesCoverage) addSeries(series *registry.SeriesCoverage, terms *termSet) {
 	if !series.IsRetired && series.FirstHeight != nil {
-		c.active = append(c.active, activeSeries{*series.FirstHeight, terms})
+		c.active = append(c.active, activeSeries{*series.FirstHeight, series.Bond, series.WindowMs, terms})
 	}
 	for _, covered := range series.Ranges {
 		c.spans = append(c.spans, span{seriesID: series.ID, terms: terms, knownStage: max(covered.Stage, c.key.minStage), Span: registry.Span{

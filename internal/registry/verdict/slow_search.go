@@ -22,6 +22,7 @@ type slowSearch struct {
 	// These are the result. wallet is a copy, whose cohort is the only one in cohorts.
 	wallet  monitoredWallet
 	cohorts map[cohortKey]*cohort
+	outcome outcome
 	err     error
 }
 
@@ -52,6 +53,7 @@ func (m *Monitor) beginSlowSearch(ctx context.Context, current *evaluation, wall
 			return nil
 		}
 		slow.err = m.searchClaims(run, &slow.wallet, slow.cohorts)
+		slow.outcome, _ = m.findKnownOutcome(run, &slow.wallet)
 	})
 	m.slow = slow
 	return nil
@@ -105,11 +107,11 @@ func (m *Monitor) recordSlowSearch(ctx context.Context, run *evaluation, wallet 
 	for key := range successors {
 		searched.cohort.successor = run.joinCohort(m.cohorts, key)
 	}
-	wallet.cohort, wallet.isLowerBound, wallet.claimsEndHeight = searched.cohort, false, searched.claimsEndHeight
+	wallet.cohort, wallet.isLowerBound, wallet.claimsEndHeight, wallet.deadlines = searched.cohort, false, searched.claimsEndHeight, searched.deadlines
 	wallet.advanceCohort(run.view, &progress)
 	decided, isKnown := m.findKnownOutcome(run, wallet)
 	if !isKnown {
-		if decided = searched.cohort.outcome; decided.kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
+		if decided = finished.outcome; decided.kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
 			wallet.pendingSince = finished.elapsedTime
 			m.rotateQueue(slowQueue)
 			return nil

@@ -111,19 +111,26 @@ func (e *evaluation) evaluateWallet(ctx context.Context, wallet common.Address, 
 	if err != nil {
 		return outcome{}, err
 	}
+	claimed := e.policy.getSelection(claimedLayer)
+	if e.dependsOnDeadlines(&frontiers) {
+		if claimed.deadlines, err = e.checkDeadlines(&frontiers); err != nil {
+			return outcome{}, err
+		}
+		frontiers[claimedLayer] = claimed.deadlines.end
+	}
 	decided, swept, history := e.decideOutcome(&frontiers), frontiers[sweptLayer], searches[finalLayer]
 	head := e.applyHeadAge(swept, frontiers[tailLayer])
 	verdict.FinalHeight, verdict.RequiredHeight = history.getLastHeight(), head.height
 	verdict.SweptHeight, verdict.SweptTimestamp = swept.getLastHeight(), swept.lastTimestamp
 	if decided.kind == bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN {
-		gaps, err := e.listGaps(frontiers[claimedLayer], claimedLayer, head)
+		gaps, err := e.listGaps(frontiers[claimedLayer], claimed, head)
 		if err == nil {
 			err = e.describeGaps(gaps, verdict)
 		}
 		return decided, err
 	}
 	if !e.policy.isReachedBy(history.frontier) {
-		history, err = e.findLongestPath(e.policy.getEmptyPath(), e.policy.getSelection(claimedLayer))
+		history, err = e.findLongestPath(e.policy.getEmptyPath(), claimed)
 	}
 	if err == nil {
 		verdict.Coverage, err = e.describeCoverage(history)

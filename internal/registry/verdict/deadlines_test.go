@@ -1,0 +1,118 @@
+package verdict_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const agingMaxAgeMs = 100_000
+
+// agingLender follows the borrower with a max_age of agingMaxAgeMs and no tail, from the time of block 9, which is the head.
+type agingLender struct {
+	*subscriber
+	state *registrytest.Registry
+	now   time.Time
+}
+
+func newAgingLender(t registrytest.TB) *agingLender {
+	state, now := registrytest.New(t), time.Now()
+	state.AddBlocks(10)
+	required, err := verdict.PolicyFromProto(&bcrv1.Policy{
+		Filter: state.NewFilter(registrytest.Liquidation).ToProto(), AllowNonstandard: true, MinBond: 3, MinWindowMs: 200,
+		NowTimestamp: state.Chain.Header(9).Timestamp, MaxAgeMs: agingMaxAgeMs, MaxLagOff: true,
+	}, state.Chain.Source, now)
+	require.NoError(t, err)
+	return &agingLender{newSubscriber(t, *required, []common.Address{registrytest.Borrower}), state, now}
+}
+
+func (l *agingLender) sealClaim(fromHeight, throughHeight, windowMs uint64) {
+	statement := l.state.NewClaim(fromHeight, throughHeight)
+	statement.WindowMs = windowMs
+	l.state.Seal(statement)
+}
+
+// readAfter advances both clocks, and returns the verdict on which the stream and a single read agree.
+func (l *agingLender) readAfter(t require.TestingT, elapsedMs uint64) *bcrv1.Verdict {
+	l.state.AdvanceClock(elapsedMs)
+	l.now = l.now.Add(time.Duration(elapsedMs) * time.Millisecond)
+	l.policy.AdvanceClock(l.now)
+	return l.checkAllVerdicts(t, l.state.View(), l.now)[0]
+}
+
+func TestVerdictIsPendingExactlyIfWaitingMakesItClean(t *testing.T) {
+	const stepMs, stepCount = 15_000, 9
+	rapid.Check(t, func(t *rapid.T) {
+		lender := newAgingLender(t)
+		for range rapid.IntRange(1, 6).Draw(t, "claimCount") {
+			fromHeight := rapid.Uint64Range(0, 9).Draw(t, "fromHeight")
+			lender.sealClaim(fromHeight, 9-rapid.Uint64Range(0, 9-fromHeight).Draw(t, "depth"), stepMs*rapid.Uint64Range(1, stepCount).Draw(t, "windowSteps"))
+		}
+		first, becomesClean := lender.readAfter(t, 0), false
+		for range stepCount {
+			becomesClean = lender.readAfter(t, stepMs).GetKind() == clean || becomesClean
+		}
+		require.Equal(t, becomesClean, first.GetKind() == pending)
+		require.Equal(t, becomesClean, len(first.GetGaps()) == 0)
+	})
+}
+
+func TestPendingEndsOnceAStalledClockMakesTheClaimTooLate(t *testing.T) {
+	lender := newAgingLender(t)
+	lender.sealClaim(0, 9, agingMaxAgeMs)
+	requireVerdict(t, pending, historyOpen, lender.readAfter(t, 500))
+	lender.now = lender.now.Add(time.Millisecond)
+	requireVerdict(t, unknown, historyUnclaimed, lender.readAfter(t, 0))
+	lender.state.AdvanceClock(1)
+	requireVerdict(t, pending, historyOpen, lender.readAfter(t, 0))
+}
+
+func TestGroupsOfLateClaimsHideNoTimelyOne(t *testing.T) {
+	lender := newAgingLender(t)
+	for _, windowMs := range []uint64{agingMaxAgeMs + 1, agingMaxAgeMs} {
+		sealOneHeightClaims(lender.state, lender.policy.Filter, 500, func(index uint64, statement *claim.Claim) {
+			if statement.FromHeight, statement.ThroughHeight, statement.Bond, statement.WindowMs = 0, 9, 3, 1<<20; index == 100 {
+				statement.WindowMs = windowMs
+			}
+		})
+		require.Equal(t, windowMs == agingMaxAgeMs, lender.readAfter(t, 0).GetKind() == pending)
+	}
+}
+
+func TestLongWindowIsPendingOnlyIfASeriesKeepsTheCoverageRecent(t *testing.T) {
+	for _, test := range []struct {
+		bond, windowMs uint64
+		expected       bcrv1.VerdictKind
+	}{{3, 200, pending}, {2, 200, unknown}, {3, 199, unknown}, {3, agingMaxAgeMs, unknown}} {
+		lender := newAgingLender(t)
+		definition := lender.state.NewSeriesDefinition()
+		definition.FirstHeight, definition.Bond, definition.WindowMs = new(uint64(10)), test.bond, test.windowMs
+		lender.state.MustApply(registry.EncodeAddSeries(definition))
+		lender.sealClaim(0, 9, 2*agingMaxAgeMs)
+		require.Equal(t, test.expected, lender.readAfter(t, 0).GetKind(), test)
+	}
+}
+
+func TestSeriesWithAWindowOfMaxAgeCountsOnlyOnceFinal(t *testing.T) {
+	lender := newAgingLender(t)
+	definition, statement := lender.state.NewSeriesDefinition(), lender.state.NewSeriesClaim(0, 9)
+	definition.FirstHeight, definition.WindowMs, statement.WindowMs = new(uint64), 2*agingMaxAgeMs, 2*agingMaxAgeMs
+	lender.state.MustApply(registry.EncodeAddSeries(definition))
+	lender.state.Seal(statement)
+	requireVerdict(t, unknown, historyUnclaimed, lender.readAfter(t, 0))
+	lender.readAfter(t, 2*agingMaxAgeMs-1)
+	lender.state.AddBlocks(16)
+	lender.sealClaim(10, 25, registrytest.WindowMs)
+	lender.readAfter(t, 0)
+	requireVerdict(t, pending, historyOpen, lender.readAfter(t, 1))
+	requireVerdict(t, clean, noReason, lender.readAfter(t, registrytest.WindowMs))
+}
