@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -79,11 +78,11 @@ func TestPendingEndsOnceAStalledClockMakesTheClaimTooLate(t *testing.T) {
 func TestGroupsOfLateClaimsHideNoTimelyOne(t *testing.T) {
 	lender := newAgingLender(t)
 	for _, windowMs := range []uint64{agingMaxAgeMs + 1, agingMaxAgeMs} {
-		sealOneHeightClaims(lender.state, lender.policy.Filter, 500, func(index uint64, statement *claim.Claim) {
-			if statement.FromHeight, statement.ThroughHeight, statement.Bond, statement.WindowMs = 0, 9, 3, 1<<20; index == 100 {
-				statement.WindowMs = windowMs
+		for index := range 500 {
+			if lender.sealClaim(0, 9, 1<<20); index == 100 {
+				lender.sealClaim(0, 9, windowMs)
 			}
-		})
+		}
 		require.Equal(t, windowMs == agingMaxAgeMs, lender.readAfter(t, 0).GetKind() == pending)
 	}
 }

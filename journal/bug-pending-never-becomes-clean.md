@@ -1,0 +1,15 @@
+# A verdict was PENDING for a claim that could never give CLEAN
+
+- **Found by:** an independent tester, which was a model.
+- **Symptom:** with a `max_age` of 8 s, no series that met the policy, and a claim with a window of 12 s, the verdict was `PENDING` and then `UNKNOWN`.
+- **Cause:** every open claim with the minimum bond and window counted, even if its coverage would be too old at its deadline. So did a series with such a window.
+- **Fix:** unless active series with the policy's terms, bond and window continue the coverage, an open claim counts only if its deadline is at most
+  `max_age` after the coverage's last block. The open claims of a series whose window is at least `max_age` do not count. A stream keeps the range of
+  clock offsets in which a wallet's result holds, and searches again when a stalled challenge clock leaves it.
+- **Tests:** `TestVerdictIsPendingExactlyIfWaitingMakesItClean` and the others in `deadlines_test.go`. The first fails without the fix.
+- **Reproductions:** `pending-never-becomes-clean`.
+- **Cost:** usually one more search for a `PENDING` wallet without such a series, and 24 bytes for each followed wallet. Speed was not measured.
+- **What remains:** a series whose window is below `max_age` by less than the chain's delay of finality still gives `PENDING`.
+  `bcr claim submit` does not know the lender's `max_age`, so it counts its own account's late claim as coverage.
+- **Failed attempts:** a rule for each claim's own last block was not built, because it excludes the early parts of a history that needs several claims.
+  The stream at first reported its cohort's outcome after a search, without the wallet's deadlines. The property test showed that.
