@@ -42,7 +42,9 @@ type sourceHealth struct {
 	mutex        sync.Mutex
 	demotion     time.Duration
 	demotedUntil time.Time
-	failureCount atomic.Uint64
+	// wrongAnswerAt is the time of the latest ReportWrongAnswer, or nil.
+	wrongAnswerAt atomic.Pointer[time.Time]
+	failureCount  atomic.Uint64
 }
 
 func (h *sourceHealth) demote(minDuration time.Duration) {
@@ -68,10 +70,12 @@ func (h *sourceHealth) getRemainingDemotion(now time.Time) time.Duration {
 	return max(h.demotedUntil.Sub(now), 0)
 }
 
-// ReportWrongAnswer makes the set ask s last, because an answer that CallSources returned has proven wrong.
+// ReportWrongAnswer makes the set ask s last, because an answer that CallSources returned has proven wrong. For
+// 16 s, s is asked only when no other call is running, since a wrong answer can always be the fastest.
 func (s Source) ReportWrongAnswer() {
 	if s.health != nil {
 		s.health.demote(maxDemotion)
+		s.health.wrongAnswerAt.Store(new(time.Now()))
 	}
 }
 
@@ -165,7 +169,11 @@ func CallSources[Result any](
 	})
 	results := make([]Result, len(sources))
 	hedgeDelay := minSourceHedgeDelay + time.Duration(min(blockCount, uint64(maxSourceHedgeDelay/hedgeDelayPerBlock)))*hedgeDelayPerBlock
-	winnerIndex, failures := hedgeCalls(ctx, len(sources), hedgeDelay, func(ctx context.Context, index int) (err error) {
+	mayOverlap := func(index int) bool {
+		wrongAnswerAt := sources[index].health.wrongAnswerAt.Load()
+		return wrongAnswerAt == nil || time.Since(*wrongAnswerAt) >= maxDemotion
+	}
+	winnerIndex, failures := hedgeCalls(ctx, len(sources), hedgeDelay, mayOverlap, func(ctx context.Context, index int) (err error) {
 		results[index], err = call(ctx, sources[index])
 		return err
 	})
@@ -179,7 +187,7 @@ func CallSources[Result any](
 		if failures[i] == nil || apierror.IsRetryable(apierror.From(failures[i])) {
 			source.health.demote(minDemotion)
 		} else {
-			source.ReportWrongAnswer()
+			source.health.demote(maxDemotion)
 		}
 	}
 	sources[winnerIndex].health.recordSuccess()
@@ -188,8 +196,11 @@ func CallSources[Result any](
 
 // hedgeCalls returns the first index below count for which call succeeds, or -1, and the failure of each. It starts each
 // call once an earlier one has failed or hedgeDelay has passed. While it waits for a slow call, it repeats those that
-// failed for a transient reason, so a silent source cannot hide that another one has caught up.
-func hedgeCalls(ctx context.Context, count int, hedgeDelay time.Duration, call func(ctx context.Context, index int) error) (winnerIndex int, failures []error) {
+// failed for a transient reason, so a silent source cannot hide that another one has caught up. Unless mayOverlap
+// allows it, a call starts only when no other is running.
+func hedgeCalls(
+	ctx context.Context, count int, hedgeDelay time.Duration, mayOverlap func(index int) bool, call func(ctx context.Context, index int) error,
+) (winnerIndex int, failures []error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -202,7 +213,7 @@ func hedgeCalls(ctx context.Context, count int, hedgeDelay time.Duration, call f
 		calls.Go(func() { failures[index] = call(ctx, index); finished <- index })
 	}
 	for startedCount := 0; startedCount < count || runningCount > 0; {
-		if startedCount < count {
+		if startedCount < count && (runningCount == 0 || mayOverlap(startedCount)) {
 			startCall(startedCount)
 			startedCount++
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 )
 
 var (
@@ -93,4 +94,25 @@ func TestRefusalOfASourceOutranksTheOutageOfAnother(t *testing.T) {
 	_, _, err := sources.callSources(t.Context())
 	require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
 	require.ErrorContains(t, err, "source 3: connection refused")
+}
+
+func TestSourceWithARecentWrongAnswerDoesNotOvertakeASlowSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sources := newSourceFixture()
+		callWithSlowFirstSource := func() client.Source {
+			_, source, err := client.CallSources(t.Context(), sources.set, 0, func(ctx context.Context, source client.Source) (bool, error) {
+				if source.Name == "1" {
+					return true, wait.Sleep(ctx, time.Second)
+				}
+				return true, nil
+			})
+			require.NoError(t, err)
+			return source
+		}
+		callWithSlowFirstSource().ReportWrongAnswer()
+		callWithSlowFirstSource().ReportWrongAnswer()
+		require.Equal(t, "1", callWithSlowFirstSource().Name)
+		sources.failures.Store("1", errSourceDead)
+		sources.requireAnswer(t, "2", 0)
+	})
 }

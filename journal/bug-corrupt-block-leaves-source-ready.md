@@ -1,6 +1,6 @@
 # A source with a corrupt block stayed ready
 
-**Found by.** Independent testers, which were models, as a lead without a reproduction.
+**Found by.** Independent testers, which were models. Reproductions: `corrupt-block-leaves-source-ready`.
 
 **Symptom.** Proofs from a damaged old block failed while `/readyz` was 200.
 

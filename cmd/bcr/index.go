@@ -188,6 +188,7 @@ func (f *indexFlags) newUpstream() (*remote.Upstream, error) {
 	if err != nil {
 		return nil, err
 	}
+	upstream.HasRegistry = true
 	upstream.GetAttestors = (&remote.RegistryAttestors{GetRegistry: registry.GetRegistry}).GetAttestors
 	return upstream, nil
 }

@@ -46,6 +46,13 @@ type Reader struct {
 	isClosed bool
 }
 
+// NewReader returns a Reader that first lists directory at its first query. Queries fail while directory is missing.
+func NewReader(directory string) *Reader {
+	reader := &Reader{directory: directory}
+	reader.listingTime.Store(new(time.Time))
+	return reader
+}
+
 // OpenReader maps the segments of an existing directory, after it has migrated those of format 2. A file that it cannot
 // open counts as a gap.
 func OpenReader(ctx context.Context, directory string) (*Reader, error) {
@@ -54,7 +61,7 @@ func OpenReader(ctx context.Context, directory string) (*Reader, error) {
 			return nil, err
 		}
 	}
-	reader := &Reader{directory: directory}
+	reader := NewReader(directory)
 	if err := reader.refreshSegments(); err != nil {
 		return nil, err
 	}

@@ -30,6 +30,8 @@ const (
 	maxRetryDelay  = 30 * time.Second
 	// sampledBlockCount is the number of blocks from which the size of a build is estimated.
 	sampledBlockCount = 256
+	// minEstimatedBlocks is the shortest build that gets an estimate, which takes a round trip for each sample.
+	minEstimatedBlocks = 16 * sampledBlockCount
 )
 
 // Upstream is a set of untrusted source nodes, with what is needed to verify their blocks.
@@ -38,6 +40,8 @@ type Upstream struct {
 	Source  ledger.Source
 	// GetAttestors returns the trusted attestor set with which to verify a checkpoint that names epoch.
 	GetAttestors func(ctx context.Context, epoch uint64) (ledger.AttestorSet, error)
+	// HasRegistry means that GetAttestors returns only the current set, whose epoch a restore can lower.
+	HasRegistry bool
 
 	// attestorsMutex serializes the calls of GetAttestors.
 	attestorsMutex sync.Mutex
@@ -125,20 +129,16 @@ func (b *AttestedBlocks) ScanBlocks(ctx context.Context, from, through uint64, v
 		return fmt.Errorf("fetch the headers of heights %d to %d: %w", from, through, err)
 	}
 	var block ledger.Block
-	for mismatchCount := 0; len(headers) > 0; {
-		blocks, source, err := callWithRetries(ctx, b, uint64(len(headers)), func(ctx context.Context, source client.Source) ([][]byte, error) {
-			return fetchBlocks(ctx, source, headers[0].Height, through)
+	for len(headers) > 0 {
+		blocks, _, err := callWithRetries(ctx, b, uint64(len(headers)), func(ctx context.Context, source client.Source) ([][]byte, error) {
+			return fetchBlocks(ctx, source, headers)
 		})
 		if err != nil {
 			return fmt.Errorf("fetch block %d: %w", headers[0].Height, err)
 		}
 		for _, packed := range blocks {
-			if block.Decode(packed) != nil || block.Header(b.upstream.Source.ID) != headers[0] {
-				source.ReportWrongAnswer()
-				if mismatchCount++; mismatchCount == len(b.upstream.Sources.ListSources()) {
-					return apierror.New(apierror.InvalidProof, "the source's block %d does not match its attested header", headers[0].Height)
-				}
-				break
+			if err := block.Decode(packed); err != nil {
+				return err
 			}
 			if err := visit(&block); err != nil {
 				return err
@@ -149,19 +149,24 @@ func (b *AttestedBlocks) ScanBlocks(ctx context.Context, from, through uint64, v
 	return nil
 }
 
-// fetchBlocks returns packed, unverified blocks from the height from: all of them, or at least minFetchedBytes. So a
+// fetchBlocks returns the packed, verified blocks of a prefix of headers: all of them, or at least minFetchedBytes. So a
 // source that sends few blocks at a time exceeds the hedge delay as a slow one does.
-func fetchBlocks(ctx context.Context, source client.Source, from, through uint64) (blocks [][]byte, _ error) {
-	for size := 0; from <= through && size < minFetchedBytes; {
+func fetchBlocks(ctx context.Context, source client.Source, headers []ledger.Header) (blocks [][]byte, _ error) {
+	var block ledger.Block
+	for size := 0; len(headers) > 0 && size < minFetchedBytes; {
+		from, through := headers[0].Height, headers[len(headers)-1].Height
 		response, err := source.GetBlocks(ctx, &bcrv1.GetBlocksRequest{FromHeight: from, ThroughHeight: through})
 		if err != nil {
 			return nil, err
 		}
-		if count := uint64(len(response.GetBlocks())); count == 0 || count > through-from+1 {
+		if count := len(response.GetBlocks()); count == 0 || count > len(headers) {
 			return nil, fmt.Errorf("the source sent %d blocks for heights %d to %d", count, from, through)
 		}
 		for _, packed := range response.GetBlocks() {
-			blocks, from, size = append(blocks, packed), from+1, size+len(packed)
+			if block.Decode(packed) != nil || block.Header(headers[0].SourceID) != headers[0] {
+				return nil, apierror.New(apierror.InvalidProof, "the source's block %d does not match its attested header", headers[0].Height)
+			}
+			blocks, headers, size = append(blocks, packed), headers[1:], size+len(packed)
 		}
 	}
 	return blocks, nil
@@ -182,12 +187,12 @@ func (b *AttestedBlocks) fetchHeaders(ctx context.Context, source client.Source,
 	return headers, nil
 }
 
-// BuildIndex indexes the blocks that writer lacks. If they are most of the source, it first checks the free disk.
+// BuildIndex indexes the blocks that writer lacks. If they are many, and most of the source, it first checks the free disk.
 func (b *AttestedBlocks) BuildIndex(ctx context.Context, writer *index.Writer, onProgress func(index.Progress)) error {
 	if err := b.bindCheckpoint(ctx, writer); err != nil {
 		return err
 	}
-	if writer.NextHeight() <= (b.upstream.Source.FirstHeight+b.Checkpoint.Height)/2 {
+	if next := writer.NextHeight(); next <= (b.upstream.Source.FirstHeight+b.Checkpoint.Height)/2 && next+minEstimatedBlocks <= b.Checkpoint.Height {
 		eventCount, err := b.estimateEventCount(ctx)
 		if err := cmp.Or(err, writer.CheckFreeDisk(eventCount)); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -13,7 +14,7 @@ import (
 
 // bindCheckpoint returns nil once the blocks of writer are of the chain of b.Checkpoint.
 //
-// An empty index takes the checkpoint's attestor epoch. One with blocks keeps its epoch, because it may have been
+// An empty index takes the checkpoint's attestor epoch. One with blocks never gets a later epoch, because it may have been
 // downloaded, and then nothing shows that its first blocks are of the same chain.
 func (b *AttestedBlocks) bindCheckpoint(ctx context.Context, writer *index.Writer) error {
 	coverage, err := writer.GetCoverage(ctx)
@@ -23,29 +24,40 @@ func (b *AttestedBlocks) bindCheckpoint(ctx context.Context, writer *index.Write
 	if len(coverage.Segments) == 0 {
 		return b.bindEmptyIndex(writer)
 	}
-	bound, epoch := writer.GetCheckpoint(), b.Checkpoint.AttestorEpoch
-	switch err := index.CheckAttestorEpoch(coverage.AttestorEpoch, epoch); {
-	case err != nil:
-		return err
-	case bound == nil || *bound == b.Checkpoint:
-		return writer.SetCheckpoint(b.Checkpoint)
-	case epoch < bound.AttestorEpoch:
-		return index.CheckAttestorEpoch(bound.AttestorEpoch, epoch)
-	case epoch == bound.AttestorEpoch && b.Checkpoint.Height < writer.NextHeight():
-		return nil // The checkpoint adds no block.
+	bound, epoch, latestEpoch := writer.GetCheckpoint(), b.Checkpoint.AttestorEpoch, coverage.AttestorEpoch
+	if bound != nil {
+		latestEpoch = max(latestEpoch, bound.AttestorEpoch)
 	}
-	switch isSameChain, err := b.compareCheckpoint(ctx, *bound); {
-	case err != nil:
-		return fmt.Errorf("compare checkpoint %d with the index's checkpoint %d: %w", b.Checkpoint.Height, bound.Height, err)
-	case isSameChain && b.Checkpoint.Height < bound.Height:
-		return nil
-	case isSameChain:
-		return writer.SetCheckpoint(b.Checkpoint)
-	case epoch == bound.AttestorEpoch:
+	if err := cmp.Or(index.CheckAttestorEpoch(coverage.AttestorEpoch, epoch), index.CheckAttestorEpoch(latestEpoch, epoch)); err != nil && !b.upstream.HasRegistry {
+		return err
+	}
+	isSameChain := epoch >= latestEpoch // An index without a checkpoint adopts this one.
+	if bound != nil {
+		if *bound == b.Checkpoint || epoch == bound.AttestorEpoch && b.Checkpoint.Height < writer.NextHeight() {
+			return nil
+		}
+		if isSameChain, err = b.compareCheckpoint(ctx, *bound); err != nil {
+			return fmt.Errorf("compare checkpoint %d with the index's checkpoint %d: %w", b.Checkpoint.Height, bound.Height, err)
+		}
+	}
+	if !isSameChain {
+		return b.replaceChain(writer)
+	}
+	// After a restore, an unfreeze can reuse the index's epoch, and must not take the index for a rebuilt one.
+	if err := writer.SetAttestorEpoch(min(coverage.AttestorEpoch, epoch)); err != nil || bound != nil && b.Checkpoint.Height < bound.Height {
+		return err
+	}
+	return writer.SetCheckpoint(b.Checkpoint)
+}
+
+// replaceChain empties an index of another chain, unless the same attestors signed both chains.
+func (b *AttestedBlocks) replaceChain(writer *index.Writer) error {
+	epoch := b.Checkpoint.AttestorEpoch
+	if bound := writer.GetCheckpoint(); bound != nil && bound.AttestorEpoch == epoch {
 		return apierror.New(apierror.CheckpointMismatch, "checkpoint %d is of another chain than the index's checkpoint %d, and the attestors of epoch %d signed both",
 			b.Checkpoint.Height, bound.Height, epoch)
 	}
-	if err := writer.DiscardBlocks(fmt.Sprintf("the attestors of epoch %d sign another chain", epoch)); err != nil {
+	if err := writer.DiscardBlocks(fmt.Sprintf("the attestors of epoch %d do not attest its blocks", epoch)); err != nil {
 		return err
 	}
 	return b.bindEmptyIndex(writer)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 )
@@ -73,4 +74,19 @@ func TestDownloadReplacesASegmentOfTheSameHeightsFromAnotherChain(t *testing.T) 
 	requireEventOfBlock170(t, chain, reader)
 	chain.AddBlock()
 	require.EqualValues(t, 172, buildIndex(t, chain, directory, index.Shard{}).NextHeight())
+}
+
+func TestIndexFollowsARegistryThatIsRestoredToAnEarlierEpoch(t *testing.T) {
+	chain, fork := newForkedChains()
+	for _, indexed := range []*ledgertest.Chain{newChain(), fork} {
+		indexed.Attestors.Epoch = 2
+		source := &fakeSource{chain: chain}
+		follower := &Follower{Upstream: newUpstream(source), Writer: buildIndex(t, indexed, t.TempDir(), index.Shard{})}
+		follower.Upstream.HasRegistry = true
+		require.NoError(t, follower.catchUp(t.Context(), client.Source{SourceServiceClient: source}))
+		requireEventOfBlock170(t, chain, follower.Writer.Reader)
+		coverage, err := follower.Writer.GetCoverage(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 1, coverage.AttestorEpoch)
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -43,5 +44,26 @@ func TestScanLeavesASourceThatReturnsOneBlockAtATime(t *testing.T) {
 		blocks, startTime := NewAttestedBlocks(sources, chain.Source, chain.SignCheckpoint(169).Checkpoint), time.Now()
 		require.NoError(t, blocks.ScanBlocks(t.Context(), 100, 169, func(*ledger.Block) error { return nil }))
 		require.Less(t, time.Since(startTime), time.Second)
+	})
+}
+
+func TestWrongBlockOfAFastSourceDoesNotCancelASlowSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := newChain()
+		sources := client.NewSourceSet(slowSource{&fakeSource{chain: chain}}, &fakeSource{chain: chain, emptiedHeight: 100})
+		require.NoError(t, NewAttestedBlocks(sources, chain.Source, chain.SignCheckpoint(169).Checkpoint).ScanBlocks(t.Context(), 100, 102, func(block *ledger.Block) error {
+			require.Len(t, block.Events, 1)
+			return nil
+		}))
+	})
+}
+
+func TestShortBuildRequestsNoSingleBlocksFromASlowSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := newChain()
+		sources := client.NewSourceSet(slowSource{&fakeSource{chain: chain}}, &fakeSource{chain: chain})
+		blocks, startTime := NewAttestedBlocks(sources, chain.Source, chain.SignCheckpoint(169).Checkpoint), time.Now()
+		require.NoError(t, blocks.BuildIndex(t.Context(), openWriter(t, chain, t.TempDir(), index.Shard{}), nil))
+		require.Less(t, time.Since(startTime), 2*time.Second)
 	})
 }

@@ -33,7 +33,7 @@ type Follower struct {
 	Logger     *slog.Logger
 	OnProgress func(index.Progress)
 
-	// mutex guards the changes of Writer, and attestedHeight, which is that of the highest verified checkpoint of the latest epoch.
+	// mutex guards the changes of Writer, and attestedHeight, which is that of the highest verified checkpoint of the current epoch.
 	mutex          sync.Mutex
 	attestedHeight uint64
 	// currentAt is the last time at which a source answered and the index covered attestedHeight.
@@ -74,15 +74,15 @@ func (f *Follower) catchUp(ctx context.Context, source client.Source) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	// The attestors of a later epoch may reject blocks that the index already has.
+	// The attestors of another epoch may reject blocks that the index already has.
 	bound := f.Writer.GetCheckpoint()
-	isLaterEpoch := bound != nil && signed.AttestorEpoch > bound.AttestorEpoch
-	if signed.Height >= f.Writer.NextHeight() || isLaterEpoch {
+	isOtherEpoch := bound != nil && signed.AttestorEpoch != bound.AttestorEpoch
+	if signed.Height >= f.Writer.NextHeight() || isOtherEpoch {
 		blocks, err := f.Upstream.verifyCheckpoint(ctx, signed)
 		if err != nil {
 			return err
 		}
-		if isLaterEpoch || signed.Height > f.attestedHeight {
+		if isOtherEpoch || signed.Height > f.attestedHeight {
 			f.attestedHeight = signed.Height
 		}
 		if err := blocks.BuildIndex(ctx, f.Writer, f.OnProgress); err != nil {

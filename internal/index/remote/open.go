@@ -5,6 +5,9 @@ package remote
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -27,7 +30,7 @@ func Open(ctx context.Context, httpClient connect.HTTPClient, location string) (
 			shards = append(shards, NewClient(httpClient, shardLocation))
 			continue
 		}
-		reader, err := index.OpenReader(ctx, shardLocation)
+		reader, err := openDirectory(ctx, shardLocation)
 		if err != nil {
 			return nil, nil, errors.Join(err, closeIndex())
 		}
@@ -37,4 +40,13 @@ func Open(ctx context.Context, httpClient connect.HTTPClient, location string) (
 		return shards[0], closeIndex, nil
 	}
 	return index.NewShardSet(shards), closeIndex, nil
+}
+
+// openDirectory accepts a missing directory, because its writer may start later.
+func openDirectory(ctx context.Context, directory string) (*index.Reader, error) {
+	if _, err := os.Stat(directory); directory != "" && errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("the index directory does not exist yet", "directory", directory)
+		return index.NewReader(directory), nil
+	}
+	return index.OpenReader(ctx, directory)
 }
