@@ -31,6 +31,8 @@ type Seal struct {
 	// AbsentAtIndex is the commit index of a view in which ID has no stored result. A recent one saves every
 	// replica a lookup on disk; 0 is always valid.
 	AbsentAtIndex CommitIndex
+	// FirstUnseenSequence is that of the request. It is 0 for an unconditional seal.
+	FirstUnseenSequence Sequence
 	// InlineBody is stored as it is. It is empty if the claim has no members or its body is external.
 	InlineBody []byte
 	// A seal with an external body is stale unless its entry has an index of at most KeepUntilIndex, and the Term
@@ -94,6 +96,7 @@ func EncodeSeal(seal *Seal) []byte {
 		ConfigurationIndex: uint64(seal.ConfigurationIndex),
 	}
 	message.GatewayVerification = buildVerification(seal)
+	message.FirstUnseenSequence = uint64(seal.FirstUnseenSequence)
 	if !seal.FilterKnown {
 		message.Filter = statement.Filter.Encode()
 	}

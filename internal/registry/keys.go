@@ -32,6 +32,7 @@ const (
 	seriesClaimTable table = 'n' // series id, through height -> sequence as a varint, for each claim in a Run
 	backfillTable    table = 'o' // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
 	positionsTable   table = 'p' // sequence -> claim.Positions
+	conditionTable   table = 'q' // account, filter hash, subject -> sequence of the last conditional seal
 	rotationTable    table = 'r' // attestor epoch -> Rotation
 	settlementTable  table = 's' // last sequence, first sequence unless it is the last -> Settlement
 	windowStartTable table = 't' // last sequence whose window a tick started -> start clock

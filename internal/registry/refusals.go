@@ -20,6 +20,7 @@ var refusalFormats = map[apierror.Reason]string{
 	apierror.WrongSource:       "source_id is %[1]v; expected %[2]v",
 	apierror.RangeNotAttested:  "heights %[3]v through %[4]v are not attested by the checkpoint at height %[5]v",
 	apierror.InsufficientFunds: "account %[1]v has %[2]v available, but %[3]v is required",
+	apierror.Superseded:        "claim %[1]v has the same account, subject and filter, and first_unseen_sequence is %[2]v",
 }
 
 // storedTextFormats gives the text that entries of rules versions 0 and 1 store. Changing it changes the state hash.

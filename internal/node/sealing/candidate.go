@@ -16,7 +16,7 @@ const DefaultInlineBodyBytes = 4 << 10
 
 // Candidate is a claim with a valid signature.
 type Candidate struct {
-	// Seal has only ID and Claim, unless IsVerified.
+	// Seal has only ID, Claim and FirstUnseenSequence, unless IsVerified.
 	registry.Seal
 	// IsVerified means that the members are proven. Any other candidate is only checked against the state.
 	IsVerified bool

@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/node/headers"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -97,6 +98,7 @@ func (v *Verifier) verifySignature(work *verification) error {
 	}
 	work.candidate.ID, work.candidate.Claim = statement.ID(), &statement
 	work.candidate.RequiredAttestorEpoch = work.Request.GetAttestorEpoch()
+	work.candidate.FirstUnseenSequence = registry.Sequence(work.Request.GetFirstUnseenSequence())
 	work.candidate.Finish = func(outcome Outcome) { v.finishSubmission(work, outcome) }
 	return statement.VerifySignature(signature)
 }

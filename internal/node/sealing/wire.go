@@ -34,7 +34,7 @@ func EncodeCandidates(registryEpoch uint64, candidates []*Candidate) ([]byte, er
 	for _, candidate := range candidates {
 		message := &sealingpb.Candidate{
 			ClaimId: candidate.ID[:], Claim: candidate.Claim.ToEncodedProto(), RequiredAttestorEpoch: candidate.RequiredAttestorEpoch,
-			FilterIndex: internValue(&filterHashes, candidate.Claim.Filter.Hash()),
+			FilterIndex: internValue(&filterHashes, candidate.Claim.Filter.Hash()), FirstUnseenSequence: uint64(candidate.FirstUnseenSequence),
 		}
 		if len(batch.Filters) < len(filterHashes) {
 			batch.Filters = append(batch.Filters, message.GetClaim().GetScope().GetFilter())
@@ -99,6 +99,7 @@ func decodeCandidate(message *sealingpb.Candidate, filters []*bcrv1.Filter, chec
 		Seal:       registry.Seal{ID: common.BytesToHash(message.GetClaimId()), Claim: &statement},
 		IsVerified: members != nil, RequiredAttestorEpoch: message.GetRequiredAttestorEpoch(),
 	}
+	candidate.FirstUnseenSequence = registry.Sequence(message.GetFirstUnseenSequence())
 	if err != nil || members == nil {
 		return candidate, err
 	}

@@ -21,6 +21,7 @@ func TestSealFromAGatewayHasTheSameCommand(t *testing.T) {
 	for i, statement := range []*claim.Claim{state.NewClaim(0, head), state.NewSeriesClaim(0, head), template} {
 		sent = append(sent, &sealing.Candidate{Seal: *state.BuildSeal(statement), IsVerified: true, RequiredAttestorEpoch: 4})
 		sent[i].InlineBody, sent[i].AbsentAtIndex, sent[i].PrecedingTimestamp = nil, 0, 5
+		sent[i].FirstUnseenSequence = 6
 		sent[i].Checkpoint.Height += uint64(i)
 	}
 	require.NotEmpty(t, sent[0].Members.LastMatches)

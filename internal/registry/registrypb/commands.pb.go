@@ -464,8 +464,10 @@ type Seal struct {
 	// A commit index at which the claim id had no stored result.
 	AbsentAtIndex uint64 `protobuf:"varint,12,opt,name=absent_at_index,json=absentAtIndex,proto3" json:"absent_at_index,omitempty"`
 	IsAllWallet   bool   `protobuf:"varint,13,opt,name=is_all_wallet,json=isAllWallet,proto3" json:"is_all_wallet,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// That of SubmitClaimRequest.
+	FirstUnseenSequence uint64 `protobuf:"varint,14,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
@@ -594,6 +596,13 @@ func (x *Seal) GetIsAllWallet() bool {
 		return x.IsAllWallet
 	}
 	return false
+}
+
+func (x *Seal) GetFirstUnseenSequence() uint64 {
+	if x != nil {
+		return x.FirstUnseenSequence
+	}
+	return 0
 }
 
 // OversizedBlock is a block in which the proposer has verified more than claim.MaxBlockMatches matches of a series.
@@ -1023,7 +1032,7 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x11OperatorCommandId\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa8\x04\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xdc\x04\n" +
 	"\x04Seal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\fR\n" +
@@ -1042,7 +1051,8 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	" \x01(\x04R\x04term\x12/\n" +
 	"\x13configuration_index\x18\v \x01(\x04R\x12configurationIndex\x12&\n" +
 	"\x0fabsent_at_index\x18\f \x01(\x04R\rabsentAtIndex\x12\"\n" +
-	"\ris_all_wallet\x18\r \x01(\bR\visAllWallet\"l\n" +
+	"\ris_all_wallet\x18\r \x01(\bR\visAllWallet\x122\n" +
+	"\x15first_unseen_sequence\x18\x0e \x01(\x04R\x13firstUnseenSequence\"l\n" +
 	"\x0eOversizedBlock\x12\x1b\n" +
 	"\tseries_id\x18\x01 \x01(\x04R\bseriesId\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12%\n" +

@@ -64,7 +64,7 @@ const (
 	Reason_REASON_CLAIM_SETTLED       Reason = 56
 	Reason_REASON_CHECKPOINT_MISMATCH Reason = 57
 	Reason_REASON_FAILED_PRECONDITION Reason = 58
-	// Another command of the operator was applied after this one was issued.
+	// Another command of the operator was applied after this one was issued, or a claim's first_unseen_sequence is outdated.
 	Reason_REASON_SUPERSEDED        Reason = 59
 	Reason_REASON_NOT_FOUND         Reason = 70
 	Reason_REASON_PERMISSION_DENIED Reason = 71

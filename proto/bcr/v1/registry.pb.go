@@ -388,8 +388,11 @@ type SubmitClaimRequest struct {
 	// If set, the claim is sealed only under a checkpoint of this attestor epoch. An unfreeze starts a new one, and may
 	// replace the blocks in which the claimant counted the events.
 	AttestorEpoch uint64 `protobuf:"varint,4,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, the seal is conditional. It gets REASON_SUPERSEDED if a conditional seal of the same account, subject and filter
+	// has this sequence or a later one. Set it to the claim_count of a GetRegistry that preceded your GetGaps, plus 1.
+	FirstUnseenSequence uint64 `protobuf:"varint,5,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SubmitClaimRequest) Reset() {
@@ -446,6 +449,13 @@ func (x *SubmitClaimRequest) GetProvenMembers() []byte {
 func (x *SubmitClaimRequest) GetAttestorEpoch() uint64 {
 	if x != nil {
 		return x.AttestorEpoch
+	}
+	return 0
+}
+
+func (x *SubmitClaimRequest) GetFirstUnseenSequence() uint64 {
+	if x != nil {
+		return x.FirstUnseenSequence
 	}
 	return 0
 }
@@ -4599,12 +4609,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"CallResult\x12#\n" +
 	"\rrequest_index\x18\x01 \x01(\rR\frequestIndex\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +
-	"\x05error\x18\x03 \x01(\v2\x13.bcr.v1.ErrorReportR\x05error\"\xa5\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x13.bcr.v1.ErrorReportR\x05error\"\xd9\x01\n" +
 	"\x12SubmitClaimRequest\x12#\n" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\tR\tsignature\x12%\n" +
 	"\x0eproven_members\x18\x03 \x01(\fR\rprovenMembers\x12%\n" +
-	"\x0eattestor_epoch\x18\x04 \x01(\x04R\rattestorEpoch\"\x97\x01\n" +
+	"\x0eattestor_epoch\x18\x04 \x01(\x04R\rattestorEpoch\x122\n" +
+	"\x15first_unseen_sequence\x18\x05 \x01(\x04R\x13firstUnseenSequence\"\x97\x01\n" +
 	"\x13SubmitClaimResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12\x1a\n" +

@@ -181,9 +181,11 @@ type Candidate struct {
 	// SubmitClaimRequest.attestor_epoch.
 	RequiredAttestorEpoch uint64 `protobuf:"varint,4,opt,name=required_attestor_epoch,json=requiredAttestorEpoch,proto3" json:"required_attestor_epoch,omitempty"`
 	// Absent unless the gateway has verified the members. The replica then only checks the claim.
-	Members       *VerifiedMembers `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members *VerifiedMembers `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
+	// That of SubmitClaimRequest.
+	FirstUnseenSequence uint64 `protobuf:"varint,6,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Candidate) Reset() {
@@ -249,6 +251,13 @@ func (x *Candidate) GetMembers() *VerifiedMembers {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Candidate) GetFirstUnseenSequence() uint64 {
+	if x != nil {
+		return x.FirstUnseenSequence
+	}
+	return 0
 }
 
 type VerifiedMembers struct {
@@ -471,13 +480,14 @@ const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
 	"candidates\x18\x02 \x03(\v2\".bcr.internal.sealing.v1.CandidateR\n" +
 	"candidates\x12(\n" +
 	"\afilters\x18\x03 \x03(\v2\x0e.bcr.v1.FilterR\afilters\x124\n" +
-	"\vcheckpoints\x18\x04 \x03(\v2\x12.bcr.v1.CheckpointR\vcheckpoints\"\xea\x01\n" +
+	"\vcheckpoints\x18\x04 \x03(\v2\x12.bcr.v1.CheckpointR\vcheckpoints\"\x9e\x02\n" +
 	"\tCandidate\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12#\n" +
 	"\x05claim\x18\x02 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12!\n" +
 	"\ffilter_index\x18\x03 \x01(\rR\vfilterIndex\x126\n" +
 	"\x17required_attestor_epoch\x18\x04 \x01(\x04R\x15requiredAttestorEpoch\x12B\n" +
-	"\amembers\x18\x05 \x01(\v2(.bcr.internal.sealing.v1.VerifiedMembersR\amembers\"\xef\x01\n" +
+	"\amembers\x18\x05 \x01(\v2(.bcr.internal.sealing.v1.VerifiedMembersR\amembers\x122\n" +
+	"\x15first_unseen_sequence\x18\x06 \x01(\x04R\x13firstUnseenSequence\"\xef\x01\n" +
 	"\x0fVerifiedMembers\x12)\n" +
 	"\x10checkpoint_index\x18\x01 \x01(\rR\x0fcheckpointIndex\x12+\n" +
 	"\x11through_timestamp\x18\x02 \x01(\x04R\x10throughTimestamp\x12\x12\n" +
