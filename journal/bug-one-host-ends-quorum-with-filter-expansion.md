@@ -13,7 +13,8 @@ Thousands of connections repeated a read with a 2 KB filter, or `HEAD /explorer/
 | Decoding | A worker for each message over 1 KiB, also in the query of a `GET`; before, only bodies over 16 KiB |
 | Resolving a policy; `GetClaim`, `GetCheckpoint`, `ListSeries` | A worker of the method's class |
 | Encoding a read's response | A worker if it is over 1 KiB |
-| Not on a worker | Parsing headers, decoding the calls of a `Multiplex` (64 KiB), and a source's parsing of a scope |
+| Parsing a scope on a source or index server | A worker |
+| Not on a worker | Parsing headers, and decoding the calls of a `Multiplex` (64 KiB) |
 
 **Tests.** `TestFilterOfAPolicyIsExpandedOnlyOnAWorker`, `TestRouteRegisteredOutsideAGateStillWaitsForAWorker`, `TestSmallBodiesAreDecodedOnWorkers`.
 

@@ -67,7 +67,7 @@ func (h *handler) ListHeights(ctx context.Context, request *bcrv1.ListHeightsReq
 			return nil, err
 		}
 	}
-	scope, err := claim.ScopeFromProto(request.GetScope())
+	scope, err := admission.ParseOnWorker(ctx, claim.ScopeFromProto, request.GetScope())
 	if err != nil {
 		return nil, err
 	}

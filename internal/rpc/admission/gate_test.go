@@ -216,3 +216,19 @@ func BenchmarkAdmitClaim(b *testing.B) {
 		}
 	})
 }
+
+func TestScopesAreParsedOnWorkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startedCount atomic.Int32
+		handler := NewGate(Config{}).WrapProcedure(bcrv1connect.SourceServiceProveEventsProcedure, false, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			_, _ = ParseOnWorker(request.Context(), func(ctx context.Context) (any, error) {
+				startedCount.Add(1)
+				return <-ctx.Done(), nil
+			}, t.Context())
+		}))
+		for range runtime.GOMAXPROCS(0) + 1 {
+			startRequest(handler, newRequest(t.Context(), "host:1"))
+		}
+		require.EqualValues(t, runtime.GOMAXPROCS(0), startedCount.Load())
+	})
+}

@@ -168,7 +168,7 @@ const (
 	largeTaskWorkers
 	// decodeWorkers verify credentials, and decode requests over progressBytes.
 	decodeWorkers
-	// smallMessageWorkers decode smaller requests, and encode responses of up to largeBytes.
+	// smallMessageWorkers decode smaller requests, parse scopes, and encode responses of up to largeBytes.
 	smallMessageWorkers
 	workerGroupCount
 )

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -20,7 +21,7 @@ const blocksResponseBytes = 2 << 20
 
 func (s *service) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
 	log := s.source.Headers
-	statement, err := s.parseDraft(request)
+	statement, err := admission.ParseOnWorker(ctx, s.parseDraft, request)
 	if err := cmp.Or(err, log.CheckCovered(log.Source().FirstHeight)); err != nil {
 		return nil, err
 	}

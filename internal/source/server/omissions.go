@@ -5,12 +5,13 @@ import (
 	"context"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-func (s *service) ProveEvents(_ context.Context, request *bcrv1.ProveEventsRequest) (*bcrv1.ProveEventsResponse, error) {
-	scope, err := s.parseAttestedScope(request.GetScope(), request.GetCheckpointHeight())
+func (s *service) ProveEvents(ctx context.Context, request *bcrv1.ProveEventsRequest) (*bcrv1.ProveEventsResponse, error) {
+	scope, err := s.parseAttestedScope(ctx, request.GetScope(), request.GetCheckpointHeight())
 	if err != nil {
 		return nil, err
 	}
@@ -19,7 +20,7 @@ func (s *service) ProveEvents(_ context.Context, request *bcrv1.ProveEventsReque
 }
 
 func (s *service) FindOmissions(ctx context.Context, request *bcrv1.FindOmissionsRequest) (*bcrv1.FindOmissionsResponse, error) {
-	scope, err := s.parseAttestedScope(request.GetScope(), request.GetCheckpointHeight())
+	scope, err := s.parseAttestedScope(ctx, request.GetScope(), request.GetCheckpointHeight())
 	if err != nil {
 		return nil, err
 	}
@@ -28,8 +29,8 @@ func (s *service) FindOmissions(ctx context.Context, request *bcrv1.FindOmission
 }
 
 // parseAttestedScope refuses a scope with unattested blocks, because the caller cannot verify an empty answer.
-func (s *service) parseAttestedScope(message *bcrv1.Scope, checkpointHeight uint64) (claim.Scope, error) {
-	scope, err := claim.ScopeFromProto(message)
+func (s *service) parseAttestedScope(ctx context.Context, message *bcrv1.Scope, checkpointHeight uint64) (claim.Scope, error) {
+	scope, err := admission.ParseOnWorker(ctx, claim.ScopeFromProto, message)
 	if err != nil {
 		return scope, err
 	}
