@@ -15,11 +15,15 @@ import (
 	"github.com/wuyan-lending/bcr/policy"
 )
 
+// singleValueFlags name what a command is about, so a dropped value would go unchecked or unpaid. A list flag may have such a name.
+var singleValueFlags = []string{"wallet", "wallets", "policy", "account", "to", "amount", "payee"}
+
 // EnforceSyntax changes how root and its current subcommands parse their command line:
 //   - An integer is decimal. pflag alone reads 01000 as octal.
 //   - A duration has the syntax of policy files, which includes days and excludes negative values.
 //   - An empty value or argument is an error, so an unset shell variable never selects a default.
 //   - An address in the form of a private key is an error, so that it is never sent to a server.
+//   - A second, different value for one of singleValueFlags is an error. pflag alone keeps only the last.
 func EnforceSyntax(root *cobra.Command) {
 	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
 		// A shell passes an empty argument to request the completions of a new word.
@@ -34,6 +38,9 @@ func EnforceSyntax(root *cobra.Command) {
 func wrapFlags(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		placeholder, _ := pflag.UnquoteUsage(flag)
+		if _, isList := flag.Value.(pflag.SliceValue); !isList && slices.Contains(singleValueFlags, flag.Name) {
+			flag.Value = singleValue{Value: flag.Value, flag: flag}
+		}
 		flag.Value = strictValue{Value: flag.Value, isAddress: strings.HasPrefix(placeholder, "address")}
 		if flag.DefValue == "[]" || flag.DefValue == "0s" {
 			flag.DefValue = "" // --help hides these defaults only for pflag's own types.
@@ -42,6 +49,19 @@ func wrapFlags(command *cobra.Command) {
 	for _, subcommand := range command.Commands() {
 		wrapFlags(subcommand)
 	}
+}
+
+// singleValue refuses to replace a value from the command line.
+type singleValue struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func (v singleValue) Set(text string) error {
+	if v.flag.Changed && text != v.String() {
+		return errors.New("the flag is repeated, but takes only one value")
+	}
+	return v.Value.Set(text)
 }
 
 // strictValue validates the text of a flag, and passes it on in a form that pflag reads unambiguously.

@@ -70,3 +70,10 @@ func TestShellCompletionAcceptsAnEmptyWord(t *testing.T) {
 	require.NoError(t, root.Execute())
 	require.Contains(t, output.String(), "submit")
 }
+
+func TestSecondWalletIsRefused(t *testing.T) {
+	_, err := runSubcommand("--wallet=0x01", "--wallet=0x02")
+	require.ErrorContains(t, err, "takes only one value")
+	_, err = runSubcommand("--wallet=0x01", "--wallet=0x01", "--hosts=a", "--hosts=b")
+	require.NoError(t, err)
+}
