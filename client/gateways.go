@@ -74,7 +74,8 @@ func (c *Client) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 		return response, gatewayErr
 	}
 	reason := apierror.ReasonOf(gatewayErr)
-	hasFailed := apierror.IsRetryable(gatewayErr) && reason != apierror.Overloaded
+	// FailedPrecondition can be the refusal of a proxy in front of the gateways.
+	hasFailed := apierror.IsRetryable(gatewayErr) && reason != apierror.Overloaded || reason == apierror.FailedPrecondition
 	if gateways.isFailing.Store(hasFailed && reason != apierror.HeadersMissing); !hasFailed {
 		return response, gatewayErr
 	}

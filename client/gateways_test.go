@@ -61,3 +61,11 @@ func TestClaimReachesTheReplicasOnlyIfEveryGatewayFails(t *testing.T) {
 		})
 	}
 }
+
+func TestClaimReachesTheReplicasIfAProxyRefusesItForTheGateway(t *testing.T) {
+	proxyURL := startServer(t, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { response.WriteHeader(http.StatusForbidden) }))
+	_, replicaURL := startClaimCounter(t, nil)
+	registry := newClient(t, client.Config{ReplicaURLs: []string{replicaURL}, GatewayURLs: []string{proxyURL}})
+	_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})
+	require.NoError(t, err)
+}
