@@ -26,7 +26,7 @@ const registryCacheTime = time.Second
 
 // Account signs and sends the requests of one key. After an unknown outcome its methods resend the same
 // request until the outcome is known or ctx ends, because a new call would sign a second request. They also
-// return OutcomeUnknown if a resend gets FailedPrecondition, as it does from a proxy that refuses it.
+// return OutcomeUnknown if a resend gets FailedPrecondition, as it does from a proxy that refuses it, or WrongEpoch.
 type Account struct {
 	client  *Client
 	key     *ecdsa.PrivateKey
@@ -96,7 +96,12 @@ func (a *Account) newAuthorization(ctx context.Context) (claim.Authorization, er
 func sendUntilKnown[Response any](ctx context.Context, name string, send func() (*Response, error)) (*Response, error) {
 	response, err := send()
 	for canLearn := true; canLearn && apierror.ReasonOf(err) == apierror.OutcomeUnknown && wait.Sleep(ctx, maxBackoff) == nil; {
-		if response, err = send(); err != nil {
+		response, err = send()
+		if apierror.ReasonOf(err) == apierror.WrongEpoch {
+			return nil, apierror.New(apierror.OutcomeUnknown,
+				"%s: outcome unknown, because the registry was restored from a backup; check whether that has the request before you sign another: %v", name, err)
+		}
+		if err != nil {
 			canLearn = apierror.ReasonOf(err) != apierror.FailedPrecondition
 			err = getOutcome(apierror.From(err), true)
 		}

@@ -78,7 +78,7 @@ func newAccountTransferCommand(flags *clientFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, response, fmt.Sprintf("Moved %d to %s at commit index %d.", *amount, recipient, response.GetCommitIndex()))
+		return printWriteResult(command, response, fmt.Sprintf("Moved %d to %s at commit index %d.", *amount, recipient, response.GetCommitIndex()))
 	})
 	return command
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -34,6 +36,15 @@ func printResult(command *cobra.Command, message proto.Message, text string) err
 	}
 	_, err := fmt.Fprintln(command.OutOrStdout(), text)
 	return err
+}
+
+// printWriteResult is printResult after a write to the registry. Its error includes text, so that nobody repeats the write.
+func printWriteResult(command *cobra.Command, message proto.Message, text string) error {
+	signal.Ignore(syscall.SIGPIPE) // A closed pipe would otherwise end the process without a message.
+	if err := printResult(command, message, text); err != nil {
+		return fmt.Errorf("the command took effect, but its result could not be printed: %w\n%s", err, text)
+	}
+	return nil
 }
 
 // writeJSON indents with encoding/json, because protojson varies its white space between builds.

@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"errors"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/client"
@@ -32,17 +34,27 @@ and needs no funds or signature. An omission from a settled claim is stored as l
 	command.RunE = flags.withClaim(func(command *cobra.Command, registry *client.Client, claimID string) error {
 		payee, payeeErr := flags.resolveAddress(registry, "--payee", *payeeText)
 		source, sourceErr := flags.newSource()
-		if err := cmp.Or(payeeErr, sourceErr); err != nil {
+		if err := cmp.Or(payeeErr, checkPayee(payee), sourceErr); err != nil {
 			return err
 		}
 		report, err := evidence.Refute(command.Context(), registry, source, claimID, payee)
 		if err != nil {
 			return err
 		}
-		if err := printResult(command, report, display.FormatRefutation(report)); err != nil || len(report.GetOmittedEvents()) > 0 {
+		if len(report.GetOmittedEvents()) > 0 {
+			return printWriteResult(command, report, display.FormatRefutation(report))
+		}
+		if err := printResult(command, report, display.FormatRefutation(report)); err != nil {
 			return err
 		}
 		return exitError{exitNoOmission}
 	})
 	return command
+}
+
+func checkPayee(payee common.Address) error {
+	if payee == (common.Address{}) {
+		return errors.New("--payee is the zero address, from which nobody can move the reward")
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 
@@ -66,7 +67,7 @@ func loadWatcherIdentities(payees, keyPaths []string) ([]watcher.Identity, error
 	var identities []watcher.Identity
 	for _, text := range payees {
 		payee, err := hexfield.ParseAddress("--payee", text)
-		if err != nil {
+		if err := cmp.Or(err, checkPayee(payee)); err != nil {
 			return nil, err
 		}
 		identities = append(identities, watcher.Identity{Payee: payee})
