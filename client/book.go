@@ -18,7 +18,7 @@ const (
 	maxBookSourceCalls = 96
 )
 
-// ClaimBook is ClaimHistory for each of wallets, which must be distinct, through all replicas. It calls report
+// ClaimBook is ClaimHistory for each of wallets, which must be distinct, through the gateways or all replicas. It calls report
 // concurrently with each wallet's result, and starts no further wallet once that returns an error.
 //
 // With the same history.ThroughHeight, a repeated call seals only the claims that are still missing.
@@ -31,7 +31,10 @@ func (a *Account) ClaimBook(
 	// A failure does not cancel the claims in flight, whose outcome would then be unknown.
 	group, untilFailure := errgroup.WithContext(ctx)
 	for workerIndex := range min(bookWorkerCount, len(wallets)) {
-		ctx, history := WithFirstReplica(ctx, workerIndex%len(a.client.config.ReplicaURLs)), history
+		ctx, history := ctx, history
+		if a.client.gateways == nil { // A claim with a first replica bypasses the gateways.
+			ctx = WithFirstReplica(ctx, workerIndex%len(a.client.config.ReplicaURLs))
+		}
 		group.Go(func() error {
 			for untilFailure.Err() == nil {
 				index := int(startedCount.Add(1)) - 1

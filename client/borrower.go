@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -39,7 +40,13 @@ type History struct {
 	MayOmitProvenEvents bool
 	// IgnoresSeries also claims the heights that only a series covers.
 	IgnoresSeries bool
+	// DefersRenewal leaves the newest heights unclaimed while an earlier claim of the account on the wallet, with these terms,
+	// is open. ClaimHistory then returns ErrRenewalDeferred.
+	DefersRenewal bool
 }
+
+// ErrRenewalDeferred reports that every claim of a History is sealed, except one that History.DefersRenewal has withheld.
+var ErrRenewalDeferred = errors.New("the newest heights were not claimed, because an earlier claim of the account is open")
 
 // ClaimHistory seals claims over the ranges of history that no final claim, series or open claim of this account covers
 // with at least the same bond and window. On an error it also returns the claims that it has sealed.
@@ -52,19 +59,7 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 	if err != nil {
 		return nil, err
 	}
-	gaps, err := a.client.GetGaps(ctx, &bcrv1.GetGapsRequest{
-		Wallet:        hexfield.FormatAddress(history.Wallet),
-		Account:       hexfield.FormatAddress(a.Address()),
-		IgnoresSeries: history.IgnoresSeries,
-		Policy: &bcrv1.Policy{
-			ChainId:     registry.GetSource().GetChainId(),
-			Filter:      scope.Filter.ToEncodedProto(),
-			FirstHeight: scope.FromHeight,
-			MinBond:     cmp.Or(history.Bond, history.MinBond),
-			MinWindowMs: history.WindowMs,
-			Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: scope.ThroughHeight},
-		},
-	})
+	gaps, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &scope, a.Address()))
 	if err != nil {
 		return nil, err
 	}
@@ -77,8 +72,14 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 		return cmp.Or(history.Bond, max(history.MinBond, limits.GetMinBond(scope.Filter, proven.GetMembersSize())))
 	}
 	var seals []*bcrv1.SubmitClaimResponse
+	fullScope := scope
 	for _, gap := range gaps.GetRanges() {
 		scope.FromHeight, scope.ThroughHeight = gap.GetFromHeight(), gap.GetThroughHeight()
+		if history.DefersRenewal && scope.FromHeight > fullScope.FromHeight && scope.ThroughHeight == fullScope.ThroughHeight {
+			if plan.renewedClaim, err = a.findRenewedClaim(ctx, history, scope.FromHeight); err != nil {
+				return seals, err
+			}
+		}
 		if len(gaps.GetProvenPositions()) > 0 && !history.MayOmitProvenEvents { // GetGaps has only the first positions.
 			if plan.requiredPositions, err = a.client.listProvenPositions(ctx, registry, &scope); err != nil {
 				return seals, err
@@ -91,6 +92,22 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 		}
 	}
 	return seals, nil
+}
+
+func (h History) newGapsRequest(registry *bcrv1.GetRegistryResponse, scope *claim.Scope, account common.Address) *bcrv1.GetGapsRequest {
+	return &bcrv1.GetGapsRequest{
+		Wallet:        hexfield.FormatAddress(h.Wallet),
+		Account:       hexfield.FormatAddress(account),
+		IgnoresSeries: h.IgnoresSeries,
+		Policy: &bcrv1.Policy{
+			ChainId:     registry.GetSource().GetChainId(),
+			Filter:      scope.Filter.ToEncodedProto(),
+			FirstHeight: scope.FromHeight,
+			MinBond:     cmp.Or(h.Bond, h.MinBond),
+			MinWindowMs: h.WindowMs,
+			Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: scope.ThroughHeight},
+		},
+	}
 }
 
 func (h History) getScope(registry *bcrv1.GetRegistryResponse) (claim.Scope, error) {
@@ -145,6 +162,8 @@ type claimPlan struct {
 	// requiredPositions are the events that a source must not omit.
 	requiredPositions   []ledger.Position
 	mayOmitProvenEvents bool
+	// renewedClaim, unless nil, is an open claim that defers the scope, unless the two have too many members for one claim.
+	renewedClaim *bcrv1.Claim
 }
 
 func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, plan claimPlan) ([]*bcrv1.SubmitClaimResponse, error) {
@@ -158,6 +177,9 @@ func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceSer
 		}
 		if len(seals) > 0 && previousMemberCount+statement.MemberCount <= claim.MaxMembers {
 			return seals, fmt.Errorf("the source split the range at height %d without need, which would lock another bond", scope.FromHeight)
+		}
+		if len(seals) == 0 && plan.renewedClaim != nil && plan.renewedClaim.GetMemberCount()+statement.MemberCount <= claim.MaxMembers {
+			return nil, ErrRenewalDeferred
 		}
 		statement.Bond = plan.getBond(provenMembers)
 		seal, err := a.signAndSeal(ctx, submission{statement, provenMembers, plan.registry, plan.mayOmitProvenEvents})
@@ -203,10 +225,10 @@ func (a *Account) prepareClaim(
 		prepared.FromHeight = statement.FromHeight
 		return preparation{prepared, response.GetProvenMembers()}, checkProvenEvents(&prepared.Scope, response.GetProvenMembers(), requiredPositions)
 	}
-	prepared, source, err := CallSources(ctx, sources, searchBlockCount, prepareWith)
+	prepared, source, err := CallSourcesWithTimeout(ctx, sources, searchBlockCount, prepareWith)
 	backoff, deadline := wait.Backoff{Min: minBackoff, Max: maxBackoff}, time.Now().Add(a.client.config.RetryTimeout)
 	for isSourceBusyOrBehind(err) && time.Now().Before(deadline) && backoff.Sleep(ctx) == nil {
-		prepared, source, err = CallSources(ctx, sources, searchBlockCount, prepareWith)
+		prepared, source, err = CallSourcesWithTimeout(ctx, sources, searchBlockCount, prepareWith)
 	}
 	if err != nil {
 		return nil, source, err

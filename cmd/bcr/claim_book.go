@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -50,15 +51,18 @@ func (f *submitFlags) claimBook(
 	report := &cliv1.BookSubmissionReport{
 		WalletCount: uint64(len(wallets)), FailedCount: invalidCount, ThroughHeight: *cmp.Or(history.ThroughHeight, &state.Checkpoint.Height),
 	}
+	history.DefersRenewal = history.ThroughHeight == nil
 	history.ThroughHeight = new(report.GetThroughHeight())
 	fmt.Fprintf(command.ErrOrStderr(), "Claiming %d wallets with --through-height %d.\n", len(wallets), report.GetThroughHeight())
 	if err := account.ClaimBook(command.Context(), source, history, wallets, newBookRecorder(command.ErrOrStderr(), report)); err != nil {
-		return fmt.Errorf("%w; %d claims are sealed, and the same command resumes; with --through-height %d it locks no bond for newer heights",
-			err, report.GetClaimCount(), report.GetThroughHeight())
+		return fmt.Errorf("%w; %d claims are sealed, and the same command resumes", err, report.GetClaimCount())
 	}
 	text := fmt.Sprintf("Sealed %d claims for %d wallets through height %d; %d already covered, %d failed.",
 		report.GetClaimCount(), report.GetWalletCount(), report.GetThroughHeight(), report.GetCoveredCount(), report.GetFailedCount())
-	if err := printResult(command, report, text); err != nil || report.GetFailedCount() == 0 {
+	if report.GetDeferredCount() > 0 {
+		text += fmt.Sprintf("\n%d wallets have an open claim of yours, and got no second one for newer heights; --through-height claims those too.", report.GetDeferredCount())
+	}
+	if err := printWriteResult(command, report, text); err != nil || report.GetFailedCount() == 0 {
 		return err
 	}
 	return exitError{1}
@@ -76,6 +80,8 @@ func newBookRecorder(diagnostics io.Writer, report *cliv1.BookSubmissionReport) 
 		report.ClaimCount += uint64(len(seals))
 		logProgress("wallets", doneCount, report.GetWalletCount())
 		switch {
+		case errors.Is(err, client.ErrRenewalDeferred):
+			report.DeferredCount++
 		case slices.Contains(walletReasons, apierror.ReasonOf(err)):
 			report.FailedCount++
 			fmt.Fprintf(diagnostics, "Wallet %s failed: %v\n", wallet, err)

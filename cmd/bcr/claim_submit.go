@@ -96,17 +96,15 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 		return err
 	}
 	if len(seals) == 0 && f.shouldWait { // An interrupted command can have left open claims.
-		open, err := listClaims(command.Context(), registry, &bcrv1.ListClaimsRequest{
-			Subject: history.Wallet.Hex(), Account: account.Address().Hex(), Status: bcrv1.ClaimStatus_CLAIM_STATUS_OPEN,
-		}, maxClaimPageSize)
+		open, err := account.ListCoveringClaims(command.Context(), history)
 		if err != nil {
 			return err
 		}
-		for _, sealed := range open.GetClaims() {
+		for _, sealed := range open {
 			claimIDs = append(claimIDs, sealed.GetClaimId())
 		}
 	}
-	if err := f.reportClaims(command, registry, claimIDs); err != nil || len(claimIDs) > 0 || !f.shouldWait {
+	if err := f.reportClaims(command, registry, claimIDs); err != nil || len(seals) > 0 || !f.shouldWait {
 		return err
 	}
 	return waitForSeries(command.Context(), registry, history, state)

@@ -108,7 +108,7 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, args []string) er
 	if err := cmp.Or(sourceErr, clientErr); err != nil {
 		return err
 	}
-	state, source, err := client.CallSources(command.Context(), sources, 0, func(ctx context.Context, source client.Source) (*bcrv1.GetSourceResponse, error) {
+	state, source, err := client.CallSourcesWithTimeout(command.Context(), sources, 0, func(ctx context.Context, source client.Source) (*bcrv1.GetSourceResponse, error) {
 		state, err := source.GetSource(ctx, &bcrv1.GetSourceRequest{})
 		if state.GetHead() == nil {
 			return nil, cmp.Or(err, errors.New("the source has no attested checkpoint yet"))

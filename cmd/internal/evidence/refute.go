@@ -36,7 +36,7 @@ func findOmissions(ctx context.Context, registry bcrv1connect.RegistryServiceCli
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var isDenied atomic.Bool
-	proofs, _, err := client.CallSources(ctx, sources, 1, func(ctx context.Context, source client.Source) ([]*bcrv1.EventProof, error) {
+	proofs, _, err := client.CallSourcesWithTimeout(ctx, sources, 1, func(ctx context.Context, source client.Source) ([]*bcrv1.EventProof, error) {
 		response, err := source.FindOmissions(ctx, request)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// ListCoveringClaims returns the open claims of this account that history relies on: those with its bond, its window and one
+// of its terms, at heights that no final claim or series covers.
+func (a *Account) ListCoveringClaims(ctx context.Context, history History) ([]*bcrv1.SealedClaim, error) {
+	registry, err := a.client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	if err != nil {
+		return nil, err
+	}
+	scope, err := history.getScope(registry)
+	if err != nil {
+		return nil, err
+	}
+	open, err := a.listOpenClaims(ctx, history, 1)
+	if err != nil {
+		return nil, err
+	}
+	gaps, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &scope, common.Address{})) // That account has no open claim.
+	return slices.DeleteFunc(open, func(sealed *bcrv1.SealedClaim) bool {
+		claimed := sealed.GetClaim().GetScope()
+		return !slices.ContainsFunc(gaps.GetRanges(), func(gap *bcrv1.HeightRange) bool {
+			return gap.GetFromHeight() <= claimed.GetThroughHeight() && claimed.GetFromHeight() <= gap.GetThroughHeight()
+		})
+	}), err
+}
+
+// findRenewedClaim returns the latest open claim of this account, with every term of history, that ends just before
+// fromHeight or was sealed before that height was attested. It returns nil if there is none.
+func (a *Account) findRenewedClaim(ctx context.Context, history History, fromHeight uint64) (*bcrv1.Claim, error) {
+	open, err := a.listOpenClaims(ctx, history, len(history.Filter.Terms()))
+	for _, sealed := range slices.Backward(open) {
+		if sealed.GetClaim().GetScope().GetThroughHeight()+1 == fromHeight || sealed.GetCheckpoint().GetHeight() < fromHeight {
+			return sealed.GetClaim(), nil
+		}
+	}
+	return nil, err
+}
+
+// listOpenClaims returns the open claims of this account on the wallet of history that have its bond, its window and at least
+// minTermCount of its terms.
+func (a *Account) listOpenClaims(ctx context.Context, history History, minTermCount int) (open []*bcrv1.SealedClaim, _ error) {
+	for fromSequence := uint64(1); fromSequence != 0; {
+		page, err := a.client.ListClaims(ctx, &bcrv1.ListClaimsRequest{
+			Subject: hexfield.FormatAddress(history.Wallet), Account: hexfield.FormatAddress(a.Address()),
+			Status: bcrv1.ClaimStatus_CLAIM_STATUS_OPEN, FromSequence: fromSequence,
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, sealed := range page.GetClaims() {
+			scope, err := claim.ScopeFromProto(sealed.GetClaim().GetScope())
+			if err != nil {
+				return nil, err
+			}
+			if sealed.GetClaim().GetBond() >= cmp.Or(history.Bond, history.MinBond) && sealed.GetClaim().GetWindowMs() >= history.WindowMs &&
+				len(slices.Collect(history.Filter.FindSharedTerms(scope.Filter.Encode()))) >= minTermCount {
+				open = append(open, sealed)
+			}
+		}
+		fromSequence = page.GetNextSequence()
+	}
+	return open, nil
+}

@@ -1,0 +1,11 @@
+# `bcr claim submit --wait` waited for unrelated claims
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `claim-submit-waits-for-unrelated-claims`.
+- **Symptom:** with nothing to claim, the command waited for a 7-day claim under another policy.
+- **Cause:** it waited for every open claim of the account on the wallet, and then not for the series.
+- **Fix:** `ListCoveringClaims` keeps the claims with the bond, the window and a term of the policy, at heights that nothing else covers.
+  The command waits for those, and then for the series.
+- **Test:** cmd/bcr/testdata/client/claim_wait.txtar.
+- **Cost:** two more reads when there is nothing to claim.
+- **Failed attempts:** none.
