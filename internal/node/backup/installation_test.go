@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,7 +45,9 @@ func TestRestoredReplicaServesOnlyTheRestoredData(t *testing.T) {
 		{nil, "but bcr restore started epoch"},
 	} {
 		installData(test.directories...)
-		processes, err := devnet.Start(t.Context(), config)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		processes, err := devnet.Start(ctx, config)
+		cancel()
 		if err == nil {
 			require.NoError(t, processes.Close())
 		}
