@@ -227,14 +227,13 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 			}
 			wasOverloaded = true
 		}
-		isRetryable := apierror.IsRetryable(failure)
 		target.recordError(err, failure.Reason)
-		if isMisconfiguration(err) {
-			isRetryable = !isEveryURLMisconfigured || target.failureCount < len(r.replicas.urls)-1
-		} else {
-			isEveryURLMisconfigured = false
+		isEveryURLMisconfigured = isEveryURLMisconfigured && isMisconfiguration(err)
+		if isEveryURLMisconfigured && target.failureCount >= len(r.replicas.urls)-1 {
+			return nil, getOutcome(failure, mayBeApplied)
 		}
-		if !isRetryable || !target.selectNextReplica(ctx) || time.Now().After(retryDeadline) {
+		failure = limitToOneURL(err, failure)
+		if !apierror.IsRetryable(failure) || !target.selectNextReplica(ctx) || time.Now().After(retryDeadline) {
 			return nil, getOutcome(failure, mayBeApplied)
 		}
 	}
@@ -298,6 +297,14 @@ func isMisconfiguration(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch) || errors.As(err, new(tls.RecordHeaderError)) ||
 		connect.CodeOf(err) == connect.CodeUnimplemented
+}
+
+// limitToOneURL makes the failure at a misconfigured URL retryable, for a client whose other URLs may work.
+func limitToOneURL(cause error, failure *apierror.Error) *apierror.Error {
+	if !isMisconfiguration(cause) {
+		return failure
+	}
+	return apierror.New(apierror.Unavailable, "%v", failure)
 }
 
 // isRefusal reports whether err is a replica's or proxy's statement that the attempt never takes effect.

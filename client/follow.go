@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -65,6 +66,8 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 	endWait := func() {
 		stalledTime, waitStart = stalledTime+min(time.Since(waitStart), idleTimeout+maxBackoff), time.Now()
 	}
+	// isMisconfigured describes the latest attempt at each URL.
+	isMisconfigured := make([]bool, len(client.replicas.urls))
 	for {
 		var handleErr error
 		openTime := time.Now()
@@ -88,6 +91,9 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 			return handleErr
 		}
 		failure := convertError(streamErr, target.getURL().Host)
+		if isMisconfigured[target.index] = isMisconfiguration(streamErr); slices.Contains(isMisconfigured, false) {
+			failure = limitToOneURL(streamErr, failure)
+		}
 		if !target.selectNextReplica(ctx) {
 			return ctx.Err()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -41,6 +43,28 @@ func TestFollowerFailsIfNoStreamBecomesCurrent(t *testing.T) {
 	defer cancel()
 	require.Error(t, registry.FollowVerdicts(ctx, &bcrv1.StreamVerdictsRequest{Wallets: followedWallets}, func(*bcrv1.StreamVerdictsResponse) error { return nil }))
 	require.NoError(t, ctx.Err())
+}
+
+func TestRefusalOfOneProxyEndsNoFollower(t *testing.T) {
+	t.Parallel()
+	startProxy := func(status int) string {
+		return startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(status) }))
+	}
+	errReceived := errors.New("received a response")
+	followWallets := func(config client.Config) error {
+		request := &bcrv1.StreamVerdictsRequest{Wallets: followedWallets}
+		return newClient(t, config).FollowVerdicts(t.Context(), request, func(*bcrv1.StreamVerdictsResponse) error { return errReceived })
+	}
+	forbidden, unavailable := startProxy(http.StatusForbidden), startProxy(http.StatusBadGateway)
+	working := startOneResponseReplica(t, new(bcrv1.StreamVerdictsResponse))[0]
+	require.ErrorIs(t, followWallets(client.Config{ReplicaURLs: []string{forbidden, unavailable, working}}), errReceived)
+	require.Equal(t, apierror.FailedPrecondition, apierror.ReasonOf(followWallets(client.Config{ReplicaURLs: []string{forbidden, forbidden}})))
+
+	// The timeout ends at the refusal, but a later call can succeed through the other URL.
+	expiring := client.Config{ReplicaURLs: []string{forbidden, unavailable}, RetryTimeout: time.Nanosecond}
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(followWallets(expiring)))
+	_, err := newClient(t, expiring).GetRegistry(t.Context(), &bcrv1.GetRegistryRequest{})
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
 }
 
 // streamOpenHook calls beforeOpen for each stream.
