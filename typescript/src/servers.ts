@@ -29,10 +29,12 @@ export class ServerSet {
   current: Server;
 
   constructor(urls: readonly string[], customFetch?: typeof fetch) {
-    this.#fetch = (input, init) => (customFetch ?? fetch)(input, init);
+    // Neither mode follows a redirect, but under Connect's "error", Node.js ignores an abort after a garbage collection.
+    this.#fetch = (input, init) =>
+      (customFetch ?? fetch)(input, init?.redirect === "error" ? { ...init, redirect: "manual" } : init);
     this.#servers = urls.map((url) => ({
       url,
-      transport: createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: customFetch }),
+      transport: createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: this.#fetch }),
       attemptCount: 0,
       avoidedUntil: 0,
       heardAt: -Infinity,

@@ -1,5 +1,10 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { test } from "node:test";
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { Client, Reason, StreamVerdictsResponseSchema, VerdictKind, VerdictReason } from "@wuyan-lending/bcr";
 
@@ -78,4 +83,24 @@ test("followVerdicts reconnects after a pause of its own process", async () => {
   };
   const options = { signal: following.signal, onRetry: () => following.abort() };
   await assert.doesNotReject(followWallets({ fetch, retryTimeoutMs, attemptTimeoutMs: 200 }, options));
+});
+
+test("an aborted follower closes its stream, also after a garbage collection", { timeout: 30_000 }, async (context) => {
+  setFlagsFromString("--expose-gc");
+  const collectGarbage = runInNewContext("gc");
+  const closedStreams = [];
+  const server = createServer((_, response) => {
+    closedStreams.push(once(response, "close"));
+    response.writeHead(200, { "Content-Type": "application/connect+proto" }).write(new Uint8Array(5));
+  });
+  context.after(() => server.close().closeAllConnections());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+
+  const following = new AbortController();
+  const onCurrent = async () => {
+    for (let i = 0; i < 5; i++) await yieldToEventLoop().then(() => collectGarbage());
+    following.abort();
+  };
+  await followWallets({ replicaUrls: [`http://127.0.0.1:${server.address().port}`] }, { signal: following.signal, onCurrent });
+  await Promise.all(closedStreams);
 });
