@@ -176,7 +176,7 @@ func TestErrorOmitsTheURLAndTheEndpointsText(t *testing.T) {
 		"not JSON": func(response http.ResponseWriter, request *http.Request) {
 			fmt.Fprint(response, "<p>", request.URL.Path)
 		},
-		"the HTTP exchange failed": func(response http.ResponseWriter, request *http.Request) {
+		"HTTP status 307 Temporary Redirect": func(response http.ResponseWriter, request *http.Request) {
 			http.Redirect(response, request, request.URL.Path, http.StatusTemporaryRedirect)
 		},
 		"higher --first-height": respondWithErrorCode(4444),
