@@ -10,7 +10,7 @@
 
 **Tests:** `TestAdminCallEndsWhenItsReplicaIsPaused`.
 
-**Reproductions:** `operator-commands-hang-on-paused-replica`.
+**Reproductions:** `operator-commands-hang-on-paused-replica`, `backup-hangs-on-paused-replica`.
 
 **Cost:** One more request before each administrative call, and 3 s for each paused replica that it tries.
 

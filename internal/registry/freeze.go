@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -66,10 +67,11 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 	}
 	revocation := &registrypb.Revocation{AttestorEpoch: attestors.Epoch, LastGoodHeight: unfreeze.GetLastGoodHeight()}
 	if !t.settings.frozen {
-		isRetry := proto.Equal(t.settings.attestors.ToProto(), attestors.ToProto()) &&
-			slices.ContainsFunc(t.settings.revocations, func(earlier *registrypb.Revocation) bool {
-				return earlier.GetAttestorEpoch() == attestors.Epoch && earlier.GetLastGoodHeight() == revocation.GetLastGoodHeight()
-			})
+		isRetry := slices.ContainsFunc(t.settings.revocations, func(earlier *registrypb.Revocation) bool {
+			installed := cmp.Or(earlier.GetAttestors(), t.settings.attestors.ToProto())
+			return earlier.GetAttestorEpoch() == attestors.Epoch && earlier.GetLastGoodHeight() == revocation.GetLastGoodHeight() &&
+				proto.Equal(installed, attestors.ToProto())
+		})
 		if isRetry {
 			return nil
 		}

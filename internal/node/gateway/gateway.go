@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -130,6 +131,8 @@ func Run(ctx context.Context, config Config) error {
 	return err
 }
 
+const maxHeaderStall = 10 * time.Second
+
 // headerCache keeps a header table at the replicas' latest checkpoint.
 type headerCache struct {
 	table       *headers.Store
@@ -138,6 +141,11 @@ type headerCache struct {
 	// initialCount is the number of headers under the first checkpoint seen, or 0.
 	initialCount atomic.Uint64
 	isFilled     atomic.Bool
+	// isStalled means that the table has lacked headers for maxHeaderStall, and has not grown.
+	isStalled atomic.Bool
+	// Only followStatus uses these.
+	lastCount      uint64
+	stallStartTime time.Time
 }
 
 // followStatus takes each status that is newer than previous, which is nil at first. Calls do not overlap.
@@ -146,6 +154,7 @@ func (c *headerCache) followStatus(previous, next *sealingpb.ReplicaStatus) (isA
 		c.fail(fmt.Errorf("the registry epoch changed from %d to %d: restart the gateway", previous.GetRegistryEpoch(), next.GetRegistryEpoch()))
 		return false
 	}
+	c.recordProgress(c.table.GetHeaderCount(), next, time.Now())
 	if proto.Equal(previous.GetCheckpoint(), next.GetCheckpoint()) && slices.Equal(previous.GetLastGoodHeights(), next.GetLastGoodHeights()) {
 		return true
 	}
@@ -158,9 +167,22 @@ func (c *headerCache) followStatus(previous, next *sealingpb.ReplicaStatus) (isA
 	return true
 }
 
-// checkFilled fails until the table has been complete once. Before that, most claims with members would be refused after
+func (c *headerCache) recordProgress(headerCount uint64, status *sealingpb.ReplicaStatus, now time.Time) {
+	isComplete := status.GetCheckpoint() == nil || c.firstHeight+headerCount > status.GetCheckpoint().GetHeight()
+	if isComplete || headerCount != c.lastCount {
+		c.lastCount, c.stallStartTime = headerCount, time.Time{}
+	} else if c.stallStartTime.IsZero() {
+		c.stallStartTime = now
+	}
+	c.isStalled.Store(!c.stallStartTime.IsZero() && now.Sub(c.stallStartTime) >= maxHeaderStall)
+}
+
+// checkFilled fails until the table has been complete once, and while it is stalled. Then most claims with members would be refused after
 // their upload.
 func (c *headerCache) checkFilled() error {
+	if c.isStalled.Load() {
+		return apierror.New(apierror.Recovering, "the gateway lacks attested headers, and has copied none for %v", maxHeaderStall)
+	}
 	if c.isFilled.Load() {
 		return nil
 	}
