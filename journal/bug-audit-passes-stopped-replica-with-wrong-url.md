@@ -14,4 +14,4 @@
 
 **Cost:** One more request for each replica in an audit.
 
-**Failed attempts:** Refusing the second `add` left the operator without a way to correct the URL.
+**Failed attempts:** Refusing the second `add` left the operator without a way to correct the URL. The first correction never ended for the leader, which waited for itself to catch up.

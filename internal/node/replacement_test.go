@@ -41,6 +41,10 @@ func TestWrongClientURLIsReportedAndCanBeCorrected(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	last := cluster.GetReplica(5)
+	cluster.waitUntil(func() bool {
+		_, err := cluster.admin.TransferLeader(t.Context(), &bcrv1.TransferLeaderRequest{ReplicaId: last.ID})
+		return err == nil
+	})
 	for _, url := range []string{cluster.GetReplica(4).ClientURL, last.ClientURL} {
 		cluster.runCommand("add", last.ID, "--peer-address", last.PeerAddress, "--client-url", url)
 		cluster.waitUntil(func() bool {

@@ -135,7 +135,7 @@ func (l *leadership) createChangeEntry(payload []byte) *raftpb.Entry {
 	if change.ExpectedIndex != l.core.state.membership.Index || !l.core.state.membership.allowsChange(change) {
 		return entry
 	}
-	if _, isCurrent := l.getFollowerProgress(change.Member.ID); !isCurrent && slices.Contains(voters, change.Member.ID) {
+	if _, isCurrent := l.getFollowerProgress(change.Member.ID); !isCurrent && change.Member.ID != l.core.config.ID && slices.Contains(voters, change.Member.ID) {
 		return entry
 	}
 	confChange := change.toConfChange()
