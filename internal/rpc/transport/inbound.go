@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 	"github.com/wuyan-lending/bcr/internal/rpc/pki"
 )
@@ -107,6 +108,7 @@ func (t *Transport) acceptConnections() {
 	for t.ctx.Err() == nil {
 		plain, err := t.config.Listener.Accept()
 		if err == nil {
+			t.handshakes.addConnection(plain)
 			t.goroutines.Go(func() {
 				err := t.serveConnection(plain)
 				t.config.Logger.Debug("inbound peer connection ended", "remote_address", plain.RemoteAddr(), "error", err)
@@ -122,6 +124,7 @@ func (t *Transport) serveConnection(plain net.Conn) error {
 	defer plain.Close()
 	defer context.AfterFunc(t.ctx, func() { plain.Close() })()
 	socket, err := completeHandshake(t.ctx, plain, tls.Server, t.serverTLS)
+	t.handshakes.removeConnection(plain)
 	if err != nil {
 		t.metrics.failedHandshakes.Inc()
 		return err
@@ -170,7 +173,7 @@ func (t *Transport) serveStream(from uint64, method string, socket *secureSocket
 		return err
 	}
 	socket.plain.idleTimeout = streamIdleTimeout
-	if err := handler(t.ctx, from, socket); err != nil {
+	if err := httpserver.RecoverPanic(func() error { return handler(t.ctx, from, socket) }); err != nil {
 		t.config.Logger.Warn("peer stream failed", "peer_id", from, "method", method, "error", err)
 	}
 	return nil
@@ -223,7 +226,10 @@ func (l *inboundLane) answerCall(ctx context.Context, request frame) error {
 	var response []byte
 	handler, err := l.handlers.calls.findHandler(request.method)
 	if err == nil {
-		response, err = handler(ctx, l.from, request.payload)
+		err = httpserver.RecoverPanic(func() (err error) {
+			response, err = handler(ctx, l.from, request.payload)
+			return err
+		})
 	}
 	if err := l.connection.enqueueFrame(encodeResult(request.callID, response, err)); err != nil {
 		l.connection.socket.Close()

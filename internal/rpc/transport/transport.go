@@ -74,6 +74,7 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	handshakes handshakeSet
 
 	peerHandlers, gatewayHandlers laneHandlers
 	streamHandlers                handlerTable[StreamHandler]
