@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -67,20 +68,25 @@ func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]by
 	return body, nil
 }
 
-// fetchBody asks the peers in random order until one returns a body that matches the members root.
+// fetchBody asks the peers one at a time until one returns a body that matches the members root.
 func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout time.Duration) ([]byte, error) {
 	peers := s.config.Transport.ListPeers()
 	lackingCount := 1
 	var failure error
-	for _, i := range rand.Perm(len(peers)) {
-		body, err := s.fetchFromPeer(ctx, peers[i], reference, timeout)
+	remaining := slices.Clone(peers)
+	rand.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
+	for len(remaining) > 0 {
+		peerID := s.peers.startFetch(remaining)
+		remaining = slices.DeleteFunc(remaining, func(id uint64) bool { return id == peerID })
+		body, err := s.fetchFromPeer(ctx, peerID, reference, timeout)
+		s.peers.finishFetch(peerID, err == nil || apierror.ReasonOf(err) == apierror.NotFound)
 		switch {
 		case err == nil:
 			s.fetchedBodies.Inc()
 			return body, nil
 		case apierror.ReasonOf(err) == apierror.NotFound:
 			lackingCount++
-		case ctx.Err() != nil || s.config.Transport.IsConnected(peers[i], lanes.Body):
+		case ctx.Err() != nil || s.config.Transport.IsConnected(peerID, lanes.Body):
 			failure = err
 		}
 	}
