@@ -101,7 +101,11 @@ func (c *Core) stepPeerMessage(message *raftpb.Message, envelope *pb.Message) {
 	if message.GetType() == raftpb.MsgAppResp {
 		c.raiseTerm(message.GetTerm()) // A fenced follower answers a leader of a lower term with this type.
 		if c.leadership != nil && !message.GetReject() {
-			c.leadership.getFollower(message.GetFrom()).acknowledgedAt = now
+			sender := c.leadership.getFollower(message.GetFrom())
+			sender.acknowledgedAt = now
+			if message.GetIndex() >= c.log.CommitIndex {
+				sender.caughtUpAt = now
+			}
 		}
 	}
 	c.stepRaft(message)
@@ -113,6 +117,8 @@ func (c *Core) stepPeerMessage(message *raftpb.Message, envelope *pb.Message) {
 		c.election.leaderCommitIndex = envelope.GetCommitIndex()
 		if message.GetType() == raftpb.MsgApp {
 			c.election.isBehindLeader = message.GetIndex()+uint64(len(message.GetEntries())) < message.GetCommit()
+		} else {
+			c.commitDelay.announcedIndex = envelope.GetCommitIndex()
 		}
 	}
 }

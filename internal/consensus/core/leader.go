@@ -43,6 +43,8 @@ type follower struct {
 	lastAppend sentAppend
 	// batchStartIndex is the first index of the last append that had entries.
 	batchStartIndex uint64
+	// caughtUpAt is the last time that it acknowledged every committed entry.
+	caughtUpAt time.Duration
 	// acknowledgedAt is the time of its last MsgAppResp that was no rejection.
 	acknowledgedAt    time.Duration
 	applyBacklogBytes uint64

@@ -67,9 +67,10 @@ func (c *Core) suppressMessage(message *raftpb.Message) bool {
 	case raftpb.MsgAppResp:
 		return !message.GetReject() && c.pacer.suppressAcknowledgement(acknowledgement{term: message.GetTerm(), index: message.GetIndex()})
 	case raftpb.MsgHeartbeat:
-		// Ticks serve as heartbeats for as long as the follower acknowledges them. A context marks a read round.
+		// Ticks serve as heartbeats for as long as the follower acknowledges the latest. One that is behind learns that
+		// only from heartbeats. A context marks a read round.
 		return c.leadership != nil && len(message.GetContext()) == 0 &&
-			c.environment.Now()-c.leadership.getFollower(message.GetTo()).acknowledgedAt < c.config.ElectionTimeout/3
+			c.environment.Now()-c.leadership.getFollower(message.GetTo()).caughtUpAt < c.config.ElectionTimeout/3
 	default:
 		return false
 	}

@@ -92,7 +92,7 @@ func (c *Core) getRefusal() error {
 			return apierror.New(apierror.Recovering, "replica %d is catching up on the log", id)
 		}
 		return nil
-	case c.disk.isStalled() || c.isUnresponsive():
+	case (c.disk.isStalled() || c.isUnresponsive()) && !c.wasRecentlyPaused():
 		return apierror.New(apierror.StorageFailure, "the disk of replica %d is stalled", id)
 	case hasQuorum:
 		return apierror.New(apierror.Overloaded, "replica %d is behind in applying the log", id)
@@ -116,6 +116,12 @@ func (c *Core) getStallDuration() time.Duration {
 }
 
 func (c *Core) isUnresponsive() bool { return c.getStallDuration() >= unresponsiveTimeout }
+
+// wasRecentlyPaused reports that the process itself did not run, so the duration of a job says nothing about the disk.
+func (c *Core) wasRecentlyPaused() bool {
+	now := c.environment.Now()
+	return now < c.pauseExpiresAt || now-c.lastTimerAt >= c.config.ElectionTimeout
+}
 
 func (c *Core) createTimeoutError() error {
 	return apierror.New(apierror.Overloaded, "replica %d did not finish the request within %v", c.config.ID, requestTimeout)

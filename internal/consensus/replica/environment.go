@@ -66,6 +66,7 @@ func (e *environment) registerHandlers() {
 	e.transport.HandleDisconnect(func(peerID uint64) {
 		replica.postEvent(func() { replica.core.HandleDisconnect(peerID) })
 	})
+	e.transport.HandleCall(transitionMethod, replica.confirmTransition)
 	e.transport.HandleStream(snapshotMethod, e.serveSnapshot)
 }
 

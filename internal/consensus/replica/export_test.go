@@ -8,3 +8,6 @@ func LimitRetainedLog(t *testing.T, retainedBytes uint64) {
 	t.Cleanup(func() { limits = original })
 	limits.SyncIntervalBytes, limits.RetainedBytes, limits.MaxRetainedBytes = 8<<10, retainedBytes, retainedBytes
 }
+
+// BlockEventLoop suspends the event loop until released is closed.
+func (r *Replica) BlockEventLoop(released <-chan struct{}) { r.postEvent(func() { <-released }) }

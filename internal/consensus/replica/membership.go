@@ -86,6 +86,9 @@ func (r *Replica) reconcileMembership(ctx context.Context, plan func(Membership)
 			if err := r.waitForBodies(ctx, status.Membership.GetVoters(), statemachine.CommitIndex(status.Membership.Index)); err != nil {
 				return 0, apierror.New(apierror.OutcomeUnknown, "the membership is changed, but bodies are still being copied: %v", err)
 			}
+			if err := r.waitForTransition(ctx, status.Membership); err != nil {
+				return 0, apierror.New(apierror.OutcomeUnknown, "the membership is changed, but a restart may still need the previous voters: %v", err)
+			}
 			return statemachine.CommitIndex(status.Membership.Index), nil
 		}
 		if err := r.changeMembership(ctx, status, *change); err != nil {

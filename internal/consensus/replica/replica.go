@@ -33,6 +33,8 @@ const (
 	MaxCommandBytes = 8 << 20
 
 	eventQueueLength = 4096
+	// statusTimeout is how long the replica stays ready after its event loop last handled the timer.
+	statusTimeout = 2 * time.Second
 )
 
 var limits = core.Limits{
@@ -93,6 +95,8 @@ type Replica struct {
 	events      chan func()
 	stopped     chan struct{} // closed when the event loop takes no more events
 	published   atomic.Pointer[publication]
+	// publishMutex serializes the writers of published.
+	publishMutex sync.Mutex
 	// nextRead is the batch that linearizable reads join, until the core asks the leader for it.
 	nextRead atomic.Pointer[readBatch]
 }
@@ -156,6 +160,8 @@ func (r *Replica) runEventLoop(ctx context.Context) {
 	defer timer.Stop()
 	flushTimer := time.NewTimer(0)
 	defer flushTimer.Stop()
+	statusTimer := time.AfterFunc(statusTimeout, r.expireStatus)
+	defer statusTimer.Stop()
 	for {
 		isTimerDue := false
 		select {
@@ -172,6 +178,7 @@ func (r *Replica) runEventLoop(ctx context.Context) {
 			(<-r.events)()
 		}
 		if isTimerDue {
+			statusTimer.Reset(statusTimeout)
 			timer.Reset(r.core.HandleTimer())
 		}
 		if delay := r.core.Flush(); delay != 0 {

@@ -65,6 +65,23 @@ func (r *Replica) waitForStatus(ctx context.Context, isExpected func(Status) boo
 
 // publishStatus runs on the event loop.
 func (r *Replica) publishStatus(status Status) {
+	r.publishMutex.Lock()
+	defer r.publishMutex.Unlock()
+	r.storeStatus(status)
+}
+
+// expireStatus ends the readiness of a replica whose event loop does not run, until that loop publishes again.
+func (r *Replica) expireStatus() {
+	r.publishMutex.Lock()
+	defer r.publishMutex.Unlock()
+	if status := r.GetStatus(); status.Refusal == nil {
+		status.Refusal = apierror.New(apierror.NoQuorum, "replica %d has processed no peer message for %v", r.config.ID, statusTimeout)
+		r.storeStatus(status)
+	}
+}
+
+// storeStatus requires publishMutex.
+func (r *Replica) storeStatus(status Status) {
 	previous := r.published.Load()
 	if summarizeStatus(status) == summarizeStatus(previous.status) {
 		return

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+)
+
+// transitionMethod takes the index of a membership.
+const transitionMethod = "membership.transition"
+
+// waitForTransition returns once the voters of membership can restart without the previous voters. It asks the leader, because
+// a replica that has removed itself receives no further entries.
+func (r *Replica) waitForTransition(ctx context.Context, membership Membership) error {
+	voters, request := membership.GetVoters(), binary.BigEndian.AppendUint64(nil, membership.Index)
+	callVoter := func(ctx context.Context, i int) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+		defer cancel()
+		if voters[i] == r.config.ID {
+			return r.confirmTransition(ctx, r.config.ID, request)
+		}
+		return r.config.Transport.Call(ctx, voters[i], lanes.Raft, transitionMethod, request)
+	}
+	for {
+		_, err := parallel.CallHedged(ctx, len(voters), retryInterval, callVoter)
+		if err == nil || wait.Sleep(ctx, retryInterval) != nil {
+			return err
+		}
+	}
+}
+
+// confirmTransition answers transitionMethod. It succeeds only on the leader.
+func (r *Replica) confirmTransition(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
+	var membershipIndex uint64
+	if _, err := binary.Decode(request, binary.BigEndian, &membershipIndex); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	result, err := r.callCore(ctx, func(done func(any, error)) { done(r.core.FindTransitionEnd(membershipIndex), nil) })
+	if err != nil {
+		return nil, err
+	}
+	endIndex := statemachine.CommitIndex(result.(uint64))
+	if endIndex == 0 {
+		return nil, apierror.New(apierror.Unavailable, "replica %d does not lead with the membership of index %d", r.config.ID, membershipIndex)
+	}
+	return nil, r.WaitApplied(ctx, endIndex)
+}
