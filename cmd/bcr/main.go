@@ -5,16 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/internal/base/logqueue"
 	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/internal/base/version"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -35,7 +38,10 @@ func (e exitError) Error() string { return fmt.Sprintf("exit code %d", e.code) }
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process immediately.
+	logOutput := logqueue.NewWriter(os.Stderr)
+	log.SetOutput(logOutput) // The default handler of slog writes there.
 	command, err := newRootCommand().ExecuteContextC(ctx)
+	flushLog(ctx, logOutput)
 	if exit, ok := errors.AsType[exitError](err); ok {
 		os.Exit(exit.code)
 	}
@@ -46,6 +52,14 @@ func main() {
 		printError(command, err)
 		os.Exit(1)
 	}
+}
+
+// flushLog waits for the queued log lines, but for at most a second once a signal has ended ctx.
+func flushLog(ctx context.Context, output *logqueue.Writer) {
+	output.Flush(ctx)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	output.Flush(ctx)
 }
 
 func newRootCommand() *cobra.Command {
