@@ -239,7 +239,7 @@ func (a *Account) prepareClaim(
 
 func isSourceBusyOrBehind(err error) bool {
 	reason := apierror.ReasonOf(err)
-	return reason == apierror.Overloaded || reason == apierror.HeadersMissing
+	return reason == apierror.Overloaded || reason == apierror.HeadersMissing || reason == apierror.RangeNotCovered
 }
 
 // WaitForSettlement returns the claim once it is no longer open. It waits through outages until ctx ends.

@@ -72,7 +72,7 @@ func (s *busySource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareCla
 }
 
 func TestClaimScopeRetriesASourceThatIsOverloadedOrBehind(t *testing.T) {
-	for _, reason := range []apierror.Reason{apierror.Overloaded, apierror.HeadersMissing} {
+	for _, reason := range []apierror.Reason{apierror.Overloaded, apierror.HeadersMissing, apierror.RangeNotCovered} {
 		seals, err := claimThreeBlocks(t, &busySource{splittingSource: splittingSource{memberCount: 5001}, reason: reason})
 		require.NoError(t, err)
 		require.Len(t, seals, 3)
