@@ -1,9 +1,10 @@
 import type { DescMessage, DescMethodStreaming, DescMethodUnary, MessageInitShape } from "@bufbuild/protobuf";
 import { MethodOptions_IdempotencyLevel } from "@bufbuild/protobuf/wkt";
 import { Code, ConnectError, type Transport, type UnaryResponse } from "@connectrpc/connect";
-import { convertError, getWriteOutcome, RegistryError } from "./errors.js";
+import { convertError, getWriteOutcome, ProxyRefusal, RegistryError } from "./errors.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
+import { SourceService } from "./generated/bcr/v1/source_pb.js";
 import { type Verdict, VerdictReason } from "./generated/bcr/v1/verdict_pb.js";
 import { probeDelayMs, recordAnswer, recordFailure, type Server, ServerSet, sleep } from "./servers.js";
 
@@ -14,11 +15,16 @@ const maxStreamTimeoutMs = 60_000;
 const streamProbeDelayMs = 750;
 /** About 1 Mbit/s. */
 const minUploadBytesPerMs = 128;
+/** A longer upload is not cut off at the retry timeout, because it could then never finish on a slow link. */
+const maxBoundedUploadMs = 1000;
 
 export interface FailoverOptions {
   /** Bounds a call's first attempt, and grows by half after each timeout. Uploading members adds to it. Default 3 s. */
   attemptTimeoutMs?: number;
-  /** The time after which a call that has tried every URL, or a stream without a response, starts no further attempt. Default 15 s. */
+  /**
+   * The time after which a call, or a stream without a response, starts no further attempt. Default 15 s. A call first tries
+   * every URL if this is at most attemptTimeoutMs, or if it uploads over 128 kB of members.
+   */
   retryTimeoutMs?: number;
   fetch?: typeof fetch;
 }
@@ -93,28 +99,40 @@ export class FailoverTransport implements Transport {
     let mayBeApplied = false;
     let lastFailure!: RegistryError;
     let hasTriedAll = false;
+    let hasTimedOut = false;
+    const isBounded = this.#retryTimeoutMs > this.#attemptTimeoutMs && uploadMs <= maxBoundedUploadMs;
+    // The refusal of a proxy or a source holds only for its own URL.
+    const refusingServers = new Set<Server>();
     // Only its own replica may be cut off from the attestors, so the rest of the round looks for a better response.
     let unconfirmed: UnaryResponse<Input, Output> | undefined;
     for await (const { server, attempt, isAvoided, endsRound } of this.#iterateAttempts(probeDelayMs + uploadMs, signal)) {
       if (unconfirmed && isAvoided) break;
       hasTriedAll ||= endsRound;
+      // After any other failure the attempt keeps its timeout, so that a slow refusal does not become an unknown outcome.
+      const deadline = isBounded && hasTimedOut ? Math.min(callDeadline, retryDeadline) : callDeadline;
       try {
-        const attemptTimeoutMs = Math.max(Math.ceil(Math.min(timeoutMs, callDeadline - performance.now())), 1);
-        const response = await server.transport.unary(method, attempt.signal, attemptTimeoutMs, header, input);
-        recordAnswer(server);
-        if (!hasUnconfirmedVerdict(response.message)) return response;
-        unconfirmed = response;
+        if (!refusingServers.has(server)) {
+          const attemptTimeoutMs = Math.max(Math.ceil(Math.min(timeoutMs, deadline - performance.now())), 1);
+          const response = await server.transport.unary(method, attempt.signal, attemptTimeoutMs, header, input);
+          recordAnswer(server);
+          if (!hasUnconfirmedVerdict(response.message)) return response;
+          unconfirmed = response;
+        }
       } catch (error) {
         signal?.throwIfAborted();
         const { failure, isRefusal } = convertError(error, server.url);
-        lastFailure = failure;
         mayBeApplied ||= isWrite && !isRefusal;
-        if (!failure.retryable) break;
+        if (!failure.retryable && (failure instanceof ProxyRefusal || method.parent === SourceService))
+          refusingServers.add(server);
+        const isFinal = refusingServers.has(server) ? refusingServers.size === this.#servers.size : !failure.retryable;
+        if (isFinal || failure.retryable || !lastFailure) lastFailure = failure;
+        if (isFinal) break;
         if (failure.reason !== Reason.OVERLOADED) recordFailure(server);
-        if (ConnectError.from(error).code === Code.DeadlineExceeded) timeoutMs *= timeoutGrowthFactor;
+        hasTimedOut = ConnectError.from(error).code === Code.DeadlineExceeded;
+        if (hasTimedOut) timeoutMs *= timeoutGrowthFactor;
       }
       const now = performance.now();
-      if ((unconfirmed && endsRound) || now >= callDeadline || (hasTriedAll && now >= retryDeadline)) break;
+      if ((unconfirmed && endsRound) || now >= callDeadline || ((isBounded || hasTriedAll) && now >= retryDeadline)) break;
     }
     if (unconfirmed) return unconfirmed;
     throw mayBeApplied ? getWriteOutcome(lastFailure) : lastFailure;
@@ -179,7 +197,7 @@ export class FailoverTransport implements Transport {
         signal?.throwIfAborted();
         const { failure } = convertError(error, server.url);
         endWait();
-        if (!failure.retryable || stalledMs >= this.#retryTimeoutMs) throw failure;
+        if (!(failure.retryable || failure instanceof ProxyRefusal) || stalledMs >= this.#retryTimeoutMs) throw failure;
         onRetry?.(failure);
       } finally {
         clearTimeout(timer);

@@ -1,5 +1,5 @@
 import { createClient, type Client as ServiceClient } from "@connectrpc/connect";
-import { getWriteOutcome, RegistryError } from "./errors.js";
+import { getWriteOutcome, ProxyRefusal, RegistryError } from "./errors.js";
 import { type FailoverOptions, FailoverTransport } from "./failover.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
@@ -23,7 +23,8 @@ export function routeThroughGateways(
     try {
       return await gateways.submitClaim(request, callOptions);
     } catch (failure) {
-      if (!(failure instanceof RegistryError) || !failure.retryable) throw failure;
+      if (!(failure instanceof RegistryError)) throw failure;
+      if (!failure.retryable && !((failure.cause ?? failure) instanceof ProxyRefusal)) throw failure;
       if (failure.reason !== Reason.OVERLOADED && failure.reason !== Reason.HEADERS_MISSING) {
         bypassDeadline = performance.now() + bypassMs;
       }

@@ -1,5 +1,6 @@
 import type { Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
+import { isProxyRefusal, ProxyRefusal } from "./errors.js";
 
 /** How long calls avoid a server after it has failed. It then gets one call for each such period until it answers. */
 const failurePenaltyMs = 2000;
@@ -34,12 +35,23 @@ export class ServerSet {
       (customFetch ?? fetch)(input, init?.redirect === "error" ? { ...init, redirect: "manual" } : init);
     this.#servers = urls.map((url) => ({
       url,
-      transport: createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: this.#fetch }),
+      transport: createConnectTransport({
+        baseUrl: url,
+        useBinaryFormat: true,
+        fetch: (input, init) => this.#fetchFromApi(url, input, init),
+      }),
       attemptCount: 0,
       avoidedUntil: 0,
       heardAt: -Infinity,
     }));
     this.current = this.#servers[Math.floor(Math.random() * urls.length)];
+  }
+
+  async #fetchFromApi(serverUrl: string, input: RequestInfo | URL, init?: RequestInit): Promise<Response> {
+    const response = await this.#fetch(input, init);
+    if (!isProxyRefusal(response)) return response;
+    response.body?.cancel().catch(() => {});
+    throw new ProxyRefusal(serverUrl, response.status);
   }
 
   get size(): number {

@@ -3,7 +3,9 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, toBinary } from "@bufbuild/protobuf";
 import {
+  Account,
   Client,
+  createSource,
   ErrorDetailSchema,
   GetVerdictResponseSchema,
   Reason,
@@ -39,10 +41,16 @@ test("the client fails over, and stays with the replica that answers", async () 
 
 const noQuorum = createRefusal({ reason: Reason.NO_QUORUM, retryable: true });
 const overdraft = createRefusal({ reason: Reason.INSUFFICIENT_FUNDS });
+const createProxyResponse = (status) => () => new Response("<html>", { status, headers: { "Content-Type": "text/html" } });
+const tooLarge = createProxyResponse(413);
 
 for (const [name, expected, ...answers] of [
   ["only retryable refusals", "NO_QUORUM", noQuorum, noQuorum, noQuorum],
   ["a lost attempt and retryable refusals", "OUTCOME_UNKNOWN", resetConnection, noQuorum, noQuorum],
+  ["a refusal by every proxy", "FAILED_PRECONDITION", tooLarge, createProxyResponse(403), createProxyResponse(401)],
+  ["a refusal by only some proxies", "NO_QUORUM", tooLarge, noQuorum, tooLarge],
+  ["a proxy's 502 and refusals", "OUTCOME_UNKNOWN", createProxyResponse(502), tooLarge, tooLarge],
+  ["rate limits of the proxies", "OVERLOADED", ...Array(3).fill(createProxyResponse(429))],
   ["an overdraft", "INSUFFICIENT_FUNDS", overdraft],
   ["a lost attempt and an overdraft", "OUTCOME_UNKNOWN", resetConnection, overdraft],
   ["a lost attempt and a new epoch", "OUTCOME_UNKNOWN", resetConnection, createRefusal({ reason: Reason.WRONG_EPOCH })],
@@ -74,6 +82,47 @@ test("an aborted call makes no further attempt", async () => {
 });
 
 const sevenUrls = Array.from("abcdefg", (name) => `http://${name}.invalid`);
+
+test("a call to silent replicas starts no attempt after the retry timeout", async () => {
+  let attemptCount = 0;
+  const fetch = (url, request) => {
+    if (!url.endsWith("/readyz")) attemptCount++;
+    return withholdResponse(request);
+  };
+  const { registry } = new Client({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 100, retryTimeoutMs: 500 });
+  await assert.rejects(registry.getRegistry({}), { reason: Reason.UNAVAILABLE });
+  assert.ok(attemptCount <= 4, `${attemptCount} attempts`);
+});
+
+test("a transfer with an unknown outcome ends once the registry has been restored", async () => {
+  const { registry } = createScriptedClient(resetConnection, noQuorum, noQuorum, createRefusal({ reason: Reason.WRONG_EPOCH }));
+  registry.getRegistry = async () => ({ clockMs: 0n });
+  const account = new Account({ registry }, { address: "", signTypedData: async () => "0x" });
+  await assert.rejects(account.transfer("", 1n), { reason: Reason.OUTCOME_UNKNOWN, retryable: false, message: /was restored/ });
+});
+
+for (const [name, firstAnswer] of Object.entries({
+  refusal: createRefusal({ reason: Reason.RANGE_NOT_ATTESTED }),
+  "lost response": withholdResponse,
+})) {
+  test(`a call moves to the next source after a ${name}`, async () => {
+    const answers = [firstAnswer, sendSuccess];
+    const fetch = async (url, request) => (url.endsWith("/readyz") ? sendSuccess() : answers.shift()(request));
+    await createSource(sevenUrls, { fetch, attemptTimeoutMs: 500, retryTimeoutMs: 250 }).prepareClaim({});
+    assert.equal(answers.length, 0);
+  });
+}
+
+test("a call ends if the response of the only source is lost", async () => {
+  const fetch = (_, request) => withholdResponse(request);
+  const source = createSource([sevenUrls[0]], { fetch, attemptTimeoutMs: 50, retryTimeoutMs: 25 });
+  await assert.rejects(source.prepareClaim({}), { reason: Reason.UNAVAILABLE });
+});
+
+test("a claim that a gateway's proxy refuses goes to the replicas", async () => {
+  const fetch = async (url) => (url.startsWith("http://gateway") ? tooLarge() : sendSuccess());
+  await new Client({ replicaUrls: sevenUrls, gatewayUrls: ["http://gateway.invalid"], fetch }).registry.submitClaim({});
+});
 
 test("concurrent calls go to the replicas with the fewest calls in flight", async () => {
   const { registry, hosts } = createScriptedClient(...Array(6).fill(() => sleep(10).then(sendSuccess)));
