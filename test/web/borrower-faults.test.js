@@ -47,6 +47,23 @@ test("a claim that waits for paused watchers says so", async (context) => {
 test("a claim sent to a paused replica is resent to another", (context) =>
   submitDuringFault(context, (name, finishClaim) => runWhilePaused([name], finishClaim)));
 
+test("after a reload without a quorum the page keeps trying until the signed claim is sealed", async (context) => {
+  const { page, wallet, listClaims } = await openBorrowerPage(context, cluster, browser);
+  const prompt = new Promise((resolve) => {
+    wallet.approveSignature = () => new Promise(resolve);
+  });
+  await submitClaim(page, { windowMs: "1 h" });
+  const answerPrompt = await prompt;
+  await runWhilePaused(["replica-1", "replica-2", "replica-3"], async () => {
+    answerPrompt(true);
+    await waitForTextInView(page, "This page keeps trying");
+    await page.reload();
+    await waitForTextInView(page, "This page keeps trying");
+  });
+  await waitForTextInView(page, "4,000 units available, 1,000 units locked");
+  assert.deepEqual([wallet.promptCount, listClaims().length], [1, 1]);
+});
+
 test("without a quorum the page withdraws its verdict, and recovers by itself", async (context) => {
   const { page } = await openBorrowerPage(context, cluster, browser);
   await submitClaim(page);

@@ -5,6 +5,8 @@ import { readFileSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
 import { join } from "node:path";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { PrepareClaimResponseSchema } from "@wuyan-lending/bcr";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { phoneViewport } from "./browser.js";
 import { repositoryDirectory } from "./cluster.js";
@@ -26,13 +28,13 @@ async function servePage(testContext, config, tlsOptions) {
       .end(url === "/config.json" ? JSON.stringify(config) : readFileSync(path));
   });
   testContext.after(() => void server.close());
-  await once(server.listen(0, "127.0.0.1"), "listening");
+  // A failure of an earlier hook skips that one, and the server must not keep the process alive.
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
   return `${tlsOptions ? "https" : "http"}://127.0.0.1:${server.address().port}/index.html`;
 }
 
 /** Installs an EIP-1193 wallet in every tab. A test may replace approveSignature, which stands for the user. */
-async function installWallet(profile) {
-  const account = privateKeyToAccount(generatePrivateKey());
+async function installWallet(profile, account) {
   const wallet = { account, promptCount: 0, approveSignature: () => true };
   let connectedAddresses = [];
   await profile.exposeFunction("handleWalletRequest", async ({ method, params }) => {
@@ -49,12 +51,12 @@ async function installWallet(profile) {
   return wallet;
 }
 
-/** Opens the page on a 390 px screen, with a new account that has a balance of 5000. */
-export async function openBorrowerPage(testContext, cluster, browser, { config, tlsOptions } = {}) {
+/** Opens the page on a 390 px screen, in a new profile. The default account is a new one with a balance of 5000. */
+export async function openBorrowerPage(testContext, cluster, browser, { config, tlsOptions, account } = {}) {
   const page = await browser.openPage(testContext, { viewport: phoneViewport });
-  const wallet = await installWallet(page.context());
+  const wallet = await installWallet(page.context(), account ?? privateKeyToAccount(generatePrivateKey()));
   const { address } = wallet.account;
-  cluster.runCommand("account", "transfer", "--to", address, "--amount=5000");
+  if (!account) cluster.runCommand("account", "transfer", "--to", address, "--amount=5000");
   await page.goto(
     await servePage(testContext, { replicaUrls: cluster.replicaUrls, sourceUrls: [cluster.sourceUrl], ...config }, tlsOptions),
   );
@@ -78,4 +80,18 @@ export async function requestReview(page, fields = {}) {
 export async function submitClaim(page, fields) {
   await requestReview(page, fields);
   await clickButton(page, "Sign and submit");
+}
+
+/** Makes the source dishonest: editResponse changes each of its prepared claims. */
+export function interceptSource(page, editResponse) {
+  return page.route("**/PrepareClaim", async (route) => {
+    const response = await route.fetch();
+    const prepared = fromBinary(PrepareClaimResponseSchema, await response.body());
+    editResponse(prepared);
+    await route.fulfill({ response, body: Buffer.from(toBinary(PrepareClaimResponseSchema, prepared)) });
+  });
+}
+
+export function removeMembers(prepared) {
+  prepared.provenMembers = new Uint8Array();
 }

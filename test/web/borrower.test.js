@@ -1,31 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { ErrorDetailSchema, getBuiltinPolicy, PrepareClaimResponseSchema, Reason } from "@wuyan-lending/bcr";
-import { clickButton, openBorrowerPage, requestReview, submitClaim } from "./borrower-page.js";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { ErrorDetailSchema, getBuiltinPolicy, Reason } from "@wuyan-lending/bcr";
+import { clickButton, interceptSource, openBorrowerPage, removeMembers, requestReview, submitClaim } from "./borrower-page.js";
 import { saveScreenshot, startBrowser, waitForTextInView } from "./browser.js";
 import { markedWallet, oftenLiquidatedWallet, onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
 
 const [cluster, browser] = await Promise.all([startCluster("--replicas=3"), startBrowser()]);
 const openPage = (context, options) => openBorrowerPage(context, cluster, browser, options);
 
-/** Makes the source dishonest: editResponse changes each of its prepared claims. */
-function interceptSource(page, editResponse) {
-  return page.route("**/PrepareClaim", async (route) => {
-    const response = await route.fetch();
-    const prepared = fromBinary(PrepareClaimResponseSchema, await response.body());
-    editResponse(prepared);
-    await route.fulfill({ response, body: Buffer.from(toBinary(PrepareClaimResponseSchema, prepared)) });
-  });
-}
-
 function buildPolicyWithoutSeries() {
   const clauses = ["aave-v2", "borrows"].flatMap((name) => cluster.runCommand("policy", "show", name).filter.clauses);
   return { name: "custom", filter: { clauses } };
-}
-
-function removeMembers(prepared) {
-  prepared.provenMembers = new Uint8Array();
 }
 
 test("an empty claim is reviewed before the wallet opens, reaches CLEAN and returns the bond", async (context) => {
@@ -122,9 +108,8 @@ test("a reload just after signing, while no replica answers, keeps the signed cl
   await page.goto("about:blank");
   await page.route("**/bcr.v1.RegistryService/*", (route) => route.abort());
   await page.goto(url);
-  await waitForTextInView(page, "saved in this browser, but is not confirmed. Reload");
+  await waitForTextInView(page, "not confirmed yet. This page keeps trying");
   await page.unrouteAll({ behavior: "ignoreErrors" });
-  await page.reload();
   await waitForTextInView(page, "Verdict: CLEAN");
   assert.deepEqual([wallet.promptCount, listClaims().length], [1, 1]);
 });

@@ -1,14 +1,25 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { cpSync, mkdtempSync, readdirSync, rmSync } from "node:fs";
+import { appendFileSync, cpSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Account, ClaimStatus, Client, createSource, getBuiltinPolicy, Reason, VerdictKind } from "@wuyan-lending/bcr";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import {
+  Account,
+  ClaimStatus,
+  Client,
+  createSource,
+  getBuiltinPolicy,
+  PrepareClaimResponseSchema,
+  Reason,
+  VerdictKind,
+  VerdictReason,
+} from "@wuyan-lending/bcr";
 import { numberToHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
-import { repositoryDirectory, startCluster, writeLiquidations } from "./cluster.js";
+import { onceLiquidatedWallet, repositoryDirectory, startCluster, writeLiquidations } from "./cluster.js";
 
 const temporaryDirectory = mkdtempSync(join(tmpdir(), "bcr-package-"));
 after(() => rmSync(temporaryDirectory, { recursive: true }));
@@ -18,6 +29,9 @@ const eventsPath = join(temporaryDirectory, "events.jsonl");
 const busyEventCount = 10_021;
 const describeLiquidation = (_, index) => ({ height: index % 900, data: `0x${"ab".repeat(index % 300)}` });
 writeLiquidations(eventsPath, busyWallet, Array.from({ length: busyEventCount }, describeLiquidation));
+const singleEventPath = join(temporaryDirectory, "single-event.jsonl");
+writeLiquidations(singleEventPath, onceLiquidatedWallet, [{ height: 300 }]);
+appendFileSync(eventsPath, readFileSync(singleEventPath));
 
 const cluster = await startCluster("--replicas=3", "--extra-events", eventsPath);
 const client = new Client(cluster);
@@ -89,6 +103,55 @@ test("blocks that the keepers have not claimed yet cost the borrower no second b
     claims.map(({ scope }) => scope.fromHeight),
     [0n],
   );
+});
+
+/** No series covers this policy, so each new block opens a gap. */
+const policyWithoutSeries = {
+  ...policy,
+  filterHash: "",
+  filter: { ...policy.filter, clauses: ["aave-v2", "borrows"].flatMap((name) => getBuiltinPolicy(name, 1n).filter.clauses) },
+};
+
+test("every claim of a history that is split in a recent block is sealed", async () => {
+  const account = new Account(client, createFundedSigner());
+  const plan = await account.planClaims(source, { wallet: busyWallet, policy: policyWithoutSeries });
+  assert.equal(plan.claims.length, 2);
+  assert.equal((await account.submitPlan(plan)).length, 2);
+});
+
+test("a plan covers the tail once the verdict lacks nothing else", async () => {
+  const account = new Account(client, createFundedSigner());
+  const request = { policy: policyWithoutSeries };
+  const plan = await account.planClaims(source, request);
+  const [{ claimId }] = await account.submitPlan(plan);
+  cluster.runCommand("claim", "wait", claimId);
+  while ((await client.getVerdict(account.signer.address, request.policy)).reason !== VerdictReason.TAIL_UNCLAIMED)
+    await sleep(100);
+  const { claims } = await account.planClaims(source, request);
+  assert.deepEqual(
+    claims.map(({ scope }) => scope.fromHeight),
+    [plan.claims[0].scope.throughHeight + 1n],
+  );
+});
+
+test("a source whose claim fails a check is replaced by the next", async () => {
+  let dishonestHost;
+  const fetchFromSource = async (url, request) => {
+    const { host, pathname } = new URL(url);
+    const response = await fetch(cluster.sourceUrl + pathname, request);
+    if (!pathname.endsWith("PrepareClaim")) return response;
+    dishonestHost ??= host;
+    const prepared = fromBinary(PrepareClaimResponseSchema, new Uint8Array(await response.arrayBuffer()));
+    if (host === dishonestHost) prepared.provenMembers = new Uint8Array();
+    return new Response(toBinary(PrepareClaimResponseSchema, prepared), { headers: { "Content-Type": "application/proto" } });
+  };
+  cluster.runCommand("claim", "submit", "--wallet", onceLiquidatedWallet, "--window=1h");
+  const sources = createSource(["http://a.invalid", "http://b.invalid"], { fetch: fetchFromSource });
+  const { claims } = await new Account(client, createFundedSigner()).planClaims(sources, {
+    wallet: onceLiquidatedWallet,
+    policy,
+  });
+  assert.equal(claims[0].members.events.length, 1);
 });
 
 test("followVerdicts reports each wallet of several streams once, and a rejected change again", async () => {

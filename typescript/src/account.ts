@@ -21,11 +21,12 @@ import {
   type ClaimPlan,
   type ClaimTerms,
   checkProvenEvents,
-  containsHeight,
   describeOmission,
   findGaps,
+  isScopeUnclaimed,
   type PreparedClaim,
   prepareClaims,
+  prepareWithFallbacks,
   resolveTerms,
   type Source,
 } from "./plan.js";
@@ -55,7 +56,19 @@ export interface SubmitOptions extends RetryOptions {
 
 /** Returns a client of the sources at urls. The default attemptTimeoutMs is 30 s, to prove a long history. */
 export function createSource(urls: readonly string[], options?: FailoverOptions): Source {
-  return createClient(SourceService, new FailoverTransport(urls, { attemptTimeoutMs: 30_000, ...options }));
+  const source = createClient(SourceService, new FailoverTransport(urls, { attemptTimeoutMs: 30_000, ...options }));
+  if (urls.length === 1) return source;
+  return { ...source, fallbacks: urls.map((url) => createSource([url], { ...options, retryTimeoutMs: 0 })) };
+}
+
+/** The store holds a signed claim that can still be sealed, and whose terms are not those of the submitted plan. */
+export class StoredClaimError extends RegistryError {
+  constructor(readonly claim: Claim) {
+    super(
+      Reason.FAILED_PRECONDITION,
+      `a signed claim with bond ${claim.bond} and windowMs ${claim.windowMs} is stored, and is not part of the plan: call resendStoredClaim, or wait until it expires`,
+    );
+  }
 }
 
 /**
@@ -85,16 +98,32 @@ export class Account {
     const state = await this.client.registry.getRegistry({});
     const terms = resolveTerms(request.wallet ?? account, request, requireField(state.limits, "limits"));
     const { ranges, provenPositions } = await findGaps(this.client, account, terms, state);
-    const claims: PreparedClaim[] = [];
-    for (const range of ranges)
-      claims.push(...(await prepareClaims(source, this.#createAuthorization(state), terms, state, range)));
-    if (provenPositions.length > 0) for (const claim of claims) await checkProvenEvents(this.client, state, claim);
+    const claims = await prepareWithFallbacks(source, async (candidate) => {
+      const prepared: PreparedClaim[] = [];
+      for (const range of ranges)
+        prepared.push(...(await prepareClaims(candidate, this.#createAuthorization(state), terms, state, range)));
+      if (provenPositions.length > 0) for (const claim of prepared) await checkProvenEvents(this.client, state, claim);
+      return prepared;
+    });
     const { available } = await this.client.registry.getBalance({ account });
-    return { terms, claims, totalBond: claims.reduce((sum, claim) => sum + claim.bond, 0n), availableBalance: available };
+    return { terms, claims, totalBond: sumBonds(claims), availableBalance: available };
   }
 
-  /** Signs and seals each claim of plan whose range has not been claimed since, after resendStoredClaim. */
-  async submitPlan({ terms, claims }: ClaimPlan, options: SubmitOptions = {}): Promise<SubmitClaimResponse[]> {
+  /** Returns plan without the claims that submitPlan would skip, or plan itself if there are none. */
+  async refreshPlan(plan: ClaimPlan): Promise<ClaimPlan> {
+    const state = await this.client.registry.getRegistry({});
+    const isUnclaimed = await Promise.all(plan.claims.map(({ scope }) => this.#isUnclaimed({ ...plan.terms, scope }, state)));
+    const claims = plan.claims.filter((_, index) => isUnclaimed[index]);
+    return claims.length === plan.claims.length ? plan : { ...plan, claims, totalBond: sumBonds(claims) };
+  }
+
+  /**
+   * Signs and seals each claim of plan whose range has not been claimed since, after resendStoredClaim. It sends nothing and
+   * rejects with StoredClaimError if the stored claim would lock a bond that plan does not show.
+   */
+  async submitPlan(plan: ClaimPlan, options: SubmitOptions = {}): Promise<SubmitClaimResponse[]> {
+    const { terms, claims } = plan;
+    await this.#checkStoredClaim(plan, options);
     const resent = await this.resendStoredClaim(terms.wallet, options);
     const seals = resent ? [resent] : [];
     for (const claim of claims) {
@@ -116,14 +145,16 @@ export class Account {
       } finally {
         if (!isNeeded) await this.store.delete(key);
       }
-      if (isNeeded) seals.push(await this.#sendClaim(key, request, state, options, false));
+      const seal = isNeeded && (await this.#sendClaim(key, request, state, options, false));
+      if (seal) seals.push(seal);
     }
     return seals;
   }
 
   /**
    * Resends the signed claim about wallet whose outcome is unknown, if the store has one. An unsealed claim that omits an event
-   * which the registry holds is deleted instead, and the call rejects with OUTCOME_UNKNOWN.
+   * which the registry holds is deleted instead, and the call rejects with OUTCOME_UNKNOWN. One that has expired, or whose range
+   * has been claimed since, is deleted too, and the result is undefined.
    */
   async resendStoredClaim(wallet: string, options: RetryOptions = {}): Promise<SubmitClaimResponse | undefined> {
     const state = await this.client.registry.getRegistry({}, options);
@@ -138,12 +169,51 @@ export class Account {
     }
   }
 
-  async #isStillNeeded(claim: PreparedClaim, terms: ClaimTerms, state: GetRegistryResponse): Promise<boolean> {
-    const { ranges, provenPositions } = await findGaps(this.client, this.signer.address, terms, state);
-    if (provenPositions.length > 0) await checkProvenEvents(this.client, state, claim);
-    return ranges.some((range) => containsHeight(range, claim.scope.fromHeight));
+  /** Returns the signed claim about wallet whose outcome is unknown, if the store has one. */
+  async getStoredClaim(wallet: string, options: RetryOptions = {}): Promise<Claim | undefined> {
+    return this.#loadClaim(wallet, await this.client.registry.getRegistry({}, options));
   }
 
+  async #loadClaim(wallet: string, state: GetRegistryResponse): Promise<Claim | undefined> {
+    const stored = await this.store.get(this.#getStoreKey(wallet, state));
+    return stored && fromBinary(SubmitClaimRequestSchema, stored).claim;
+  }
+
+  async #checkStoredClaim(plan: ClaimPlan, options: RetryOptions): Promise<void> {
+    const state = await this.client.registry.getRegistry({}, options);
+    const claim = await this.#loadClaim(plan.terms.wallet, state);
+    if (!claim || isPartOfPlan(claim, plan)) return;
+    if (state.clockMs > requireField(claim.authorization, "authorization").expiryClockMs) return;
+    if ((await this.#isUnclaimed(claim, state, options)) && !(await this.#isSealed(claim, options)))
+      throw new StoredClaimError(claim);
+  }
+
+  async #isStillNeeded(claim: PreparedClaim, terms: ClaimTerms, state: GetRegistryResponse): Promise<boolean> {
+    if (!(await this.#isUnclaimed({ ...terms, scope: claim.scope }, state))) return false;
+    await checkProvenEvents(this.client, state, claim);
+    return true;
+  }
+
+  #isUnclaimed(
+    { scope, bond, windowMs }: Pick<Claim, "scope" | "bond" | "windowMs">,
+    state: GetRegistryResponse,
+    options?: RetryOptions,
+  ): Promise<boolean> {
+    const query = { account: this.signer.address, scope: requireField(scope, "scope"), bond, windowMs };
+    return isScopeUnclaimed(this.client, state, query, options);
+  }
+
+  async #isSealed(claim: Claim, options: RetryOptions): Promise<boolean> {
+    try {
+      await this.client.registry.getClaim({ claimId: hashTypedData(buildClaimTypedData(claim)) }, options);
+      return true;
+    } catch (error) {
+      if (error instanceof RegistryError && error.reason === Reason.NOT_FOUND) return false;
+      throw error;
+    }
+  }
+
+  /** state must precede the check that the claim is needed, so that the registry refuses it after any competitor that the check missed. */
   async #signClaim(prepared: PreparedClaim, { windowMs }: ClaimTerms, state: GetRegistryResponse) {
     const { scope, bond, members, provenMembers, attestorEpoch } = prepared;
     const authorization = this.#createAuthorization(state);
@@ -156,30 +226,31 @@ export class Account {
       membersRoot: members.root,
     });
     const signature = await this.signer.signTypedData(buildClaimTypedData(claim));
-    return create(SubmitClaimRequestSchema, { claim, signature, provenMembers, attestorEpoch });
+    return create(SubmitClaimRequestSchema, {
+      claim,
+      signature,
+      provenMembers,
+      attestorEpoch,
+      firstUnseenSequence: state.claimCount + 1n,
+    });
   }
 
-  /** Deletes key from the store and throws, if the claim of request is not sealed and omits an event that the registry holds. */
+  /**
+   * Reports whether to resend request: its claim is sealed, or its range is still unclaimed. It deletes key from the store
+   * and throws, if the claim is not sealed and omits an event that the registry holds.
+   */
   async #checkResend(key: string, request: SubmitClaimRequest, state: GetRegistryResponse, options: RetryOptions) {
     const claim = requireField(request.claim, "claim");
-    const members = decodeMembers(request.provenMembers);
-    const omitted = await findOmittedPosition(
-      this.client,
-      state,
-      { scope: requireField(claim.scope, "scope"), members },
-      options,
+    const contents = { scope: requireField(claim.scope, "scope"), members: decodeMembers(request.provenMembers) };
+    const isUnclaimed = await this.#isUnclaimed(claim, state, options);
+    const omitted = await findOmittedPosition(this.client, state, contents, options);
+    if ((isUnclaimed && !omitted) || (await this.#isSealed(claim, options))) return true;
+    if (!omitted) return false;
+    await this.store.delete(key);
+    throw new RegistryError(
+      Reason.MEMBERS_MISMATCH,
+      `the source ${describeOmission(omitted)}, so the claim was not resent: use another source`,
     );
-    if (!omitted) return;
-    try {
-      await this.client.registry.getClaim({ claimId: hashTypedData(buildClaimTypedData(claim)) }, options);
-    } catch (error) {
-      if (!(error instanceof RegistryError) || error.reason !== Reason.NOT_FOUND) throw error;
-      await this.store.delete(key);
-      throw new RegistryError(
-        Reason.MEMBERS_MISMATCH,
-        `the source ${describeOmission(omitted)}, so the claim was not resent: use another source`,
-      );
-    }
   }
 
   /** Moves request to a later attestor epoch after a rotation, which replaces no block, but not after an unfreeze. */
@@ -197,7 +268,7 @@ export class Account {
     }
   }
 
-  /** Deletes key from the store once the outcome of request is known. */
+  /** Deletes key from the store once the outcome of request is known. The result is undefined if another claim has taken its range. */
   async #sendClaim(
     key: string,
     request: SubmitClaimRequest,
@@ -207,7 +278,7 @@ export class Account {
   ) {
     let isResend = mayBeApplied;
     const sendRequest = async () => {
-      if (isResend) await this.#checkResend(key, request, state, options).catch(throwInconclusive);
+      if (isResend && !(await this.#checkResend(key, request, state, options).catch(throwInconclusive))) return undefined;
       isResend = true;
       return this.#submitUnlessUnfrozen(request, options);
     };
@@ -217,6 +288,9 @@ export class Account {
       return seal;
     } catch (error) {
       if (error instanceof RegistryError && error.reason !== Reason.OUTCOME_UNKNOWN) await this.store.delete(key);
+      if (error instanceof RegistryError && error.reason === Reason.SUPERSEDED) {
+        if (!(await this.#isUnclaimed(requireField(request.claim, "claim"), state, options))) return undefined;
+      }
       throw error;
     }
   }
@@ -231,6 +305,22 @@ export class Account {
     const expiryClockMs = clockMs + requestLifetimeMs;
     return create(AuthorizationSchema, { account: this.signer.address, registryId, registryEpoch, salt, expiryClockMs });
   }
+}
+
+function sumBonds(claims: PreparedClaim[]): bigint {
+  return claims.reduce((sum, claim) => sum + claim.bond, 0n);
+}
+
+/** A plan that is made later ends at a later height, so throughHeight may differ. */
+function isPartOfPlan({ scope, bond, windowMs, membersRoot }: Claim, { terms, claims }: ClaimPlan): boolean {
+  return (
+    windowMs === terms.windowMs &&
+    hashFilter(scope?.filter) === hashFilter(terms.policy.filter) &&
+    claims.some(
+      (planned) =>
+        planned.bond === bond && planned.scope.fromHeight === scope?.fromHeight && planned.members.root === membersRoot,
+    )
+  );
 }
 
 function buildClaimTypedData(claim: Claim): TypedData {

@@ -7,17 +7,27 @@ import { ClaimStatus, type SealedClaim } from "./generated/bcr/v1/decisions_pb.j
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import type { GetRegistryResponse } from "./generated/bcr/v1/registry_pb.js";
 import type { SourceService } from "./generated/bcr/v1/source_pb.js";
-import { type Authorization, type Limits, type Position, type Scope, ScopeSchema } from "./generated/bcr/v1/types_pb.js";
-import type { Policy } from "./generated/bcr/v1/verdict_pb.js";
+import {
+  type Authorization,
+  type Filter,
+  type Limits,
+  type Position,
+  type Scope,
+  ScopeSchema,
+} from "./generated/bcr/v1/types_pb.js";
+import { type Policy, VerdictKind, VerdictReason } from "./generated/bcr/v1/verdict_pb.js";
 import { decodeMembers, type Members, maxMemberCount } from "./members.js";
 import { defaultMaxAgeMs, encodeFilter, getUnixTime, hashFilter } from "./policy.js";
-import { findOmittedPosition } from "./proven-events.js";
+import { buildScopePolicy, findOmittedPosition } from "./proven-events.js";
 
 /** A claim locks the registry's min_bond for each so many bytes of its members and filter. */
 const bytesPerMinBond = 4096;
 const maxBond = 2n ** 64n - 1n;
 
-export type Source = ServiceClient<typeof SourceService>;
+export type Source = ServiceClient<typeof SourceService> & {
+  /** A client of each single URL. A plan tries them in turn if a response fails its checks. */
+  fallbacks?: readonly Source[];
+};
 
 export interface ClaimTerms {
   wallet: string;
@@ -97,17 +107,65 @@ export async function findGaps(client: Client, account: string, terms: ClaimTerm
     getGaps({ case: "throughTimestamp", value: getMaximum(getUnixTime() - renewalAgeMs / 1000n, 1n) }),
     client.listClaims({ subject: wallet, account, status: ClaimStatus.OPEN }),
   ]);
-  // Each new block opens a gap at the head. It is worth a bond only if no claim or series is more recent than renewalAgeMs.
+  // Each new block opens a gap at the head. It is worth a bond if it is older than renewalAgeMs, or if the verdict lacks only it.
   const isRecent = (range: Range) =>
     range.throughHeight === headHeight && !overdueGaps.ranges.some((overdue) => hasOverlap(overdue, range));
-  // GetGaps ignores an open claim with a smaller bond or window.
-  const isBonded = (range: Range) => openClaims.some((sealed) => coversPartOf(sealed, range, policy));
-  return { ranges: gaps.ranges.filter((range) => !isRecent(range) && !isBonded(range)), provenPositions: gaps.provenPositions };
+  const unbonded = gaps.ranges.filter((range) => !openClaims.some((sealed) => coversPartOf(sealed, range, policy.filter)));
+  const overdue = unbonded.filter((range) => !isRecent(range));
+  const needsHead =
+    overdue.length === 0 && unbonded.length > 0 && gaps.ranges.length === 1 && (await lacksOnlyHead(client, terms));
+  return { ranges: needsHead ? unbonded : overdue, provenPositions: gaps.provenPositions };
 }
 
-function coversPartOf({ claim }: SealedClaim, range: Range, policy: Policy): boolean {
+/** Reports whether the verdict asks for a claim of the gap at the head, which must be the wallet's only gap. */
+async function lacksOnlyHead(client: Client, { wallet, policy }: ClaimTerms): Promise<boolean> {
+  const { reason } = await client.getVerdict(wallet, policy);
+  if (reason !== VerdictReason.TAIL_UNCLAIMED) return reason === VerdictReason.HISTORY_UNCLAIMED;
+  // While the history is open, a claim of the tail cannot make the wallet CLEAN.
+  return (await client.getVerdict(wallet, { ...policy, maxLagMs: 0n, maxLagOff: true })).kind === VerdictKind.CLEAN;
+}
+
+/** Reports whether the first height of scope lacks a claim with bond and windowMs, and account has no open claim within scope. */
+export async function isScopeUnclaimed(
+  client: Client,
+  state: GetRegistryResponse,
+  { account, scope, bond, windowMs }: { account: string; scope: Scope; bond: bigint; windowMs: bigint },
+  options?: CallOptions,
+): Promise<boolean> {
+  const policy = { ...buildScopePolicy(state, scope), minBond: bond, minWindowMs: windowMs };
+  const [{ ranges }, openClaims] = await Promise.all([
+    client.registry.getGaps({ wallet: scope.subject, account, policy }, options),
+    client.listClaims({ subject: scope.subject, account, status: ClaimStatus.OPEN }, options),
+  ]);
+  return (
+    ranges.some((range) => containsHeight(range, scope.fromHeight)) &&
+    !openClaims.some((sealed) => coversPartOf(sealed, scope, scope.filter))
+  );
+}
+
+/** Complements GetGaps, which ignores an open claim with a smaller bond or window. */
+function coversPartOf({ claim }: SealedClaim, range: Range, filter: Filter | undefined): boolean {
   const scope = requireField(claim?.scope, "scope");
-  return hasOverlap(scope, range) && hashFilter(scope.filter) === hashFilter(policy.filter);
+  return hasOverlap(scope, range) && hashFilter(scope.filter) === hashFilter(filter);
+}
+
+/** Returns the first result of prepare for source or one of its fallbacks, or throws the error of source. */
+export async function prepareWithFallbacks(
+  source: Source,
+  prepare: (source: Source) => Promise<PreparedClaim[]>,
+): Promise<PreparedClaim[]> {
+  let firstFailure: RegistryError | undefined;
+  for (const candidate of [source, ...(source.fallbacks ?? [])]) {
+    try {
+      return await prepare(candidate);
+    } catch (error) {
+      if (!(error instanceof RegistryError)) throw error;
+      firstFailure ??= error;
+      // A retryable failure follows the transport's own failover.
+      if (firstFailure.retryable) break;
+    }
+  }
+  throw firstFailure;
 }
 
 /** Prepares claims over adjacent ranges that cover range. The source chooses only the members and where range is split. */
@@ -172,7 +230,7 @@ function createSourceError(fault: string): RegistryError {
   return new RegistryError(Reason.MEMBERS_MISMATCH, `the source ${fault}, so the claim was not submitted: use another source`);
 }
 
-export function containsHeight(range: Range, height: bigint): boolean {
+function containsHeight(range: Range, height: bigint): boolean {
   return range.fromHeight <= height && height <= range.throughHeight;
 }
 

@@ -14,13 +14,7 @@ export async function findOmittedPosition(
   options?: CallOptions,
 ): Promise<Position | undefined> {
   const memberKeys = new Set(members.events.map(({ position }) => formatPosition(position)));
-  const policy = {
-    chainId: state.source?.chainId,
-    filter: scope.filter,
-    allowNonstandard: true,
-    firstHeight: scope.fromHeight,
-    target: { case: "throughHeight" as const, value: scope.throughHeight },
-  };
+  const policy = buildScopePolicy(state, scope);
   let pageToken: Uint8Array = new Uint8Array();
   do {
     const page = await client.registry.getHistory({ wallet: scope.subject, policy, pageToken }, options);
@@ -29,6 +23,17 @@ export async function findOmittedPosition(
     pageToken = page.nextPageToken;
   } while (pageToken.length > 0);
   return undefined;
+}
+
+/** Returns the policy that selects exactly the terms and heights of scope. */
+export function buildScopePolicy(state: GetRegistryResponse, scope: Scope) {
+  return {
+    chainId: state.source?.chainId,
+    filter: scope.filter,
+    allowNonstandard: true,
+    firstHeight: scope.fromHeight,
+    target: { case: "throughHeight" as const, value: scope.throughHeight },
+  };
 }
 
 function formatPosition(position: Position | undefined): string {

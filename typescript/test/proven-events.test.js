@@ -17,6 +17,7 @@ function createFixture() {
       registryId: hash,
       registryEpoch: 1n,
       clockMs: 0n,
+      claimCount: 0n,
       checkpoint: getCheckpoint(),
       source: { sourceId: hash, chainId: 1n, firstHeight: 0n },
       limits: { minBond: 1n, minWindowMs: 1n, maxWindowMs: 10n ** 12n },

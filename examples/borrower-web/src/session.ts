@@ -6,24 +6,30 @@ import {
   Client,
   createSource,
   type GetBalanceResponse,
+  type GetRegistryResponse,
   getPolicyDate,
   hashFilter,
   type Limits,
   listBuiltinPolicies,
   type Policy,
   parsePolicy,
+  Reason,
+  RegistryError,
   type SealedClaim,
   type Source,
+  StoredClaimError,
   type SubmitOptions,
   type Verdict,
+  VerdictKind,
 } from "@wuyan-lending/bcr";
 import { del, get, keys, set } from "idb-keyval";
 import { isAddress } from "viem";
-import { describeError, submissionTexts } from "./text";
+import { describeError, describeStoredClaim, noClaimNeededText, submissionTexts } from "./text";
 import { getSigner } from "./wallet";
 
 const pollIntervalMs = 1000;
 const shownClaimCount = 5;
+const shownOtherClaimCount = 2;
 const maxHeightsPerRequest = 256;
 const defaultPolicyName = "never-liquidated";
 
@@ -53,12 +59,25 @@ export interface Review {
   /** Whether active series cover every term of the policy. */
   hasSeries: boolean;
   status: Status;
+  /** The newest open claims of other accounts about the wallet. */
+  otherClaims: SealedClaim[];
   /** The timestamps of the blocks that hold the plan's events, by height. */
   timestamps: Map<bigint, bigint>;
 }
 
-async function hasStoredClaim(account: string): Promise<boolean> {
-  return (await keys<string>()).some((key) => key.includes(`/${account.toLowerCase()}/`));
+function formatStatuses(claims: SealedClaim[]): string {
+  return claims.map(({ sequence, status, hasLateEvidence }) => `${sequence}/${status}/${hasLateEvidence}`).join();
+}
+
+/** Reports whether a claim has changed, or the wallet has ceased to be CLEAN, between previous and current. */
+function mayNeedNewClaim(previous?: Status, current?: Status): boolean {
+  if (!previous || !current) return false;
+  const hasLapsed = previous.verdict.kind === VerdictKind.CLEAN && current.verdict.kind !== VerdictKind.CLEAN;
+  return hasLapsed || formatStatuses(previous.claims) !== formatStatuses(current.claims);
+}
+
+function waitForNextPoll(): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, pollIntervalMs));
 }
 
 export class Session {
@@ -77,6 +96,7 @@ export class Session {
   statusError = "";
   /** The account whose claim the running action submits, if any. */
   #submitter?: string;
+  #registryId = "";
   #polling = new AbortController();
 
   constructor(
@@ -103,28 +123,63 @@ export class Session {
     return this.windowChoices.find((windowMs) => String(windowMs) === this.fields.windowMs) ?? this.windowChoices[0];
   }
 
-  /** Connects the wallet, restores the account's form, and resends a claim that was signed before a reload. */
+  /** Connects the wallet, restores the account's form, and resends the claims that were signed before a reload. */
   connectWallet(method: Parameters<typeof getSigner>[0]): Promise<void> {
     return this.#runAction("Connecting…", async () => {
       const signer = await getSigner(method);
       if (!signer && method === "getAddresses") return;
       if (!signer)
         throw new Error("This browser has no Ethereum wallet. Install one, or open this page in your wallet's browser.");
-      const wasStored = await hasStoredClaim(signer.address);
+      const wasStored = await this.#hasStoredClaim(signer.address);
       if (wasStored) this.#submitter = signer.address;
-      await this.#loadPolicies();
+      const state = await this.#retryWhileStored(signer.address, () => this.client.registry.getRegistry({}));
+      this.#registryId = state.registryId.toLowerCase();
+      this.#loadPolicies(state);
       const account = new Account(this.client, signer, { get, set, delete: del });
       this.account = account;
       this.updateFields({ wallet: signer.address, ...JSON.parse(localStorage.getItem(signer.address) ?? "{}") });
-      const seal = await this.#sendExclusively("Checking for a claim that you signed earlier…", (options) =>
-        account.resendStoredClaim(this.fields.wallet, options),
+      await this.#sendExclusively("Checking for a claim that you signed earlier…", (options) =>
+        this.#retryWhileStored(signer.address, () => this.#resendStoredClaims(account, options)),
       );
-      if (wasStored && !seal && !(await hasStoredClaim(signer.address))) this.notice = submissionTexts.gone;
     });
   }
 
-  async #loadPolicies(): Promise<void> {
-    const state = await this.client.registry.getRegistry({});
+  /** A key is REGISTRY_ID/EPOCH/ACCOUNT/WALLET. Until a replica has answered, the keys of every registry match. */
+  async #listStoreKeys(account: string): Promise<string[]> {
+    return (await keys<string>()).filter((key) => key.startsWith(this.#registryId) && key.includes(`/${account.toLowerCase()}/`));
+  }
+
+  async #hasStoredClaim(account: string): Promise<boolean> {
+    return (await this.#listStoreKeys(account)).length > 0;
+  }
+
+  /** Repeats call after a retryable failure, for as long as account has a signed claim in the store. */
+  async #retryWhileStored<Result>(account: string, call: () => Promise<Result>): Promise<Result> {
+    for (; ; await waitForNextPoll()) {
+      try {
+        return await call();
+      } catch (error) {
+        if (!(error instanceof RegistryError && error.retryable && (await this.#hasStoredClaim(account)))) throw error;
+        this.#setActivity(submissionTexts.retrying);
+      }
+    }
+  }
+
+  /** Resends the account's stored claims about every wallet, and reports the outcome of each in the notice. */
+  async #resendStoredClaims(account: Account, options: SubmitOptions): Promise<void> {
+    for (const key of await this.#listStoreKeys(account.signer.address)) {
+      const wallet = key.slice(key.lastIndexOf("/") + 1);
+      const claim = await account.getStoredClaim(wallet, options);
+      const seal = await account.resendStoredClaim(wallet, options);
+      // Account does not read the key of an earlier epoch, whose claim the registry would refuse.
+      await del(key);
+      const outcome = claim && seal ? `${describeStoredClaim(claim, this.config.unit)} was submitted.` : submissionTexts.gone;
+      this.notice = `${this.notice} ${outcome}`.trim();
+      this.#restartPolling();
+    }
+  }
+
+  #loadPolicies(state: GetRegistryResponse): void {
     const { source, limits } = state;
     const builtins = listBuiltinPolicies(source?.chainId ?? 0n, getPolicyDate(state));
     const candidates = [
@@ -162,10 +217,29 @@ export class Session {
         this.#readStatus(this.#polling.signal),
         this.#fetchEventTimestamps(plan),
       ]);
-      if (plan.claims.length > 0) this.review = { plan, hasSeries, status, timestamps };
-      else this.notice = "No new claim is needed now: the history is covered, or your open claim must settle first.";
+      this.status = status;
+      if (plan.claims.length > 0) this.#showReview(await this.#refreshReview(account, { plan, hasSeries, status, timestamps }));
+      else this.notice = noClaimNeededText;
       scrollTo(0, 0);
     });
+  }
+
+  /** Returns review with the open claims of other accounts, or undefined if signing would submit no claim of its plan. */
+  async #refreshReview(account: Account, review: Omit<Review, "otherClaims">): Promise<Review | undefined> {
+    const query = { subject: review.plan.terms.wallet, status: ClaimStatus.OPEN, newestFirst: true };
+    const { claims } = await this.client.registry.listClaims(query);
+    const otherClaims = claims
+      .filter(({ claim }) => claim?.authorization?.account.toLowerCase() !== account.signer.address.toLowerCase())
+      .slice(0, shownOtherClaimCount);
+    const plan = await account.refreshPlan(review.plan);
+    return plan.claims.length > 0 ? { ...review, plan, otherClaims } : undefined;
+  }
+
+  #showReview(review: Review | undefined): void {
+    this.review = review;
+    if (review) return;
+    this.notice = submissionTexts.claimedElsewhere;
+    this.actionError = "";
   }
 
   async #fetchEventTimestamps({ claims }: ClaimPlan): Promise<Map<bigint, bigint>> {
@@ -195,10 +269,18 @@ export class Session {
   submitPlan(account: Account, plan: ClaimPlan): Promise<void> {
     return this.#runAction("Submitting…", async () => {
       this.#submitter = account.signer.address;
+      let wasSigned = false;
       const seals = await this.#sendExclusively("Sign in your wallet. The page then submits the claim.", (options) =>
-        account.submitPlan(plan, options),
+        account.submitPlan(plan, {
+          ...options,
+          onStored: () => {
+            wasSigned = true;
+            this.#setActivity(submissionTexts.sending);
+          },
+        }),
       );
-      if (seals.length === 0) this.notice = "This history was claimed in the meantime, so no second bond was locked.";
+      if (seals.length === 0) this.notice = submissionTexts.claimedElsewhere;
+      else if (!wasSigned) this.notice = submissionTexts.resent;
       this.review = undefined;
       this.#restartPolling();
       scrollTo(0, 0);
@@ -211,7 +293,6 @@ export class Session {
     return navigator.locks.request("bcr-claim", () => {
       this.#setActivity(activity);
       return send({
-        onStored: () => this.#setActivity(submissionTexts.sending),
         onRetry: () => this.#setActivity(submissionTexts.retrying),
       });
     });
@@ -223,12 +304,20 @@ export class Session {
     try {
       await action();
     } catch (error) {
-      this.actionError = describeError(error);
-      if (this.#submitter)
-        this.actionError += ` ${submissionTexts[(await hasStoredClaim(this.#submitter)) ? "stored" : "dropped"]}`;
+      this.actionError = await this.#describeFailure(error);
     }
     this.#submitter = undefined;
     this.#setActivity("");
+  }
+
+  /** Describes the error of the running action, and what became of its signed claim. */
+  async #describeFailure(error: unknown): Promise<string> {
+    if (error instanceof StoredClaimError)
+      return `${describeStoredClaim(error.claim, this.config.unit)} ${submissionTexts.blocking}`;
+    if (!this.#submitter) return describeError(error);
+    if (await this.#hasStoredClaim(this.#submitter)) return `${describeError(error)} ${submissionTexts.stored}`;
+    const isUnknown = error instanceof RegistryError && error.reason === Reason.OUTCOME_UNKNOWN;
+    return `${describeError(error)} ${isUnknown ? submissionTexts.discarded : submissionTexts.dropped}`;
   }
 
   #setActivity(activity: string): void {
@@ -246,27 +335,44 @@ export class Session {
 
   async #pollStatus(signal: AbortSignal): Promise<void> {
     while (!signal.aborted) {
-      const update = await this.#readStatus(signal).then(
+      const update = await this.#readStatusAndUpdateReview(signal).then(
         (status) => ({ status, statusError: "" }),
         (error) => ({ status: undefined, statusError: describeError(error) }),
       );
       if (signal.aborted) return;
+      if (this.notice === noClaimNeededText && mayNeedNewClaim(this.status, update.status)) this.notice = "";
       Object.assign(this, update);
       this.onChange();
-      await new Promise((resolve) => setTimeout(resolve, pollIntervalMs));
+      await waitForNextPoll();
     }
   }
 
+  async #readStatusAndUpdateReview(signal: AbortSignal): Promise<Status> {
+    const { account, review } = this;
+    const status = await this.#readStatus(signal);
+    if (account && review && !this.activity) {
+      const refreshed = await this.#refreshReview(account, { ...review, status });
+      if (this.review === review && !this.activity) this.#showReview(refreshed);
+    }
+    return status;
+  }
+
+  /** The verdict and the balance are read between two equal lists of claims, so all three agree about those claims. */
   async #readStatus(signal: AbortSignal): Promise<Status> {
     const { wallet } = this.fields;
     const account = this.account?.signer.address;
-    const [verdict, balance, claims] = await Promise.all([
-      this.client.getVerdict(wallet, this.policy, { signal }),
-      this.client.registry.getBalance({ account }, { signal }),
-      this.client.listClaims({ subject: wallet, account, fromSequence: this.status?.claims[0]?.sequence }, { signal }),
-    ]);
-    const isShown = (claim: SealedClaim, index: number) =>
-      claim.status === ClaimStatus.OPEN || index >= claims.length - shownClaimCount;
-    return { verdict, balance, claims: claims.filter(isShown) };
+    const query = { subject: wallet, account, fromSequence: this.status?.claims[0]?.sequence };
+    let previousClaims = await this.client.listClaims(query, { signal });
+    for (;;) {
+      const [verdict, balance] = await Promise.all([
+        this.client.getVerdict(wallet, this.policy, { signal }),
+        this.client.registry.getBalance({ account }, { signal }),
+      ]);
+      const claims = await this.client.listClaims(query, { signal });
+      const isShown = (claim: SealedClaim, index: number) =>
+        claim.status === ClaimStatus.OPEN || index >= claims.length - shownClaimCount;
+      if (formatStatuses(claims) === formatStatuses(previousClaims)) return { verdict, balance, claims: claims.filter(isShown) };
+      previousClaims = claims;
+    }
   }
 }

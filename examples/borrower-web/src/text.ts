@@ -1,5 +1,6 @@
 // The sentences that explain verdicts, claims and errors to a borrower.
 import {
+  type Claim,
   ClaimStatus,
   type Event,
   EventMark,
@@ -24,6 +25,8 @@ export interface Summary {
 export const missingSeriesWarning =
   "CLEAN will not stay current: no series covers new blocks under this policy. Ask your lender before you sign.";
 
+export const noClaimNeededText = "No new claim is needed now: the history is covered, or your open claim must settle first.";
+
 /** Each says whether a claim was submitted, and what to do. */
 export const submissionTexts = {
   sending: "Submitting your signed claim. It is saved in this browser, so it is safe to reload.",
@@ -31,7 +34,12 @@ export const submissionTexts = {
     "The service is unavailable, so your signed claim is not confirmed yet. This page keeps trying, and it is safe to reload. Do not sign again.",
   stored: "Your signed claim is saved in this browser, but is not confirmed. Reload to resend it; it locks at most one bond.",
   dropped: "This claim was not submitted, and locked no bond. To try again, sign it again.",
-  gone: "The claim that you signed earlier is no longer waiting. If it is not listed above, it expired without locking a bond: sign a new one.",
+  gone: "The claim that you signed earlier is no longer waiting. If it is not listed under its wallet, it locked no bond: it expired, or its history was claimed in the meantime.",
+  discarded: "This page will not send it again. If an earlier attempt reached the registry, it is listed under its wallet.",
+  blocking:
+    "is not confirmed, so nothing was submitted. Reload to send it, or try again once it has expired, about 10 minutes after signing.",
+  claimedElsewhere: "This history was claimed in the meantime, so no second bond was locked.",
+  resent: "The claim that you signed earlier was submitted, so no second bond was locked.",
 };
 
 const secondsByUnit = { d: 86_400, h: 3600, min: 60, s: 1 };
@@ -62,6 +70,11 @@ export function formatRange(scope?: Scope): string {
   return `${formatNumber(scope?.fromHeight)} to ${formatNumber(scope?.throughHeight)}`;
 }
 
+/** Returns the subject of a sentence about claim. */
+export function describeStoredClaim({ scope, bond, windowMs }: Claim, unit?: string): string {
+  return `The claim that you signed earlier (wallet ${scope?.subject}, bond ${formatAmount(bond, unit)}, window ${formatDuration(windowMs)})`;
+}
+
 const markSuffixes: Record<EventMark, string> = {
   [EventMark.UNSPECIFIED]: "",
   [EventMark.THIRD_PARTY_PAYMENT]: " (paid by a liquidator or another account)",
@@ -79,7 +92,7 @@ const verdictDetails: Partial<Record<VerdictReason, string>> = {
   [VerdictReason.HISTORY_OPEN]: "The history is claimed. Lenders can rely on it once the claim is final.",
   [VerdictReason.TAIL_UNSWEPT]: "The watchers have not checked the latest blocks yet. You need to do nothing.",
   [VerdictReason.TAIL_UNCLAIMED]:
-    "Recent blocks have no claim under this policy. If Review finds nothing to claim, the registry's operator must cover them.",
+    "Recent blocks have no claim under this policy. You can claim them once your history is final, but only the registry's operator can keep them covered.",
   [VerdictReason.FROZEN]:
     "The registry is frozen until its operator resolves conflicting chain data. Open claims wait until then.",
 };
@@ -134,6 +147,9 @@ export function describeError(error: unknown): string {
   if (error instanceof UserRejectedRequestError) return "You declined the request in your wallet.";
   if (error instanceof BaseError) return `The wallet failed: ${error.details || error.shortMessage}`;
   if (!(error instanceof RegistryError)) return error instanceof Error ? error.message : String(error);
+  if (error.cause instanceof RegistryError && !error.cause.retryable && error.cause.reason !== Reason.INTERNAL)
+    return describeError(error.cause);
+  if (error.reason === Reason.SUPERSEDED) return "Your account made another claim about this wallet in the meantime.";
   if (error.reason === Reason.OUTCOME_UNKNOWN) return `The service gave no answer. (${error.message})`;
   if (error.reason === Reason.EXPIRED) return "The request expired before it reached the registry.";
   return error.retryable

@@ -127,7 +127,7 @@ function renderReview(session: Session, account: Account, review: Review) {
       <h2>Review before you sign</h2>
       ${lacksFunds ? html`<p class="failure">${fundingAdvice}</p>` : nothing}
       ${hasSeries ? nothing : html`<p class="warning">${missingSeriesWarning}</p>`}
-      ${renderExistingState(session.status ?? review.status, unit)}
+      ${renderExistingState(review, unit)}
       <small>${terms.policy.name}, wallet ${terms.wallet}</small>
       <dl>
         <dt>Blocks</dt><dd>${claims.map(({ scope }) => formatRange(scope)).join("; ")}</dd>
@@ -149,13 +149,13 @@ function renderReview(session: Session, account: Account, review: Review) {
     </section>`;
 }
 
-function renderExistingState({ verdict, claims }: Status, unit?: string) {
-  const warnings = claims
-    .filter(({ status }) => status === ClaimStatus.OPEN)
-    .map(
-      ({ sequence, claim }) =>
-        `Your open claim ${sequence} on this wallet (blocks ${formatRange(claim?.scope)}) already locks ${formatAmount(claim?.bond, unit)}. Signing locks another bond.`,
-    );
+function renderExistingState({ status: { verdict, claims }, otherClaims }: Review, unit?: string) {
+  const describeOpenClaim = (owner: string, { sequence, claim }: SealedClaim) =>
+    `${owner} open claim ${sequence} on this wallet (blocks ${formatRange(claim?.scope)}) already locks ${formatAmount(claim?.bond, unit)}. Signing locks another bond.`;
+  const warnings = [
+    ...claims.filter(({ status }) => status === ClaimStatus.OPEN).map((sealed) => describeOpenClaim("Your", sealed)),
+    ...otherClaims.map((sealed) => describeOpenClaim("Another account's", sealed)),
+  ];
   if (verdict.event)
     warnings.push(`Lenders already see EVENTS FOUND: ${describeEvent(verdict.event)}. No claim can make this wallet CLEAN.`);
   return warnings.map((warning) => html`<p class="warning">${warning}</p>`);
