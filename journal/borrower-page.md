@@ -14,7 +14,7 @@ The plan skips a gap that overlaps an open claim of the account with the same fi
 head until the newest claim is half of `max_age` old. The store is IndexedDB, because `proven_members` can exceed the quota of
 localStorage.
 
-Two devices can still each lock a bond, if both sign before either claim is sealed. Both bonds return if the claims are true.
+Two devices that both sign before either claim is sealed need a [conditional seal](bug-two-devices-lock-two-bonds.md).
 
 The built-in filters are compiled into the package from the Go tables. Fetching them from the source would let it choose what is
 signed, and an offline certificate check needs them anyway.
