@@ -14,3 +14,6 @@ A surplus in the first index, and one whose block no source supplies, still hold
 `TestWatermarkResumesAsSoonAsTheFirstIndexAnswersAgain`.
 
 **Cost.** One count, and at most one block for each further index, on each failed attempt to prove a surplus; not measured.
+
+**Failed attempt.** The first fix took an index that did not answer the second count for one without a surplus, so a brief outage of the honest index ended
+a true dispute. The retest found that (`recount-drops-dispute-while-honest-index-is-down`). Every index must answer; see `TestDisputeOutlastsAnOutageOfTheIndexThatRaisedIt`.

@@ -29,7 +29,7 @@ func (s *sweeper) submitEvidence(ctx context.Context, evidence *task) outcome {
 	defer s.Indexes.evidenceSlots.Release(1)
 	if stored := &evidence.claims[0]; !stored.isCounted {
 		checked := s.recountClaim(ctx, *stored)
-		if stored.surplus, stored.isCounted = checked.surplus, checked.isCounted; checked.isComplete && checked.surplus == 0 {
+		if stored.surplus, stored.isCounted = max(stored.surplus, checked.surplus), checked.isCounted; checked.endsDispute() {
 			return outcome{}
 		}
 	}

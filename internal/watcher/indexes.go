@@ -90,6 +90,8 @@ type checkResult struct {
 	isComplete bool
 	// isCounted reports that an index that can pass claims has counted, so that surplus is not too low.
 	isCounted bool
+	// lacksCount reports that an index did not count the claim.
+	lacksCount bool
 	// surplus is the largest excess of a count over the member count.
 	surplus uint64
 	// undercountingIndex is not yet marked faulty, but counted fewer events than the claim has members.
@@ -103,11 +105,15 @@ func (r checkResult) isOutage() bool {
 	return r.undercountingIndex == nil && apierror.ReasonOf(r.err) != apierror.RangeNotCovered
 }
 
+// endsDispute reports whether the claim passes, and every index has withdrawn any earlier surplus.
+func (r checkResult) endsDispute() bool { return r.isComplete && r.surplus == 0 && !r.lacksCount }
+
 var errFaultyIndex = errors.New("the index is faulty")
 
 func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed *sealedClaim, canPass bool) {
 	expectedCount, err := sealed.getExpectedCount()
 	r.isCounted = r.isCounted || canPass && err == nil && count.Err == nil && count.AttestorEpoch >= sealed.unfreezeEpoch && !source.isFaulty.Load()
+	r.lacksCount = r.lacksCount || count.Err != nil
 	switch {
 	case err != nil:
 		r.err = err
@@ -165,6 +171,9 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []check
 	}
 	for position, source := range c.indexes {
 		if source.isSkipped(position == 0 && c.isSigning) {
+			for i := range c.results {
+				c.results[i].lacksCount = true
+			}
 			continue
 		}
 		c.countEvents(ctx, source)

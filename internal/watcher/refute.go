@@ -26,7 +26,7 @@ func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
 	proofs, err := finder.proveLatestOmissions(ctx)
 	if err != nil {
 		checked := s.recountClaim(ctx, refutation.claims[0])
-		if checked.isComplete && (checked.surplus == 0 || errors.Is(err, errNoSurplus)) {
+		if checked.endsDispute() || checked.isComplete && errors.Is(err, errNoSurplus) {
 			return outcome{isComplete: true}
 		}
 		return outcome{err: err}

@@ -232,6 +232,25 @@ func TestWithdrawnSurplusDoesNotHoldTheWatermark(t *testing.T) {
 	})
 }
 
+func TestDisputeOutlastsAnOutageOfTheIndexThatRaisedIt(t *testing.T) {
+	for _, status := range []bcrv1.ClaimStatus{statusOpen, statusFinal} {
+		runWithFixture(t, func(f *fixture) {
+			f.config.Key, f.index.missingHeight = nil, 2
+			honest := f.addIndex()
+			f.source.isWithholding.Store(true)
+			f.sealClaim(status, 2)
+			f.startWatcher()
+			f.requireOutcome(0)
+			honest.headHeight.Store(0)
+			f.requireOutcome(0)
+			honest.headHeight.Store(headHeight)
+			f.source.isWithholding.Store(false)
+			time.Sleep(time.Minute)
+			require.Len(f, slices.Concat(readLocked(f.registry, &f.registry.refuted), readLocked(f.registry, &f.registry.evidenceHeights)), 1)
+		})
+	}
+}
+
 func TestSurplusThatTheBlockDisprovesHoldsTheWatermarkOnlyInTheFirstIndex(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.addIndex().inventedHeight.Store(1)
