@@ -23,6 +23,8 @@ type deadlineCheck struct {
 	endMs, clockOffset int64
 	// Each comparison with a deadline has the same result for any clock offset from minOffset through maxOffset.
 	minOffset, maxOffset int64
+	// hasUnstartedWindow reports that the next tick can postpone a deadline that was compared.
+	hasUnstartedWindow bool
 }
 
 // getClockOffset returns what converts the time of a block into the challenge clock at which it reaches max_age. It is constant
@@ -63,9 +65,7 @@ func (s *search) findMinStage(next *span, getDeadline func(*registry.Span) (regi
 	if check == nil {
 		return s.minStage, nil
 	}
-	if !s.view.HasStartedWindows(&next.Span) { // The tick that starts them postpones the deadline.
-		check.minOffset, check.maxOffset = check.clockOffset, check.clockOffset
-	}
+	check.hasUnstartedWindow = check.hasUnstartedWindow || !s.view.HasStartedWindows(&next.Span)
 	deadline, err := getDeadline(&next.Span)
 	requiredOffset := int64(min(deadline, math.MaxInt64)) - check.endMs
 	if check.clockOffset < requiredOffset {
@@ -81,10 +81,10 @@ func (c *deadlineCheck) isCurrent(history historyFrontiers, clockOffset int64) b
 	return c.history == history && c.minOffset <= clockOffset && clockOffset <= c.maxOffset
 }
 
-// mayChangeWith reports whether progress changes a series at a height at which a search of c may have ended.
+// mayChangeWith reports whether progress may change a deadline, or a series at a height at which a search of c may have ended.
 func (c *deadlineCheck) mayChangeWith(progress *sharedProgress) bool {
 	endHeight := c.history.claimed.nextHeight
 	isAfterEnd := func(gain heightRange) bool { return max(gain.from, c.end.nextHeight) < min(gain.through+1, endHeight) }
-	return progress.lostHeight < endHeight ||
+	return c.hasUnstartedWindow || progress.lostHeight < endHeight ||
 		slices.ContainsFunc(progress.gains[registry.StageOpen], isAfterEnd) || slices.ContainsFunc(progress.gains[registry.StageFinal], isAfterEnd)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -98,6 +99,8 @@ func TestLongWindowIsPendingOnlyIfASeriesKeepsTheCoverageRecent(t *testing.T) {
 		lender.state.MustApply(registry.EncodeAddSeries(definition))
 		lender.sealClaim(0, 9, 2*agingMaxAgeMs)
 		require.Equal(t, test.expected, lender.readAfter(t, 0).GetKind(), test)
+		lender.state.MustApply(registry.EncodeRetireSeries(definition.Name))
+		requireVerdict(t, unknown, historyUnclaimed, lender.readAfter(t, 0))
 	}
 }
 
@@ -114,4 +117,27 @@ func TestSeriesWithAWindowOfMaxAgeCountsOnlyOnceFinal(t *testing.T) {
 	lender.readAfter(t, 0)
 	requireVerdict(t, pending, historyOpen, lender.readAfter(t, 1))
 	requireVerdict(t, clean, noReason, lender.readAfter(t, registrytest.WindowMs))
+}
+
+func TestStartDelayCanMakeAClaimTooLate(t *testing.T) {
+	lender := newAgingLender(t)
+	lender.sealClaim(0, 9, agingMaxAgeMs)
+	requireVerdict(t, pending, historyOpen, lender.checkAllVerdicts(t, lender.state.View(), lender.now)[0])
+	lender.state.Append(statemachine.Entry{Tick: &statemachine.Tick{StartDelayMs: 1}})
+	requireVerdict(t, unknown, historyUnclaimed, lender.readAfter(t, 0))
+}
+
+func TestFinalSeriesClaimReplacesALateClaim(t *testing.T) {
+	lender := newAgingLender(t)
+	definition, statement := lender.state.NewSeriesDefinition(), lender.state.NewSeriesClaim(0, 9)
+	definition.FirstHeight, definition.WindowMs, statement.WindowMs = new(uint64), agingMaxAgeMs, agingMaxAgeMs
+	lender.state.MustApply(registry.EncodeAddSeries(definition))
+	lender.state.Seal(statement)
+	lender.sealClaim(0, 9, 1<<20)
+	lender.readAfter(t, agingMaxAgeMs-1)
+	lender.now = lender.now.Add(time.Second)
+	lender.state.AddBlocks(8)
+	lender.sealClaim(10, 17, registrytest.WindowMs)
+	requireVerdict(t, unknown, historyUnclaimed, lender.readAfter(t, 0))
+	requireVerdict(t, pending, historyOpen, lender.readAfter(t, 1))
 }

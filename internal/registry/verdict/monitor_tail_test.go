@@ -9,7 +9,10 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 func TestTailNeedsAWalletClaimUnlessTheSeriesClaimEveryTermOfIt(t *testing.T) {
@@ -36,4 +39,52 @@ func TestTailNeedsAWalletClaimUnlessTheSeriesClaimEveryTermOfIt(t *testing.T) {
 		requireVerdict(t, unknown, tailUnclaimed, lender.checkAllVerdicts(t, state.View(), time.Now())[0])
 		require.Equal(t, test.expected, lender.latest[hexfield.FormatAddress(registrytest.Borrower)].GetNeedsWalletClaim(), name)
 	}
+}
+
+func TestSeriesThatLosesItsFirstClaimLeavesTheHistoryOfAWallet(t *testing.T) {
+	state, now := newCleanRegistry(t), time.Now()
+	state.AddSeries(10)
+	state.AddBlocks(1, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Watcher))
+	omitted := ledger.Position{Height: 10}
+	seal := state.Seal(state.NewSeriesClaim(10, 10), omitted)
+	state.AdvanceClock(registrytest.WindowMs)
+	lender := newLender(t, state, state.Chain.Header(10).Timestamp, now)
+	lender.requireReason(t, state, now, noReason)
+	require.Nil(t, state.SubmitEvidence(seal, omitted).Err)
+	lender.requireReason(t, state, now, tailUnclaimed)
+}
+
+func TestOneResponseTellsAnUnsweptClaimFromAnUnsweptSeries(t *testing.T) {
+	state, required := newCleanRegistry(t), withTail
+	required.Filter = state.NewFilter(registrytest.Liquidation)
+	for _, heights := range [][2]uint64{{0, 8}, {9, 9}} {
+		state.AdvanceClock(registrytest.WindowMs)
+		statement := state.NewClaim(heights[0], heights[1])
+		statement.Subject = &registrytest.Watcher
+		state.Seal(statement)
+	}
+	state.AddSeries(10)
+	state.AddBlocks(1)
+	state.Seal(state.NewSeriesClaim(10, 10))
+	lender := newSubscriber(t, required, []common.Address{registrytest.Borrower, registrytest.Watcher})
+	for i, actual := range lender.checkAllVerdicts(t, state.View(), time.Now()) {
+		requireVerdict(t, pending, tailUnswept, actual)
+		require.Equal(t, lender.wallets[i] == registrytest.Watcher, lender.latest[actual.GetWallet()].GetNeedsWalletClaim())
+	}
+}
+
+func TestStreamIsNotCleanOnceAClaimJoinsASeriesInTheFuture(t *testing.T) {
+	state, now := newCleanRegistry(t), time.Now()
+	evaluator := verdict.NewEvaluator(loadInlineMembers)
+	evaluator.RecordHead(state.View(), now)
+	state.AddBlocks(2)
+	lender := newLender(t, state, state.Chain.Header(10).Timestamp-ledger.MaxClockSkewSeconds, now)
+	lender.resumeOn(t, evaluator)
+	state.AddSeries(11)
+	state.Seal(state.NewSeriesClaim(11, 11))
+	state.Restart(func() {})
+	lender.requireReason(t, state, now, noReason)
+	state.Seal(state.NewClaim(10, 10))
+	state.AdvanceClock(registrytest.WindowMs)
+	lender.requireReason(t, state, now, headInFuture)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -90,6 +91,7 @@ func TestStreamIsNotCleanOnceAClaimOnTheWalletReachesTheFuture(t *testing.T) {
 		lender.requireReason(t, state, start, noReason)
 		state.AdvanceClock(registrytest.WindowMs)
 		lender.requireReason(t, state, start, headInFuture)
+		require.False(t, lender.latest[hexfield.FormatAddress(registrytest.Borrower)].GetNeedsWalletClaim())
 	}
 }
 

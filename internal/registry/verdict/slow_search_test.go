@@ -50,6 +50,7 @@ func (w *slowWallet) updateSlowly(onYield func()) *bcrv1.VerdictChange {
 	view, err := w.state.Store.View()
 	require.NoError(w.t, err)
 	defer view.Release()
+	w.evaluator.RecordHead(view, w.now)
 	ctx := verdict.WithYield(w.t.Context(), func() error {
 		onYield()
 		time.Sleep(101 * time.Millisecond)
@@ -72,17 +73,17 @@ func (w *slowWallet) receiveFirstChange(onYield func()) *bcrv1.VerdictChange {
 }
 
 func TestSlowSearchEndsDespiteConstantClaimsWithUnrelatedEvents(t *testing.T) {
-	for targetHeight, expected := range map[uint64]bcrv1.VerdictKind{9: clean, 10: unknown} {
+	for requiredLag, expected := range map[time.Duration]bcrv1.VerdictReason{0: noReason, maxLag: tailUnclaimed} {
 		t.Run(expected.String(), func(t *testing.T) {
 			t.Parallel()
 			wallet := newSlowWallet(t)
-			wallet.policy.TargetHeight = targetHeight
+			wallet.policy.MaxLag = requiredLag
 			change := wallet.receiveFirstChange(func() {
 				statement := wallet.state.NewClaim(0, 0)
 				statement.Filter = wallet.state.NewFilter(unrelatedTerm)
 				wallet.state.Seal(statement)
 			})
-			require.Equal(t, expected, change.GetKind())
+			require.Equal(t, expected, change.GetReason())
 		})
 	}
 }
@@ -118,4 +119,44 @@ func TestSlowSearchThatIsBehindIsNoOutageOfTheBook(t *testing.T) {
 	change := wallet.updateSlowly(func() {})
 	require.Equal(t, streamBehind, change.GetReason())
 	require.True(t, change.GetNeedsWalletClaim())
+}
+
+// refuteUnrelatedClaim makes a stream search the borrower again.
+func (w *slowWallet) refuteUnrelatedClaim() {
+	statement := w.state.NewClaim(0, 0)
+	statement.Filter = w.state.NewFilter(unrelatedTerm)
+	require.Nil(w.t, w.state.Refute(w.state.Seal(statement, ledger.Position{}), ledger.Position{}).Err)
+}
+
+func TestConstantRefutationsOfOtherClaimsKeepASlowWalletClean(t *testing.T) {
+	t.Parallel()
+	wallet := newSlowWallet(t)
+	wallet.checkAllVerdicts(t, wallet.state.View(), wallet.now)
+	for range 22 {
+		wallet.refuteUnrelatedClaim()
+		wallet.now = wallet.now.Add(250 * time.Millisecond)
+		require.Equal(t, clean, wallet.updateSlowly(func() {}).GetKind())
+	}
+}
+
+func TestSlowSearchReportsAnEventThatAwaitsItsRead(t *testing.T) {
+	wallet := newSlowWallet(t)
+	wallet.wallets = append(wallet.wallets, deriveWallets(1000)...)
+	wallet.resumeOnNewReplica(t)
+	t.Cleanup(wallet.monitor.Close)
+	wallet.checkAllVerdicts(t, wallet.state.View(), wallet.now)
+	wallet.refuteUnrelatedClaim()
+	wallet.updateSlowly(func() {})
+	var events []ledger.Event
+	for _, address := range wallet.wallets {
+		events = append(events, ledgertest.NewEvent(registrytest.Liquidation, address))
+	}
+	wallet.state.AddSeries(11)
+	wallet.state.AddBlocks(1, events...)
+	wallet.state.Seal(wallet.state.NewSeriesClaim(11, 11))
+	borrower := hexfield.FormatAddress(registrytest.Borrower)
+	previous := wallet.latest[borrower]
+	wallet.receiveResponse(t, wallet.state.View(), wallet.now)
+	require.True(t, wallet.latest[borrower] == previous || wallet.latest[borrower].GetKind() == eventsFound)
+	requireVerdict(t, eventsFound, eventProven, wallet.checkAllVerdicts(t, wallet.state.View(), wallet.now)[0])
 }

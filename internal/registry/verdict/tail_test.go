@@ -278,3 +278,20 @@ func TestSlowReadOfAHigherHeadDoesNotHideAConfirmedOne(t *testing.T) {
 	evaluator.RecordHead(state.View(), start)
 	requireVerdict(t, clean, noReason, readStale(t, evaluator, state, withTail, start.Add(maxLag+1)))
 }
+
+func TestRecentUnsweptTailAfterAnOldOneNeedsOnlyTheHeadOfMaxLag(t *testing.T) {
+	state, evaluator, now, required := newCleanRegistry(t), verdict.NewEvaluator(loadInlineMembers), time.Now(), withTail
+	state.AddBlocks(2)
+	evaluator.RecordHead(state.View(), now)
+	state.AddBlocks(1)
+	required.MinHeadTimestamp = state.Chain.Header(11).Timestamp
+	require.EqualValues(t, 11, readStale(t, evaluator, state, required, now).GetRequiredHeight())
+	state.Seal(state.NewClaim(10, 11))
+	requireVerdict(t, pending, tailUnswept, readStale(t, evaluator, state, required, now))
+}
+
+func TestFirstHeightAboveARecentHeadIsUnclaimed(t *testing.T) {
+	required := withTail
+	required.FirstHeight, required.MinHeadTimestamp = 20, 1
+	requireVerdict(t, unknown, historyUnclaimed, getVerdict(t, newCleanRegistry(t), required))
+}
