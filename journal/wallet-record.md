@@ -95,6 +95,11 @@ minimum window, and a series of other terms for a low address. Tests now kill th
 only the amount of work. The others change the extent or the truncation flag of a gap, the choice between two reasons that are not clean, the claims that are named, or repeat an event at
 the end of a history's page.
 
+A second run had 449 mutants of conditions, boundaries and assignments in the ten files that decide a verdict or a stream's change. It left out gaps, coverage
+and histories, and ran only a part of the slow tests for each file. 85 survived, and new tests kill 13 of those. One reported `CLEAN` from a slow search after a proven
+event, and most of the others changed a reason or `needs_wallet_claim`. By a model's inspection, none of the remaining 72 gives a wrong `CLEAN`. Most are equivalent, or change only
+work or memory. The others change the named claims, the time of a `STREAM_BEHIND`, or one of several overlapping conditions under which a stream checks a `PENDING` wallet's deadlines again.
+
 ## Failures and wrong guesses
 
 - The first search read every claim of a wallet whose claims all had one partial filter. It now skips a group whose terms are covered that far.
