@@ -3874,7 +3874,8 @@ type VerdictChange struct {
 	Event        *Event        `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
 	EventClaimId string        `protobuf:"bytes,7,opt,name=event_claim_id,json=eventClaimId,proto3" json:"event_claim_id,omitempty"`
 	// Set with TAIL_UNCLAIMED or TAIL_UNSWEPT if the active series do not claim every term of the first missing block. The change
-	// is then about these wallets' own claims, and is no outage of the book.
+	// is then about these wallets' own claims, and is no outage of the book. That also holds for STREAM_BEHIND, with which it is set if
+	// the number of those claims is the cause.
 	NeedsWalletClaim bool `protobuf:"varint,8,opt,name=needs_wallet_claim,json=needsWalletClaim,proto3" json:"needs_wallet_claim,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
