@@ -110,13 +110,24 @@ func (s *state) applyCommitted() {
 }
 
 func (b *batch) applyEntries(machine statemachine.StateMachine, entries []*raftpb.Entry) error {
+	inputs := b.decodeEntries(entries)
+	return b.applyInputs(machine, inputs, b.membership.toProto())
+}
+
+// decodeEntries replaces b.entries, advances b.membership, and returns the inputs of the state machine.
+func (b *batch) decodeEntries(entries []*raftpb.Entry) []statemachine.Entry {
 	inputs := make([]statemachine.Entry, 0, len(entries))
 	b.entries = make([]appliedEntry, 0, len(entries))
 	for _, entry := range entries {
 		inputs = b.addEntry(inputs, entry)
 	}
+	return inputs
+}
+
+// applyInputs applies the result of decodeEntries, and stores membership with it.
+func (b *batch) applyInputs(machine statemachine.StateMachine, inputs []statemachine.Entry, membership *pb.Membership) error {
 	firstIndex, last := b.entries[0].id.Index, b.entries[len(b.entries)-1].id
-	metadata := mustMarshal(&pb.AppliedMetadata{Term: last.Term, Membership: b.membership.toProto()})
+	metadata := mustMarshal(&pb.AppliedMetadata{Term: last.Term, Membership: membership})
 	results, err := machine.Apply(inputs, statemachine.Applied{Index: statemachine.CommitIndex(last.Index), Metadata: metadata})
 	if err != nil {
 		return err

@@ -36,6 +36,9 @@ func (s *state) loadApplied() error {
 	s.generation++
 	epoch := config.StateMachine.GetEpoch()
 	isBehindLog := log.GetMembership() != nil && (epoch < log.Epoch || epoch == log.Epoch && applied.Index < log.GetBase().Index)
+	if log.Epoch == 0 { // Recovery decides whether a log of format version 1 belongs to the present epoch.
+		isBehindLog = log.Complete && applied.Index < log.GetBase().Index
+	}
 	if isBehindLog {
 		config.Logger.Error("the state is older than the compacted log and will be copied from a peer",
 			"applied_index", applied.Index, "compacted_index", log.GetBase().Index)
@@ -82,9 +85,13 @@ func (c *Core) initializeLogMembership(appliedIndex uint64, membership *pb.Membe
 // preventsReplay reports whether the start of a log of format version 1 cannot be reconstructed from a state that
 // includes entry. A change hides the first membership, and an early rules version admitted edits of the genesis file.
 func preventsReplay(entry *raftpb.Entry) bool {
+	return decodeEntry(entry).changesMembership || predatesFixedGenesis(entry)
+}
+
+func predatesFixedGenesis(entry *raftpb.Entry) bool {
 	decoded := decodeEntry(entry)
 	isApplied := decoded.payload.GetTick() != nil || decoded.payload.GetCommand() != nil
-	return decoded.changesMembership || isApplied && decoded.payload.GetRulesVersion() < fixedGenesisRulesVersion
+	return isApplied && decoded.payload.GetRulesVersion() < fixedGenesisRulesVersion
 }
 
 // getInitialMembership returns the membership before the first entry of the epoch, or nil if the log does not have it.

@@ -55,7 +55,7 @@ func (s *startup) handleRecoveryReply(from uint64, message *pb.Message) {
 
 func (c *Core) describeLog() *pb.ProbeReply {
 	reply := &pb.ProbeReply{
-		Complete:          c.log.Complete,
+		Complete:          c.log.Complete && c.log.Epoch != 0,
 		Term:              c.log.Term,
 		Epoch:             c.log.Epoch,
 		TailUncertain:     c.log.TailUncertain,
@@ -81,7 +81,7 @@ func (c *Core) describeLog() *pb.ProbeReply {
 func (c *Core) listLiveMemberships() []Membership {
 	memberships, afterIndex := []Membership{c.state.membership}, c.state.applied.Index
 	if !c.state.isUsable {
-		afterIndex = max(afterIndex, c.log.GetMembership().GetAppliedIndex())
+		afterIndex = max(afterIndex, c.log.GetBase().Index, c.log.GetMembership().GetAppliedIndex())
 	}
 	for _, entry := range c.log.GetEntriesAfter(afterIndex) {
 		last, isChange := memberships[len(memberships)-1], entry.GetType() == raftpb.EntryConfChangeV2
@@ -106,6 +106,16 @@ func (h recoveryHost) CreateID() uint64 { return h.core.createID() }
 func (h recoveryHost) DescribeLog() *pb.ProbeReply { return h.core.describeLog() }
 
 func (h recoveryHost) IsStateUsable() bool { return h.core.state.isUsable }
+
+func (h recoveryHost) GetStateEpoch() uint64 { return h.core.config.StateMachine.GetEpoch() }
+
+func (h recoveryHost) DiscardLog() {
+	h.core.log.Complete = false
+	if err := h.core.state.loadApplied(); err != nil {
+		h.core.state.handleFailure(err)
+	}
+	h.core.startup.startRecovery()
+}
 
 func (h recoveryHost) AdoptInitialMembership(epoch uint64, initial *pb.MembershipSnapshot) bool {
 	return h.core.state.adoptInitialMembership(epoch, initial)

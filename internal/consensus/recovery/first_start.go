@@ -30,7 +30,7 @@ func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
 		return
 	}
 	for _, peer := range p.host.ListPeers() {
-		if reply := p.latest[peer]; reply == nil || reply.GetTerm() > 0 && reply.GetEpoch() >= p.epoch {
+		if reply := p.latest[peer]; reply == nil || reply.GetTerm() > 0 && (reply.GetEpoch() >= p.epoch || reply.GetEpoch() == 0) {
 			p.description = fmt.Sprintf("waiting for a reply from replica %d, which may have a log", peer)
 			return
 		}

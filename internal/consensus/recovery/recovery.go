@@ -63,6 +63,15 @@ type Host interface {
 	AdoptInitialMembership(epoch uint64, initial *pb.MembershipSnapshot) bool
 	// AdoptGenesisMembership does the same with the membership of the genesis file, unless the log has one.
 	AdoptGenesisMembership() bool
+	// GetStateEpoch returns the registry epoch of the state.
+	GetStateEpoch() uint64
+	// CanRebuildState reports whether the log has every entry between an unusable state and the log's membership, and whether
+	// one of them is from a release that admitted edits of the genesis file.
+	CanRebuildState() (isPossible, dependsOnGenesisFile bool)
+	// RebuildState applies those entries, and calls done.
+	RebuildState(done func())
+	// DiscardLog empties the log, and replaces the Procedure.
+	DiscardLog()
 	// InstallSnapshot replaces the state with a newer one from source, aligns the log with it, and calls done.
 	InstallSnapshot(source uint64, done func(error))
 }
@@ -194,7 +203,7 @@ func (p *Procedure) checkEpoch(from uint64, reply *pb.ProbeReply) bool {
 	case reply.GetEpoch() <= p.epoch:
 		return reply.GetEpoch() == p.epoch || getLast(reply).Index == 0
 	case p.phase == phaseCopyingCommitted || p.phase == phaseCopyingFloor: // Half of the voters have confirmed p.epoch.
-	case p.log.GetLast().Index == 0:
+	case p.log.GetLast().Index == 0 || p.log.Epoch == 0:
 		p.epoch = reply.GetEpoch()
 		p.startAttempt()
 	default:
@@ -245,6 +254,10 @@ func (p *Procedure) advancePhase() {
 }
 
 func (p *Procedure) evaluateProbes() {
+	if p.log.Epoch == 0 {
+		p.resolveLogEpoch()
+		return
+	}
 	if p.log.Complete && !p.repairState() { // An intact log names its epoch and members without any witness.
 		return
 	}

@@ -8,8 +8,10 @@ import (
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
 
+const missingStateDescription = "it needs a snapshot, and no reachable member has an intact state"
+
 // repairState reports whether the state can apply the log. If it lacks only the first membership, a peer's log supplies
-// that. Otherwise repairState starts a snapshot, which a new attempt follows.
+// that. Otherwise repairState starts a snapshot or, without a source, a replay of the log, which a new attempt follows.
 func (p *Procedure) repairState() (isUsable bool) {
 	if p.host.IsStateUsable() {
 		return true
@@ -25,13 +27,44 @@ func (p *Procedure) repairState() (isUsable bool) {
 		p.installSnapshot(source, p.startAttempt)
 		return false
 	}
-	if p.log.Complete && p.log.GetMembership() == nil {
-		// The log has format version 1, and no peer had flushed its state either. Only the genesis file is left.
-		newest := p.probed.selectComplete().findNewest(p.host.DescribeLog())
-		return p.host.HasDiscoveredPeers() && p.checkCoverage(p.probed, newest) && p.host.AdoptGenesisMembership()
+	p.description = missingStateDescription
+	if !p.log.Complete || !p.host.HasDiscoveredPeers() {
+		return false
 	}
-	p.description = "it needs a snapshot, and no reachable member has an intact state"
+	newest := p.probed.selectComplete().findNewest(p.host.DescribeLog())
+	isEveryStateLost := p.latest.excludeReplies(func(reply *pb.ProbeReply) bool { return !reply.GetStateUnusable() }).includesOtherVoters(newest, p.id)
+	if p.log.GetMembership() == nil {
+		// The log has format version 1, and no peer had flushed its state either. Only the genesis file is left.
+		return (isEveryStateLost && isMember(newest, p.id) || p.checkCoverage(p.probed, newest)) && p.host.AdoptGenesisMembership()
+	}
+	switch isPossible, dependsOnGenesisFile := p.host.CanRebuildState(); {
+	case !isPossible:
+	case dependsOnGenesisFile && !isEveryStateLost:
+		p.description += "; start every voter"
+	default:
+		p.phase, p.description = phaseCopyingCommitted, "rebuilding its state from its log"
+		p.host.RebuildState(p.startAttempt)
+	}
 	return false
+}
+
+// resolveLogEpoch handles a log of format version 1 whose state is lost. It names neither its epoch nor its members, so it is no witness.
+// It is discarded only if enough witnesses can replace it. Otherwise a snapshot supplies both, unless the registry was restored, in
+// which case the log may be from before the restore.
+func (p *Procedure) resolveLogEpoch() {
+	if witnesses := p.probed.selectComplete(); len(witnesses) > 0 && p.checkCoverage(p.probed, witnesses[witnesses.findFloorHolder()]) {
+		p.host.DiscardLog()
+		return
+	}
+	switch source := p.findSnapshotSource(); {
+	case source == 0:
+		p.description = missingStateDescription
+	case p.epoch != p.host.GetStateEpoch() || p.log.GetBase().Term == 0 || !p.host.HasDiscoveredPeers() || !p.latest.includesOtherVoters(p.latest[source], p.id):
+		p.description = "its state is lost, and its log of an earlier release names no registry epoch; start every voter"
+	default:
+		p.phase = phaseCopyingCommitted
+		p.installSnapshot(source, p.startAttempt)
+	}
 }
 
 // selectSources returns the last replies of the replicas from which this one may copy.

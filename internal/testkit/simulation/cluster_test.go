@@ -51,6 +51,10 @@ type cluster struct {
 	initialMembers    []core.Member
 	hosts             []*host // hosts[i] has id i+1
 	workload          workload
+
+	allowsEarlierRules bool
+	// allowsRebuiltStates admits states without a membership, which a rebuild from an upgraded log passes through.
+	allowsRebuiltStates bool
 }
 
 // newCluster returns a LAN cluster of voterCount replicas that have not started.

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/clock"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
@@ -78,7 +80,7 @@ func (s observedStore) Apply(entries []statemachine.Entry, applied statemachine.
 	for index := s.GetApplied().Index + 1; index <= applied.Index; index++ {
 		entry := statemachine.Entry{Index: index}
 		if len(remaining) > 0 && remaining[0].Index == index {
-			if entry, remaining = remaining[0], remaining[1:]; entry.RulesVersion != statemachine.RulesVersion {
+			if entry, remaining = remaining[0], remaining[1:]; entry.RulesVersion != statemachine.RulesVersion && !s.host.cluster.allowsEarlierRules {
 				s.host.cluster.failTest("committed entries: index %d has rules version %d", index, entry.RulesVersion)
 			}
 		}
@@ -151,7 +153,13 @@ func (c *cluster) checkState(view *registry.View, applied statemachine.Applied) 
 		metadata: string(applied.Metadata), clockMs: uint64(view.ClockMs()), claimCount: uint64(view.LastSequence()),
 		escrowed: supply.GetEscrowed(), burned: supply.GetBurned(),
 	}
-	if expected, isKnown := c.states[uint64(applied.Index)]; isKnown && actual != expected {
+	expected, isKnown := c.states[uint64(applied.Index)]
+	if metadata := new(pb.AppliedMetadata); proto.Unmarshal(applied.Metadata, metadata) == nil && metadata.GetMembership() == nil && c.allowsRebuiltStates {
+		if actual.metadata = expected.metadata; !isKnown {
+			return
+		}
+	}
+	if isKnown && actual != expected {
 		c.failTest("determinism: index %d has the states %+v and %+v", applied.Index, expected, actual)
 	}
 	c.states[uint64(applied.Index)] = actual

@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
@@ -11,7 +14,7 @@ import (
 )
 
 // stopWithEarlierLog stops the replica, and leaves a log with the content of format version 1: no epoch, no membership,
-// and ticks of rulesVersion. Applying a tick of an earlier rules version violates an invariant.
+// and ticks of rulesVersion. Applying a tick of an earlier rules version violates an invariant, unless allowsEarlierRules is set.
 func (h *host) stopWithEarlierLog(rulesVersion uint32, shouldSyncState bool) {
 	c := h.cluster
 	if shouldSyncState {
@@ -21,13 +24,15 @@ func (h *host) stopWithEarlierLog(rulesVersion uint32, shouldSyncState bool) {
 	original, _ := h.openLog()
 	h.disk.log = newDisk().log
 	log, writer := h.openLog()
-	for _, entry := range original.GetEntriesAfter(0) {
+	log.Reset(original.GetBase())
+	entries := original.GetEntriesAfter(original.GetBase().Index)
+	for _, entry := range entries {
 		if payload := new(pb.Payload); payload.UnmarshalVTUnsafe(entry.GetData()) == nil && payload.GetTick() != nil {
 			payload.RulesVersion = rulesVersion
 			entry.Data = encodeMessage(c.t, payload)
 		}
 	}
-	log.Append(original.GetEntriesAfter(0))
+	log.Append(entries)
 	log.State, log.CommitIndex = raftlog.State{Term: original.Term, Vote: original.Vote, Complete: true}, original.CommitIndex
 	require.NoError(c.t, writer.Write(log.TakeRecord()))
 	require.NoError(c.t, writer.Close())
@@ -58,5 +63,91 @@ func TestUpgradePrefersSyncedStatesToGenesisFile(t *testing.T) {
 		require.Len(t, killed.getStatus().Membership.GetVoters(), 5)
 		require.Len(t, wiped.getStatus().Membership.GetVoters(), 5)
 		require.Equal(t, expectedSnapshotCount, c.snapshotCount)
+	}
+}
+
+func TestUpgradeWithoutAnySyncedStateRefillsEmptyDisks(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		c := startCluster(t, voterCount)
+		index := c.requireWrite(c.hosts[0])
+		for _, upgraded := range c.hosts {
+			upgraded.stopWithEarlierLog(statemachine.RulesVersion, false)
+		}
+		for _, wiped := range c.hosts[:voterCount/2] {
+			wiped.disk = newDisk()
+		}
+		c.startHosts()
+		require.Greater(t, c.requireWrite(c.hosts[0]), index)
+	}
+}
+
+func startClusterWithoutCompaction(t *testing.T, voterCount int) *cluster {
+	c := newCluster(t, 1, voterCount)
+	c.limits.RetainedBytes, c.limits.MaxRetainedBytes = 1<<30, 1<<30
+	c.startHosts()
+	return c
+}
+
+// upgradeAndLoseStates leaves every replica stopped, with an upgraded log and an empty state.
+func (c *cluster) upgradeAndLoseStates(rulesVersion uint32) {
+	c.allowsRebuiltStates = true
+	for _, upgraded := range c.hosts {
+		upgraded.stopWithEarlierLog(rulesVersion, true)
+	}
+	c.startHosts()
+	for _, damaged := range c.hosts {
+		damaged.stopProcess()
+		damaged.disk.state = newDisk().state
+	}
+}
+
+func TestUpgradedLogWithMembershipChangesRebuildsState(t *testing.T) {
+	c := startClusterWithoutCompaction(t, 3)
+	index := c.requireWrite(c.addVoter(c.hosts[0]))
+	c.upgradeAndLoseStates(statemachine.RulesVersion)
+	c.initialMembers = c.initialMembers[:2]
+	first := c.hosts[0]
+	first.failingOperation, first.diskFailingUntil = errorfs.OpCreate, c.now+time.Second
+	first.startProcess()
+	c.waitUntil("the state is rebuilt", func() bool { return first.getStatus().AppliedIndex > 0 })
+	c.startHosts()
+	require.Greater(t, c.requireWrite(first), index)
+	require.Len(t, first.getStatus().Membership.GetVoters(), 4)
+}
+
+func TestLogOfEarlyRulesRebuildsStateOnlyIfEveryStateIsLost(t *testing.T) {
+	for _, voterCount := range []int{1, 5} {
+		c := startClusterWithoutCompaction(t, voterCount)
+		c.allowsEarlierRules = true
+		c.runFor(time.Second)
+		index := c.requireWrite(c.hosts[0])
+		c.upgradeAndLoseStates(1)
+		for _, started := range c.hosts[1:] {
+			started.startProcess()
+		}
+		c.runFor(2 * time.Second)
+		require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
+		c.startHosts()
+		require.Greater(t, c.requireWrite(c.hosts[0]), index)
+	}
+}
+
+func TestStatesLostAtAnUpgradeAreCopiedFromTheIntactOnes(t *testing.T) {
+	for lostCount := 1; lostCount < 5; lostCount++ {
+		c := startCluster(t, 5)
+		c.runFor(15 * time.Second) // The log is compacted.
+		index := c.requireWrite(c.hosts[0])
+		for _, upgraded := range c.hosts {
+			upgraded.stopWithEarlierLog(statemachine.RulesVersion, true)
+		}
+		for range 2 { // The second start finds records of the present format.
+			for _, damaged := range c.hosts[:lostCount] {
+				damaged.restartWithEmptyState()
+			}
+			c.runFor(time.Second)
+			require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
+		}
+		c.startHosts()
+		require.Greater(t, c.requireWrite(c.hosts[0]), index)
 	}
 }
