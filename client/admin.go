@@ -18,6 +18,9 @@ var unorderedProcedures = []string{
 	bcrv1connect.AdminServicePinStateProcedure, bcrv1connect.AdminServiceGetStateHashProcedure,
 }
 
+// membershipProcedures wait for other replicas, during which the operator may overrule them. They are never issued again.
+var membershipProcedures = []string{bcrv1connect.AdminServiceAddReplicaProcedure, bcrv1connect.AdminServiceRemoveReplicaProcedure}
+
 // addCommandID gives all attempts of an operator's command one id, so that a delayed attempt cannot undo a later command.
 func (c *Client) addCommandID(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
@@ -31,7 +34,7 @@ func (c *Client) addCommandID(next connect.UnaryFunc) connect.UnaryFunc {
 			}
 			request.Header().Set(commandid.Header, commandid.New(current.GetCommitIndex()).String())
 			// If an attempt may have been applied, the reason is OutcomeUnknown instead.
-			if response, err := next(ctx, request); apierror.ReasonOf(err) != apierror.Superseded {
+			if response, err := next(ctx, request); apierror.ReasonOf(err) != apierror.Superseded || slices.Contains(membershipProcedures, request.Spec().Procedure) {
 				return response, err
 			}
 		}

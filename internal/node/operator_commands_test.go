@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -78,5 +79,50 @@ func TestConcurrentOperatorCommandsSucceedWithAndWithoutAnID(t *testing.T) {
 			_, err := direct.SetLimits(t.Context(), newLimitsRequest(10))
 			requireReason(t, apierror.InvalidArgument, err)
 		}
+	})
+}
+
+// startRemoval returns once the removal of replica 3 waits, because replicas 4 and 5 are stopped.
+func (c *memoryCluster) startRemoval() <-chan error {
+	c.stopReplica[3]()
+	c.stopReplica[4]()
+	time.Sleep(5 * time.Second)
+	result := make(chan error, 1)
+	go func() {
+		_, err := c.admin.RemoveReplica(c.t.Context(), &bcrv1.RemoveReplicaRequest{ReplicaId: 3})
+		result <- err
+	}()
+	time.Sleep(3 * time.Second)
+	require.Empty(c.t, result)
+	return result
+}
+
+func TestWaitingRemovalHasNoEffectAfterALaterAddition(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		result := c.startRemoval()
+		_, err := c.admin.AddReplica(t.Context(), &bcrv1.AddReplicaRequest{Replica: c.Genesis.Replicas[2].ToProto()})
+		require.NoError(t, err)
+		c.startReplica[3]()
+		c.startReplica[4]()
+		require.ErrorContains(t, <-result, "command of the operator was applied")
+	})
+}
+
+func TestWaitingAdditionHasNoEffectAfterALaterCommand(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		c.stopReplica[4]()
+		time.Sleep(5 * time.Second)
+		_, direct, _ := c.newReplayingAdmins()
+		mistyped, result := c.Genesis.Replicas[4], make(chan error, 1)
+		mistyped.ClientURL = "http://127.0.0.1:7599"
+		go func() {
+			_, err := direct.AddReplica(t.Context(), &bcrv1.AddReplicaRequest{Replica: mistyped.ToProto()})
+			result <- err
+		}()
+		time.Sleep(time.Second)
+		_, err := c.admin.SetLimits(t.Context(), newLimitsRequest(10))
+		require.NoError(t, err)
+		c.startReplica[4]()
+		requireReason(t, apierror.Superseded, <-result)
 	})
 }

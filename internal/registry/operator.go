@@ -37,3 +37,11 @@ func (t *transaction) applyOperatorCommand(command *registrypb.Command, entry *s
 	}
 	return result, err
 }
+
+// CheckOperatorCommand returns Superseded unless the operator's last command has id. v must reflect the command with id.
+func (v *View) CheckOperatorCommand(id commandid.ID) error {
+	if v.settings.operatorNonce != id.Nonce {
+		return apierror.New(apierror.Superseded, "the command is abandoned, because a later command of the operator was applied at commit index %d", v.settings.operatorIndex)
+	}
+	return nil
+}

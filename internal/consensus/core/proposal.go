@@ -79,6 +79,11 @@ func (c *Core) ChangeMembership(change MembershipChange, done func(error)) {
 	c.proposals.addProposal(pb.Queue_QUEUE_MEMBERSHIP, payload, func(_ any, err error) { done(err) })
 }
 
+// FenceMembership is like ProposeCommand. Its entry gives the membership a new index, which makes every change in transit stale.
+func (c *Core) FenceMembership(done func(any, error)) {
+	c.proposals.addProposal(pb.Queue_QUEUE_MEMBERSHIP, &pb.Payload{Body: &pb.Payload_Rejoin{Rejoin: &pb.Rejoin{}}}, done)
+}
+
 func (p *proposals) addProposal(queue pb.Queue, payload *pb.Payload, done func(any, error)) {
 	if err := p.core.getRefusal(); err != nil {
 		done(nil, err)

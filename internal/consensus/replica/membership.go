@@ -18,14 +18,17 @@ const (
 	resignTimeout   = time.Second
 )
 
+// Precondition returns an error if the applied state no longer permits a call's membership changes.
+type Precondition func(context.Context) error
+
 // AddMember adds member as a learner, waits until it has the log and every body, and makes it a voter. It may be
 // called on any replica, and repeated after an error. It returns the index of the resulting membership.
-func (r *Replica) AddMember(ctx context.Context, member Member) (commitIndex statemachine.CommitIndex, err error) {
+func (r *Replica) AddMember(ctx context.Context, member Member, precondition Precondition) (commitIndex statemachine.CommitIndex, err error) {
 	if member.ID == 0 || member.ID > core.MaxReplicaID {
 		return 0, apierror.New(apierror.InvalidArgument, "replica id %d is outside the range 1 to %d", member.ID, core.MaxReplicaID)
 	}
 	initialCount := len(r.config.InitialMembers)
-	return r.reconcileMembership(ctx, func(current Membership) (*core.MembershipChange, error) {
+	return r.reconcileMembership(ctx, precondition, func(current Membership) (*core.MembershipChange, error) {
 		existing, found := current.FindMember(member.ID)
 		isAddressUsed := slices.ContainsFunc(current.Members, func(other Member) bool { return other.PeerAddress == member.PeerAddress })
 		switch {
@@ -50,8 +53,8 @@ func (r *Replica) AddMember(ctx context.Context, member Member) (commitIndex sta
 
 // RemoveMember removes a replica once a majority of the remaining voters has every body. It may be called on any
 // replica, and repeated after an error. It returns the index of the resulting membership.
-func (r *Replica) RemoveMember(ctx context.Context, id uint64) (commitIndex statemachine.CommitIndex, err error) {
-	return r.reconcileMembership(ctx, func(current Membership) (*core.MembershipChange, error) {
+func (r *Replica) RemoveMember(ctx context.Context, id uint64, precondition Precondition) (commitIndex statemachine.CommitIndex, err error) {
+	return r.reconcileMembership(ctx, precondition, func(current Membership) (*core.MembershipChange, error) {
 		member, found := current.FindMember(id)
 		switch {
 		case !found:
@@ -63,9 +66,11 @@ func (r *Replica) RemoveMember(ctx context.Context, id uint64) (commitIndex stat
 	})
 }
 
-// reconcileMembership makes the changes that plan returns, until it returns nil.
-func (r *Replica) reconcileMembership(ctx context.Context, plan func(Membership) (*core.MembershipChange, error)) (statemachine.CommitIndex, error) {
-	if _, err := r.WaitLinearizable(ctx); err != nil {
+// reconcileMembership makes the changes that plan returns, until it returns nil. It succeeds only after the membership has got a
+// new index, so a change whose precondition was checked before the call cannot take effect after it.
+func (r *Replica) reconcileMembership(ctx context.Context, precondition Precondition, plan func(Membership) (*core.MembershipChange, error)) (statemachine.CommitIndex, error) {
+	startIndex, err := r.WaitLinearizable(ctx)
+	if err != nil {
 		return 0, err
 	}
 	// The leader ignores a change that it is not ready for, so the same one may be planned again.
@@ -81,6 +86,12 @@ func (r *Replica) reconcileMembership(ctx context.Context, plan func(Membership)
 		if err != nil {
 			return 0, err
 		}
+		if change == nil && status.Membership.Index <= uint64(startIndex) {
+			if _, err := r.callCore(ctx, func(done func(any, error)) { r.core.FenceMembership(done) }); err != nil {
+				return 0, err
+			}
+			continue
+		}
 		if change == nil {
 			// Claims that were sealed during the change have their bodies on a majority of the previous voters only.
 			if err := r.waitForBodies(ctx, status.Membership.GetVoters(), statemachine.CommitIndex(status.Membership.Index)); err != nil {
@@ -91,7 +102,7 @@ func (r *Replica) reconcileMembership(ctx context.Context, plan func(Membership)
 			}
 			return statemachine.CommitIndex(status.Membership.Index), nil
 		}
-		if err := r.changeMembership(ctx, status, *change); err != nil {
+		if err := r.changeMembership(ctx, status, *change, precondition); err != nil {
 			return 0, err
 		}
 	}
@@ -99,7 +110,7 @@ func (r *Replica) reconcileMembership(ctx context.Context, plan func(Membership)
 
 // changeMembership proposes one change once the resulting voters are ready for it. A replica has the bodies up to
 // an index only after applying that index, so waiting for bodies also proves that it is running and has caught up.
-func (r *Replica) changeMembership(ctx context.Context, status Status, change core.MembershipChange) error {
+func (r *Replica) changeMembership(ctx context.Context, status Status, change core.MembershipChange, precondition Precondition) error {
 	change.ExpectedIndex = status.Membership.Index
 	voters := status.Membership.WithChange(change).GetVoters()
 	if slices.Contains(voters, change.Member.ID) {
@@ -115,6 +126,9 @@ func (r *Replica) changeMembership(ctx context.Context, status Status, change co
 		if err := r.waitForHandover(ctx, core.AnyVoter, handoverTimeout, isReplaced); err != nil {
 			return err
 		}
+	}
+	if err := precondition(ctx); err != nil {
+		return err
 	}
 	_, err := r.callCore(ctx, func(done func(any, error)) {
 		r.core.ChangeMembership(change, func(err error) { done(nil, err) })

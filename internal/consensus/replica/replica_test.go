@@ -84,16 +84,39 @@ func TestWaitAppliedEndsWithItsContext(t *testing.T) {
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(single.WaitApplied(ctx, 1<<40)))
 }
 
+func permitChanges(context.Context) error { return nil }
+
+func TestCallWithoutChangesInvalidatesAnEarlierChange(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	refusal, isSuperseded := apierror.New(apierror.Superseded, "superseded"), false
+	addAfterCheck := func(ctx context.Context) error {
+		if isSuperseded {
+			return refusal
+		}
+		_, err := cluster.replicas[2].AddMember(ctx, cluster.members[2], permitChanges)
+		isSuperseded = err == nil
+		return err
+	}
+	cluster.requireSuccess(func() error {
+		_, err := cluster.replicas[1].RemoveMember(t.Context(), 3, addAfterCheck)
+		if require.Error(t, err); apierror.ReasonOf(err) == apierror.Superseded {
+			return nil
+		}
+		return err
+	})
+	require.Equal(t, []uint64{1, 2, 3}, cluster.replicas[1].GetStatus().Membership.GetVoters())
+}
+
 func TestMemberIsAddedAndLeaderIsRemoved(t *testing.T) {
 	cluster := startCluster(t, 3, 4)
 	cluster.startReplica(4)
 	cluster.requireSuccess(func() error {
-		_, err := cluster.replicas[2].AddMember(t.Context(), cluster.members[3])
+		_, err := cluster.replicas[2].AddMember(t.Context(), cluster.members[3], permitChanges)
 		return err
 	})
 	cluster.requireSuccess(func() error { return cluster.replicas[2].HandOverLeadership(t.Context(), 1) })
 	cluster.requireSuccess(func() error {
-		_, err := cluster.replicas[2].RemoveMember(t.Context(), 1)
+		_, err := cluster.replicas[2].RemoveMember(t.Context(), 1, permitChanges)
 		return err
 	})
 	cluster.requireReplicated(3, 4)
@@ -108,11 +131,11 @@ func TestMemberIsAddedAndLeaderIsRemoved(t *testing.T) {
 
 func TestInvalidAdministrationIsRefused(t *testing.T) {
 	single := startCluster(t, 1, 1).replicas[1]
-	_, err := single.RemoveMember(t.Context(), 1)
+	_, err := single.RemoveMember(t.Context(), 1, permitChanges)
 	require.ErrorContains(t, err, "only voter")
-	_, err = single.AddMember(t.Context(), replica.Member{ID: 1, PeerAddress: "another address"})
+	_, err = single.AddMember(t.Context(), replica.Member{ID: 1, PeerAddress: "another address"}, permitChanges)
 	require.ErrorContains(t, err, "remove it first")
-	_, err = single.AddMember(t.Context(), replica.Member{})
+	_, err = single.AddMember(t.Context(), replica.Member{}, permitChanges)
 	require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
 	require.ErrorContains(t, single.HandOverLeadership(t.Context(), 2), "not among the voters")
 	require.ErrorContains(t, single.Vouch(t.Context()), "not waiting")
@@ -120,7 +143,7 @@ func TestInvalidAdministrationIsRefused(t *testing.T) {
 
 func TestAddMemberRejectsThePeerAddressOfAnotherMember(t *testing.T) {
 	cluster := startCluster(t, 1, 1)
-	_, err := cluster.replicas[1].AddMember(t.Context(), replica.Member{ID: 2, PeerAddress: cluster.members[0].PeerAddress})
+	_, err := cluster.replicas[1].AddMember(t.Context(), replica.Member{ID: 2, PeerAddress: cluster.members[0].PeerAddress}, permitChanges)
 	require.ErrorContains(t, err, "another member has peer address")
 }
 

@@ -8,7 +8,7 @@ func TestRemainingVotersRestartImmediatelyAfterARemoval(t *testing.T) {
 			cluster := startCluster(t, 3, 3)
 			cluster.requireSuccess(func() error { return cluster.replicas[1].HandOverLeadership(t.Context(), 1) })
 			cluster.requireSuccess(func() error {
-				_, err := cluster.replicas[proposerID].RemoveMember(t.Context(), 3)
+				_, err := cluster.replicas[proposerID].RemoveMember(t.Context(), 3, permitChanges)
 				return err
 			})
 			for _, id := range []uint64{2, 3, 1} {

@@ -30,22 +30,36 @@ func (s *Server) checkOperatorToken(header http.Header) error {
 // proposeOperatorCommand commits command under the id in the request's header. Without one, the replica chooses the id, which
 // covers the delays after the request's arrival.
 func (s *Server) proposeOperatorCommand(ctx context.Context, command []byte) (registry.Result, error) {
-	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && call.RequestHeader().Get(commandid.Header) != "" {
-		id, err := commandid.Parse(call.RequestHeader().Get(commandid.Header))
-		if err != nil {
-			return registry.Result{}, apierror.New(apierror.InvalidArgument, "%v", err)
-		}
-		return s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeOperatorCommand(id, command))
+	_, result, err := s.beginOperatorCommand(ctx, command)
+	return result, err
+}
+
+// beginOperatorCommand is like proposeOperatorCommand, and also returns the id for the command's further steps.
+func (s *Server) beginOperatorCommand(ctx context.Context, command []byte) (id commandid.ID, result registry.Result, err error) {
+	var header string
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
+		header = call.RequestHeader().Get(commandid.Header)
 	}
 	for {
-		id, err := readConsistent(ctx, s, nil, func(view *registry.View) (commandid.ID, error) { return commandid.New(uint64(view.CommitIndex())), nil })
+		if header == "" {
+			id, err = readConsistent(ctx, s, nil, func(view *registry.View) (commandid.ID, error) { return commandid.New(uint64(view.CommitIndex())), nil })
+		} else if id, err = commandid.Parse(header); err != nil {
+			err = apierror.New(apierror.InvalidArgument, "%v", err)
+		}
 		if err != nil {
-			return registry.Result{}, err
+			return id, registry.Result{}, err
 		}
-		result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeOperatorCommand(id, command))
-		if apierror.ReasonOf(err) != apierror.Superseded {
-			return result, err
+		result, err = s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeOperatorCommand(id, command))
+		if header != "" || apierror.ReasonOf(err) != apierror.Superseded {
+			return commandid.ID{AfterIndex: uint64(result.CommitIndex), Nonce: id.Nonce}, result, err
 		}
+	}
+}
+
+// createPrecondition permits membership changes until a command of the operator follows the one with id.
+func (s *Server) createPrecondition(id commandid.ID) replica.Precondition {
+	return func(ctx context.Context) error {
+		return certifyingReplica{server: s}.ReadState(ctx, func(view *registry.View) error { return view.CheckOperatorCommand(id) })
 	}
 }
 
@@ -55,30 +69,32 @@ func (s *Server) AddReplica(ctx context.Context, request *bcrv1.AddReplicaReques
 	if err := added.Validate(); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 	}
-	if _, err := s.proposeOperatorCommand(ctx, nil); err != nil {
+	id, _, err := s.beginOperatorCommand(ctx, nil)
+	if err != nil {
 		return nil, err
 	}
 	member := replica.Member{ID: added.ID, PeerAddress: added.PeerAddress, ClientURL: added.ClientURL}
-	commitIndex, err := s.config.Replica.AddMember(ctx, member)
+	commitIndex, err := s.config.Replica.AddMember(ctx, member, s.createPrecondition(id))
 	if err == nil {
-		err = s.certifier.AddSigner(ctx, added.ID)
+		err = s.certifier.AddSigner(ctx, id, added.ID)
 	}
 	return &bcrv1.AddReplicaResponse{CommitIndex: uint64(commitIndex)}, err
 }
 
 // RemoveReplica implements AdminService.
 func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplicaRequest) (*bcrv1.RemoveReplicaResponse, error) {
-	if _, err := s.proposeOperatorCommand(ctx, nil); err != nil {
+	id, _, err := s.beginOperatorCommand(ctx, nil)
+	if err != nil {
 		return nil, err
 	}
-	if err := s.certifier.RemoveSigner(ctx, request.GetReplicaId()); err != nil {
+	if err := s.certifier.RemoveSigner(ctx, id, request.GetReplicaId()); err != nil {
 		return nil, err
 	}
 	successions, err := s.certifier.ListSuccessions(ctx) // A replica that has removed itself cannot read.
 	if err != nil {
 		return nil, err
 	}
-	commitIndex, err := s.config.Replica.RemoveMember(ctx, request.GetReplicaId())
+	commitIndex, err := s.config.Replica.RemoveMember(ctx, request.GetReplicaId(), s.createPrecondition(id))
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/certificate"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/commandid"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -76,8 +77,8 @@ func decodeSigners(change *registrypb.SignerChange) genesis.Signers {
 }
 
 // AddSigner makes the key that a voter now holds a signer. It does nothing if that key is one, or if genesis has no signers.
-func (c *Certifier) AddSigner(ctx context.Context, voterID uint64) error {
-	return c.changeSigners(ctx, func(next genesis.Signers) error {
+func (c *Certifier) AddSigner(ctx context.Context, commandID commandid.ID, voterID uint64) error {
+	return c.changeSigners(ctx, commandID, func(next genesis.Signers) error {
 		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 		defer cancel()
 		address := <-c.callSigners(ctx, genesis.Signers{voterID: {}}, addressMethod, nil, c.getAddress)
@@ -90,8 +91,8 @@ func (c *Certifier) AddSigner(ctx context.Context, voterID uint64) error {
 }
 
 // RemoveSigner must precede the removal of the replica from the membership, because the majority may need its signature.
-func (c *Certifier) RemoveSigner(ctx context.Context, replicaID uint64) error {
-	return c.changeSigners(ctx, func(next genesis.Signers) error {
+func (c *Certifier) RemoveSigner(ctx context.Context, commandID commandid.ID, replicaID uint64) error {
+	return c.changeSigners(ctx, commandID, func(next genesis.Signers) error {
 		if delete(next, replicaID); len(next) == 0 {
 			return apierror.New(apierror.FailedPrecondition, "replica %d is the only voter that signs certificates", replicaID)
 		}
@@ -99,8 +100,8 @@ func (c *Certifier) RemoveSigner(ctx context.Context, replicaID uint64) error {
 	})
 }
 
-// changeSigners commits the successor that edit makes of the current signers.
-func (c *Certifier) changeSigners(ctx context.Context, edit func(next genesis.Signers) error) error {
+// changeSigners commits the successor that edit makes of the current signers, as a step of the operator's command commandID.
+func (c *Certifier) changeSigners(ctx context.Context, commandID commandid.ID, edit func(next genesis.Signers) error) error {
 	if c.config.Genesis.Signers == nil {
 		return nil
 	}
@@ -131,7 +132,7 @@ func (c *Certifier) changeSigners(ctx context.Context, edit func(next genesis.Si
 		change.Signatures = append(change.Signatures, signature[:])
 	}
 	// Of two concurrent successors only one commits, and the signatures of the other never reach a client.
-	return c.config.Replica.CommitCommand(ctx, registry.EncodeSignerChange(change))
+	return c.config.Replica.CommitCommand(ctx, registry.EncodeOperatorCommand(commandID, registry.EncodeSignerChange(change)))
 }
 
 // checkMajorityResponds refuses a successor that could not sign, and so could never be succeeded itself.
