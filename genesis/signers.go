@@ -34,6 +34,23 @@ func (g *Genesis) AddSignerChange(added SignerChange) {
 	g.SignerChanges = append(g.SignerChanges, added)
 }
 
+// FindUnrecordedRemoval returns a signer of the newest set that g records, if successions follow from g.Signers and remove it.
+func (g *Genesis) FindUnrecordedRemoval(successions []certificate.Succession) (signer common.Address, isFound bool) {
+	recorded := g.Signers.BuildSet(0)
+	current, err := recorded.ApplySuccessions(g.RegistryID, successions)
+	for _, change := range g.SignerChanges {
+		if change.Sequence > recorded.Sequence {
+			recorded = certificate.SignerSet{Sequence: change.Sequence, Signers: change.Signers}
+		}
+	}
+	for _, signer := range recorded.Signers {
+		if err == nil && current.Sequence > recorded.Sequence && !slices.Contains(current.Signers, signer) {
+			return signer, true
+		}
+	}
+	return common.Address{}, false
+}
+
 func (g *Genesis) listSignerChanges() (changes []certificate.SignerChange) {
 	for _, change := range g.SignerChanges {
 		changes = append(changes, certificate.SignerChange{NextSet: certificate.SignerSet{Sequence: change.Sequence, Signers: change.Signers}, Timestamp: change.Timestamp})

@@ -12,6 +12,7 @@
 
 **Reproductions:** `rotate-certificates-overwrites-unrelated-key`.
 
-**Cost:** After a crash between the two renames of one pair, the operator must move that key away to repeat the step.
+**Cost:** One temporary copy of each new certificate.
 
-**Failed attempts:** None.
+**Failed attempts:** The first fix took its own new key for an unrelated one after a kill between the two renames of a pair, as the retest found
+(`killed-certificate-rotation-cannot-be-repeated`). A copy of the certificate, written before the key, identifies it; see `TestCertificateRotationResumesBetweenAKeyAndItsCertificate`.

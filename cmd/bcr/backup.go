@@ -42,7 +42,7 @@ func newBackupCommand() *cobra.Command {
 				report, err = backup.Download(command.Context(), registry, token, output, progress.NewLogger("backing up"))
 				return cmp.Or(err, genesis.CheckRegistryID(config.RegistryID, report.GetRegistryId()))
 			})
-			if err != nil || arguments[0] == standardStreamPath {
+			if err != nil || isStandardOutput(arguments[0]) {
 				return err
 			}
 			return printResult(command, report, "Saved "+formatBackupReport(report))

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
@@ -47,7 +48,14 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 	if err := cliflag.CheckOutputPath(command, path); err != nil {
 		return err
 	}
+	if isStandardOutput(path) { // A second descriptor would have its own offset.
+		return write(command.OutOrStdout())
+	}
 	return replaceOutput(path, write)
+}
+
+func isStandardOutput(path string) bool {
+	return slices.Contains([]string{standardStreamPath, "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"}, path)
 }
 
 // replaceOutput calls write with path. A regular file is replaced only if write succeeds, also through a symbolic link.

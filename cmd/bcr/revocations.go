@@ -1,12 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/certificate"
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -31,23 +36,38 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 		return err
 	}
 	cluster := connectionFlags{genesisPath: layout.GenesisPath(), registryURLs: f.registryURLs}
-	unfreezeEpoch, err := cluster.fetchUnfreezeEpoch(command.Context())
+	unfreezeEpoch, successions, err := cluster.fetchRevocations(command.Context())
 	if err != nil {
 		fmt.Fprintln(command.ErrOrStderr(), "The registry did not answer, so the revocations are those of the genesis files in --dir and of --genesis.")
-	} else if !merged.HasUnfreeze(unfreezeEpoch) {
+	}
+	if !merged.HasUnfreeze(unfreezeEpoch) {
 		return fmt.Errorf("%s lacks the unfreeze to attestor epoch %d: set --genesis to the file that bcr cluster unfreeze updated", layout.GenesisPath(), unfreezeEpoch)
+	}
+	if signer, isUnrecorded := merged.FindUnrecordedRemoval(successions); isUnrecorded {
+		return fmt.Errorf("%s lacks the removal of signer %s: set --genesis to the file that bcr cluster remove updated, or repeat that command", layout.GenesisPath(), signer)
 	}
 	return nil
 }
 
-func (f *connectionFlags) fetchUnfreezeEpoch(ctx context.Context) (uint64, error) {
+func (f *connectionFlags) fetchRevocations(ctx context.Context) (unfreezeEpoch uint64, successions []certificate.Succession, _ error) {
 	registry, err := f.newClient()
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	defer registry.Close()
 	ctx, cancel := context.WithTimeout(ctx, revocationCheckTimeout)
 	defer cancel()
-	response, err := registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
-	return response.GetUnfreezeEpoch(), err
+	listed, listErr := registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
+	filter, filterErr := claim.NewFilter([]claim.Term{{Slot: claim.Topic1}})
+	if err := cmp.Or(listErr, filterErr); err != nil {
+		return 0, nil, err
+	}
+	// The certificate of any verdict has the successions.
+	certified, err := registry.NewCertificateService().CertifyBook(ctx,
+		&bcrv1.CertifyBookRequest{Wallets: []string{common.MaxAddress.Hex()}, Policy: &bcrv1.Policy{Filter: filter.ToProto()}})
+	if apierror.ReasonOf(err) == apierror.FailedPrecondition { // The registry has no signers.
+		err = nil
+	}
+	successions, parseErr := certificate.SuccessionsFromProto(certified.GetCertificate().GetSuccessions())
+	return listed.GetUnfreezeEpoch(), successions, cmp.Or(err, parseErr)
 }

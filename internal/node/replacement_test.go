@@ -37,6 +37,14 @@ func TestRemovalIsRepeatableAndRecordsTheSigners(t *testing.T) {
 	require.NoError(t, earlier.Verify(cluster.buildRequirements(), emptyHistory.wallet))
 }
 
+func TestRotationNeedsTheGenesisFileOfARemoval(t *testing.T) {
+	t.Parallel()
+	cluster := startCertifyingCluster(t)
+	cluster.runCommand("remove", 5)
+	cluster.RemoveReplica(5)
+	require.Len(t, cluster.rotateWithPublishedGenesis("lacks the removal of signer").SignerChanges, 1)
+}
+
 func TestWrongClientURLIsReportedAndCanBeCorrected(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -79,23 +87,29 @@ func TestRotationNeedsTheGenesisFileOfAnUnfreeze(t *testing.T) {
 	cluster := startCluster(t)
 	freezeRegistry(t, cluster)
 	unfreezeRegistry(cluster, 2)
+	require.Len(t, cluster.rotateWithPublishedGenesis("lacks the unfreeze to attestor epoch 2").Unfreezes, 1)
+}
+
+// rotateWithPublishedGenesis moves the updated genesis file away, and expects a rotation to need it. It returns the rotated genesis.
+func (c *testCluster) rotateWithPublishedGenesis(expectedRefusal string) *genesis.Genesis {
+	t := c.t
 	publishedPath := filepath.Join(t.TempDir(), "genesis.json")
-	require.NoError(t, os.Rename(cluster.Layout.GenesisPath(), publishedPath))
-	require.NoError(t, cluster.Genesis.Save(cluster.Layout.GenesisPath()))
+	require.NoError(t, os.Rename(c.Layout.GenesisPath(), publishedPath))
+	require.NoError(t, c.Genesis.Save(c.Layout.GenesisPath()))
 	rotateToken := func(arguments ...string) (string, error) {
-		arguments = append([]string{"rotate", "token", "--dir", string(cluster.Layout)}, arguments...)
+		arguments = append([]string{"rotate", "token", "--dir", string(c.Layout)}, arguments...)
 		output, err := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), arguments...).CombinedOutput()
 		return string(output), err
 	}
-	cluster.waitUntil(func() bool { // The command gives the registry only 5 s.
+	c.waitUntil(func() bool { // The command gives the registry only 5 s.
 		output, err := rotateToken()
-		return err != nil && strings.Contains(output, "lacks the unfreeze to attestor epoch 2")
+		return err != nil && strings.Contains(output, expectedRefusal)
 	})
 	output, err := rotateToken("--genesis", publishedPath)
 	require.NoError(t, err, output)
-	rotated, err := genesis.Load(cluster.Layout.GenesisPath())
+	rotated, err := genesis.Load(c.Layout.GenesisPath())
 	require.NoError(t, err)
-	require.Len(t, rotated.Unfreezes, 1)
+	return rotated
 }
 
 func TestKeepersLinkFailsWithoutASeriesOfTheDefaultPolicy(t *testing.T) {

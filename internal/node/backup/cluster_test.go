@@ -164,6 +164,18 @@ func TestRestoredClusterContinuesInANewEpoch(t *testing.T) {
 	require.Len(t, audited.GetStateHashes(), 3)
 }
 
+func TestBackupToThePathOfStandardOutputRestores(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, newClusterConfig(t, 1))
+	output, err := os.Create(filepath.Join(t.TempDir(), "registry.backup"))
+	require.NoError(t, err)
+	command := exec.CommandContext(t.Context(), devnettest.BuildBinary(t),
+		"backup", "--force", "/dev/stdout", "--genesis", cluster.Layout.GenesisPath(), "--token-file", cluster.Layout.OperatorTokenPath())
+	command.Stdout = output
+	require.NoError(t, cmp.Or(command.Run(), output.Close()))
+	runCommand(t, new(bcrv1.BackupReport), "restore", "--dir", cluster.initializeSuccessor().Directory, output.Name())
+}
+
 func TestFrozenRestoreReplacesLostAttestorKeys(t *testing.T) {
 	t.Parallel()
 	ctx, path := t.Context(), filepath.Join(t.TempDir(), "registry.backup")

@@ -54,15 +54,22 @@ func RotateCertificates(layout Layout) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	var files []filesystem.File
+	var pending, files []filesystem.File
 	for _, previous := range issued {
 		pair, err := authority.ReissueKeyPair(previous.certificate)
-		if err := cmp.Or(err, previous.checkKeyFile()); err != nil {
+		if err := cmp.Or(err, previous.completeReplacement(), previous.checkKeyFile()); err != nil {
 			return nil, err
 		}
+		pending = append(pending, filesystem.File{Path: previous.getPendingPath(), Content: pair.CertificatePEM, Mode: publicFileMode})
 		files = append(files, listKeyPairFiles(previous.pathPrefix, pair)...)
 	}
-	return replaceFiles(files)
+	paths, err := replaceFiles(slices.Concat(pending, files))
+	for _, file := range pending {
+		if err == nil {
+			err = os.Remove(file.Path)
+		}
+	}
+	return paths[len(pending):], err
 }
 
 // RetireAuthorities ends the trust in all but the newest authority. It fails while a certificate depends on another.
@@ -101,6 +108,23 @@ func (l Layout) listPaths(pattern string) (paths []string) {
 type issuedCertificate struct {
 	pathPrefix  string
 	certificate *x509.Certificate
+}
+
+// getPendingPath returns the path of a copy of the next certificate, which identifies its key after an interruption.
+func (c issuedCertificate) getPendingPath() string {
+	return c.pathPrefix + certificateExtension + ".pending"
+}
+
+// completeReplacement replaces the certificate if an interrupted rotation has replaced only its key.
+func (c issuedCertificate) completeReplacement() error {
+	if _, err := tls.LoadX509KeyPair(c.getPendingPath(), c.pathPrefix+keyExtension); err != nil {
+		return nil //nolint:nilerr // The key is not that of an interrupted rotation.
+	}
+	content, err := os.ReadFile(c.getPendingPath())
+	if err != nil {
+		return err
+	}
+	return filesystem.ReplaceFile(c.pathPrefix+certificateExtension, content, publicFileMode)
 }
 
 // checkKeyFile fails if the path of the certificate's key holds anything else, which may be the only copy of another key.

@@ -106,6 +106,21 @@ func TestCertificateRotationRefusesToOverwriteAnotherKey(t *testing.T) {
 	require.Equal(t, expected, readFiles(t, layout))
 }
 
+func TestCertificateRotationResumesBetweenAKeyAndItsCertificate(t *testing.T) {
+	layout := initializeLayout(t)
+	path := filepath.Join(layout.ReplicaDirectory(1), "peer.crt")
+	previous, err := os.ReadFile(path)
+	require.NoError(t, err)
+	_, err = provision.RotateCertificates(layout)
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(path, path+".pending"))
+	require.NoError(t, os.WriteFile(path, previous, 0o600))
+	paths, err := provision.RotateCertificates(layout)
+	require.NoError(t, err)
+	require.NotContains(t, paths, path+".pending")
+	require.NoFileExists(t, path+".pending")
+}
+
 func TestFailedRotationChangesNoFile(t *testing.T) {
 	for unwritableName, rotate := range map[string]func(provision.Layout) ([]string, error){
 		"operator.token":     provision.RotateOperatorToken,
