@@ -13,3 +13,6 @@ swept. `--force` ends a series deliberately.
 **Test.** `TestSeriesWithoutASuccessorIsRetiredOnlyByForce`.
 
 **Cost.** A script that retires a series without a successor needs `--force`. The `RetireSeries` call itself is unchanged.
+
+**Failed attempt.** The first fix let any series without a claim be retired, and a waiting upgrade took a retired history series for a finished one
+(`retired-history-lets-upgrade-end-clean`, from the retest; `TestUnfinishedHistoryIsNeitherRetiredNorTakenForCoverage`). It also accepted a successor whose window exceeds the default `max_age`.

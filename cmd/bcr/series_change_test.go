@@ -31,6 +31,7 @@ func TestSeriesWithoutASuccessorIsRetiredOnlyByForce(t *testing.T) {
 	cluster.requireRefusal("series retire book", "CLEAN would end")
 	cluster.runCommand("series add --policy spark --bond 5000")
 	cluster.runCommand("series add --name cheap --bond 10")
+	cluster.runCommand("series add --name slow --window 48h")
 	cluster.requireRefusal("series retire book", "CLEAN would end")
 	require.Contains(t, cluster.runCommand("series retire book --force"), "is retired")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -55,7 +56,7 @@ func CheckRetirement(listed *bcrv1.ListSeriesResponse, name string, sweptHeight 
 	index := slices.IndexFunc(listed.GetSeries(), func(series *bcrv1.Series) bool {
 		return !series.GetRetired() && series.GetDefinition().GetName() == name
 	})
-	if err != nil || index < 0 || listed.GetSeries()[index].TipHeight == nil {
+	if err != nil || index < 0 || listed.GetSeries()[index].TipHeight == nil && !IsHistory(name) {
 		return true, err
 	}
 	retiring := listed.GetSeries()[index]
@@ -63,7 +64,8 @@ func CheckRetirement(listed *bcrv1.ListSeriesResponse, name string, sweptHeight 
 	for i, series := range listed.GetSeries() {
 		// Borrowers' own claims continue a history series for the lenders who require more than its successor has.
 		isWeaker := !IsHistory(name) && (all[i].Bond < all[index].Bond || all[i].WindowMs < all[index].WindowMs)
-		if i == index || series.GetRetired() || IsHistory(all[i].Name) || isWeaker || !startsBy(all[i], listed.GetCheckpoint().GetHeight()+1) {
+		isTooSlow := all[i].WindowMs > all[index].WindowMs && all[i].WindowMs >= uint64(policy.DefaultMaxAge.Milliseconds())
+		if i == index || isTooSlow || series.GetRetired() || IsHistory(all[i].Name) || isWeaker || !startsBy(all[i], listed.GetCheckpoint().GetHeight()+1) {
 			continue
 		}
 		isAdjacent := len(series.GetGaps()) == 0 && startsBy(all[i], retiring.GetTipHeight()+1)
@@ -72,7 +74,7 @@ func CheckRetirement(listed *bcrv1.ListSeriesResponse, name string, sweptHeight 
 		}
 	}
 	if !successors.coversTerms(all[index].Filter) {
-		return false, fmt.Errorf("no other active series continues %s with its terms and at least its bond and window, so CLEAN would end: "+
+		return false, fmt.Errorf("no other active series continues %s with its terms and at least its bond and window, within the default max_age, so CLEAN would end: "+
 			"add a successor first, or use --force", name)
 	}
 	return len(retiring.GetGaps()) == 0 && swept.coversTerms(all[index].Filter), nil

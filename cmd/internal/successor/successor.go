@@ -150,15 +150,24 @@ func (d Definitions) DescribeMissingCoverage(listed *bcrv1.ListSeriesResponse, s
 		name := series.GetDefinition().GetName()
 		return series.GetRetired() || !IsHistory(name) && !slices.ContainsFunc(d, func(planned claim.SeriesDefinition) bool { return planned.Name == name })
 	})
-	var finalHeight uint64
+	var plannedHeight uint64
+	for _, series := range awaited {
+		plannedHeight = max(plannedHeight, series.GetDefinition().GetFirstHeight())
+	}
+	finalHeight := plannedHeight
 	for _, series := range listed.GetSeries() {
-		if height := series.GetDefinition().GetFirstHeight(); !series.GetRetired() && (height <= sweptHeight || slices.Contains(awaited, series)) {
+		if height := series.GetDefinition().GetFirstHeight(); !series.GetRetired() && height <= sweptHeight {
 			finalHeight = max(finalHeight, height)
 		}
 	}
 	for _, planned := range d {
-		if !IsHistory(planned.Name) && !slices.ContainsFunc(awaited, func(series *bcrv1.Series) bool { return series.GetDefinition().GetName() == planned.Name }) {
+		hasName := func(series *bcrv1.Series) bool { return series.GetDefinition().GetName() == planned.Name }
+		switch {
+		case slices.ContainsFunc(awaited, hasName):
+		case !IsHistory(planned.Name):
 			return fmt.Sprintf("series %s is not active", planned.Name)
+		case !slices.ContainsFunc(listed.GetSeries(), func(series *bcrv1.Series) bool { return hasName(series) && series.GetFinalHeight() >= plannedHeight }):
+			return fmt.Sprintf("series %s was retired before it was final; run this command again", planned.Name)
 		}
 	}
 	for _, series := range awaited {

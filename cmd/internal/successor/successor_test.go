@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
@@ -80,4 +81,18 @@ func TestCoverageIsMissingUntilAnotherPolicysHistoryMeetsItsSuccessor(t *testing
 		{Definition: &bcrv1.SeriesDefinition{Name: "b.v2", FirstHeight: new(uint64(50))}},
 	}}
 	require.Equal(t, "series b.v2.history is not final through height 50", Definitions{{Name: "a"}}.DescribeMissingCoverage(listed, 60))
+}
+
+func TestUnfinishedHistoryIsNeitherRetiredNorTakenForCoverage(t *testing.T) {
+	planned, _ := describeUpgrade(t, Definitions{defineSeries(t, "all", "never-liquidated", 5)})
+	planned[1].FirstHeight = new(uint64(50))
+	history := &bcrv1.Series{Definition: planned[0].ToProto()}
+	next := &bcrv1.Series{Definition: planned[1].ToProto(), FinalHeight: new(uint64(60)), SweptHeight: new(uint64(60))}
+	listed := &bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{history, next}, Checkpoint: &bcrv1.Checkpoint{Height: 60}}
+	isSwept, _ := CheckRetirement(listed, planned[0].Name, 60)
+	assert.False(t, isSwept)
+	history.Retired = true
+	assert.Contains(t, planned.DescribeMissingCoverage(listed, 60), "run this command again")
+	history.FinalHeight = new(uint64(50))
+	assert.Empty(t, planned.DescribeMissingCoverage(listed, 60))
 }
