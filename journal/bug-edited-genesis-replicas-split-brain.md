@@ -9,7 +9,8 @@ partition then acknowledged claims.
 
 **Fix.** The log stores a membership at or after its base (`core/load.go`). The first start stores the file's, once all initial voters
 name the same ids. An empty replica takes it from a peer's probe reply, or installs a snapshot if no peer's log starts there. A log of
-format 1 gets its membership from its own state or a peer's. If no reachable state was ever flushed, the file is read one last time.
+format 1 gets its membership from its own state or a peer's. If no reachable state was ever flushed, the file is read one last time,
+provided that the files of the running replicas agree (`TestUpgradeWithoutAnySyncedStateRequiresEqualInitialMembers`).
 
 **Tests.** `TestEditedInitialMembersDoNotChangeVoters`, `TestFirstStartRequiresEqualInitialMembers` and `TestRandomFaultsWithDamage`
 in the simulation, and `TestMembershipOutlastsReleasedSegments`.
@@ -17,3 +18,6 @@ in the simulation, and `TestMembershipOutlastsReleasedSegments`.
 **Cost.** Raft log format 2. Speed was not measured.
 
 **Rejected.** A snapshot for every empty replica: after a power loss before the first flush, no state has a membership to offer.
+
+**Still open.** That last read trusts an equal edit of every running replica's file (`TestKnownIssueUpgradeWithoutAnySyncedStateTrustsEquallyEditedFiles`).
+Earlier releases stored the first membership nowhere else, and v0.2.0 stored nothing of the limits. Refusing the file would stop every such upgrade.

@@ -21,3 +21,8 @@ nothing distinguishes that case from a real first start.
 failed. `TestClockKeepsPaceWhileApplyIsOverloaded` got 92% instead of over 95%. In `TestEmptyDisksDoNotWitnessForEachOther`, a replica
 won an election just after its snapshot, so two others needed one too. Both tests thus depend on their seed. The wait is for
 connections, so it is the environment's, and simulated connections take no time unless a test says so.
+
+**Still open.** With the added voters stopped, the wiped replicas have the same files and receive the same messages as at their first start, so no
+protocol can start in one case and wait in the other. A longer wait only moves the limit. A marker outside `data/` is lost with the disk, and the
+host's files are then installed again. Only a separate command for the first start would tell them apart, which would break every documented deployment.
+`TestKnownIssueEmptyInitialMembersStartClusterWhileAddedVoterIsStopped` shows it.

@@ -11,7 +11,9 @@ recovering replica, and bodies.
 ids, whose Raft messages, fences and probe replies are ignored. An id that a replica has never known is heard only while that replica has
 no working quorum, because it may then have missed the addition of its leader. An id that was added again needs another member's word.
 
-**Limits.** Removals before rules version 4 are not recorded, so such a key is heard by a replica without a quorum. An empty replica that
+**Limits.** Removals before rules version 4 were not recorded. An id that the genesis file names counts as removed once it is no member, and
+`bcr cluster remove` records any other (`TestInitialMemberRemovedUnderEarlierRulesIsIgnored`, `TestRemovalOfANonMemberIsRecorded`). Until then, a replica without
+a quorum hears that key (`TestKnownIssueAddedMemberRemovedUnderEarlierRulesIsHeard`): after a compaction, no stored data tells it from a missed addition. An empty replica that
 reaches no member cannot know who was removed. A removed key can still read. Replacing the authority ends all three.
 
 **Tests.** `TestNonMemberChangesNeitherLogNorTerm`, `TestRecoveryIgnoresRemovedReplica`, the two `TestReturningFollowerAccepts` tests, and

@@ -13,5 +13,11 @@ process runs, it needs no witnesses afterwards, because its log was already reco
 
 **Tests.** `TestLostStatesAreCopiedFromTheLastIntactOne`, `TestReplicaWithLostStateWitnessesForEmptyDisks` and `TestRandomFaultsWithDamage`.
 
-**Cost.** Raft log format 2. A state that is found corrupt at the very first start on a log of format 1 still empties that log, which
-names neither its epoch nor its members. No attempt failed.
+**Cost.** Raft log format 2. No attempt failed.
+
+**Logs of format 1** name neither epoch nor members. If the state is lost at the upgrade, the log is kept until enough witnesses can replace it. Without
+them, a snapshot supplies both once every voter has replied and none reports a restore (`TestStatesLostAtAnUpgradeAreCopiedFromTheIntactOnes`). That
+assumes that the remaining states are not all from before a restore.
+
+**Still open.** In a restored registry, entry ids overlap between epochs, so such a log may be from before the restore, and must not be a witness. If most states
+are lost at that start, the replicas keep their logs and wait (`TestKnownIssueRestoredRegistryWaitsIfMostStatesAreLostAtAnUpgrade`).

@@ -66,6 +66,9 @@ func (m Membership) FindMember(id uint64) (member Member, found bool) {
 	return m.Members[index], true
 }
 
+// IsRemoved reports whether the removal of id is recorded.
+func (m Membership) IsRemoved(id uint64) bool { return slices.Contains(m.removedIDs, id) }
+
 // WithChange returns the members that would result from change.
 func (m Membership) WithChange(change MembershipChange) Membership {
 	members := slices.DeleteFunc(slices.Clone(m.Members), func(member Member) bool { return member.ID == change.Member.ID })

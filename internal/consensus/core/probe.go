@@ -65,6 +65,9 @@ func (c *Core) describeLog() *pb.ProbeReply {
 		CommitIndex:       c.log.CommitIndex,
 		Leader:            c.election.role == raft.StateLeader,
 	}
+	if c.log.GetMembership() == nil {
+		reply.GenesisVoters = newMembership(c.config.InitialMembers).GetVoters()
+	}
 	memberships := c.listLiveMemberships()
 	for _, membership := range memberships {
 		reply.VoterSets = append(reply.VoterSets, &pb.VoterSet{Ids: membership.GetVoters()})

@@ -38,12 +38,13 @@ func (s *senders) admitMessage(from uint64, message *pb.Message) bool {
 		}
 	}
 	own := s.core.describeLog()
+	_, isInitial := Membership{Members: s.core.config.InitialMembers}.FindMember(from) // Removals before rules version 4 are not recorded.
 	switch {
 	case recovery.IsParticipant(own, from):
 		return true
 	case s.core.node != nil && s.core.environment.Now() < s.core.quorum.getDeadline():
 		return false
-	case !slices.Contains(own.GetRemovedIds(), from):
+	case !slices.Contains(own.GetRemovedIds(), from) && !isInitial:
 		return true
 	}
 	s.probeMembers()

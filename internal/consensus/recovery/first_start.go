@@ -9,6 +9,8 @@ import (
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
 
+const genesisMismatchDescription = "; the genesis files of the running replicas differ in replicas"
+
 // evaluateFirstStart begins a new cluster in two steps. Each initial voter marks its log complete, and stores the
 // membership in it, once all of them are at term 0 and name the same voters; only unanimity proves that, because a
 // majority of empty disks says nothing about the others. Raft starts once all logs are complete, so the cluster
@@ -24,7 +26,7 @@ func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
 	unused := agreeing.excludeReplies(func(reply *pb.ProbeReply) bool { return getLast(reply) != getLast(own) })
 	p.description = fmt.Sprintf("no reachable replica has a log, and a new cluster starts only when all of %v are running", voters)
 	if len(agreeing) < len(p.probed) {
-		p.description += "; the genesis files of the running replicas differ in replicas"
+		p.description += genesisMismatchDescription
 	}
 	if !slices.Contains(voters, p.id) || !unused.includesOthers(voters, p.id) {
 		return

@@ -31,10 +31,17 @@ func (p *Procedure) repairState() (isUsable bool) {
 	if !p.log.Complete || !p.host.HasDiscoveredPeers() {
 		return false
 	}
-	newest := p.probed.selectComplete().findNewest(p.host.DescribeLog())
+	own := p.host.DescribeLog()
+	newest := p.probed.selectComplete().findNewest(own)
 	isEveryStateLost := p.latest.excludeReplies(func(reply *pb.ProbeReply) bool { return !reply.GetStateUnusable() }).includesOtherVoters(newest, p.id)
 	if p.log.GetMembership() == nil {
 		// The log has format version 1, and no peer had flushed its state either. Only the genesis file is left.
+		for _, reply := range sources {
+			if voters := reply.GetGenesisVoters(); len(voters) > 0 && !slices.Equal(voters, own.GetGenesisVoters()) {
+				p.description = "no replica has stored the membership" + genesisMismatchDescription
+				return false
+			}
+		}
 		return (isEveryStateLost && isMember(newest, p.id) || p.checkCoverage(p.probed, newest)) && p.host.AdoptGenesisMembership()
 	}
 	switch isPossible, dependsOnGenesisFile := p.host.CanRebuildState(); {

@@ -57,8 +57,10 @@ func (r *Replica) RemoveMember(ctx context.Context, id uint64, precondition Prec
 	return r.reconcileMembership(ctx, precondition, func(current Membership) (*core.MembershipChange, error) {
 		member, found := current.FindMember(id)
 		switch {
-		case !found:
+		case current.IsRemoved(id) || id == 0 || id > core.MaxReplicaID:
 			return nil, nil
+		case !found: // A removal before rules version 4 was not recorded.
+			member.ID = id
 		case slices.Equal(current.GetVoters(), []uint64{id}):
 			return nil, apierror.New(apierror.FailedPrecondition, "replica %d is the only voter", id)
 		}

@@ -129,6 +129,20 @@ func TestMemberIsAddedAndLeaderIsRemoved(t *testing.T) {
 	require.Equal(t, []uint64{2, 3, 4}, cluster.replicas[4].GetStatus().Membership.GetVoters())
 }
 
+func TestRemovalOfANonMemberIsRecorded(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	for _, id := range []uint64{7, 7, 0} {
+		cluster.requireSuccess(func() error {
+			_, err := cluster.replicas[1].RemoveMember(t.Context(), id, permitChanges)
+			return err
+		})
+	}
+	cluster.requireReplicated(1, 2)
+	membership := cluster.replicas[1].GetStatus().Membership
+	require.True(t, membership.IsRemoved(7))
+	require.Equal(t, []uint64{1, 2, 3}, membership.GetVoters())
+}
+
 func TestInvalidAdministrationIsRefused(t *testing.T) {
 	single := startCluster(t, 1, 1).replicas[1]
 	_, err := single.RemoveMember(t.Context(), 1, permitChanges)

@@ -941,7 +941,9 @@ type ProbeReply struct {
 	// The membership before the first entry of the epoch, if the log starts there.
 	InitialMembership *MembershipSnapshot `protobuf:"bytes,13,opt,name=initial_membership,json=initialMembership,proto3" json:"initial_membership,omitempty"`
 	// The removed replicas that are in neither voter_sets nor members.
-	RemovedIds    []uint64 `protobuf:"varint,14,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	RemovedIds []uint64 `protobuf:"varint,14,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	// The sorted ids in the sender's genesis file, if its log has no membership.
+	GenesisVoters []uint64 `protobuf:"varint,15,rep,packed,name=genesis_voters,json=genesisVoters,proto3" json:"genesis_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1072,13 @@ func (x *ProbeReply) GetInitialMembership() *MembershipSnapshot {
 func (x *ProbeReply) GetRemovedIds() []uint64 {
 	if x != nil {
 		return x.RemovedIds
+	}
+	return nil
+}
+
+func (x *ProbeReply) GetGenesisVoters() []uint64 {
+	if x != nil {
+		return x.GenesisVoters
 	}
 	return nil
 }
@@ -1746,7 +1755,7 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xfc\x04\n" +
+	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xa3\x05\n" +
 	"\n" +
 	"ProbeReply\x128\n" +
 	"\x05probe\x18\x01 \x01(\v2\".bcr.internal.replication.v1.ProbeR\x05probe\x12\x1a\n" +
@@ -1765,7 +1774,8 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x0estate_unusable\x18\f \x01(\bR\rstateUnusable\x12^\n" +
 	"\x12initial_membership\x18\r \x01(\v2/.bcr.internal.replication.v1.MembershipSnapshotR\x11initialMembership\x12\x1f\n" +
 	"\vremoved_ids\x18\x0e \x03(\x04R\n" +
-	"removedIds\"\x1c\n" +
+	"removedIds\x12%\n" +
+	"\x0egenesis_voters\x18\x0f \x03(\x04R\rgenesisVoters\"\x1c\n" +
 	"\bVoterSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xab\x01\n" +
 	"\x05Fetch\x12\x14\n" +

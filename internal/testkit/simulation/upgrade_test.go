@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
@@ -150,4 +151,57 @@ func TestStatesLostAtAnUpgradeAreCopiedFromTheIntactOnes(t *testing.T) {
 		c.startHosts()
 		require.Greater(t, c.requireWrite(c.hosts[0]), index)
 	}
+}
+
+func TestUpgradeWithoutAnySyncedStateRequiresEqualInitialMembers(t *testing.T) {
+	for _, listedCount := range []int{1, 3} {
+		c := startCluster(t, 5)
+		index, original := c.requireWrite(c.hosts[0]), c.initialMembers
+		for _, upgraded := range c.hosts {
+			upgraded.stopWithEarlierLog(statemachine.RulesVersion, false)
+		}
+		c.discoveringUntil = c.now + 2*electionTimeout
+		for _, started := range c.hosts[1:] {
+			started.startProcess()
+		}
+		c.initialMembers = original[:listedCount]
+		c.hosts[0].startProcess()
+		c.runFor(3 * time.Second)
+		require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
+		require.ErrorContains(t, c.hosts[0].getStatus().Refusal, "differ in replicas")
+		c.hosts[0].stopProcess()
+		c.initialMembers = original
+		c.startHosts()
+		require.Greater(t, c.requireWrite(c.hosts[0]), index)
+	}
+}
+
+// removeUnderEarlierRules stops target, and removes it with an entry of rules version 3.
+func (c *cluster) removeUnderEarlierRules(target *host) {
+	target.killProcess()
+	c.runFor(2 * time.Second)
+	leader, _ := c.getRoles()
+	change := &pb.MembershipChange{ExpectedIndex: leader.getStatus().Membership.Index, Member: &pb.Member{Id: target.id}, Remove: true}
+	payload := encodeMessage(c.t, &pb.Payload{RulesVersion: 3, Body: &pb.Payload_MembershipChange{MembershipChange: change}})
+	forward := &pb.Forward{Term: leader.getStatus().Term, Queue: pb.Queue_QUEUE_MEMBERSHIP, Payloads: [][]byte{payload}}
+	c.deliverEnvelope(envelope{direction: direction{from: leader.id, to: leader.id}, message: &pb.Message{Body: &pb.Message_Forward{Forward: forward}}})
+	c.runFor(2 * time.Second)
+	require.NotContains(c.t, leader.getStatus().Membership.GetVoters(), target.id)
+}
+
+// isHeardWithoutQuorum isolates receiver, and reports whether a heartbeat of sender raises its term.
+func (c *cluster) isHeardWithoutQuorum(sender, receiver *host) bool {
+	c.partitionNetwork(receiver)
+	c.runFor(2 * time.Second)
+	term := receiver.getStatus().Term
+	heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &sender.id, To: &receiver.id, Term: new(term + 1)}
+	c.deliverEnvelope(envelope{direction: direction{from: sender.id, to: receiver.id}, message: &pb.Message{Body: &pb.Message_Raft{Raft: encodeMessage(c.t, heartbeat)}}})
+	c.runFor(100 * time.Millisecond)
+	return receiver.getStatus().Term > term
+}
+
+func TestInitialMemberRemovedUnderEarlierRulesIsIgnored(t *testing.T) {
+	c := startCluster(t, 4)
+	c.removeUnderEarlierRules(c.hosts[3])
+	require.False(t, c.isHeardWithoutQuorum(c.hosts[3], c.hosts[0]))
 }
