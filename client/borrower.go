@@ -50,7 +50,18 @@ var ErrRenewalDeferred = errors.New("the newest heights were not claimed, becaus
 
 // ClaimHistory seals claims over the ranges of history that no final claim, series or open claim of this account covers
 // with at least the same bond and window. On an error it also returns the claims that it has sealed.
-func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceServiceClient, history History) ([]*bcrv1.SubmitClaimResponse, error) {
+func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceServiceClient, history History) (seals []*bcrv1.SubmitClaimResponse, _ error) {
+	for {
+		added, err := a.claimGaps(ctx, source, &history)
+		if seals = append(seals, added...); apierror.ReasonOf(err) != apierror.Superseded {
+			return seals, err
+		}
+		a.recent.Store(nil) // Another claim of the account may have filled the gaps.
+	}
+}
+
+// claimGaps is one attempt of ClaimHistory. It sets the ThroughHeight of history for the next.
+func (a *Account) claimGaps(ctx context.Context, source bcrv1connect.SourceServiceClient, history *History) ([]*bcrv1.SubmitClaimResponse, error) {
 	registry, err := a.getRegistry(ctx, *cmp.Or(history.ThroughHeight, new(uint64(math.MaxUint64))))
 	if err != nil {
 		return nil, err
@@ -59,6 +70,7 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 	if err != nil {
 		return nil, err
 	}
+	history.ThroughHeight = new(scope.ThroughHeight)
 	gaps, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &scope, a.Address()))
 	if err != nil {
 		return nil, err
@@ -76,7 +88,7 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 	for _, gap := range gaps.GetRanges() {
 		scope.FromHeight, scope.ThroughHeight = gap.GetFromHeight(), gap.GetThroughHeight()
 		if history.DefersRenewal && scope.FromHeight > fullScope.FromHeight && scope.ThroughHeight == fullScope.ThroughHeight {
-			if plan.renewedClaim, err = a.findRenewedClaim(ctx, history, scope.FromHeight); err != nil {
+			if plan.renewedClaim, err = a.findRenewedClaim(ctx, *history, scope.FromHeight); err != nil {
 				return seals, err
 			}
 		}
@@ -84,6 +96,9 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 			if plan.requiredPositions, err = a.client.listProvenPositions(ctx, registry, &scope); err != nil {
 				return seals, err
 			}
+		}
+		if plan.firstUnseenSequence = registry.GetClaimCount() + 1; len(seals) > 0 {
+			plan.firstUnseenSequence = seals[len(seals)-1].GetSequence() + 1
 		}
 		gapSeals, err := a.claimRanges(ctx, source, scope, plan)
 		seals = append(seals, gapSeals...)
@@ -164,6 +179,8 @@ type claimPlan struct {
 	mayOmitProvenEvents bool
 	// renewedClaim, unless nil, is an open claim that defers the scope, unless the two have too many members for one claim.
 	renewedClaim *bcrv1.Claim
+	// firstUnseenSequence, unless 0, makes the next seal conditional.
+	firstUnseenSequence uint64
 }
 
 func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, plan claimPlan) ([]*bcrv1.SubmitClaimResponse, error) {
@@ -182,7 +199,7 @@ func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceSer
 			return nil, ErrRenewalDeferred
 		}
 		statement.Bond = plan.getBond(provenMembers)
-		seal, err := a.signAndSeal(ctx, submission{statement, provenMembers, plan.registry, plan.mayOmitProvenEvents})
+		seal, err := a.signAndSeal(ctx, submission{statement, provenMembers, plan.registry, plan.mayOmitProvenEvents, plan.firstUnseenSequence})
 		if IsProofRefusal(err) {
 			prover.ReportWrongAnswer()
 			if refusalCount++; refusalCount < len(sources.sources) {
@@ -196,7 +213,9 @@ func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceSer
 		if statement.ThroughHeight == scope.ThroughHeight {
 			return seals, nil
 		}
-		scope.FromHeight = statement.ThroughHeight + 1
+		if scope.FromHeight = statement.ThroughHeight + 1; plan.firstUnseenSequence != 0 {
+			plan.firstUnseenSequence = seal.GetSequence() + 1
+		}
 	}
 }
 

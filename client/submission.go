@@ -16,6 +16,7 @@ type submission struct {
 	// registry is the state in which the members were counted.
 	registry            *bcrv1.GetRegistryResponse
 	mayOmitProvenEvents bool
+	firstUnseenSequence uint64
 }
 
 // SubmitClaim fills in the statement's Authorization, signs the statement and has it sealed. The caller vouches for its
@@ -54,6 +55,7 @@ func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission,
 	for checkpointEpoch := cmp.Or(prepared.registry.GetCheckpoint().GetAttestorEpoch(), preparedEpoch); ; {
 		seal, refusal := c.SubmitClaim(ctx, &bcrv1.SubmitClaimRequest{
 			Claim: prepared.statement.ToEncodedProto(), Signature: signature, ProvenMembers: prepared.provenMembers, AttestorEpoch: checkpointEpoch,
+			FirstUnseenSequence: prepared.firstUnseenSequence,
 		})
 		if apierror.ReasonOf(refusal) != apierror.FailedPrecondition {
 			return seal, refusal
