@@ -93,7 +93,7 @@ func raceRefutationsWithTheClosingTick(t *testing.T, cluster *memoryCluster) {
 			assert.NoError(t, err)
 			remainingMs = open.GetClaim().GetRemainingWindowMs()
 		}
-		readDelayMs := int((time.Since(previousReadTime) - 2*pollInterval).Milliseconds())
+		readDelayMs := int(min(time.Since(previousReadTime)-2*pollInterval, pollInterval).Milliseconds())
 		time.Sleep(time.Duration(int(remainingMs)+i-150) * time.Millisecond)
 		_, refuteErr := refuter.Refute(t.Context(), &bcrv1.RefuteRequest{ClaimId: claimID, Payee: testPayee, Proof: proveEvent(omittedPosition)})
 
