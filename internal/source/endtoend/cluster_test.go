@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,11 +69,18 @@ func (c *cluster) runJSONCommand(result proto.Message, arguments ...string) {
 	require.NoError(c.t, protojson.Unmarshal([]byte(c.runCommand(append(arguments, "--json")...)), result))
 }
 
-// submitClaim returns the id of the one claim that bcr claim submit seals for wallet under the Aave v2 policy.
+func addDefaultPolicy(arguments []string) []string {
+	if slices.Contains(arguments, "--policy") {
+		return arguments
+	}
+	return append([]string{"--policy", "aave-v2"}, arguments...)
+}
+
+// submitClaim returns the id of the one claim that bcr claim submit seals for wallet, by default under the Aave v2 policy.
 func (c *cluster) submitClaim(wallet string, arguments ...string) string {
 	c.t.Helper()
 	var report cliv1.SubmissionReport
-	c.runJSONCommand(&report, append([]string{"claim", "submit", "--policy", "aave-v2", "--wallet", wallet}, arguments...)...)
+	c.runJSONCommand(&report, append([]string{"claim", "submit", "--wallet", wallet}, addDefaultPolicy(arguments)...)...)
 	require.Len(c.t, report.GetClaims(), 1)
 	return report.GetClaims()[0].GetClaimId()
 }
@@ -90,7 +98,7 @@ func (c *cluster) waitForSettlement(claimID string, expected bcrv1.ClaimStatus) 
 // requireVerdict checks the output and the exit code of bcr verdict under the Aave v2 policy.
 func (c *cluster) requireVerdict(expected bcrv1.VerdictKind, wallet string, throughHeight uint64, arguments ...string) {
 	c.t.Helper()
-	arguments = append([]string{"verdict", "--json", "--policy", "aave-v2", "--wallet", wallet, "--through-height", fmt.Sprint(throughHeight)}, arguments...)
+	arguments = append([]string{"verdict", "--json", "--wallet", wallet, "--through-height", fmt.Sprint(throughHeight)}, addDefaultPolicy(arguments)...)
 	output, err := c.newCommand(arguments...).Output()
 	var response bcrv1.GetVerdictResponse
 	require.NoError(c.t, protojson.Unmarshal(output, &response), "%s", output)
