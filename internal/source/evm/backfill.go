@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -98,7 +99,12 @@ func (e *Endpoint) fetchRange(ctx context.Context, fromHeight uint64, count int,
 // fetchBatch fetches count blocks with one call of fetch. If that fails, it fetches smaller batches, and finally single
 // blocks, which finds the block at fault.
 func (e *Endpoint) fetchBatch(ctx context.Context, fromHeight uint64, count int, fetch batchFetchFunc) (blocks []ledger.Block, err error) {
-	if blocks, err = fetch(ctx, fromHeight, count); err == nil {
+	blocks, err = fetch(ctx, fromHeight, count)
+	// Behind a load balancer, only some nodes may lack a block. One missing header discards its whole range.
+	for attempt := 1; count == 1 && errors.Is(err, errPruned) && attempt < maxAttempts && wait.Sleep(ctx, e.retryDelay) == nil; attempt++ {
+		blocks, err = fetch(ctx, fromHeight, count)
+	}
+	if err == nil {
 		e.sizer.recordSuccess(count)
 	}
 	if err == nil || count == 1 || ctx.Err() != nil {

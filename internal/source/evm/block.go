@@ -84,23 +84,23 @@ func (h *verifiedHeader) buildBlockFromJSON(receipts []receipt) (block ledger.Bl
 		excludedLogCount = len(receipts[last].Logs)
 	}
 	if errors.Is(err, errRootMismatch) {
-		return block, 0, fmt.Errorf("block %d, with %d receipts for %d transactions: %w: %s",
+		return block, 0, fmt.Errorf("block %d, with %d receipts for %d transactions: %w: %w",
 			h.height, len(receipts), h.transactionCount, err, h.explainMismatch(receipts))
 	}
 	return block, excludedLogCount, err
 }
 
 // explainMismatch returns the probable cause of errRootMismatch, and its remedy.
-func (h *verifiedHeader) explainMismatch(receipts []receipt) string {
+func (h *verifiedHeader) explainMismatch(receipts []receipt) error {
 	precedesByzantium := h.height < params.MainnetChainConfig.ByzantiumBlock.Uint64() && matchesMainnetSchedule(h.height, h.timestamp)
 	switch {
 	case len(receipts) == 0 || len(receipts) < h.transactionCount:
-		return "receipts are " + errPruned.Error()
+		return fmt.Errorf("receipts are %w", errPruned)
 	case !receipts[0].hasRoot() && (receipts[0].Status == nil || precedesByzantium):
-		return "they lack the field root, which they need before Byzantium: enable debug_getRawReceipts, use another endpoint, " +
-			"or create the source with a --first-height after that fork"
+		return errors.New("they lack the field root, which they need before Byzantium: enable debug_getRawReceipts, use another endpoint, " +
+			"or create the source with a --first-height after that fork")
 	default:
-		return "they are altered, or their type has further fields: enable debug_getRawReceipts, or use another endpoint"
+		return errors.New("they are altered, or their type has further fields: enable debug_getRawReceipts, or use another endpoint")
 	}
 }
 
