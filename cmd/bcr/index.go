@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,10 +73,10 @@ func (f *indexFlags) buildIndex(command *cobra.Command, _ []string) error {
 	}
 	defer writer.Close()
 	blocks, err := upstream.FetchCheckpoint(command.Context())
-	if err != nil {
-		return err
+	if err == nil {
+		err = blocks.BuildIndex(command.Context(), writer, newProgressLogger())
 	}
-	if err := blocks.BuildIndex(command.Context(), writer, newProgressLogger()); err != nil {
+	if err := cmp.Or(err, upstream.CompareWithRegistry(command.Context(), writer)); err != nil {
 		return err
 	}
 	coverage, err := writer.GetCoverage(command.Context())
@@ -188,7 +189,7 @@ func (f *indexFlags) newUpstream() (*remote.Upstream, error) {
 	if err != nil {
 		return nil, err
 	}
-	upstream.HasRegistry = true
+	upstream.HasRegistry, upstream.GetRegistry = true, registry.GetRegistry
 	upstream.GetAttestors = (&remote.RegistryAttestors{GetRegistry: registry.GetRegistry}).GetAttestors
 	return upstream, nil
 }

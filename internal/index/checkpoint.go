@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
@@ -16,7 +17,14 @@ import (
 // blocks are added. A downloaded index has none until it is extended.
 const checkpointName = "checkpoint.json"
 
-func loadCheckpoint(directory string) (checkpoint *ledger.Checkpoint, _ error) {
+// boundCheckpoint is the content of checkpointName.
+type boundCheckpoint struct {
+	ledger.Checkpoint
+	// Attestors were current when the checkpoint was accepted. An epoch does not identify them, since a restore allows its reuse.
+	Attestors ledger.AttestorSet
+}
+
+func loadCheckpoint(directory string) (checkpoint *boundCheckpoint, _ error) {
 	if err := statefile.Load(filepath.Join(directory, checkpointName), &checkpoint); !errors.Is(err, fs.ErrNotExist) {
 		return checkpoint, err
 	}
@@ -24,17 +32,24 @@ func loadCheckpoint(directory string) (checkpoint *ledger.Checkpoint, _ error) {
 }
 
 // GetCheckpoint returns the latest argument of SetCheckpoint on the directory, or nil. The caller must not modify it.
-func (w *Writer) GetCheckpoint() *ledger.Checkpoint { return w.checkpoint.Load() }
+func (w *Writer) GetCheckpoint() *ledger.Checkpoint {
+	if bound := w.checkpoint.Load(); bound != nil {
+		return &bound.Checkpoint
+	}
+	return nil
+}
 
-// SetCheckpoint records the checkpoint whose blocks are added next. The caller has checked that the indexed blocks lead to it.
-func (w *Writer) SetCheckpoint(checkpoint ledger.Checkpoint) error {
-	if current := w.GetCheckpoint(); current != nil && *current == checkpoint {
+// SetCheckpoint records the checkpoint whose blocks are added next. The caller has checked that the indexed blocks lead to it,
+// and that attestors have signed it, or that their registry has committed it.
+func (w *Writer) SetCheckpoint(checkpoint ledger.Checkpoint, attestors ledger.AttestorSet) error {
+	bound := &boundCheckpoint{checkpoint, attestors}
+	if reflect.DeepEqual(w.checkpoint.Load(), bound) {
 		return nil
 	}
-	if err := statefile.Save(filepath.Join(w.directory, checkpointName), checkpoint); err != nil {
+	if err := statefile.Save(filepath.Join(w.directory, checkpointName), bound); err != nil {
 		return err
 	}
-	w.checkpoint.Store(&checkpoint)
+	w.checkpoint.Store(bound)
 	return nil
 }
 
@@ -51,7 +66,7 @@ func (w *Writer) DiscardBlocks(cause string) error {
 	}
 	// The checkpoint is removed last, so that the caller finds the cause again after a crash.
 	w.checkpoint.Store(nil)
-	return removeFilesDurably(w.directory, checkpointName)
+	return errors.Join(removeFilesDurably(w.directory, checkpointName), w.ResumeBlocks())
 }
 
 func removeFilesDurably(directory string, names ...string) error {

@@ -27,7 +27,8 @@ type Peer interface {
 	CopySegment(ctx context.Context, info SegmentInfo, output io.Writer) error
 }
 
-// GetCoverageWithDigests is GetCoverage for a peer. An unreadable segment gets no digest.
+// GetCoverageWithDigests is GetCoverage for a peer. An unreadable segment gets no digest. It fails if a block is
+// suspended, because a copy would put that block in service.
 func (r *Reader) GetCoverageWithDigests() (Coverage, error) {
 	if err := r.refreshSegments(); err != nil {
 		return Coverage{}, err
@@ -36,6 +37,9 @@ func (r *Reader) GetCoverageWithDigests() (Coverage, error) {
 	defer r.mutex.RUnlock()
 	coverage := r.describeSegments()
 	for i, opened := range r.segments {
+		if err := r.suspension.checkHeight(coverage.Segments[i].Through); err != nil {
+			return Coverage{}, err
+		}
 		coverage.Segments[i].Digest, _ = opened.GetDigest()
 	}
 	return coverage, nil
@@ -114,6 +118,9 @@ func (d *download) copySegments(ctx context.Context) error {
 		}
 	}
 	if err := removeFiles(d.directory, obsolete); err != nil {
+		return err
+	}
+	if err := removeFilesDurably(d.directory, suspensionName); err != nil {
 		return err
 	}
 	return migrateSegments(ctx, d.directory, slog.Default())

@@ -21,7 +21,7 @@ import (
 const (
 	// maxListingAttempts bounds how often a refresh lists the directory while the writer keeps replacing listed files.
 	maxListingAttempts = 16
-	// maxListingAge bounds how long successful queries continue on deleted segments or an outdated attestor epoch.
+	// maxListingAge bounds how long successful queries continue on deleted or suspended segments or an outdated attestor epoch.
 	maxListingAge = time.Second
 )
 
@@ -41,6 +41,7 @@ type Reader struct {
 	segments      []*search.Target
 	spans         []segmentSpan
 	attestorEpoch uint64
+	suspension    suspension
 	// openErr is why some files are missing from segments.
 	openErr  error
 	isClosed bool
@@ -73,7 +74,7 @@ func (r *Reader) Close() error {
 	r.refreshMutex.Lock()
 	defer r.refreshMutex.Unlock()
 	r.isClosed = true
-	return r.replaceSegments(nil, 0, nil)
+	return r.replaceSegments(nil, 0, suspension{}, nil)
 }
 
 // refreshSegments maps the directory's current segments and unmaps the others.
@@ -86,11 +87,12 @@ func (r *Reader) refreshSegments() error {
 	r.listingTime.Store(new(time.Now()))
 	// The epoch is read first, so that it never vouches for segments that were replaced before it was raised.
 	epoch, epochErr := loadAttestorEpoch(r.directory)
+	suspended := loadSuspension(r.directory)
 	for range maxListingAttempts {
 		names, _, err := listSegmentFiles(r.directory)
 		if err == nil {
 			segments, openErr := r.openSegments(names)
-			err = r.replaceSegments(segments, epoch, errors.Join(epochErr, openErr))
+			err = r.replaceSegments(segments, epoch, suspended, errors.Join(epochErr, openErr))
 		}
 		if err != nil {
 			return apierror.New(apierror.StorageFailure, "%v", err)
@@ -124,13 +126,13 @@ func (r *Reader) openSegments(names []string) (segments []*search.Target, openEr
 	return segments, openErr
 }
 
-func (r *Reader) replaceSegments(segments []*search.Target, epoch uint64, openErr error) error {
+func (r *Reader) replaceSegments(segments []*search.Target, epoch uint64, suspended suspension, openErr error) error {
 	previous := r.segments
-	if slices.Equal(segments, previous) && epoch == r.attestorEpoch && openErr == nil && r.openErr == nil {
+	if slices.Equal(segments, previous) && epoch == r.attestorEpoch && suspended == r.suspension && openErr == nil && r.openErr == nil {
 		return nil
 	}
 	r.mutex.Lock()
-	r.segments, r.spans, r.attestorEpoch, r.openErr = segments, joinSegments(segments), epoch, openErr
+	r.segments, r.spans, r.attestorEpoch, r.suspension, r.openErr = segments, joinSegments(segments), epoch, suspended, openErr
 	r.mutex.Unlock()
 	return segment.CloseAll(slices.DeleteFunc(previous, func(opened *search.Target) bool {
 		return slices.Contains(segments, opened)
@@ -227,6 +229,9 @@ func (r *Reader) countScope(scope claim.Scope) (uint64, error) {
 // checkCovered returns an error unless the segments can answer for the whole range of scope.
 func (r *Reader) checkCovered(scope *claim.Scope) error {
 	if err := CheckScope(scope); err != nil {
+		return err
+	}
+	if err := r.suspension.checkHeight(scope.ThroughHeight); err != nil {
 		return err
 	}
 	missing := HeightRange{From: scope.FromHeight, Through: scope.ThroughHeight}

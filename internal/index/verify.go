@@ -38,6 +38,34 @@ func (r *Reader) Verify(ctx context.Context, source ledger.Source, scan ScanFunc
 	return coverage, nil
 }
 
+// RemoveDifferingSegments deletes the segments whose bytes differ from a rebuild from scan. Unlike Verify, it blocks no query.
+func (w *Writer) RemoveDifferingSegments(ctx context.Context, scan ScanFunc, onProgress func(Progress)) error {
+	w.appendMutex.Lock()
+	defer w.appendMutex.Unlock()
+	w.mergeMutex.Lock()
+	defer w.mergeMutex.Unlock()
+	for _, info := range w.getMappedCoverage().Segments {
+		original, err := openMigratedSegment(w.directory, info.Name)
+		if err != nil {
+			return err
+		}
+		err = errors.Join(verifySegment(ctx, w.directory, original, scan, onProgress), original.Close())
+		if errors.As(err, new(mismatchError)) {
+			w.config.Logger.Warn("discarding an index segment", "directory", w.directory, "cause", err)
+			err = errors.Join(removeFilesDurably(w.directory, info.Name), w.refreshSegments())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mismatchError distinguishes a segment that differs from its blocks from a failure to compare the two.
+type mismatchError struct{ error }
+
+func (e mismatchError) Unwrap() error { return e.error }
+
 func verifySegment(ctx context.Context, directory string, original *segment.Segment, scan ScanFunc, onProgress progressFunc) (err error) {
 	summary := &original.Summary
 	if err := checkFreeBytes(directory, EstimateBuildBytes(summary.EventCount/uint64(summary.Shard.Count))); err != nil {
@@ -72,6 +100,6 @@ func verifySegment(ctx context.Context, directory string, original *segment.Segm
 	if expectedCount := rebuilt.Summary.PostingCount; summary.PostingCount != expectedCount {
 		detail = fmt.Sprintf(": it has %d postings, expected %d", summary.PostingCount, expectedCount)
 	}
-	return apierror.New(apierror.StorageFailure, "index segment %s differs from the attested blocks of %s%s",
-		original.Name, summary.HeightRange, detail)
+	return mismatchError{apierror.New(apierror.StorageFailure, "index segment %s differs from the attested blocks of %s%s",
+		original.Name, summary.HeightRange, detail)}
 }

@@ -60,7 +60,9 @@ type Writer struct {
 	tuning tuning
 	lock   *flock.Flock
 	// checkpoint is the content of checkpointName, or nil.
-	checkpoint atomic.Pointer[ledger.Checkpoint]
+	checkpoint atomic.Pointer[boundCheckpoint]
+	// suspensionMutex serializes the changes of suspensionName.
+	suspensionMutex sync.Mutex
 
 	// appendMutex is held while heights are added. It guards builder and the tail.
 	appendMutex sync.Mutex

@@ -128,7 +128,7 @@ func readMatchingBlock(chain Chain, header ledger.Header, block *ledger.Block) e
 
 // publishCheckpoint attests and indexes the highest height of the header log that the attestors have reached.
 func (s *Source) publishCheckpoint(ctx context.Context, onProgress func(index.Progress)) error {
-	if err := s.extendIndex(ctx, onProgress); err != nil {
+	if err := s.indexCommittedBlocks(ctx, onProgress); err != nil {
 		return err
 	}
 	nextHeight := s.Headers.NextHeight()
@@ -138,14 +138,15 @@ func (s *Source) publishCheckpoint(ctx context.Context, onProgress func(index.Pr
 	if nextHeight == s.Headers.Source().FirstHeight || s.hasCheckpoint(s.GetAttestors().Epoch, nextHeight-1) {
 		return nil
 	}
-	signed, err := s.Attest(ctx, nextHeight-1)
+	attestors := s.GetAttestors()
+	signed, err := s.collector.CollectAttestations(ctx, attestors, nextHeight-1)
 	if err != nil {
 		return cmp.Or(s.discardRejectedIndex(ctx), err)
 	}
 	if s.hasCheckpoint(signed.AttestorEpoch, signed.Height) {
 		return apierror.New(apierror.TooFewAttestors, "the threshold of attestors has not reached height %d", signed.Height+1)
 	}
-	if err := s.indexAttestedBlocks(ctx, signed.Checkpoint, onProgress); err != nil {
+	if err := s.indexAttestedBlocks(ctx, signed.Checkpoint, attestors, onProgress); err != nil {
 		return err
 	}
 	s.checkpoint.Store(&signed)

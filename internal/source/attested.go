@@ -15,7 +15,7 @@ func (s *Source) CheckAttested(height uint64) error {
 	if attested := s.Index.GetCheckpoint(); attested == nil || height > attested.Height {
 		return apierror.New(apierror.RangeNotCovered, "this source's block %d is not attested yet", height)
 	}
-	return nil
+	return s.Index.CheckNotSuspended(height)
 }
 
 // FindConflict returns a checkpoint of another chain that the threshold of attestors signs at the height of checkpoint, or nil.
@@ -24,9 +24,9 @@ func (s *Source) FindConflict(ctx context.Context, checkpoint ledger.Checkpoint)
 }
 
 // indexAttestedBlocks indexes the blocks through attested, which is a checkpoint of the header log.
-func (s *Source) indexAttestedBlocks(ctx context.Context, attested ledger.Checkpoint, onProgress func(index.Progress)) error {
+func (s *Source) indexAttestedBlocks(ctx context.Context, attested ledger.Checkpoint, attestors ledger.AttestorSet, onProgress func(index.Progress)) error {
 	if bound := s.Index.GetCheckpoint(); bound == nil || attested.Height >= bound.Height {
-		if err := s.Index.SetCheckpoint(attested); err != nil {
+		if err := s.Index.SetCheckpoint(attested, attestors); err != nil {
 			return err
 		}
 	}
@@ -34,6 +34,9 @@ func (s *Source) indexAttestedBlocks(ctx context.Context, attested ledger.Checkp
 		if err := s.Index.SetAttestorEpoch(attested.AttestorEpoch); err != nil {
 			return err
 		}
+	}
+	if err := s.suspendUnconfirmedBlocks(); err != nil {
+		return err
 	}
 	return s.extendIndex(ctx, onProgress)
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,6 +71,10 @@ type Source struct {
 	attestors atomic.Pointer[ledger.AttestorSet]
 	// awaitsAttestors is set while Config.HasRegistry withholds attestations.
 	awaitsAttestors atomic.Bool
+	hasRegistry     bool
+	// registryMutex guards registry, the latest argument of SetRegistryChain, and orders the suspensions that follow from it.
+	registryMutex sync.Mutex
+	registry      *index.RegistryChain
 	// designated holds the []common.Address of SetDesignated.
 	designated atomic.Value
 	// checkpoint is the latest attested checkpoint, or nil.
@@ -79,7 +84,7 @@ type Source struct {
 
 // Open locks and opens a data directory that Init created.
 func Open(ctx context.Context, config Config) (*Source, error) {
-	source := &Source{checkpointUpdates: make(chan struct{}, 1)}
+	source := &Source{hasRegistry: config.HasRegistry, checkpointUpdates: make(chan struct{}, 1)}
 	if err := source.openComponents(ctx, config); err != nil {
 		return nil, errors.Join(err, source.Close())
 	}
@@ -132,6 +137,11 @@ func (s *Source) openComponents(ctx context.Context, config Config) error {
 	s.closers = append(s.closers, s.Index)
 	if err := s.discardIndexOfOtherHeaders(ctx); err != nil {
 		return err
+	}
+	if s.Index.GetCheckpoint() == nil { // Release v0.4.0 and earlier ones index unattested blocks.
+		if err := s.Index.SuspendUnconfirmedBlocks(nil, nil); err != nil {
+			return err
+		}
 	}
 	s.awaitsAttestors.Store(config.HasRegistry && s.Index.NextHeight() > descriptor.Source.FirstHeight)
 	if s.Groups, err = groups.Open(filepath.Join(config.DataDirectory, groupsDirectory), s.Chain, s.Headers, config.Logger); err != nil {

@@ -42,6 +42,8 @@ type Upstream struct {
 	GetAttestors func(ctx context.Context, epoch uint64) (ledger.AttestorSet, error)
 	// HasRegistry means that GetAttestors returns only the current set, whose epoch a restore can lower.
 	HasRegistry bool
+	// GetRegistry reads the registry, or is nil.
+	GetRegistry func(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error)
 
 	// attestorsMutex serializes the calls of GetAttestors.
 	attestorsMutex sync.Mutex
@@ -51,6 +53,8 @@ type Upstream struct {
 type AttestedBlocks struct {
 	upstream   *Upstream
 	Checkpoint ledger.Checkpoint
+	// attestors have signed Checkpoint, unless it is from NewAttestedBlocks.
+	attestors ledger.AttestorSet
 	// retryCount is the maximum number of retries of a failed call.
 	retryCount int
 }
@@ -116,7 +120,7 @@ func (u *Upstream) verifyCheckpoint(ctx context.Context, signed ledger.SignedChe
 	if err != nil {
 		return nil, fmt.Errorf("verify the source's checkpoint: %w", err)
 	}
-	return &AttestedBlocks{upstream: u, Checkpoint: signed.Checkpoint, retryCount: bulkRetryCount}, nil
+	return &AttestedBlocks{upstream: u, Checkpoint: signed.Checkpoint, attestors: attestors, retryCount: bulkRetryCount}, nil
 }
 
 // ScanBlocks is an index.ScanFunc. It visits only blocks that match their attested headers, and continues with another
@@ -189,7 +193,7 @@ func (b *AttestedBlocks) fetchHeaders(ctx context.Context, source client.Source,
 
 // BuildIndex indexes the blocks that writer lacks. If they are many, and most of the source, it first checks the free disk.
 func (b *AttestedBlocks) BuildIndex(ctx context.Context, writer *index.Writer, onProgress func(index.Progress)) error {
-	if err := b.bindCheckpoint(ctx, writer); err != nil {
+	if err := b.bindCheckpoint(ctx, writer, onProgress); err != nil {
 		return err
 	}
 	if next := writer.NextHeight(); next <= (b.upstream.Source.FirstHeight+b.Checkpoint.Height)/2 && next+minEstimatedBlocks <= b.Checkpoint.Height {

@@ -16,7 +16,7 @@ import (
 //
 // An empty index takes the checkpoint's attestor epoch. One with blocks never gets a later epoch, because it may have been
 // downloaded, and then nothing shows that its first blocks are of the same chain.
-func (b *AttestedBlocks) bindCheckpoint(ctx context.Context, writer *index.Writer) error {
+func (b *AttestedBlocks) bindCheckpoint(ctx context.Context, writer *index.Writer, onProgress func(index.Progress)) error {
 	coverage, err := writer.GetCoverage(ctx)
 	if err != nil {
 		return err
@@ -31,7 +31,7 @@ func (b *AttestedBlocks) bindCheckpoint(ctx context.Context, writer *index.Write
 	if err := cmp.Or(index.CheckAttestorEpoch(coverage.AttestorEpoch, epoch), index.CheckAttestorEpoch(latestEpoch, epoch)); err != nil && !b.upstream.HasRegistry {
 		return err
 	}
-	isSameChain := epoch >= latestEpoch // An index without a checkpoint adopts this one.
+	isSameChain := epoch >= latestEpoch
 	if bound != nil {
 		if *bound == b.Checkpoint || epoch == bound.AttestorEpoch && b.Checkpoint.Height < writer.NextHeight() {
 			return nil
@@ -43,11 +43,40 @@ func (b *AttestedBlocks) bindCheckpoint(ctx context.Context, writer *index.Write
 	if !isSameChain {
 		return b.replaceChain(writer)
 	}
+	if bound == nil {
+		return b.bindFirstCheckpoint(ctx, writer, coverage, onProgress)
+	}
 	// After a restore, an unfreeze can reuse the index's epoch, and must not take the index for a rebuilt one.
-	if err := writer.SetAttestorEpoch(min(coverage.AttestorEpoch, epoch)); err != nil || bound != nil && b.Checkpoint.Height < bound.Height {
+	if err := writer.SetAttestorEpoch(min(coverage.AttestorEpoch, epoch)); err != nil || b.Checkpoint.Height < bound.Height {
 		return err
 	}
-	return writer.SetCheckpoint(b.Checkpoint)
+	return writer.SetCheckpoint(b.Checkpoint, b.attestors)
+}
+
+// bindFirstCheckpoint binds an index that has blocks but no checkpoint. If it was started before the attestors' epoch,
+// retired attestors may have signed any of its blocks, so its segments are verified.
+func (b *AttestedBlocks) bindFirstCheckpoint(ctx context.Context, writer *index.Writer, coverage index.Coverage, onProgress func(index.Progress)) error {
+	needsVerification := !isStartedInEpoch(coverage, b.Checkpoint.AttestorEpoch)
+	if needsVerification {
+		if err := writer.SuspendUnconfirmedBlocks(nil, nil); err != nil {
+			return err
+		}
+	}
+	if lastHeight := coverage.Segments[len(coverage.Segments)-1].Through; b.Checkpoint.Height < lastHeight {
+		if needsVerification {
+			return apierror.New(apierror.RangeNotCovered, "checkpoint %d cannot verify the index through height %d", b.Checkpoint.Height, lastHeight)
+		}
+		return nil
+	}
+	if needsVerification {
+		if err := writer.RemoveDifferingSegments(ctx, b.ScanBlocks, onProgress); err != nil {
+			return err
+		}
+	}
+	if err := writer.SetCheckpoint(b.Checkpoint, b.attestors); err != nil {
+		return err
+	}
+	return writer.ResumeBlocks()
 }
 
 // replaceChain empties an index of another chain, unless the same attestors signed both chains.
@@ -67,11 +96,15 @@ func (b *AttestedBlocks) bindEmptyIndex(writer *index.Writer) error {
 	if err := writer.SetAttestorEpoch(b.Checkpoint.AttestorEpoch); err != nil {
 		return err
 	}
-	return writer.SetCheckpoint(b.Checkpoint)
+	return writer.SetCheckpoint(b.Checkpoint, b.attestors)
 }
 
 // compareCheckpoint reports whether the lower one of b.Checkpoint and other is a prefix of the higher one.
 func (b *AttestedBlocks) compareCheckpoint(ctx context.Context, other ledger.Checkpoint) (isSameChain bool, err error) {
+	if other.Height == b.Checkpoint.Height {
+		other.AttestorEpoch = b.Checkpoint.AttestorEpoch
+		return other == b.Checkpoint, nil
+	}
 	lower, higher := other, b
 	if other.Height > b.Checkpoint.Height { // Perhaps no source has that height, so the call gets no retries.
 		lower, higher = b.Checkpoint, &AttestedBlocks{upstream: b.upstream, Checkpoint: other}

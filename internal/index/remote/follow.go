@@ -20,6 +20,7 @@ const (
 	// first is behind.
 	pollInterval         = 20 * time.Millisecond
 	fallbackPollInterval = 200 * time.Millisecond
+	registryPollInterval = 250 * time.Millisecond
 	failureRetryDelay    = time.Second
 	warningInterval      = 10 * time.Second
 	// progressTimeout is the time for which an index may lag, or hear from no source, and still be ready.
@@ -44,12 +45,22 @@ type Follower struct {
 func (f *Follower) Run(ctx context.Context) {
 	var pollers sync.WaitGroup
 	defer pollers.Wait()
+	pollers.Go(func() { f.pollRegistry(ctx) })
 	for i, source := range f.Upstream.Sources.ListSources() {
 		interval := fallbackPollInterval
 		if i == 0 {
 			interval = pollInterval
 		}
 		pollers.Go(func() { f.pollSource(ctx, source, interval) })
+	}
+}
+
+func (f *Follower) pollRegistry(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = registryPollInterval {
+		if err := f.Upstream.CompareWithRegistry(ctx, f.Writer); err != nil && ctx.Err() == nil {
+			warnings.Do(func() { f.Logger.Warn("the index cannot be compared with the registry", "error", err) })
+		}
 	}
 }
 
@@ -77,7 +88,7 @@ func (f *Follower) catchUp(ctx context.Context, source client.Source) error {
 	// The attestors of another epoch may reject blocks that the index already has.
 	bound := f.Writer.GetCheckpoint()
 	isOtherEpoch := bound != nil && signed.AttestorEpoch != bound.AttestorEpoch
-	if signed.Height >= f.Writer.NextHeight() || isOtherEpoch {
+	if signed.Height >= f.Writer.NextHeight() || isOtherEpoch || bound == nil && signed.Height+1 == f.Writer.NextHeight() {
 		blocks, err := f.Upstream.verifyCheckpoint(ctx, signed)
 		if err != nil {
 			return err
@@ -95,10 +106,10 @@ func (f *Follower) catchUp(ctx context.Context, source client.Source) error {
 	return nil
 }
 
-// CheckProgress returns an error unless the index has recently been level with its sources.
+// CheckProgress returns an error unless the index has recently been level with its sources, and is not suspended.
 func (f *Follower) CheckProgress() error {
 	if currentAt := f.currentAt.Load(); currentAt == nil || time.Since(*currentAt) > progressTimeout {
 		return fmt.Errorf("the index is behind its sources, or none answers; its next height is %d", f.Writer.NextHeight())
 	}
-	return nil
+	return f.Writer.CheckNotSuspended(f.Writer.NextHeight() - 1)
 }

@@ -91,7 +91,7 @@ func TestLiquidationOnGethIsProvenOnceFinalized(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, finalizedHeight, checkpoint.Height)
 	require.Zero(t, built.Index.NextHeight())
-	require.NoError(t, built.Index.SetCheckpoint(checkpoint)) // In place of an attestation.
+	require.NoError(t, built.Index.SetCheckpoint(checkpoint, built.GetAttestors())) // In place of an attestation.
 	require.NoError(t, built.Build(t.Context(), sourcetest.IgnoreProgress))
 
 	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)

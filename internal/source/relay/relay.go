@@ -15,6 +15,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -68,6 +69,13 @@ func relayCheckpoint(ctx context.Context, origin *source.Source, registry Regist
 	}
 	origin.SetAttestors(attestors)
 	origin.SetDesignated(listKeepersAndWatchers(state))
+	chain, err := remote.ParseRegistryChain(state)
+	if err != nil {
+		return err
+	}
+	if err := origin.SetRegistryChain(chain); err != nil {
+		return err
+	}
 	if state.GetFrozen() {
 		return apierror.New(apierror.Frozen, "the registry is frozen")
 	}

@@ -1,0 +1,105 @@
+package remote
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// compareWithRegistry compares writer with a registry that has the attestors of chain, and has committed it through committedHeight.
+func compareWithRegistry(t *testing.T, writer *index.Writer, chain *ledgertest.Chain, committedHeight uint64) {
+	upstream := newUpstream(&fakeSource{chain: chain})
+	upstream.GetRegistry = func(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
+		return &bcrv1.GetRegistryResponse{Source: chain.Source.ToProto(chain.Attestors), Checkpoint: chain.SignCheckpoint(committedHeight).Checkpoint.ToProto()}, nil
+	}
+	require.NoError(t, upstream.CompareWithRegistry(t.Context(), writer))
+}
+
+// countThrough returns the error of a count through height by another reader of directory.
+func countThrough(t *testing.T, directory string, height uint64) error {
+	reader := index.NewReader(directory)
+	defer reader.Close()
+	scope := newScope(t, ledgertest.NewChain(100), 0)
+	scope.ThroughHeight = height
+	_, err := index.CountScope(t.Context(), reader, scope)
+	return err
+}
+
+func TestLongerForkOfRetiredAttestorsIsSuspendedUntilItIsReplaced(t *testing.T) {
+	chain, fork := newForkedChains()
+	fork.AddBlock()
+	directory := t.TempDir()
+	writer := buildIndex(t, fork, directory, index.Shard{})
+	chain.Attestors.Epoch, fork.Attestors.Epoch = 2, 2
+	compareWithRegistry(t, writer, fork, 169)
+	require.NoError(t, countThrough(t, directory, 169))
+	require.ErrorContains(t, countThrough(t, directory, 170), "suspended from height 170")
+
+	compareWithRegistry(t, writer, chain, 170)
+	require.ErrorContains(t, countThrough(t, directory, 170), "retired attestors")
+	_, peer := serveIndex(t, writer)
+	_, err := index.Download(t.Context(), t.TempDir(), peer, nil)
+	require.ErrorContains(t, err, "suspended")
+
+	chain.AddBlock()
+	require.NoError(t, catchUp(t, &fakeSource{chain: chain}, writer))
+	requireEventOfBlock170(t, chain, writer.Reader)
+}
+
+func TestForkIsSuspendedWhenOtherAttestorsReuseItsEpoch(t *testing.T) {
+	for addedCount := range 2 {
+		chain, fork := newForkedChains()
+		for range addedCount {
+			fork.AddBlock()
+		}
+		directory := t.TempDir()
+		require.NoError(t, buildIndex(t, fork, directory, index.Shard{}).Close())
+		chain.Attestors.PublicKeys = chain.Attestors.PublicKeys[:chain.Attestors.Threshold]
+		compareWithRegistry(t, openWriter(t, chain, directory, index.Shard{}), chain, 170)
+		require.ErrorContains(t, countThrough(t, directory, 170), "suspended")
+	}
+}
+
+func TestMissingProofNeitherSuspendsNorResumesAnIndexOfTheCurrentAttestors(t *testing.T) {
+	chain, fork := newForkedChains()
+	directory := t.TempDir()
+	writer := buildIndex(t, fork, directory, index.Shard{})
+	compareWithRegistry(t, writer, newChain(), 169)
+	require.NoError(t, countThrough(t, directory, 170))
+	compareWithRegistry(t, writer, chain, 170)
+	compareWithRegistry(t, writer, newChain(), 169)
+	require.ErrorContains(t, countThrough(t, directory, 170), "another chain")
+	compareWithRegistry(t, writer, fork, 170)
+	require.NoError(t, countThrough(t, directory, 170))
+}
+
+func TestIndexWithoutACheckpointIsVerifiedOnlyAfterARotation(t *testing.T) {
+	for name, test := range map[string]struct {
+		epoch  uint64
+		isFork bool
+	}{"no rotation": {1, false}, "rotation": {2, false}, "rotation and fork": {2, true}} {
+		t.Run(name, func(t *testing.T) {
+			chain, indexed := newForkedChains()
+			if !test.isFork {
+				indexed = chain
+			}
+			directory := t.TempDir()
+			require.NoError(t, buildIndex(t, indexed, directory, index.Shard{}).Close())
+			require.NoError(t, os.Remove(filepath.Join(directory, "checkpoint.json")))
+			chain.Attestors.Epoch = test.epoch
+			writer, source := openWriter(t, chain, directory, index.Shard{}), &fakeSource{chain: chain}
+			compareWithRegistry(t, writer, chain, 170)
+			require.Equal(t, test.epoch == 1, countThrough(t, directory, 170) == nil)
+			require.NoError(t, catchUp(t, source, writer))
+			requireEventOfBlock170(t, chain, writer.Reader)
+			require.Equal(t, test.epoch == 1, source.refusalCount.Load() == 0, "each GetBlocks call decrements refusalCount")
+		})
+	}
+}
