@@ -1,18 +1,22 @@
 package backup_test
 
 import (
+	"context"
 	"flag"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/backup"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/ops/audit"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
-	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -92,10 +96,15 @@ func TestBackupOfEachReleaseRestores(t *testing.T) {
 }
 
 func requireFixtureContent(t *testing.T, cluster *testCluster) {
-	var audited cliv1.AuditReport
 	// A backup reads every key and every external body.
 	cluster.runAsOperator(&bcrv1.BackupReport{}, "backup", filepath.Join(t.TempDir(), "registry.backup"))
-	runCommand(t, &audited, "audit", "--genesis", cluster.Layout.GenesisPath())
+	// The fixture's membership names a port that another test may be using.
+	dialReplica := func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(cluster.GetReplica(1).ClientURL, "http://"))
+	}
+	audited, err := audit.Run(t.Context(), audit.Config{Client: client.Config{ReplicaURLs: cluster.ListClientURLs(), DialContext: dialReplica}})
+	require.NoError(t, err)
+	require.Empty(t, audited.GetViolations())
 	require.EqualValues(t, 6, audited.GetClaimCount())
 	require.EqualValues(t, 4, audited.GetSettlementCount())
 	require.EqualValues(t, 4, audited.GetBodyCount())
