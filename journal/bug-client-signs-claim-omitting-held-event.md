@@ -15,3 +15,5 @@
   typescript/test/proven-events.test.js.
 - **Cost:** `GetGaps` reads the bodies of the wallet's claims in its gaps, and a wallet with events there needs `GetHistory` calls. Not measured.
 - **Failed attempts:** none.
+- **Still open:** `bcr claim sign` checks no omission and sets no attestor epoch (`TestKnownIssueOfflineSigningChecksNoOmissionAndSetsNoEpoch`). It
+  has no reproduction script. No fix was attempted: both need the registry, and the command works offline.

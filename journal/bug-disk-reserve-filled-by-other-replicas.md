@@ -14,3 +14,6 @@ postpones its background copies.
 **Cost.** Four small calls a second to each peer; not measured. The log can still fill a minority, which then counts as failed.
 Refusing writes for its sake was rejected, because one small disk would stop the registry. Nothing is pruned, so many hosts still
 multiply the quotas of transfers and evidence.
+
+**Still open.** The log on a minority's disks (`TestKnownIssueLogUsesDiskReserveOfMinority`), and the growth of the state
+(`TestKnownIssueExpiredTransferIsNotPruned`). Pruning was not attempted; [write-quotas.md](write-quotas.md) has the rejected options.

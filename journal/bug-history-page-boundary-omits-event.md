@@ -16,3 +16,7 @@ has no complete range. The token also has the epochs, so a restore or an unfreez
 **Cost.** One more search for each page but the last; not measured. A token grows by 17 bytes, and does not last across the upgrade.
 
 **Failed attempts.** None.
+
+**Still open.** Late evidence between two pages does not withdraw a complete range of the earlier page, and its event is on neither
+(`TestKnownIssueLateEvidenceLeavesEarlierHistoryPageComplete`). In that test, the last page does not call the whole history complete. It has no
+reproduction script, and no fix was attempted.

@@ -18,3 +18,6 @@ verifies until it expires. `remove` can be repeated, which also finishes its wai
 **Cost:** Go programs of earlier releases refuse a genesis file with `signer_changes`.
 
 **Failed attempts:** None.
+
+**Still open.** The backdated forgery (`TestKnownIssueBackdatedCertificateOfRetiredSignersVerifies`). No fix was attempted: an offline verifier could
+refuse it only by refusing the honest earlier certificates too.

@@ -11,3 +11,4 @@
 - **Not changed:** a resumed stream skips a verdict that came and went while it was disconnected, and reports only the latest event. What it reports
   equals a single read. The skipped verdicts depended on the lender's clock and on a replica's confirmations, which no replica stores. A history lists every event.
 - **Failed attempts:** none.
+- **Still open:** that second case (`TestKnownIssueResumedStreamSkipsIntermediateChanges`). It has no reproduction script, and no fix was attempted.

@@ -14,3 +14,6 @@
 - **What remains:** overlapping claims with different partial filters still cost time for each claim, and more if evictions repeat. Enough of
   them would outlast a caller's timeout. A page of a history, and spans that await the migration from v0.3.0, keep the memory limit.
 - **Failed attempts:** the first check of windows applied only to the final layer, so the swept layer still read every unswept claim.
+- **Still open:** `TestKnownIssueMixedPartialFiltersCostTimeForEachClaim` counts the work of a search.
+  `TestKnownIssueHistoryOfWalletWithManyClaimsIsRefused` lowers the limit from 1,048,576 spans to 1,000. Neither case has a reproduction script, and
+  no fix was attempted.

@@ -13,3 +13,5 @@
   `bcr claim submit` does not know the lender's `max_age`, so it counts its own account's late claim as coverage.
 - **Failed attempts:** a rule for each claim's own last block was not built, because it excludes the early parts of a history that needs several claims.
   The stream at first reported its cohort's outcome after a search, without the wallet's deadlines. The property test showed that.
+- **Still open:** the series with such a window (`TestKnownIssueSeriesWindowNearMaxAgeStaysPending`). It has no reproduction script. No fix was
+  attempted: the registry does not know how late future blocks will be committed.

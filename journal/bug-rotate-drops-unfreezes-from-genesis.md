@@ -16,3 +16,6 @@ registry has an unfreeze that none of them records. If no file has it and the re
 **Cost:** Both commands wait up to 5 s for a registry that is down.
 
 **Failed attempts:** None.
+
+**Still open.** A revocation that no file has while the registry does not answer (`TestKnownIssueRotationWithoutRegistryMissesRevocation`, with a
+removed signer). It has no reproduction script. A refusal was not attempted, because a stopped registry may need the rotated files to start.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
@@ -69,4 +70,43 @@ func TestKnownIssueUpgradeWithoutAnySyncedStateTrustsEquallyEditedFiles(t *testi
 	}
 	c.waitUntilReady(c.hosts[:3]...)
 	require.Len(t, c.hosts[0].getStatus().Membership.GetVoters(), 3)
+}
+
+// measureClockRate returns the challenge clock's advance during 10 s, as a fraction of that time.
+func (c *cluster) measureClockRate() float64 {
+	const duration = 10 * time.Second
+	c.runFor(duration) // An election after a fault ends before the measurement.
+	startClock := c.getClock()
+	c.runFor(duration)
+	return float64(c.getClock()-startClock) / float64(duration)
+}
+
+// Expected to fail: the challenge clock runs while a majority can commit.
+func TestKnownIssueNetworkDelayStopsChallengeClock(t *testing.T) {
+	c := startCluster(t, 5)
+	require.Greater(t, c.measureClockRate(), 0.95)
+	for _, delayed := range c.hosts {
+		delayed.sendDelay = 200 * time.Millisecond
+	}
+	require.Less(t, c.measureClockRate(), 0.05)
+	leader, _ := c.getRoles()
+	c.requireWrite(leader)
+}
+
+// Expected to fail: client traffic on the links between replicas does not slow the challenge clock.
+func TestKnownIssueClientTrafficSlowsChallengeClock(t *testing.T) {
+	const clientCount, firstClientID = 80, 1000
+	c := startCluster(t, 5)
+	for _, limited := range c.hosts {
+		limited.sendBytesPerSecond = slowLinkBytesPerSecond
+	}
+	require.Greater(t, c.measureClockRate(), 0.95)
+
+	payload := &pb.Message{Body: &pb.Message_Raft{Raft: make([]byte, 1<<20)}} // No transfer of this size ends within the test.
+	for _, saturated := range c.hosts {
+		for index := range uint64(clientCount) {
+			saturated.enqueueMessage(envelope{direction: direction{saturated.id, firstClientID + index}, message: payload})
+		}
+	}
+	require.Less(t, c.measureClockRate(), 0.9)
 }

@@ -1,0 +1,183 @@
+package node_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/node"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func (c *testCluster) getAvailableBalance(account string) uint64 {
+	balance, err := c.client.GetBalance(c.t.Context(), &bcrv1.GetBalanceRequest{Account: account})
+	require.NoError(c.t, err)
+	return balance.GetAvailable()
+}
+
+// runBinary returns the standard output of a bcr command that must exit with code 0.
+func runBinary(t *testing.T, arguments ...string) []byte {
+	var diagnostics strings.Builder
+	command := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), arguments...)
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	require.NoError(t, err, "bcr %v: %s", arguments, &diagnostics)
+	return output
+}
+
+// Expected to fail: the watcher that found an omission gets the reward, even if its source submits the proof first.
+func TestKnownIssueCopiedProofTakesRefutationReward(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		original := cluster.sealFalseClaim(longWindowMs)
+		copied := proto.CloneOf(original)
+		copied.Payee = common.Address{0xbb}.Hex()
+		cluster.requireRefuted(copied)
+		requireReason(t, apierror.ClaimSettled, getError(cluster.client.Refute(t.Context(), original)))
+		require.EqualValues(t, testBond/2, cluster.getAvailableBalance(copied.GetPayee()))
+		require.Zero(t, cluster.getAvailableBalance(original.GetPayee()))
+	})
+}
+
+// Expected to fail: a false claim does not become FINAL while its refuter is overloaded, even with sweep threshold 0.
+func TestKnownIssueFalseClaimBecomesFinalBeforeDelayedRefutation(t *testing.T) {
+	const windowMs = 5000
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		cluster.requireRefuted(cluster.sealFalseClaim(windowMs))
+		delayed := cluster.sealFalseClaim(windowMs)
+		cluster.waitForClock(windowMs + 2000)
+		require.Error(t, getError(cluster.client.Refute(t.Context(), delayed)))
+		settled, err := cluster.client.WaitForSettlement(t.Context(), delayed.GetClaimId())
+		require.NoError(t, err)
+		require.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_FINAL, settled.GetStatus())
+	})
+}
+
+// Expected to fail: three running replicas of five have a quorum, even after one of them has restarted.
+func TestKnownIssueRestartWithTwoReplicasDownEndsQuorum(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		cluster.stopReplica[4]()
+		cluster.stopReplica[3]()
+		cluster.sealClaim(cluster.draftClaim(emptyHistory))
+
+		cluster.stopReplica[2]()
+		cluster.startReplica[2]()
+		time.Sleep(20 * time.Second)
+		requireReason(t, apierror.NoQuorum, getError(cluster.newDirectClient(0).GetRegistry(t.Context(), &bcrv1.GetRegistryRequest{})))
+		require.ErrorContains(t, getError(cluster.newDirectClient(2).GetRegistry(t.Context(), &bcrv1.GetRegistryRequest{})), "needs replies from 3")
+
+		cluster.startReplica[3]()
+		cluster.sealClaim(cluster.draftClaim(emptyHistory))
+	})
+}
+
+// Expected to fail: a replica whose disk is below its reserve stores no further transfer.
+func TestKnownIssueLogUsesDiskReserveOfMinority(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	nearlyFull := cluster.GetReplica(5)
+	require.NoError(t, os.WriteFile(filepath.Join(nearlyFull.Directory, nearlyFullMarker), nil, 0o600))
+	cluster.waitUntil(func() bool {
+		_, err := nearlyFull.Client.SubmitTransfer(t.Context(), cluster.signTransfer(cluster.key, 1))
+		return apierror.ReasonOf(err) == apierror.StorageFailure
+	})
+
+	require.NoError(t, getError(cluster.client.SubmitTransfer(t.Context(), cluster.signTransfer(cluster.key, 1))))
+	expected := cluster.getAvailableBalance(testPayee)
+	cluster.waitUntil(func() bool {
+		balance, err := nearlyFull.Client.GetBalance(t.Context(), &bcrv1.GetBalanceRequest{Account: testPayee})
+		return err == nil && balance.GetAvailable() >= expected
+	})
+}
+
+// Expected to fail: the record of a transfer, which locks no funds, is pruned after its expiry.
+func TestKnownIssueExpiredTransferIsNotPruned(t *testing.T) {
+	const lifetimeMs = 1000
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		transfer := claim.Transfer{Authorization: cluster.newAuthorization(cluster.key), Recipient: common.HexToAddress(testPayee), Amount: 1}
+		transfer.ExpiryClockMs = cluster.getRegistry().GetClockMs() + lifetimeMs
+		signature, err := transfer.Sign(cluster.key)
+		require.NoError(t, err)
+		request := &bcrv1.SubmitTransferRequest{Transfer: transfer.ToProto(), Signature: signature.Hex()}
+		applied, err := cluster.client.SubmitTransfer(t.Context(), request)
+		require.NoError(t, err)
+
+		cluster.waitForClock(10 * lifetimeMs)
+		stored, err := cluster.client.SubmitTransfer(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, applied.GetCommitIndex(), stored.GetCommitIndex())
+	})
+}
+
+// Expected to fail: bcr claim sign refuses a claim that omits an event which the registry holds, and sets attestor_epoch.
+func TestKnownIssueOfflineSigningChecksNoOmissionAndSetsNoEpoch(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.sealClaim(cluster.draftClaim(inlineHistory))
+	draft, preparedPath := cluster.draftClaim(inlineHistory, omittedPosition), filepath.Join(t.TempDir(), "prepared.json")
+	prepared := protojson.Format(&bcrv1.PrepareClaimResponse{Claim: draft.ToProto(), ProvenMembers: draft.proven})
+	require.NoError(t, os.WriteFile(preparedPath, []byte(prepared), 0o600))
+
+	signed := new(bcrv1.SubmitClaimRequest)
+	require.NoError(t, protojson.Unmarshal(runBinary(t, "claim", "sign", preparedPath, "--key", cluster.Layout.FundedKeyPath()), signed))
+	require.Zero(t, signed.GetAttestorEpoch())
+	sealed, err := cluster.client.SubmitClaim(t.Context(), signed)
+	require.NoError(t, err)
+	cluster.requireRefuted(&bcrv1.RefuteRequest{ClaimId: sealed.GetClaimId(), Payee: testPayee, Proof: proveEvent(omittedPosition)})
+}
+
+// Expected to fail: a replica that has run with a rotated operator token never accepts the earlier token again.
+func TestKnownIssueOutdatedGenesisReinstatesOperatorToken(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	replica := cluster.GetReplica(5)
+	retiredToken, err := provision.ReadOperatorToken(cluster.Layout.OperatorTokenPath())
+	require.NoError(t, err)
+	admin := cluster.newClient(client.Config{ReplicaURLs: []string{replica.ClientURL}, RetryTimeout: waitTimeout}).NewAdmin(retiredToken)
+	restartAndAddSeries := func() error {
+		replica.Stop()
+		require.NoError(t, replica.Start())
+		cluster.waitUntilReady()
+		definition := claim.SeriesDefinition{Name: "liquidations", Filter: testFilter, Bond: testBond, WindowMs: longWindowMs}
+		return getError(admin.AddSeries(t.Context(), &bcrv1.AddSeriesRequest{Definition: definition.ToProto()}))
+	}
+	runBinary(t, "rotate", "token", "--dir", string(cluster.Layout))
+	requireReason(t, apierror.PermissionDenied, restartAndAddSeries())
+
+	require.NoError(t, cluster.Genesis.Save(filepath.Join(replica.Directory, "genesis.json")))
+	require.NoError(t, restartAndAddSeries())
+}
+
+// Expected to fail: bcr rotate writes no genesis file that lacks a revocation, even while the registry does not answer.
+func TestKnownIssueRotationWithoutRegistryMissesRevocation(t *testing.T) {
+	t.Parallel()
+	cluster := startCertifyingCluster(t)
+	cluster.runCommand("remove", 5)
+	cluster.RemoveReplica(5)
+	published, err := genesis.Load(cluster.Layout.GenesisPath())
+	require.NoError(t, err)
+	require.Len(t, published.SignerChanges, 1)
+	require.NoError(t, cluster.Genesis.Save(cluster.Layout.GenesisPath()))
+	for _, replica := range cluster.ListReplicas() {
+		replica.Kill()
+	}
+
+	runBinary(t, "rotate", "token", "--dir", string(cluster.Layout))
+	rotated, err := genesis.Load(cluster.Layout.GenesisPath())
+	require.NoError(t, err)
+	require.NotEqual(t, published.OperatorTokenHash, rotated.OperatorTokenHash)
+	require.Empty(t, rotated.SignerChanges)
+}

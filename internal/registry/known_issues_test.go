@@ -1,0 +1,28 @@
+package registry_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// Expected to fail: an unfreeze that revokes the event of a refutation voids the claim and returns its bond.
+func TestKnownIssueRevokedRefutationKeepsBond(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(1)
+	state.AddBlocks(1, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
+	revokedPosition := ledger.Position{Height: 1}
+	seal := state.Seal(state.NewClaim(0, 1), revokedPosition)
+	require.Nil(t, state.Refute(seal, revokedPosition).Err)
+
+	state.Freeze()
+	state.Unfreeze(0)
+	state.AdvanceClock(2 * registrytest.WindowMs)
+	require.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED, state.GetClaim(seal.ID).GetStatus())
+	require.Equal(t, registrytest.InitialBalance-registrytest.Bond, state.GetBalance(registrytest.Borrower).GetAvailable())
+}

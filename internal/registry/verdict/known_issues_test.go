@@ -1,0 +1,180 @@
+package verdict_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// Expected to fail: a wallet below 2^96 can get a decided verdict for a term in a data word, by a series or by its own claim.
+func TestKnownIssueLowAddressInDataWordStaysUnknown(t *testing.T) {
+	state, wallet := registrytest.New(t), common.Address{8: 0xff}
+	state.AddBlocks(10)
+	definition, statement := state.NewSeriesDefinition(), state.NewSeriesClaim(0, 9)
+	statement.Filter = state.NewFilter(claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Data0})
+	definition.Filter, definition.FirstHeight = statement.Filter, new(uint64)
+	state.MustApply(registry.EncodeAddSeries(definition))
+	state.Seal(statement)
+	state.AdvanceClock(registrytest.WindowMs)
+	required := verdict.Policy{Filter: statement.Filter, TargetHeight: 9}
+	requireVerdict(t, clean, noReason, getVerdict(t, state, required))
+
+	requireVerdict(t, unknown, historyUnclaimed, readLinearizably(t, verdict.NewEvaluator(loadInlineMembers), state, &required, wallet))
+	walletClaim := state.NewClaim(0, 9)
+	walletClaim.Subject, walletClaim.Filter = &wallet, required.Filter
+	_, err := claim.FromProto(walletClaim.ToProto())
+	require.ErrorContains(t, err, "below 2^96")
+}
+
+// Expected to fail: no block is so large that an unrelated wallet leaves CLEAN. The parts of a block are sealed in order. Here
+// a few slow parts represent the 125 of a block with 500,000 matches.
+func TestKnownIssueSlowlyClaimedBlockEndsClean(t *testing.T) {
+	const partCount, matchesPerPart = 4, claim.MaxSeriesMatches/2 + 1
+	state, evaluator, now := registrytest.New(t, designateWatcher), verdict.NewEvaluator(loadInlineMembers), time.Now()
+	state.AddBlocks(10)
+	state.AddSeries(0)
+	state.Seal(state.NewSeriesClaim(0, 9))
+	reportSweep(state, true)
+	state.AdvanceClock(registrytest.WindowMs)
+	evaluator.RecordHead(state.View(), now)
+	var events []ledger.Event
+	for _, wallet := range deriveWallets(partCount * matchesPerPart) {
+		events = append(events, ledgertest.NewEvent(registrytest.Liquidation, wallet))
+	}
+	state.AddBlocks(1, events...)
+	sealPart := func(index uint32) {
+		statement := state.NewSeriesClaim(10, 10)
+		statement.FromLogIndex, statement.EndLogIndex = index*matchesPerPart, (index+1)%partCount*matchesPerPart
+		state.Seal(statement)
+		reportSweep(state, true)
+		now = now.Add(maxLag / 2)
+		evaluator.RecordHead(state.View(), now)
+	}
+	sealPart(0)
+	sealPart(1)
+	requireVerdict(t, clean, noReason, readStale(t, evaluator, state, withTail, now))
+	sealPart(2)
+	requireVerdict(t, unknown, tailUnclaimed, readStale(t, evaluator, state, withTail, now))
+	sealPart(3)
+	requireVerdict(t, clean, noReason, readStale(t, evaluator, state, withTail, now))
+}
+
+// Expected to fail: a resumed stream reports each verdict and each event that it would have reported without the disconnect.
+func TestKnownIssueResumedStreamSkipsIntermediateChanges(t *testing.T) {
+	state, now := newCleanRegistry(t), time.Now()
+	required := verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}
+	wallets := []common.Address{registrytest.Borrower}
+	connected, resumed := newSubscriber(t, required, wallets), newSubscriber(t, required, wallets)
+	countChanges := func(lender *subscriber) int {
+		changedCount, pendingCount := lender.receiveResponse(t, state.View(), now)
+		for pendingCount > 0 {
+			var count int
+			count, pendingCount = lender.receiveResponse(t, state.View(), now)
+			changedCount += count
+		}
+		return changedCount
+	}
+	require.Equal(t, 1, countChanges(connected))
+	require.Equal(t, 1, countChanges(resumed))
+
+	state.Freeze()
+	require.Equal(t, 1, countChanges(connected))
+	state.Unfreeze(9)
+	require.Equal(t, 1, countChanges(connected))
+	resumed.resumeOnNewReplica(t)
+	require.Zero(t, countChanges(resumed))
+
+	for height := uint64(10); height <= 11; height++ {
+		state.AddBlocks(1, liquidation)
+		state.Seal(state.NewClaim(height, height))
+		require.Equal(t, 1, countChanges(connected))
+	}
+	resumed.resumeOnNewReplica(t)
+	require.Equal(t, 1, countChanges(resumed))
+}
+
+// Expected to fail: ReadHistory returns a page for any number of claims on the wallet, as Evaluate returns a verdict.
+func TestKnownIssueHistoryOfWalletWithManyClaimsIsRefused(t *testing.T) {
+	const maxSpanCount = 1000
+	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
+	evaluator.SetMaxSpanCount(maxSpanCount)
+	state.AddBlocks(1, liquidation)
+	for range 2 * maxSpanCount {
+		state.Seal(state.NewClaim(0, 0))
+	}
+	state.AdvanceClock(registrytest.WindowMs)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}
+	requireVerdict(t, eventsFound, eventProven, readLinearizably(t, evaluator, state, required, registrytest.Borrower))
+
+	_, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, verdict.HistoryCursor{}, 1)
+	require.Equal(t, apierror.LimitExceeded, apierror.ReasonOf(err), err)
+}
+
+// Expected to fail: the work of a verdict does not grow in proportion to a third party's claims with different partial filters.
+func TestKnownIssueMixedPartialFiltersCostTimeForEachClaim(t *testing.T) {
+	countYields := func(pattern string, claimCount uint64) (yieldCount int) {
+		state, required := registrytest.New(t), &verdict.Policy{Filter: getNeverLiquidated(t), TargetHeight: 99}
+		state.AddBlocks(int(claimCount))
+		sealOneHeightClaims(state, required.Filter, claimCount, thirdPartyPatterns[pattern])
+		state.AdvanceClock(registrytest.WindowMs)
+		ctx := verdict.WithYield(t.Context(), func() error { yieldCount++; return nil }) // A search yields after each fixed amount of work.
+		verdicts, err := verdict.NewEvaluator(loadInlineMembers).Evaluate(ctx, state.View(), required, time.Now(), registrytest.Borrower)
+		require.NoError(t, err)
+		requireVerdict(t, unknown, historyUnclaimed, verdicts[0])
+		t.Logf("%d yields for %d claims with pattern %q", yieldCount, claimCount, pattern)
+		return yieldCount
+	}
+	yieldCount := countYields("alternating partial filters", 4000)
+	require.Greater(t, yieldCount, 3*countYields("alternating partial filters", 1000))
+	require.Greater(t, yieldCount, 3*countYields("nested partial filter", 4000))
+}
+
+// Expected to fail: a verdict is PENDING only if waiting makes it CLEAN.
+func TestKnownIssueSeriesWindowNearMaxAgeStaysPending(t *testing.T) {
+	const blockIntervalMs, windowMs = 12_000, agingMaxAgeMs - 4000
+	lender := newAgingLender(t)
+	definition := lender.state.NewSeriesDefinition()
+	definition.FirstHeight, definition.WindowMs = new(uint64), windowMs
+	lender.state.MustApply(registry.EncodeAddSeries(definition))
+	lender.readAfter(t, blockIntervalMs) // Each block is committed this long after its timestamp.
+	for fromHeight := uint64(0); fromHeight < 10+3*agingMaxAgeMs/blockIntervalMs; fromHeight = lender.state.Chain.Head() {
+		statement := lender.state.NewSeriesClaim(fromHeight, lender.state.Chain.Head())
+		statement.WindowMs = windowMs
+		lender.state.Seal(statement)
+		requireVerdict(t, pending, historyOpen, lender.readAfter(t, blockIntervalMs))
+		lender.state.AddBlocks(1)
+	}
+	require.Greater(t, lender.readAfter(t, 0).GetFinalHeight(), uint64(9))
+}
+
+// Expected to fail: a page fails if late evidence has contradicted a complete range of an earlier page, as it does after an unfreeze.
+func TestKnownIssueLateEvidenceLeavesEarlierHistoryPageComplete(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(3, liquidation)
+	omitted := ledger.Position{Height: 0}
+	seal := state.Seal(state.NewClaim(0, 2), omitted)
+	state.AdvanceClock(registrytest.WindowMs)
+	required := &verdict.Policy{Filter: seal.Claim.Filter, TargetHeight: 2}
+	firstPage, err := readOneEvent(t, state, required, verdict.HistoryCursor{})
+	require.NoError(t, err)
+	require.True(t, containsHeight(firstPage.CompleteRanges, omitted.Height))
+	require.Nil(t, state.SubmitEvidence(seal, omitted).Err)
+	current, _ := readHistory(t, state, required, registrytest.Borrower, 1)
+	require.Contains(t, current.positions, omitted)
+
+	lastPage, err := readOneEvent(t, state, required, *firstPage.Next)
+	require.NoError(t, err)
+	require.Nil(t, lastPage.Next)
+	require.Equal(t, []uint64{1, 2}, []uint64{firstPage.Events[0].Height, lastPage.Events[0].Height})
+	require.Nil(t, lastPage.TargetHeight, "the history as a whole must not be complete")
+}
