@@ -16,3 +16,7 @@ Only a running writer compares, and a reader in another process can take a secon
 **Cost.** Four registry reads a second for each index server, and at most as many header proofs; not measured. Suspended blocks refute no claim.
 
 **Failed attempts.** None.
+
+**Still open.** Watchers make no comparison of their own. So a forked directory stays in service, and can pass a false claim, while its writer is stopped,
+cannot reach the registry, or has only `--descriptor`. `TestKnownIssueForkedIndexStaysInServiceUntilItsWriterCompares` shows a reader's wrong count in the
+first two cases. They have no reproduction script, and a comparison in the watcher was not attempted.

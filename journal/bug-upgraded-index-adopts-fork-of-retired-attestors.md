@@ -14,3 +14,6 @@
 block hashes, so there is no shorter exact check. Other indexes open at once.
 
 **Failed attempts.** None.
+
+**Still open.** Such an index records only an epoch number, so it is adopted unchecked if other attestors reuse that epoch after a restore
+(`TestKnownIssueForkedIndexWithoutCheckpointIsAdoptedInReusedEpoch`). That case has no reproduction script, and no fix was attempted.
