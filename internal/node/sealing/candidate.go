@@ -24,6 +24,9 @@ type Candidate struct {
 	RequiredAttestorEpoch uint64
 	// Finish takes the outcome, once, on any goroutine. It does not block.
 	Finish func(Outcome)
+
+	// isExemptFromQuota means that this attempt holds an exemption of the Verifier's resendTracker.
+	isExemptFromQuota bool
 }
 
 // Outcome is a replica's answer to a candidate. It is zero if the candidate is not verified and only its members can

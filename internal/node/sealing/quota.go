@@ -25,11 +25,12 @@ type writeQuotas struct {
 	// bodies counts the large bodies of claims that fail in any way. The failure can be the registry's own, so this quota
 	// stops no small claim. seriesBodies is the same for all-wallet claims, so that no other claim can stop a keeper.
 	bodies, seriesBodies *admission.Quota
+	resends              *resendTracker
 }
 
 func newWriteQuotas() writeQuotas {
 	newQuota := func() *admission.Quota { return admission.NewQuota(refusedBytesPerSecond, refusedBytesBurst) }
-	return writeQuotas{refusals: newQuota(), bodies: newQuota(), seriesBodies: newQuota()}
+	return writeQuotas{refusals: newQuota(), bodies: newQuota(), seriesBodies: newQuota(), resends: newResendTracker()}
 }
 
 // findBodyQuota returns nil if the body of candidate is small.
@@ -55,19 +56,29 @@ func (q writeQuotas) checkClaim(ctx context.Context, candidate *Candidate) error
 // checkBody follows the verification of the members, which builds the body.
 func (q writeQuotas) checkBody(ctx context.Context, candidate *Candidate) error {
 	if quota := q.findBodyQuota(candidate); quota != nil && !quota.HasTokens(ctx) {
-		return errBodyQuota
+		if candidate.isExemptFromQuota = q.resends.acquireExemption(candidate.ID); !candidate.isExemptFromQuota {
+			return errBodyQuota
+		}
 	}
 	return nil
 }
 
 func (q writeQuotas) chargeOutcome(ctx context.Context, candidate *Candidate, outcome Outcome) {
+	if outcome.Err == nil && outcome.Sequence != 0 {
+		q.resends.refundCharges(candidate.ID)
+	} else if candidate.isExemptFromQuota && !outcome.WasProposed {
+		q.resends.releaseExemption(candidate.ID)
+	}
 	if outcome.Err == nil || !outcome.WasProposed {
 		return
 	}
-	if apierror.From(outcome.Err).Stored {
+	isStored := apierror.From(outcome.Err).Stored
+	if isStored {
 		q.refusals.ChargeTokens(ctx, bytesPerRefusal+len(candidate.Members.Body))
 	}
 	if quota := q.findBodyQuota(candidate); quota != nil {
-		quota.ChargeTokens(ctx, len(candidate.Members.Body))
+		if refund := quota.ChargeTokens(ctx, len(candidate.Members.Body)); !isStored {
+			q.resends.recordCharge(candidate.ID, refund)
+		}
 	}
 }

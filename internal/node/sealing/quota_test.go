@@ -32,7 +32,8 @@ func TestEveryUnsealedBodyIsChargedAndStopsOnlyLargeClaims(t *testing.T) {
 				for i := range refusedBytesBurst >> 20 {
 					require.NoError(t, quotas.checkBody(ctx, candidate))
 					failure := apierror.New(reasons[i%len(reasons)], "injected")
-					for _, outcome := range []Outcome{{Err: failure, WasProposed: true}, {Err: failure}, {Sequence: 1, WasProposed: true}} {
+					for j, outcome := range []Outcome{{Err: failure, WasProposed: true}, {Err: failure}, {Sequence: 1, WasProposed: true}} {
+						candidate.ID = common.Hash{byte(i), byte(j)}
 						quotas.chargeOutcome(ctx, candidate, outcome)
 					}
 				}

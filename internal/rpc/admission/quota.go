@@ -27,11 +27,14 @@ func (q *Quota) TakeToken(ctx context.Context) bool { return q.getBucket(ctx).Al
 // HasTokens reports whether the bucket is neither empty nor in debt.
 func (q *Quota) HasTokens(ctx context.Context) bool { return q.getBucket(ctx).Tokens() > 0 }
 
-// ChargeTokens takes tokenCount tokens, which may put the bucket in debt.
-func (q *Quota) ChargeTokens(ctx context.Context, tokenCount int) {
-	for bucket := q.getBucket(ctx); tokenCount > 0; tokenCount -= q.burst {
-		bucket.ReserveN(time.Now(), min(tokenCount, q.burst))
+// ChargeTokens takes tokenCount tokens, which may put the bucket in debt. refund returns them, up to the burst. It may be called
+// once, also after the request has ended.
+func (q *Quota) ChargeTokens(ctx context.Context, tokenCount int) (refund func()) {
+	bucket := q.getBucket(ctx)
+	for remaining := tokenCount; remaining > 0; remaining -= q.burst {
+		bucket.ReserveN(time.Now(), min(remaining, q.burst))
 	}
+	return func() { bucket.ReserveN(time.Now(), -tokenCount) }
 }
 
 func (q *Quota) getBucket(ctx context.Context) *rate.Limiter {
