@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -60,9 +61,17 @@ func (g *Genesis) AddUnfreeze(added Unfreeze) {
 	g.Unfreezes = append(slices.DeleteFunc(g.Unfreezes, func(earlier Unfreeze) bool { return earlier.Attestors.Epoch == added.Attestors.Epoch }), added)
 }
 
-// MergeRevocations adds what only other revokes, if that is a genesis of the same registry.
+// IsSameCluster reports whether other is a genesis of the same registry with no restore between the two. A restore keeps the
+// registry id, and is the only command that replaces both the first signers and every certificate authority.
+func (g *Genesis) IsSameCluster(other *Genesis) bool {
+	sharesAuthority := strings.Contains(g.CACertificate, other.CACertificate) || strings.Contains(other.CACertificate, g.CACertificate)
+	return other.RegistryID == g.RegistryID && (maps.Equal(other.Signers, g.Signers) || sharesAuthority)
+}
+
+// MergeRevocations adds what only other revokes, if that is a genesis of the same cluster. A restore discards every unfreeze
+// after its backup.
 func (g *Genesis) MergeRevocations(other *Genesis) {
-	if other.RegistryID != g.RegistryID {
+	if !g.IsSameCluster(other) {
 		return
 	}
 	for _, unfreeze := range other.Unfreezes {

@@ -35,6 +35,9 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 	if err != nil {
 		return err
 	}
+	for _, published := range copies {
+		reportDiscardedUnfreezes(command, merged, published)
+	}
 	cluster := connectionFlags{genesisPath: layout.GenesisPath(), registryURLs: f.registryURLs}
 	unfreezeEpoch, successions, err := cluster.fetchRevocations(command.Context())
 	if err != nil {
@@ -47,6 +50,17 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 		return fmt.Errorf("%s lacks the removal of signer %s: set --genesis to the file that bcr cluster remove updated, or repeat that command", layout.GenesisPath(), signer)
 	}
 	return nil
+}
+
+// reportDiscardedUnfreezes names each unfreeze of published that merged lacks because of a restore.
+func reportDiscardedUnfreezes(command *cobra.Command, merged, published *genesis.Genesis) {
+	for _, unfreeze := range published.Unfreezes {
+		if published.RegistryID == merged.RegistryID && !merged.HasUnfreeze(unfreeze.Attestors.Epoch) {
+			fmt.Fprintf(command.ErrOrStderr(), "--genesis has other signers and another authority than --dir, as after a restore. "+
+				"Its unfreeze to attestor epoch %d with last good height %d was not copied. If it is still needed, restore with --freeze and repeat it.\n",
+				unfreeze.Attestors.Epoch, unfreeze.LastGoodHeight)
+		}
+	}
 }
 
 func (f *connectionFlags) fetchRevocations(ctx context.Context) (unfreezeEpoch uint64, successions []certificate.Succession, _ error) {
