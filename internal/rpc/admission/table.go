@@ -141,7 +141,7 @@ var table = []*limits{claims, {
 	name: "downloads", capacityBytes: 128 * mib, overheadBytes: 4 * mib, maxRequestBytes: kib,
 	procedures: []string{api.IndexServiceDownloadSegmentProcedure},
 }, {
-	name: "scrapes", capacityBytes: 50 * mib, overheadBytes: mib, workers: controlWorkers, startsOnWorker: true, // The overhead is mostly a gzip compressor.
+	name: "scrapes", capacityBytes: 50 * mib, overheadBytes: mib, workers: controlWorkers, // The overhead is mostly a gzip compressor.
 	procedures: []string{MetricsPath},
 }, {
 	name: "introspection", capacityBytes: 128 * mib, overheadBytes: ReceiveBufferBytes, maxRequestBytes: 64 * kib, isBidirectional: true,

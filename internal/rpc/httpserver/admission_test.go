@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -208,5 +209,27 @@ func TestConcurrentReadinessProbesShareOneCheck(t *testing.T) {
 		startRequests(func() { serveRequest(mux, httptest.NewRequest(http.MethodGet, "/readyz", nil)) })
 		time.Sleep(2 * time.Second)
 		require.EqualValues(t, 1, checkCount.Load())
+	})
+}
+
+func TestConcurrentScrapesShareOneReadinessCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mux := httpserver.NewMux(prometheus.NewRegistry(), func() error {
+			time.Sleep(time.Second)
+			return nil
+		})
+		startTime := time.Now()
+		var scrapes sync.WaitGroup
+		bodies := make([]string, 3)
+		for i := range bodies {
+			scrapes.Go(func() {
+				bodies[i] = serveRequest(mux, httptest.NewRequest(http.MethodGet, "/metrics", nil)).Body.String()
+			})
+		}
+		scrapes.Wait()
+		require.Equal(t, time.Second, time.Since(startTime))
+		for _, body := range bodies {
+			require.Contains(t, body, "\nbcr_ready 1\n")
+		}
 	})
 }
