@@ -22,6 +22,8 @@ type startup struct {
 	// isCatchingUp is true during the first read and the repair of bodies.
 	isCatchingUp, isCopyingBodies bool
 	isRecovered                   bool
+	// copyErr is the failure of the latest attempt to catch up, if that reached the repair of bodies.
+	copyErr error
 	// needsRejoinEntry is true from a recovery without a fence until the replica has applied its Rejoin entry.
 	needsRejoinEntry bool
 	retryAt          time.Duration
@@ -115,6 +117,9 @@ func (s *startup) catchUp() {
 	}
 	node := s.core.node
 	finish := func(err error) {
+		if s.copyErr = nil; s.isCopyingBodies {
+			s.copyErr = err
+		}
 		s.isCatchingUp, s.isCopyingBodies = false, false
 		if err != nil {
 			s.core.config.Logger.Warn("the replica has not caught up yet", "error", err)
@@ -165,6 +170,8 @@ func (s *startup) describeStartupStep() string {
 		return "copying a snapshot from the leader"
 	case s.core.node == nil:
 		return "writing its log"
+	case s.copyErr != nil:
+		return "copying missing bodies: " + s.copyErr.Error()
 	case s.isCopyingBodies:
 		return "copying missing bodies"
 	default:

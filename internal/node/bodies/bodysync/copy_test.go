@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
@@ -63,7 +64,8 @@ func TestScrubContinuesAfterALostBody(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestCopyMissingFinishesOnALinkSlowerThanTheFetchTimeout(t *testing.T) {
+// newSlowLinkCluster returns a cluster in which replica 1 needs three times its FetchTimeout to fetch the only body.
+func newSlowLinkCluster(t *testing.T) *testCluster {
 	const transferTime = 150 * time.Millisecond
 	cluster := newCluster(t)
 	cluster.sealClaim(2)
@@ -74,6 +76,36 @@ func TestCopyMissingFinishesOnALinkSlowerThanTheFetchTimeout(t *testing.T) {
 		}
 		return cluster.replicas[2].handleGet(ctx, peerID, request)
 	})
+	return cluster
+}
+
+func TestCopyMissingFinishesOnALinkSlowerThanTheFetchTimeout(t *testing.T) {
+	cluster := newSlowLinkCluster(t)
 	cluster.waitForCopyResult(nil)
 	require.True(t, cluster.hasEveryBody(1))
+}
+
+func TestRepeatedReadSucceedsOnALinkSlowerThanTheFetchTimeout(t *testing.T) {
+	cluster := newSlowLinkCluster(t)
+	require.Eventually(t, func() bool {
+		_, err := cluster.replicas[1].GetBody(t.Context(), cluster.state.listSealed()[0])
+		return err == nil
+	}, 30*time.Second, time.Millisecond)
+}
+
+func TestScrubRepairsOnALinkSlowerThanTheFetchTimeout(t *testing.T) {
+	cluster := newSlowLinkCluster(t)
+	cluster.replicas[1].fetchedSequence.Store(1)
+	require.Eventually(t, func() bool {
+		return cluster.replicas[1].scrubBodies(t.Context()) == nil && cluster.hasEveryBody(1)
+	}, 30*time.Second, time.Millisecond)
+}
+
+func TestCopyFailureNamesTheDisconnectedReplica(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.sealClaim(3)
+	require.NoError(t, cluster.replicas[3].config.Transport.Close())
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		assert.ErrorContains(attempt, cluster.replicas[1].CopyMissing(t.Context()), "replicas [3] are unreachable")
+	}, 30*time.Second, time.Millisecond)
 }

@@ -26,3 +26,26 @@ func TestNearlyFullReplicaStoresNoBodyUntilItHasSpace(t *testing.T) {
 	require.NoError(t, nearlyFull.copyOverdueBodies(t.Context()))
 	require.True(t, cluster.hasEveryBody(3))
 }
+
+func refuseDiskSpace() error { return apierror.New(apierror.StorageFailure, "the disk is nearly full") }
+
+func TestNearlyFullReplicaBecomesReadyWithoutBodiesButIsNotComplete(t *testing.T) {
+	cluster := newCluster(t)
+	nearlyFull := cluster.replicas[1]
+	nearlyFull.config.CheckDiskSpace = refuseDiskSpace
+	reference, _ := cluster.sealClaim(2)
+	cluster.waitForCopyResult(nil)
+	require.False(t, nearlyFull.hasBody(reference))
+	require.True(t, cluster.hasEveryBody(3))
+	_, err := nearlyFull.handleComplete(t.Context(), 2, make([]byte, 8))
+	require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(err))
+	require.EqualValues(t, 1, nearlyFull.GetMissingCount())
+}
+
+func TestNearlyFullReplicaStaysUnreadyWhileOnlyAMinorityHasABody(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.replicas[1].config.CheckDiskSpace, cluster.replicas[3].config.CheckDiskSpace = refuseDiskSpace, refuseDiskSpace
+	cluster.replicas[1].config.FetchTimeout = 4 * completeRetryDelay
+	cluster.sealClaim(2)
+	require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(cluster.replicas[1].CopyMissing(t.Context())))
+}

@@ -19,6 +19,9 @@ import (
 
 const (
 	defaultFetchTimeout = 10 * time.Second
+	// maxRepairTimeoutDoublings is below maxTimeoutDoublings, whose fetches share the link with each other.
+	maxRepairTimeoutDoublings = 5
+	maxTimedOutRepairs        = 1 << 14
 	// repairWriteTimeout bounds how long a stalled local disk delays a read that a peer has answered.
 	repairWriteTimeout = 250 * time.Millisecond
 	// The scrub shares the disk with the Raft log, so a body counts as one read for each scrubReadBytes or part of it.
@@ -54,7 +57,7 @@ func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]by
 		s.corruptBodies.Inc()
 		s.config.Logger.Warn("repairing a corrupt body", "claim_id", reference.ClaimID, "error", err)
 	}
-	if body, err = s.fetchBody(ctx, reference, s.config.FetchTimeout); err != nil {
+	if body, err = s.fetchForRepair(ctx, reference); err != nil {
 		return nil, err
 	}
 	if s.config.CheckDiskSpace() != nil {
@@ -68,11 +71,24 @@ func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]by
 	return body, nil
 }
 
+// fetchForRepair is fetchBody with a timeout that doubles after each timeout for the same body, for a slow link.
+func (s *Syncer) fetchForRepair(ctx context.Context, reference Reference) ([]byte, error) {
+	timeoutCount, _ := s.repairTimeoutCounts.Get(reference.ClaimID)
+	body, err := s.fetchBody(ctx, reference, s.config.FetchTimeout<<timeoutCount)
+	if err == nil {
+		s.repairTimeoutCounts.Remove(reference.ClaimID)
+	} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		s.repairTimeoutCounts.Add(reference.ClaimID, min(timeoutCount+1, maxRepairTimeoutDoublings))
+	}
+	return body, err
+}
+
 // fetchBody asks the peers one at a time until one returns a body that matches the members root.
 func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout time.Duration) ([]byte, error) {
 	peers := s.config.Transport.ListPeers()
 	lackingCount := 1
 	var failure error
+	var disconnectedIDs []uint64
 	remaining := slices.Clone(peers)
 	rand.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
 	for len(remaining) > 0 {
@@ -88,16 +104,19 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout tim
 			lackingCount++
 		case ctx.Err() != nil || s.config.Transport.IsConnected(peerID, lanes.Body):
 			failure = err
+		default:
+			disconnectedIDs = append(disconnectedIDs, peerID)
 		}
 	}
+	slices.Sort(disconnectedIDs)
 	switch replicaCount := len(peers) + 1; {
 	case failure != nil:
 	case lackingCount == replicaCount:
 		failure = errNoCopy
 	case lackingCount > replicaCount/2:
-		failure = errNoReachableCopy
+		failure = fmt.Errorf("%w, and replicas %v are unreachable", errNoReachableCopy, disconnectedIDs)
 	default:
-		failure = fmt.Errorf("only %d of %d replicas are reachable", lackingCount, replicaCount)
+		failure = fmt.Errorf("only %d of %d replicas are reachable, and replicas %v are not", lackingCount, replicaCount, disconnectedIDs)
 	}
 	return nil, fmt.Errorf("fetch the body of claim %s: %w", reference.ClaimID, failure)
 }
