@@ -17,3 +17,7 @@ else. Words in parentheses count like the others, and a merged cell above the he
 time was not measured.
 
 **Failed attempts.** None.
+
+The retest found a regression of the first fix (`book-with-qualified-header-selects-token-column`): `Borrower address (mainnet)` was no header, so a token's column was
+selected if that one was blank. Such a header is a candidate again, but never a preferred one. A plain `Address` beside `Borrower ID`, and a title that is only a role,
+need `--column` too. `TestAmbiguousOrMalformedBookIsAnError` has these cases.

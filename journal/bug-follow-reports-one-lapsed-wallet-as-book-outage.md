@@ -15,3 +15,5 @@ change on for its wallets.
 **Cost.** One additive field. Without a series, stopped watchers give a row for each wallet.
 
 **Failed attempts.** None.
+
+The retest found that a change of only `needs_wallet_claim` was never sent (`retired-series-never-ends-outage`). The cursor includes that field.

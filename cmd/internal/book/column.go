@@ -24,6 +24,7 @@ var (
 	addressHeaderPattern = compileHeaderPattern(addressWords)
 	// otherRoleHeaderPattern matches "Guarantor" and "Wallet (co-signer)", but not "Guaranteed party".
 	otherRoleHeaderPattern = compileHeaderPattern(`(guarantor|` + otherRoleWords + `)['’]?s?`)
+	annotationPattern      = regexp.MustCompile(`\(.*\)`)
 	borrowerWordPattern    = regexp.MustCompile(`(?i)borrower`)
 	walletWordPattern      = regexp.MustCompile(`(?i)wallet`)
 	// preferredHeaderPattern selects one of several columns whose headers match addressHeaderPattern.
@@ -42,6 +43,11 @@ var (
 func compileHeaderPattern(requiredWords string) *regexp.Regexp {
 	const separator = `[\pZ\s_():*-]*`
 	return regexp.MustCompile(fmt.Sprintf(`(?i)^((%[1]s)%[3]s)*(%[2]s)(%[3]s(%[1]s))*%[3]s$`, qualifierWords+"|"+addressWords, requiredWords, separator))
+}
+
+// namesAddress also accepts a header with any text in parentheses, which may or may not be that of the borrower's wallet.
+func namesAddress(header string) bool {
+	return addressHeaderPattern.MatchString(header) || addressHeaderPattern.MatchString(annotationPattern.ReplaceAllString(header, ""))
 }
 
 // mentionsWallet also accepts an address within other text.
@@ -142,7 +148,8 @@ func (l *layout) chooseWalletColumn(rows []row) error {
 			preferred = append(preferred, column)
 		case isNamed:
 			named = append(named, column)
-		case hasWallet[column], walletWordPattern.MatchString(header), !hasText[column] && blankHeaderPattern.MatchString(header),
+		case hasWallet[column], walletWordPattern.MatchString(header), namesAddress(header),
+			!hasText[column] && (blankHeaderPattern.MatchString(header) || borrowerWordPattern.MatchString(header)),
 			l.firstRow == 0 && !hasText[column] && column > 0 && hasText[column-1] && slices.Contains(hasText[column:], true):
 			unnamed = append(unnamed, column)
 		}
@@ -160,12 +167,12 @@ func (l *layout) chooseWalletColumn(rows []row) error {
 }
 
 // listIgnoredColumns returns the columns whose addresses are not the borrower's according to the header: either theirs
-// names another role, or that of walletColumn names the borrower and theirs names neither a borrower nor a wallet.
+// names another role, or that of walletColumn names the borrower and theirs names no borrower, wallet or plain address.
 func (l *layout) listIgnoredColumns() (columns []int) {
 	namesBorrower := borrowerWordPattern.MatchString(l.header.getCell(l.walletColumn))
 	for column := range l.header.cells {
 		header := l.header.getCell(column)
-		if otherRoleHeaderPattern.MatchString(header) || namesBorrower && header != "" && !preferredHeaderPattern.MatchString(header) {
+		if otherRoleHeaderPattern.MatchString(header) || namesBorrower && header != "" && !preferredHeaderPattern.MatchString(header) && !addressHeaderPattern.MatchString(header) {
 			columns = append(columns, column)
 		}
 	}
@@ -173,14 +180,14 @@ func (l *layout) listIgnoredColumns() (columns []int) {
 }
 
 // checkRole returns an error if the header, or a merged cell above it, assigns walletColumn to another role.
-// A merged cell is saved in its first column. A row with text in column 1 alone is a title.
+// A merged cell is saved in its first column. A row with text in column 1 alone is a title, unless that text is only a role.
 func (l *layout) checkRole(headerRows []row) error {
 	for _, r := range headerRows {
 		column := l.walletColumn
 		for column > 0 && r.getCell(column) == "" {
 			column--
 		}
-		isTitle := r.line != l.header.line && column == 0 && r.countCells(isFilled) == 1
+		isTitle := r.line != l.header.line && column == 0 && r.countCells(isFilled) == 1 && !otherRoleHeaderPattern.MatchString(r.getCell(0))
 		if !isTitle && otherRolePattern.MatchString(r.getCell(column)) {
 			return fmt.Errorf("column %d (%.40q) names a role other than the borrower; choose a column with --column", l.walletColumn+1, r.getCell(column))
 		}
@@ -219,7 +226,7 @@ func findHeader(rows []row) int {
 	headerIndex, maxWidth := -1, 0
 	for i, r := range rows[:countPreambleRows(rows)] {
 		width := r.countCells(isFilled)
-		isNamed := r.countCells(addressHeaderPattern.MatchString) > 0
+		isNamed := r.countCells(namesAddress) > 0
 		// In a file of one column, a title such as "Wallets" can be directly above the header.
 		followsTitle := isNamed && maxWidth == 1 && headerIndex == i-1
 		if followsTitle || (width > maxWidth && (isNamed || (width > 1 && i+1 < len(rows) && hasLabels(r, rows[i+1])))) {

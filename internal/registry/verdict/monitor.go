@@ -342,6 +342,9 @@ func (m *Monitor) searchClaims(run *evaluation, w *monitoredWallet, cohorts map[
 // recordVerdict adds wallet to the changes, unless the subscriber has its verdict. proven may be nil.
 func (m *Monitor) recordVerdict(wallet *monitoredWallet, decided outcome, proven *registry.ProvenEvent) {
 	cursor := uint64(decided.reason) + cleanCursor
+	if decided.needsWalletClaim {
+		cursor |= 1 << 16 // No reason has this bit.
+	}
 	if proven != nil {
 		// The cursor fits a signed 64-bit column, and differs from that of every other reason.
 		cursor = xxhash.Sum64(proven.Event.AppendPacked(nil))>>1 | 1<<62
@@ -349,8 +352,7 @@ func (m *Monitor) recordVerdict(wallet *monitoredWallet, decided outcome, proven
 	if wallet.cursor == cursor {
 		return
 	}
-	if count := len(m.changes); count == 0 || m.changes[count-1].GetCursor() != cursor || proven != nil ||
-		m.changes[count-1].GetNeedsWalletClaim() != decided.needsWalletClaim {
+	if count := len(m.changes); count == 0 || m.changes[count-1].GetCursor() != cursor || proven != nil {
 		m.changes = append(m.changes, &bcrv1.VerdictChange{
 			Cursor: cursor, Kind: decided.kind, Reason: decided.reason, Remedy: decided.remedy, NeedsWalletClaim: decided.needsWalletClaim,
 		})

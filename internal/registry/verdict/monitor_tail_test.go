@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -38,6 +39,9 @@ func TestTailNeedsAWalletClaimUnlessTheSeriesClaimEveryTermOfIt(t *testing.T) {
 		lender := newSubscriber(t, required, []common.Address{registrytest.Borrower})
 		requireVerdict(t, unknown, tailUnclaimed, lender.checkAllVerdicts(t, state.View(), time.Now())[0])
 		require.Equal(t, test.expected, lender.latest[hexfield.FormatAddress(registrytest.Borrower)].GetNeedsWalletClaim(), name)
+		state.MustApply(registry.EncodeRetireSeries(registrytest.SeriesName))
+		lender.checkAllVerdicts(t, state.View(), time.Now())
+		require.True(t, lender.latest[hexfield.FormatAddress(registrytest.Borrower)].GetNeedsWalletClaim(), name)
 	}
 }
 
