@@ -3405,6 +3405,9 @@ type GetGapsRequest struct {
 	Account string `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
 	// If set, only the claims on the wallet count, and no series.
 	IgnoresSeries bool `protobuf:"varint,5,opt,name=ignores_series,json=ignoresSeries,proto3" json:"ignores_series,omitempty"`
+	// The lender's max_age, or 0. An open claim of account or of a series that becomes final too late for it does not count, if
+	// policy.min_window_ms is below both its window and this age. It applies only with account.
+	MaxAgeMs      uint64 `protobuf:"varint,6,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3472,6 +3475,13 @@ func (x *GetGapsRequest) GetIgnoresSeries() bool {
 		return x.IgnoresSeries
 	}
 	return false
+}
+
+func (x *GetGapsRequest) GetMaxAgeMs() uint64 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
 }
 
 type GetGapsResponse struct {
@@ -3977,9 +3987,11 @@ type StreamVerdictsResponse struct {
 	// unfreeze revokes it or a restore loses it.
 	Changes []*VerdictChange `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The number of wallets that have yet to be evaluated. If it is 0, every verdict is current at commit_index.
-	PendingCount  uint32 `protobuf:"varint,4,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PendingCount uint32 `protobuf:"varint,4,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	// This stream has evaluated every wallet at least once, and no pending wallet's verdict is clean.
+	CleanVerdictsCurrent bool `protobuf:"varint,5,opt,name=clean_verdicts_current,json=cleanVerdictsCurrent,proto3" json:"clean_verdicts_current,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StreamVerdictsResponse) Reset() {
@@ -4038,6 +4050,13 @@ func (x *StreamVerdictsResponse) GetPendingCount() uint32 {
 		return x.PendingCount
 	}
 	return 0
+}
+
+func (x *StreamVerdictsResponse) GetCleanVerdictsCurrent() bool {
+	if x != nil {
+		return x.CleanVerdictsCurrent
+	}
+	return false
 }
 
 type GetReplicaStatusRequest struct {
@@ -4833,13 +4852,15 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\vclaim_count\x18\x03 \x01(\x04R\n" +
 	"claimCount\x12\x1f\n" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
-	"nextOffset\"\xc8\x01\n" +
+	"nextOffset\"\xe6\x01\n" +
 	"\x0eGetGapsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
 	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
 	"\aaccount\x18\x04 \x01(\tR\aaccount\x12%\n" +
-	"\x0eignores_series\x18\x05 \x01(\bR\rignoresSeries\"\x9e\x01\n" +
+	"\x0eignores_series\x18\x05 \x01(\bR\rignoresSeries\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\x06 \x01(\x04R\bmaxAgeMs\"\x9e\x01\n" +
 	"\x0fGetGapsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\x12;\n" +
@@ -4878,12 +4899,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x06remedy\x18\x05 \x01(\tR\x06remedy\x12#\n" +
 	"\x05event\x18\x06 \x01(\v2\r.bcr.v1.EventR\x05event\x12$\n" +
 	"\x0eevent_claim_id\x18\a \x01(\tR\feventClaimId\x12,\n" +
-	"\x12needs_wallet_claim\x18\b \x01(\bR\x10needsWalletClaim\"\xb8\x01\n" +
+	"\x12needs_wallet_claim\x18\b \x01(\bR\x10needsWalletClaim\"\xee\x01\n" +
 	"\x16StreamVerdictsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12/\n" +
 	"\achanges\x18\x03 \x03(\v2\x15.bcr.v1.VerdictChangeR\achanges\x12#\n" +
-	"\rpending_count\x18\x04 \x01(\rR\fpendingCount\"\x19\n" +
+	"\rpending_count\x18\x04 \x01(\rR\fpendingCount\x124\n" +
+	"\x16clean_verdicts_current\x18\x05 \x01(\bR\x14cleanVerdictsCurrent\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"\xef\x03\n" +
 	"\x18GetReplicaStatusResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
