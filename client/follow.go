@@ -110,6 +110,12 @@ func isProgress(response any) bool {
 	return verdicts.GetPendingCount() == 0 || len(verdicts.GetChanges()) > 0
 }
 
+// confirmsCleanVerdicts reports whether every clean verdict is current after response. A third party's claims can keep other
+// wallets pending indefinitely.
+func confirmsCleanVerdicts(response *bcrv1.StreamVerdictsResponse) bool {
+	return response.GetPendingCount() == 0 || response.GetCleanVerdictsCurrent()
+}
+
 // readStream passes one stream's responses to yield until it returns false, and otherwise returns why the
 // stream ended. Time spent in yield does not count toward idleTimeout.
 func readStream[Request, Response any](ctx context.Context, open openStreamFunc[Request, Response], request *Request, idleTimeout time.Duration, yield func(*Response) bool) error {

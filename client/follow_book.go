@@ -100,7 +100,7 @@ func (f *outageFilter) handleResponse(response *bcrv1.StreamVerdictsResponse) er
 	})
 	report := &bcrv1.StreamVerdictsResponse{
 		CommitIndex: response.GetCommitIndex(), RegistryEpoch: response.GetRegistryEpoch(), PendingCount: response.GetPendingCount(),
-		Changes: []*bcrv1.VerdictChange{change},
+		CleanVerdictsCurrent: response.GetCleanVerdictsCurrent(), Changes: []*bcrv1.VerdictChange{change},
 	}
 	if err := f.outage.handle(response); err != nil {
 		return err
@@ -109,7 +109,7 @@ func (f *outageFilter) handleResponse(response *bcrv1.StreamVerdictsResponse) er
 	case !f.isAffected && isOutage(change):
 		f.isAffected = true
 		return f.outage.addStreams(1, report)
-	case f.isAffected && report.GetPendingCount() == 0 && !slices.Contains(f.states, walletInOutage):
+	case f.isAffected && confirmsCleanVerdicts(response) && !slices.Contains(f.states, walletInOutage):
 		f.isAffected, report.Changes[0] = false, &bcrv1.VerdictChange{Kind: bcrv1.VerdictKind_VERDICT_KIND_CLEAN}
 		return f.outage.addStreams(-1, report)
 	default:

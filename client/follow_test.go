@@ -121,3 +121,22 @@ func TestOutdatedClaimOfOneWalletIsNoOutage(t *testing.T) {
 		require.EqualError(t, err, fmt.Sprint(expected))
 	}
 }
+
+func TestOutageEndsWhileOnlyWalletsThatAreNotCleanArePending(t *testing.T) {
+	t.Parallel()
+	errOutageEnded, errReconnected := errors.New("the outage ended"), errors.New("received a second response")
+	for isCurrent, expected := range map[bool]error{true: errOutageEnded, false: errReconnected} {
+		urls := startOneResponseReplica(t, &bcrv1.StreamVerdictsResponse{PendingCount: 1, CleanVerdictsCurrent: isCurrent})
+		registry, responseCount := newClient(t, client.Config{ReplicaURLs: urls, RetryTimeout: time.Minute}), 0
+		err := registry.FollowBook(t.Context(), &bcrv1.StreamVerdictsRequest{Wallets: followedWallets}, true, func(response *bcrv1.StreamVerdictsResponse) error {
+			if len(response.GetChanges()) > 0 {
+				return errOutageEnded
+			}
+			if responseCount++; responseCount > 1 {
+				return errReconnected
+			}
+			return nil
+		})
+		require.ErrorIs(t, err, expected)
+	}
+}

@@ -58,7 +58,7 @@ func avoidUnconfirmed(replicaCount int, handle func(*bcrv1.StreamVerdictsRespons
 			return errSwitchReplica
 		}
 		isReported = hasUnconfirmed || isReported && !hasConfirmed
-		if err := handle(response); err != nil || response.GetPendingCount() > 0 {
+		if err := handle(response); err != nil || !confirmsCleanVerdicts(response) {
 			return err
 		}
 		if !isReported {

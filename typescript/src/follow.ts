@@ -62,7 +62,7 @@ export async function followVerdicts(
       options.onRetry?.(failure);
     };
     const responses = servers.followStream(openStream, { signal: stream.signal, onRetry }, isProgress);
-    for await (const { changes, pendingCount } of avoidUnconfirmed(responses, servers.serverCount)) {
+    for await (const { changes, pendingCount, cleanVerdictsCurrent } of avoidUnconfirmed(responses, servers.serverCount)) {
       for (const received of changes) {
         const change = (await outage?.filterChange(stream, withheld, received)) ?? received;
         if (change.wallets.length === 0) continue;
@@ -71,7 +71,7 @@ export async function followVerdicts(
         await options.onChange(change);
         for (const wallet of change.wallets) cursors.set(wallet, change.cursor);
       }
-      if (pendingCount === 0 && withheld.size === 0) await outage?.removeStream(stream);
+      if ((pendingCount === 0 || cleanVerdictsCurrent) && withheld.size === 0) await outage?.removeStream(stream);
       if (pendingCount === 0 && outdatedStreams.delete(stream) && outdatedStreams.size === 0) options.onCurrent?.();
     }
   }
@@ -112,7 +112,7 @@ async function* avoidUnconfirmed(
     } else {
       isReported = hasUnconfirmed || (isReported && !response.changes.some(({ kind }) => kind === VerdictKind.CLEAN));
       yield response;
-      if (response.pendingCount > 0) continue;
+      if (response.pendingCount > 0 && !response.cleanVerdictsCurrent) continue;
       if (!isReported) skippedCount = 0;
       if (!isReported || replicaCount === 1 || performance.now() - switchTime < unconfirmedStreamLifetimeMs) continue;
     }

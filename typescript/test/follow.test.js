@@ -68,6 +68,20 @@ test("the outdated claim of one wallet is no outage", async () => {
   assert.deepEqual(await listReports(cursors, clean), ["wallet CLEAN"]);
 });
 
+test("an outage ends while only wallets that are not clean are pending", async () => {
+  for (const cleanVerdictsCurrent of [false, true]) {
+    const cursors = new Map([[wallets[0], clean.cursor]]);
+    await listReports(cursors, unclaimed);
+    const following = new AbortController();
+    const kinds = [];
+    await followWallets(
+      { fetch: async () => createStream({ changes: [clean], pendingCount: 1, cleanVerdictsCurrent }) },
+      { cursors, signal: following.signal, onOutage: ({ kind }) => kinds.push(kind), onRetry: () => following.abort() },
+    );
+    assert.deepEqual(kinds, cleanVerdictsCurrent ? [VerdictKind.CLEAN] : []);
+  }
+});
+
 test("followVerdicts fails if no stream becomes current", async () => {
   const fetch = async () => createStream({ pendingCount: 1 });
   const following = followWallets({ fetch, retryTimeoutMs: 500 }, { signal: AbortSignal.timeout(60_000) });

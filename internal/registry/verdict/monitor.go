@@ -50,6 +50,8 @@ type monitoredWallet struct {
 	slots    registry.WalletSlots
 	isQueued [queueCount]bool
 	hasEvent bool
+	// isEvaluated reports that this Monitor has recorded a verdict of the wallet.
+	isEvaluated bool
 	// isLowerBound reports that the wallet may have more coverage than its cohort.
 	isLowerBound bool
 	// cursor identifies the verdict that the subscriber has.
@@ -139,7 +141,20 @@ func (m *Monitor) Update(ctx context.Context, view *registry.View, required *Pol
 	m.withdrawOutdatedVerdicts()
 	response := &bcrv1.StreamVerdictsResponse{CommitIndex: uint64(view.CommitIndex()), RegistryEpoch: view.Epoch(), PendingCount: uint32(m.pendingCount)}
 	response.Changes, m.changes = m.changes, nil
+	response.CleanVerdictsCurrent = m.areCleanVerdictsCurrent()
 	return response, nil
+}
+
+// areCleanVerdictsCurrent reports whether this Monitor has recorded a verdict other than clean for every pending wallet.
+func (m *Monitor) areCleanVerdictsCurrent() bool {
+	for _, queue := range m.queues {
+		for _, index := range queue {
+			if wallet := &m.wallets[index]; !wallet.isEvaluated || wallet.cursor == cleanCursor {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (w *monitoredWallet) isPending() bool { return w.isQueued != [queueCount]bool{} }
@@ -349,7 +364,7 @@ func (m *Monitor) recordVerdict(wallet *monitoredWallet, decided outcome, proven
 		// The cursor fits a signed 64-bit column, and differs from that of every other reason.
 		cursor = xxhash.Sum64(proven.Event.AppendPacked(nil))>>1 | 1<<62
 	}
-	if wallet.cursor == cursor {
+	if wallet.isEvaluated = true; wallet.cursor == cursor {
 		return
 	}
 	if count := len(m.changes); count == 0 || m.changes[count-1].GetCursor() != cursor || proven != nil {

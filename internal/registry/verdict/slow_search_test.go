@@ -25,6 +25,8 @@ type slowWallet struct {
 	state   *registrytest.Registry
 	ownSeal *registry.Seal
 	now     time.Time
+	// lastResponse is that of the latest updateSlowly.
+	lastResponse *bcrv1.StreamVerdictsResponse
 }
 
 var unrelatedTerm = claim.Term{Contract: common.Address{9}, Topic0: common.Hash{9}, Slot: claim.Topic1}
@@ -59,6 +61,7 @@ func (w *slowWallet) updateSlowly(onYield func()) *bcrv1.VerdictChange {
 	response, err := w.monitor.Update(ctx, view, &w.policy, w.now)
 	require.NoError(w.t, err)
 	w.applyChanges(w.t, response)
+	w.lastResponse = response
 	return w.latest[hexfield.FormatAddress(registrytest.Borrower)]
 }
 
@@ -159,4 +162,18 @@ func TestSlowSearchReportsAnEventThatAwaitsItsRead(t *testing.T) {
 	wallet.receiveResponse(t, wallet.state.View(), wallet.now)
 	require.True(t, wallet.latest[borrower] == previous || wallet.latest[borrower].GetKind() == eventsFound)
 	requireVerdict(t, eventsFound, eventProven, wallet.checkAllVerdicts(t, wallet.state.View(), wallet.now)[0])
+}
+
+func TestCleanVerdictsAreCurrentUnlessACleanOrUnevaluatedWalletIsPending(t *testing.T) {
+	for requiredLag, kind := range map[time.Duration]bcrv1.VerdictKind{0: clean, maxLag: unknown} {
+		wallet := newSlowWallet(t)
+		wallet.policy.MaxLag = requiredLag
+		require.Nil(t, wallet.updateSlowly(func() {}))
+		require.False(t, wallet.lastResponse.GetCleanVerdictsCurrent())
+		wallet.checkAllVerdicts(t, wallet.state.View(), wallet.now)
+		wallet.refuteUnrelatedClaim()
+		require.Equal(t, kind, wallet.updateSlowly(func() {}).GetKind())
+		require.EqualValues(t, 1, wallet.lastResponse.GetPendingCount())
+		require.Equal(t, kind != clean, wallet.lastResponse.GetCleanVerdictsCurrent())
+	}
 }
