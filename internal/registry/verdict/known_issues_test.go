@@ -14,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // Expected to fail: a wallet below 2^96 can get a decided verdict for a term in a data word, by a series or by its own claim.
@@ -177,4 +178,20 @@ func TestKnownIssueLateEvidenceLeavesEarlierHistoryPageComplete(t *testing.T) {
 	require.Nil(t, lastPage.Next)
 	require.Equal(t, []uint64{1, 2}, []uint64{firstPage.Events[0].Height, lastPage.Events[0].Height})
 	require.Nil(t, lastPage.TargetHeight, "the history as a whole must not be complete")
+}
+
+// Expected to fail: single reads give one verdict while no claim changes and the challenge clock keeps pace with the lender's.
+func TestKnownIssueVerdictAlternatesNearClaimDeadline(t *testing.T) {
+	const stepMs = 500
+	lender := newAgingLender(t)
+	lender.sealClaim(0, 9, agingMaxAgeMs+stepMs)
+	for step, expected := range []bcrv1.VerdictKind{unknown, pending, unknown, pending} {
+		required, err := verdict.PolicyFromProto(&bcrv1.Policy{
+			Filter: lender.policy.Filter.ToProto(), AllowNonstandard: true, MaxAgeMs: agingMaxAgeMs, MaxLagOff: true,
+			NowTimestamp: lender.state.Chain.Header(9).Timestamp + uint64(step)*stepMs/1000,
+		}, lender.state.Chain.Source, lender.now.Add(time.Duration(step)*stepMs*time.Millisecond))
+		require.NoError(t, err)
+		require.Equal(t, expected, readLinearizably(t, lender.evaluator, lender.state, required, registrytest.Borrower).GetKind(), step)
+		lender.state.AdvanceClock(stepMs)
+	}
 }
