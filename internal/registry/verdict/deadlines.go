@@ -88,3 +88,54 @@ func (c *deadlineCheck) mayChangeWith(progress *sharedProgress) bool {
 	return c.hasUnstartedWindow || progress.lostHeight < endHeight ||
 		slices.ContainsFunc(progress.gains[registry.StageOpen], isAfterEnd) || slices.ContainsFunc(progress.gains[registry.StageFinal], isAfterEnd)
 }
+
+// removeLateSpans removes the open claims that become final too late for GapsMaxAgeMs. The last openCount of walletSpans are the
+// account's open claims, each of which stays if a new claim with the policy's window would be final no sooner.
+func (e *evaluation) removeLateSpans(openCount int) error {
+	selected := e.policy.getSelection(finalLayer)
+	selected.maxAgeMs = e.policy.GapsMaxAgeMs
+	if err := e.removeLateSeriesSpans(selected); err != nil || openCount == 0 {
+		return err
+	}
+	covered, err := e.findLongestPath(e.policy.getEmptyPath(), selected)
+	if err != nil {
+		return err
+	}
+	for index := len(e.walletSpans) - 1; openCount > 0; index, openCount = index-1, openCount-1 {
+		open := &e.walletSpans[index]
+		if open.MaxWindowMs <= selected.minWindowMs || e.hasActiveSeries(max(covered.nextHeight, open.ThroughHeight+1), selected) {
+			continue
+		}
+		deadline, err := e.reader.GetMaxDeadline(&open.Span)
+		if err != nil {
+			return err
+		}
+		remainingMs := uint64(deadline - min(deadline, e.view.ClockMs()))
+		ageMs := 1000 * (e.policy.startTimestamp - min(e.policy.startTimestamp, max(covered.lastTimestamp, open.ThroughTimestamp)))
+		if remainingMs > max(selected.minWindowMs, selected.maxAgeMs-min(ageMs, selected.maxAgeMs)) {
+			e.walletSpans = slices.Delete(e.walletSpans, index, index+1)
+		}
+	}
+	return nil
+}
+
+// removeLateSeriesSpans removes the open claims of each series whose window exceeds the max_age of selected. selectSeries has
+// raised their stage to final.
+func (e *evaluation) removeLateSeriesSpans(selected selection) error {
+	if !slices.ContainsFunc(e.seriesSpans, func(next span) bool { return selected.exceedsMaxAge(next.MinWindowMs) }) {
+		return nil
+	}
+	key := e.series.key
+	key.minStage = registry.StageOpen
+	actual, err := e.loadSeriesCoverage(key)
+	if err != nil {
+		return err
+	}
+	e.seriesSpans = nil
+	for i, next := range actual.spans {
+		if next.knownStage == registry.StageFinal || !selected.exceedsMaxAge(next.MinWindowMs) {
+			e.seriesSpans = append(e.seriesSpans, e.series.spans[i])
+		}
+	}
+	return nil
+}

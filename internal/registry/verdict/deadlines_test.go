@@ -141,3 +141,41 @@ func TestFinalSeriesClaimReplacesALateClaim(t *testing.T) {
 	requireVerdict(t, unknown, historyUnclaimed, lender.readAfter(t, 0))
 	requireVerdict(t, pending, historyOpen, lender.readAfter(t, 1))
 }
+
+// hasAccountGaps reports whether account must seal a claim with windowMs to cover the borrower through the head.
+func (l *agingLender) hasAccountGaps(t *testing.T, account common.Address, windowMs uint64) bool {
+	required, err := verdict.PolicyFromProto(&bcrv1.Policy{
+		Filter: l.policy.Filter.ToProto(), AllowNonstandard: true, MinWindowMs: windowMs,
+		NowTimestamp: l.state.Chain.Header(9).Timestamp, Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: 9},
+	}, l.state.Chain.Source, l.now)
+	require.NoError(t, err)
+	required.GapsMaxAgeMs = agingMaxAgeMs
+	gaps, err := l.evaluator.GetGaps(t.Context(), l.state.View(), required, registrytest.Borrower, &account)
+	require.NoError(t, err)
+	return len(gaps) > 0
+}
+
+func TestAccountReplacesItsLateClaimOnce(t *testing.T) {
+	for _, windowMs := range []uint64{agingMaxAgeMs, agingMaxAgeMs + 1} {
+		lender := newAgingLender(t)
+		statement := lender.state.NewClaim(0, 9)
+		statement.WindowMs = windowMs
+		account := lender.state.Seal(statement).Claim.Account
+		require.Equal(t, windowMs > agingMaxAgeMs, lender.readAfter(t, 0).GetKind() == unknown)
+		require.Equal(t, windowMs > agingMaxAgeMs, lender.hasAccountGaps(t, account, registrytest.WindowMs))
+		require.False(t, lender.hasAccountGaps(t, account, windowMs), "a claim with the same window would be no sooner")
+		lender.sealClaim(0, 9, registrytest.WindowMs)
+		require.False(t, lender.hasAccountGaps(t, account, registrytest.WindowMs))
+	}
+}
+
+func TestLateSeriesClaimIsAGapUntilItIsFinal(t *testing.T) {
+	lender := newAgingLender(t)
+	definition, statement := lender.state.NewSeriesDefinition(), lender.state.NewSeriesClaim(0, 9)
+	definition.FirstHeight, definition.WindowMs, statement.WindowMs = new(uint64), agingMaxAgeMs, agingMaxAgeMs
+	lender.state.MustApply(registry.EncodeAddSeries(definition))
+	lender.state.Seal(statement)
+	require.True(t, lender.hasAccountGaps(t, common.Address{1}, registrytest.WindowMs))
+	lender.state.AdvanceClock(agingMaxAgeMs)
+	require.False(t, lender.hasAccountGaps(t, common.Address{1}, registrytest.WindowMs))
+}

@@ -263,7 +263,7 @@ func (e *Evaluator) GetGaps(ctx context.Context, view *registry.View, required *
 	return merged.toProto(), err
 }
 
-// loadAccountSpans is loadSpans as if the open claims of series and of account were final.
+// loadAccountSpans is loadSpans as if the open claims of series and of account were final, unless they are too late.
 func (e *evaluation) loadAccountSpans(wallet, account common.Address) error {
 	if err := e.loadSpans(wallet, registry.StageFinal); err != nil {
 		return err
@@ -272,5 +272,8 @@ func (e *evaluation) loadAccountSpans(wallet, account common.Address) error {
 	for _, open := range openSpans {
 		e.walletSpans = append(e.walletSpans, span{Span: open, knownStage: registry.StageFinal})
 	}
-	return err
+	if err != nil || e.policy.GapsMaxAgeMs <= e.policy.MinWindowMs { // A new claim would be too late as well.
+		return err
+	}
+	return e.removeLateSpans(len(openSpans))
 }

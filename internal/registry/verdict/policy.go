@@ -42,6 +42,8 @@ type Policy struct {
 	startTime      time.Time
 	// IgnoresSeries restricts coverage to the claims on the wallet.
 	IgnoresSeries bool
+	// GapsMaxAgeMs is the max_age_ms of a GetGapsRequest.
+	GapsMaxAgeMs uint64
 	// version is NAME@DATE if Filter is that of a built-in policy.
 	version string
 	// policyDate is empty unless the registry's policy date selected Filter.
