@@ -162,9 +162,13 @@ type Message struct {
 	// accompanies a leader's raft.
 	ContactAgeMs uint64 `protobuf:"varint,14,opt,name=contact_age_ms,json=contactAgeMs,proto3" json:"contact_age_ms,omitempty"`
 	// The leader's commit index, which a heartbeat limits to the receiver's log. It accompanies a leader's raft.
-	CommitIndex   uint64 `protobuf:"varint,20,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitIndex uint64 `protobuf:"varint,20,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The sender's monotonic time, which only the sender interprets. It accompanies raft, except a leader's.
+	SentAtMs uint64 `protobuf:"varint,21,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	// The last sent_at_ms that the leader got from the receiver. It accompanies a leader's raft.
+	EchoedSentAtMs uint64 `protobuf:"varint,22,opt,name=echoed_sent_at_ms,json=echoedSentAtMs,proto3" json:"echoed_sent_at_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -374,6 +378,20 @@ func (x *Message) GetContactAgeMs() uint64 {
 func (x *Message) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *Message) GetSentAtMs() uint64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
+}
+
+func (x *Message) GetEchoedSentAtMs() uint64 {
+	if x != nil {
+		return x.EchoedSentAtMs
 	}
 	return 0
 }
@@ -1697,8 +1715,7 @@ var File_bcr_internal_replication_v1_message_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\n" +
-	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xc7\n" +
-	"\n" +
+	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\x90\v\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12@\n" +
 	"\aforward\x18\x02 \x01(\v2$.bcr.internal.replication.v1.ForwardH\x00R\aforward\x12V\n" +
@@ -1726,7 +1743,10 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x0ehandover_offer\x18\x13 \x01(\v2*.bcr.internal.replication.v1.HandoverOfferH\x00R\rhandoverOffer\x12.\n" +
 	"\x13apply_backlog_bytes\x18\r \x01(\x04R\x11applyBacklogBytes\x12$\n" +
 	"\x0econtact_age_ms\x18\x0e \x01(\x04R\fcontactAgeMs\x12!\n" +
-	"\fcommit_index\x18\x14 \x01(\x04R\vcommitIndexB\x06\n" +
+	"\fcommit_index\x18\x14 \x01(\x04R\vcommitIndex\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18\x15 \x01(\x04R\bsentAtMs\x12)\n" +
+	"\x11echoed_sent_at_ms\x18\x16 \x01(\x04R\x0eechoedSentAtMsB\x06\n" +
 	"\x04body\"\x92\x01\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
