@@ -89,16 +89,23 @@ func (s *state) getApplyBacklogBytes() uint64 {
 }
 
 // observeLag takes a replica out of service while it is further behind than the leader's window lets a majority be, so
-// that its clients move to another one and its processor is free to catch up. It does the same while the log arrives late.
+// that its clients move to another one and its processor is free to catch up. It does the same while the log arrives late,
+// whether later than the heartbeats (commitDelay) or together with them (quorum.echoedSentAt).
 func (s *state) observeLag() {
 	lastIndex, limit := s.core.log.GetLast().Index, 2*s.core.config.Limits.UnappliedBytes
+	now, maxEchoAge := s.core.environment.Now(), 2*s.core.getProgressTimeout()
 	if s.isLagging {
 		limit /= 4
+		maxEchoAge /= 2
+	}
+	if s.core.leadership != nil {
+		s.core.quorum.echoedSentAt = now
 	}
 	meanEntryBytes := max(s.core.log.GetSizeAfter(0)/max(lastIndex-s.core.log.GetBase().Index, 1), raftlog.GetEntrySize(nil))
 	missingCount := max(s.core.election.leaderCommitIndex, s.core.commitDelay.announcedIndex, lastIndex) - lastIndex
-	s.core.commitDelay.observeCommitIndex(s.core.log.CommitIndex, s.core.environment.Now(), 2*s.core.getProgressTimeout())
-	s.isLagging = s.getApplyBacklogBytes()+missingCount*meanEntryBytes > limit || s.core.commitDelay.isExcessive
+	s.core.commitDelay.observeCommitIndex(s.core.log.CommitIndex, now, 2*s.core.getProgressTimeout())
+	s.isLagging = s.getApplyBacklogBytes()+missingCount*meanEntryBytes > limit || s.core.commitDelay.isExcessive ||
+		now-s.core.quorum.echoedSentAt > maxEchoAge
 }
 
 // isApplyBacklogFull reports that the replica must stop extending its log, which would otherwise grow without a

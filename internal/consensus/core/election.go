@@ -98,6 +98,7 @@ func (c *Core) drawDuration(limit time.Duration) time.Duration {
 func (c *Core) stepPeerMessage(message *raftpb.Message, envelope *pb.Message) {
 	now := c.environment.Now()
 	c.quorum.heardAt[message.GetFrom()] = now
+	c.quorum.peerSentAtMs[message.GetFrom()] = envelope.GetSentAtMs()
 	if message.GetType() == raftpb.MsgAppResp {
 		c.raiseTerm(message.GetTerm()) // A fenced follower answers a leader of a lower term with this type.
 		if c.leadership != nil && !message.GetReject() {
@@ -114,6 +115,7 @@ func (c *Core) stepPeerMessage(message *raftpb.Message, envelope *pb.Message) {
 	if isFromLeader && message.GetTerm() == c.election.term {
 		c.election.leaderExpiresAt = now + c.config.ElectionTimeout
 		c.quorum.contactAt = max(c.quorum.contactAt, now-time.Duration(envelope.GetContactAgeMs())*time.Millisecond)
+		c.quorum.recordEcho(envelope.GetEchoedSentAtMs())
 		c.election.leaderCommitIndex = envelope.GetCommitIndex()
 		if message.GetType() == raftpb.MsgApp {
 			c.election.isBehindLeader = message.GetIndex()+uint64(len(message.GetEntries())) < message.GetCommit()

@@ -20,6 +20,11 @@ type quorum struct {
 	contactAt time.Duration
 	// heardAt holds the time of each peer's last Raft message.
 	heardAt map[uint64]time.Duration
+	// peerSentAtMs holds Message.SentAtMs of each peer's last Raft message.
+	peerSentAtMs map[uint64]uint64
+	// echoedSentAt is the send time of this replica's newest message that a leader has echoed. Unlike the age of
+	// contactAt, its age includes the time in transit.
+	echoedSentAt time.Duration
 }
 
 func (q *quorum) getLastEvidenceTime() time.Duration { return min(q.committedAt, q.contactAt) }
@@ -46,6 +51,13 @@ func (q *quorum) advanceCommitIndex(index uint64) {
 // getContactAge returns the value of Message.ContactAgeMs for a leader's message to followerID.
 func (q *quorum) getContactAge(followerID uint64) time.Duration {
 	return q.core.environment.Now() - min(q.committedAt, q.heardAt[followerID])
+}
+
+// recordEcho ignores a sentAtMs in the future, which is from an earlier run of the process.
+func (q *quorum) recordEcho(sentAtMs uint64) {
+	if sentAt := time.Duration(sentAtMs) * time.Millisecond; sentAt <= q.core.environment.Now() {
+		q.echoedSentAt = max(q.echoedSentAt, sentAt)
+	}
 }
 
 func (q *quorum) createNoQuorumError() error {

@@ -42,6 +42,7 @@ func (c *Core) startRaft() {
 	c.connectToMembers()
 	c.compaction.restartCompactionAt = c.environment.Now() + retainRequestInterval
 	c.quorum.committedAt, c.quorum.contactAt = c.environment.Now(), c.environment.Now()
+	c.quorum.echoedSentAt = c.environment.Now()
 	c.election = election{term: c.log.Term}
 	if c.log.GetBase().Index > 0 && c.log.GetSizeAfter(0) < c.config.Limits.RetainedBytes/2 {
 		// The log starts at a recent snapshot. As the leader, this replica would have to send a snapshot even to a
@@ -165,9 +166,12 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 	if c.leadership != nil {
 		envelope.ContactAgeMs = uint64(c.quorum.getContactAge(message.GetTo()).Milliseconds())
 		envelope.CommitIndex = c.log.CommitIndex
+		envelope.EchoedSentAtMs = c.quorum.peerSentAtMs[message.GetTo()]
 		if readContext, _ := decodeReadContext(message); message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() == c.election.term {
 			c.leadership.readContext = max(c.leadership.readContext, readContext)
 		}
+	} else {
+		envelope.SentAtMs = uint64(c.environment.Now().Milliseconds())
 	}
 	c.sendWithBacklog(message.GetTo(), lane, envelope)
 }

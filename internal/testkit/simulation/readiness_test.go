@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
@@ -31,6 +32,55 @@ func TestFollowerWithADelayedLogRefusesUntilItIsCurrent(t *testing.T) {
 
 	c.healNetwork()
 	c.waitUntilReady(slow)
+}
+
+func TestFollowerWithAGrowingLinkDelayRefusesUntilItIsCurrent(t *testing.T) {
+	for _, growthPercent := range []time.Duration{10, 40, 200} {
+		c := newCluster(t, 1, 5)
+		c.limits.UnappliedBytes, c.limits.RetainedBytes, c.limits.BatchBytes = 1<<20, 1<<20, 1<<20
+		c.startHosts()
+		leader, followers := c.getRoles()
+		slow, startTime := followers[0], c.now
+		// Heartbeats are as late as appends, and no gap reaches the election timeout.
+		var lastDelay time.Duration
+		c.intercept = func(sent envelope) bool {
+			if delay := (c.now - startTime) * growthPercent / 100; sent.to == slow.id {
+				c.scheduleEvent(delay, func() {
+					lastDelay = delay
+					c.deliverEnvelope(sent)
+				})
+			}
+			return sent.to == slow.id
+		}
+		require.True(t, c.runUntil(30*time.Second, func() bool { return !slow.isReady() }))
+		require.Less(t, lastDelay, 2*time.Second)
+		require.Equal(t, apierror.Recovering, apierror.ReasonOf(slow.getStatus().Refusal))
+		require.False(t, c.runUntil(10*time.Second, slow.isReady))
+		c.requireWrite(leader)
+
+		c.healNetwork()
+		c.waitUntilReady(slow)
+	}
+}
+
+func TestDistantFollowerStaysReadyAcrossALeaderChange(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	c.limits.UnappliedBytes = 1 << 20
+	c.startHosts()
+	leader, followers := c.getRoles()
+	distant, successor := followers[0], followers[1]
+	c.getLatency = func(link direction) time.Duration {
+		if link.from == distant.id || link.to == distant.id {
+			return 150 * time.Millisecond
+		}
+		return getWANLatency(link)
+	}
+	isRefusing := func() bool { return !distant.isReady() || !leader.isReady() || !successor.isReady() }
+	require.False(t, c.runUntil(10*time.Second, isRefusing))
+	request := &pb.Message{Body: &pb.Message_HandoverRequest{HandoverRequest: &pb.HandoverRequest{ReplicaId: successor.id}}}
+	c.deliverEnvelope(envelope{direction: direction{from: successor.id, to: leader.id}, message: request})
+	require.False(t, c.runUntil(10*time.Second, isRefusing))
+	require.True(t, successor.isLeader())
 }
 
 func TestPauseIsNotReportedAsAStorageFailure(t *testing.T) {
