@@ -21,3 +21,5 @@ assumes that the remaining states are not all from before a restore.
 
 **Still open.** In a restored registry, entry ids overlap between epochs, so such a log may be from before the restore, and must not be a witness. If most states
 are lost at that start, the replicas keep their logs and wait (`TestKnownIssueRestoredRegistryWaitsIfMostStatesAreLostAtAnUpgrade`).
+
+The reproduction of the case at an upgrade is `damaged-states-at-upgrade-discard-logs`.
