@@ -1,0 +1,32 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
+)
+
+// Expected to fail: `bcr claim submit` replaces an open claim of its account that becomes final too late for the policy's max_age.
+func TestKnownIssueSubmitKeepsItsOwnLateClaim(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Config{SourceArgs: []string{"--blocks=3000"}})
+	claimsFirstHeight := func(window string) bool {
+		output, err := runBinary(t.Context(), devnettest.BuildBinary(t), devnettest.ListClientVariables(cluster),
+			"claim", "submit", "--json", "--wallet", common.Address{1}.Hex(), "--first-height=1", "--window", window)
+		require.NoError(t, err, output)
+		report := new(cliv1.SubmissionReport)
+		_, fields, _ := strings.Cut(output, "{")
+		require.NoError(t, protojson.Unmarshal([]byte("{"+fields), report), output)
+		return len(report.GetClaims()) > 0 && report.GetClaims()[0].GetClaim().GetScope().GetFromHeight() == 1
+	}
+	require.True(t, claimsFirstHeight("48h"))
+	require.False(t, claimsFirstHeight("48h"))
+	require.Equal(t, []bool{false, false}, []bool{claimsFirstHeight("1h"), claimsFirstHeight("1h")})
+}
