@@ -56,7 +56,7 @@ var maxSourceResponseBytes = map[string]int64{
 
 // newSourceClient returns a client that bounds the memory of each response, before and after its decoding.
 func newSourceClient(httpClient connect.HTTPClient, url string) bcrv1connect.SourceServiceClient {
-	return bcrv1connect.NewSourceServiceClient(responselimit.NewClient(httpClient, maxSourceResponseBytes), url, WithDefaults(), connect.WithCodec(protosize.Responses))
+	return bcrv1connect.NewSourceServiceClient(responselimit.NewClient(progressClient{httpClient}, maxSourceResponseBytes), url, WithDefaults(), connect.WithCodec(protosize.Responses))
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)

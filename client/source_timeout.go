@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -11,13 +12,15 @@ import (
 
 const (
 	sourceCallTimeout = 90 * time.Second
+	// A download that sustains minSourceBytesPerSecond does not time out.
+	minSourceBytesPerSecond = 1000
 	// A silent source gets the same request again after each sourceRepeatDelay, up to maxSourceAttempts in all.
 	sourceRepeatDelay = 15 * time.Second
 	maxSourceAttempts = 3
 )
 
-// CallSourcesWithTimeout is CallSources for a caller without a retry loop. It repeats a call that a source leaves unanswered
-// for 15 s, and fails with Unavailable 90 s after the first call.
+// CallSourcesWithTimeout is CallSources for a caller without a retry loop. It repeats a call whose source has sent nothing
+// for 15 s. It fails with Unavailable after 90 s without data, or once a download is 90 s behind a rate of 1 kB/s.
 func CallSourcesWithTimeout[Result any](
 	ctx context.Context, set *SourceSet, blockCount uint64, call func(context.Context, Source) (Result, error),
 ) (Result, Source, error) {
@@ -25,10 +28,9 @@ func CallSourcesWithTimeout[Result any](
 	defer cancel(nil)
 	timeoutErr := apierror.New(apierror.Unavailable, "a source did not answer within %s", sourceCallTimeout)
 	// The wait for a slot of set does not count.
-	startTimer := sync.OnceValue(func() *time.Timer { return time.AfterFunc(sourceCallTimeout, func() { cancel(timeoutErr) }) })
+	startTimer := sync.OnceValue(func() *downloadTimer { return startDownloadTimer(func() { cancel(timeoutErr) }) })
 	result, source, err := CallSources(ctx, set, blockCount, func(ctx context.Context, source Source) (Result, error) {
-		startTimer()
-		return repeatWhileSilent(ctx, source, call)
+		return repeatWhileSilent(ctx, source, startTimer(), call)
 	})
 	if startTimer().Stop(); err != nil && errors.Is(context.Cause(ctx), timeoutErr) {
 		err = errors.Join(timeoutErr, err)
@@ -37,10 +39,19 @@ func CallSourcesWithTimeout[Result any](
 }
 
 // repeatWhileSilent returns the first answer of source. A repeat does not cancel the earlier attempts, which may only be slow.
-func repeatWhileSilent[Result any](ctx context.Context, source Source, call func(context.Context, Source) (Result, error)) (Result, error) {
+func repeatWhileSilent[Result any](
+	ctx context.Context, source Source, timer *downloadTimer, call func(context.Context, Source) (Result, error),
+) (Result, error) {
+	var lastDataAt atomic.Pointer[time.Time]
+	lastDataAt.Store(new(time.Time))
+	ctx = context.WithValue(ctx, progressKey{}, func(byteCount int) {
+		lastDataAt.Store(new(time.Now()))
+		timer.extendDeadline(byteCount)
+	})
+	isSilent := func(int) bool { return time.Since(*lastDataAt.Load()) >= sourceRepeatDelay }
 	var results [maxSourceAttempts]Result
 	var failures [maxSourceAttempts]error
-	winnerIndex, _ := hedgeCalls(ctx, maxSourceAttempts, sourceRepeatDelay, func(int) bool { return true }, func(ctx context.Context, index int) error {
+	winnerIndex, _ := hedgeCalls(ctx, maxSourceAttempts, sourceRepeatDelay, isSilent, func(ctx context.Context, index int) error {
 		if results[index], failures[index] = call(ctx, source); index > 0 && apierror.IsRetryable(failures[index]) {
 			return failures[index] // The first attempt may still succeed. Its end is always an answer.
 		}
