@@ -71,7 +71,8 @@ func (a *Account) claimGaps(ctx context.Context, source bcrv1connect.SourceServi
 		return nil, err
 	}
 	history.ThroughHeight = new(scope.ThroughHeight)
-	gaps, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &scope, a.Address()))
+	gapsRequest := history.newGapsRequest(registry, &scope, a.Address())
+	gaps, err := a.client.GetGaps(ctx, gapsRequest)
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +81,7 @@ func (a *Account) claimGaps(ctx context.Context, source bcrv1connect.SourceServi
 		return nil, err
 	}
 	plan := claimPlan{registry: registry, windowMs: cmp.Or(history.WindowMs, limits.MinWindowMs), mayOmitProvenEvents: history.MayOmitProvenEvents}
+	plan.gapsRequest = gapsRequest
 	plan.getBond = func(proven claim.ProvenMembers) uint64 {
 		return cmp.Or(history.Bond, max(history.MinBond, limits.GetMinBond(scope.Filter, proven.GetMembersSize())))
 	}
@@ -177,6 +179,8 @@ type claimPlan struct {
 	// requiredPositions are the events that a source must not omit.
 	requiredPositions   []ledger.Position
 	mayOmitProvenEvents bool
+	// gapsRequest, unless nil, has returned a gap that contains the scope.
+	gapsRequest *bcrv1.GetGapsRequest
 	// renewedClaim, unless nil, is an open claim that defers the scope, unless the two have too many members for one claim.
 	renewedClaim *bcrv1.Claim
 	// firstUnseenSequence, unless 0, makes the next seal conditional.
@@ -197,6 +201,14 @@ func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceSer
 		}
 		if len(seals) == 0 && plan.renewedClaim != nil && plan.renewedClaim.GetMemberCount()+statement.MemberCount <= claim.MaxMembers {
 			return nil, ErrRenewalDeferred
+		}
+		if !plan.mayOmitProvenEvents {
+			if plan.requiredPositions, err = a.client.refreshProvenPositions(ctx, &plan, &scope); err != nil {
+				return seals, err
+			}
+			if checkProvenEvents(&statement.Scope, provenMembers, plan.requiredPositions) != nil {
+				continue // The event was proven during prepareClaim, whose next call requires it of every source.
+			}
 		}
 		statement.Bond = plan.getBond(provenMembers)
 		seal, err := a.signAndSeal(ctx, submission{statement, provenMembers, plan.registry, plan.mayOmitProvenEvents, plan.firstUnseenSequence})

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
@@ -35,6 +36,20 @@ func (c *Client) listProvenPositions(ctx context.Context, registry *bcrv1.GetReg
 		positions = append(positions, ledger.PositionFromProto(proven.GetEvent().GetPosition()))
 	}
 	return positions, nil
+}
+
+// refreshProvenPositions is listProvenPositions. It saves that bulk read if GetGaps, whose calls are batched, shows no event in scope.
+func (c *Client) refreshProvenPositions(ctx context.Context, plan *claimPlan, scope *claim.Scope) ([]ledger.Position, error) {
+	if plan.gapsRequest != nil {
+		gaps, err := c.GetGaps(ctx, plan.gapsRequest)
+		containsScope := func(gap *bcrv1.HeightRange) bool {
+			return gap.GetFromHeight() <= scope.FromHeight && scope.ThroughHeight <= gap.GetThroughHeight()
+		}
+		if err != nil || len(gaps.GetProvenPositions()) == 0 && slices.ContainsFunc(gaps.GetRanges(), containsScope) {
+			return nil, err
+		}
+	}
+	return c.listProvenPositions(ctx, plan.registry, scope)
 }
 
 // checkProvenEvents returns an error if proven lacks one of required that lies in the range of scope.

@@ -3,8 +3,11 @@ package client_test
 import (
 	"cmp"
 	"context"
+	"sync"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -69,4 +72,36 @@ func TestClaimHistoryChecksEveryMemberOfAnEarlierClaim(t *testing.T) {
 	seals, err := account.ClaimHistory(t.Context(), client.NewSourceSet(withoutLast, sources[0]), history)
 	require.NoError(t, err, "the second source is complete")
 	require.Len(t, seals, 1)
+}
+
+// delayedSource omits every member, and answers after beforeResponse has returned.
+type delayedSource struct {
+	omittingSource
+	beforeResponse func()
+}
+
+func (s delayedSource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	s.beforeResponse()
+	return s.omittingSource.PrepareClaim(ctx, request)
+}
+
+func TestClaimHistoryChecksAnEventProvenDuringTheSourceCall(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Config{ReplicaCount: 1})
+	account := client.NewAccount(devnettest.NewClient(t, cluster), devnettest.LoadFundedKey(t, cluster))
+	sources, sourcesErr := client.NewSources([]string{cluster.SourceURL}, "")
+	builtin, policyErr := policy.GetBuiltin(policy.NeverLiquidated)
+	require.NoError(t, cmp.Or(sourcesErr, policyErr))
+	otherKey, err := crypto.GenerateKey()
+	require.NoError(t, err)
+	otherAccount := client.NewAccount(devnettest.NewClient(t, cluster), otherKey)
+	_, err = account.Transfer(t.Context(), otherAccount.Address(), 10)
+	require.NoError(t, err)
+	source := delayedSource{beforeResponse: sync.OnceFunc(func() {
+		_, err := otherAccount.ClaimHistory(t.Context(), sources[0], client.History{Wallet: liquidatedWallet, Filter: builtin.Filter, Bond: 10})
+		assert.NoError(t, err)
+	})}
+	seals, err := account.ClaimHistory(t.Context(), source, client.History{Wallet: liquidatedWallet, Filter: builtin.Filter, Bond: 20})
+	require.ErrorContains(t, err, "which the registry already holds")
+	require.Empty(t, seals)
 }

@@ -1,6 +1,7 @@
 # Two overlapping claims of the Go client locked two bonds
 
 Found by a developer, a model, beside the same bug of the borrower's page.
+An independent tester, a model, found it too. Reproduction: `cli-resume-with-request-in-flight-locks-second-bond`.
 
 **Symptom.** Two calls of `ClaimHistory`, or of `bcr claim submit`, that read the same gap each sealed a claim.
 
