@@ -6,6 +6,6 @@
 - **Cause:** pflag replaces the value of a flag that is no list.
 - **Fix:** a second, different value of `--wallet`, `--wallets`, `--policy`, `--account`, `--to`, `--amount` or `--payee` is an error,
   unless the flag is a list.
-- **Test:** `TestSecondWalletIsRefused`.
+- **Test:** `TestSecondWalletIsRefused`, `TestSecondAmountIsRefusedAsARepetition`.
 - **Cost:** a script cannot override one of these flags by repeating it.
-- **Failed attempts:** none.
+- **Failed attempts:** the first fix reported a second `--amount` as out of range.

@@ -18,6 +18,8 @@ import (
 // singleValueFlags name what a command is about, so a dropped value would go unchecked or unpaid. A list flag may have such a name.
 var singleValueFlags = []string{"wallet", "wallets", "policy", "account", "to", "amount", "payee"}
 
+var errRepeatedFlag = errors.New("the flag is repeated, but takes only one value")
+
 // EnforceSyntax changes how root and its current subcommands parse their command line:
 //   - An integer is decimal. pflag alone reads 01000 as octal.
 //   - A duration has the syntax of policy files, which includes days and excludes negative values.
@@ -59,7 +61,7 @@ type singleValue struct {
 
 func (v singleValue) Set(text string) error {
 	if v.flag.Changed && text != v.String() {
-		return errors.New("the flag is repeated, but takes only one value")
+		return errRepeatedFlag
 	}
 	return v.Value.Set(text)
 }
@@ -83,10 +85,11 @@ func (v strictValue) Set(text string) error {
 		if !isDecimal {
 			return errors.New("expected a decimal integer")
 		}
-		if v.Value.Set(number.String()) != nil {
+		err := v.Value.Set(number.String())
+		if err != nil && !errors.Is(err, errRepeatedFlag) {
 			return fmt.Errorf("the value is outside the range of %s", v.Type())
 		}
-		return nil
+		return err
 	case "duration":
 		duration, err := policy.ParseDuration(text)
 		if err != nil {

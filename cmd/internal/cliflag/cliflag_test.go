@@ -15,6 +15,7 @@ func runSubcommand(arguments ...string) (*cobra.Command, error) {
 	root.PersistentFlags().Uint64("bond", 0, "")
 	subcommand := &cobra.Command{Use: "submit", Run: func(*cobra.Command, []string) {}}
 	subcommand.Flags().Int("offset", 0, "")
+	subcommand.Flags().Uint64("amount", 0, "")
 	subcommand.Flags().Uint16("port", 0, "")
 	subcommand.Flags().Duration("window", 0, "")
 	subcommand.Flags().String("wallet", "", "")
@@ -75,5 +76,12 @@ func TestSecondWalletIsRefused(t *testing.T) {
 	_, err := runSubcommand("--wallet=0x01", "--wallet=0x02")
 	require.ErrorContains(t, err, "takes only one value")
 	_, err = runSubcommand("--wallet=0x01", "--wallet=0x01", "--hosts=a", "--hosts=b")
+	require.NoError(t, err)
+}
+
+func TestSecondAmountIsRefusedAsARepetition(t *testing.T) {
+	_, err := runSubcommand("--amount=5", "--amount=6")
+	require.ErrorContains(t, err, "takes only one value")
+	_, err = runSubcommand("--amount=1_000", "--amount=1_000")
 	require.NoError(t, err)
 }
