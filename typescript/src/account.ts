@@ -128,7 +128,7 @@ export class Account {
     const seals = resent ? [resent] : [];
     for (const claim of claims) {
       const state = await this.client.registry.getRegistry({}, options);
-      if (!(await this.#isStillNeeded(claim, terms, state))) continue;
+      if (!(await this.#isStillNeeded(claim, terms, state, options))) continue;
       const request = await this.#signClaim(claim, terms, state);
       const key = this.#getStoreKey(terms.wallet, state);
       await this.store.set(key, toBinary(SubmitClaimRequestSchema, request));
@@ -136,7 +136,7 @@ export class Account {
       // A wallet's prompt can stay open for minutes.
       let isNeeded = false;
       try {
-        isNeeded = await sendUntilKnown(() => this.#isStillNeeded(claim, terms, state), {
+        isNeeded = await sendUntilKnown(() => this.#isStillNeeded(claim, terms, state, options), {
           onRetry: (error) => {
             options.signal?.throwIfAborted();
             options.onRetry?.(error);
@@ -153,16 +153,23 @@ export class Account {
 
   /**
    * Resends the signed claim about wallet whose outcome is unknown, if the store has one. An unsealed claim that omits an event
-   * which the registry holds is deleted instead, and the call rejects with OUTCOME_UNKNOWN. One that has expired, or whose range
-   * has been claimed since, is deleted too, and the result is undefined.
+   * which the registry holds is deleted instead, and the call rejects with OUTCOME_UNKNOWN. One that has expired, that precedes
+   * an unfreeze, or whose range has been claimed since, is deleted too, and the result is undefined.
    */
   async resendStoredClaim(wallet: string, options: RetryOptions = {}): Promise<SubmitClaimResponse | undefined> {
     const state = await this.client.registry.getRegistry({}, options);
     const key = this.#getStoreKey(wallet, state);
-    const stored = await this.store.get(key);
-    if (!stored) return undefined;
+    const request = await this.#loadRequest(wallet, state);
+    if (!request) return undefined;
+    if (
+      (await this.#precedesUnfreeze(request, options)) &&
+      !(await this.#isSealed(requireField(request.claim, "claim"), options))
+    ) {
+      await this.store.delete(key);
+      return undefined;
+    }
     try {
-      return await this.#sendClaim(key, fromBinary(SubmitClaimRequestSchema, stored), state, options, true);
+      return await this.#sendClaim(key, request, state, options, true);
     } catch (error) {
       if (error instanceof RegistryError && error.reason === Reason.EXPIRED) return undefined;
       throw error;
@@ -171,26 +178,36 @@ export class Account {
 
   /** Returns the signed claim about wallet whose outcome is unknown, if the store has one. */
   async getStoredClaim(wallet: string, options: RetryOptions = {}): Promise<Claim | undefined> {
-    return this.#loadClaim(wallet, await this.client.registry.getRegistry({}, options));
+    return (await this.#loadRequest(wallet, await this.client.registry.getRegistry({}, options)))?.claim;
   }
 
-  async #loadClaim(wallet: string, state: GetRegistryResponse): Promise<Claim | undefined> {
+  async #loadRequest(wallet: string, state: GetRegistryResponse): Promise<SubmitClaimRequest | undefined> {
     const stored = await this.store.get(this.#getStoreKey(wallet, state));
-    return stored && fromBinary(SubmitClaimRequestSchema, stored).claim;
+    return stored && fromBinary(SubmitClaimRequestSchema, stored);
+  }
+
+  async #precedesUnfreeze({ attestorEpoch }: SubmitClaimRequest, options: RetryOptions): Promise<boolean> {
+    return attestorEpoch !== 0n && (await this.client.registry.listSeries({}, options)).unfreezeEpoch > attestorEpoch;
   }
 
   async #checkStoredClaim(plan: ClaimPlan, options: RetryOptions): Promise<void> {
     const state = await this.client.registry.getRegistry({}, options);
-    const claim = await this.#loadClaim(plan.terms.wallet, state);
-    if (!claim || isPartOfPlan(claim, plan)) return;
+    const request = await this.#loadRequest(plan.terms.wallet, state);
+    const claim = request?.claim;
+    if (!claim || isPartOfPlan(claim, plan) || (await this.#precedesUnfreeze(request, options))) return;
     if (state.clockMs > requireField(claim.authorization, "authorization").expiryClockMs) return;
     if ((await this.#isUnclaimed(claim, state, options)) && !(await this.#isSealed(claim, options)))
       throw new StoredClaimError(claim);
   }
 
-  async #isStillNeeded(claim: PreparedClaim, terms: ClaimTerms, state: GetRegistryResponse): Promise<boolean> {
-    if (!(await this.#isUnclaimed({ ...terms, scope: claim.scope }, state))) return false;
-    await checkProvenEvents(this.client, state, claim);
+  async #isStillNeeded(
+    claim: PreparedClaim,
+    terms: ClaimTerms,
+    state: GetRegistryResponse,
+    options: RetryOptions,
+  ): Promise<boolean> {
+    if (!(await this.#isUnclaimed({ ...terms, scope: claim.scope }, state, options))) return false;
+    await checkProvenEvents(this.client, state, claim, options);
     return true;
   }
 

@@ -125,7 +125,7 @@ async function lacksOnlyHead(client: Client, { wallet, policy }: ClaimTerms): Pr
   return (await client.getVerdict(wallet, { ...policy, maxLagMs: 0n, maxLagOff: true })).kind === VerdictKind.CLEAN;
 }
 
-/** Reports whether the first height of scope lacks a claim with bond and windowMs, and account has no open claim within scope. */
+/** Reports whether any height of scope lacks a claim with bond and windowMs, and account has no open claim within scope. */
 export async function isScopeUnclaimed(
   client: Client,
   state: GetRegistryResponse,
@@ -138,8 +138,7 @@ export async function isScopeUnclaimed(
     client.listClaims({ subject: scope.subject, account, status: ClaimStatus.OPEN }, options),
   ]);
   return (
-    ranges.some((range) => containsHeight(range, scope.fromHeight)) &&
-    !openClaims.some((sealed) => coversPartOf(sealed, scope, scope.filter))
+    ranges.some((range) => hasOverlap(range, scope)) && !openClaims.some((sealed) => coversPartOf(sealed, scope, scope.filter))
   );
 }
 

@@ -84,3 +84,31 @@ test("a plan is sealed after a rotation", async () => {
   fake.attestorEpoch = 2n;
   assert.equal((await account.submitPlan(plan)).length, 1);
 });
+
+for (const bond of [1n, 2n]) {
+  test(`a claim stored before an unfreeze does not block a new plan with bond ${bond}`, async () => {
+    const { fake, account } = await storeClaimThatOmitsHeldEvent();
+    Object.assign(fake, { positions: [], attestorEpoch: 2n, unfreezeEpoch: 2n });
+    await account.submitPlan(await account.planClaims(emptySource, { policy, bond }));
+    assert.deepEqual([fake.sealCount, account.store.size], [1, 0]);
+  });
+}
+
+test("a claim is sealed although another one covers its first heights", async () => {
+  const { account } = createFixture();
+  const plan = await account.planClaims(emptySource, { policy });
+  account.client.registry.getGaps = async () => ({ ranges: [{ fromHeight: 2n, throughHeight: 9n }] });
+  assert.equal(await account.refreshPlan(plan), plan);
+  assert.equal((await account.submitPlan(plan)).length, 1);
+});
+
+test("every call of submitPlan gets its abort signal", async (context) => {
+  const { account } = createFixture();
+  const plan = await account.planClaims(emptySource, { policy });
+  const { client } = account;
+  const methods = Object.keys(client.registry).map((name) => context.mock.method(client.registry, name));
+  methods.push(context.mock.method(client, "listClaims"));
+  const { signal } = new AbortController();
+  await account.submitPlan(plan, { signal });
+  for (const call of methods.flatMap(({ mock }) => mock.calls)) assert.equal(call.arguments[1]?.signal, signal);
+});

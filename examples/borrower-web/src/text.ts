@@ -34,7 +34,7 @@ export const submissionTexts = {
     "The service is unavailable, so your signed claim is not confirmed yet. This page keeps trying, and it is safe to reload. Do not sign again.",
   stored: "Your signed claim is saved in this browser, but is not confirmed. Reload to resend it; it locks at most one bond.",
   dropped: "This claim was not submitted, and locked no bond. To try again, sign it again.",
-  gone: "The claim that you signed earlier is no longer waiting. If it is not listed under its wallet, it locked no bond: it expired, or its history was claimed in the meantime.",
+  gone: "The claim that you signed earlier is no longer waiting. If it is not listed under its wallet, it locked no bond: it expired, the registry was unfrozen, or its history was claimed in the meantime.",
   discarded: "This page will not send it again. If an earlier attempt reached the registry, it is listed under its wallet.",
   blocking:
     "is not confirmed, so nothing was submitted. Reload to send it, or try again once it has expired, about 10 minutes after signing.",
