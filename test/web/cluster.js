@@ -111,8 +111,12 @@ class Cluster {
     return `replica-${this.replicaUrls.indexOf(new URL(url).origin) + 1}`;
   }
 
+  /** Returns once every thread has stopped. On a busy machine, some keep serving requests after the signal is sent. */
   pauseProcess(name) {
-    process.kill(this.#processes.get(name).pid, "SIGSTOP");
+    const { pid } = this.#processes.get(name);
+    process.kill(pid, "SIGSTOP");
+    const readThreadStates = () => execFileSync("ps", ["-L", "-o", "state=", "-p", String(pid)], { encoding: "utf8" });
+    while (/[RSD]/.test(readThreadStates()));
   }
 
   resumeProcess(name) {
