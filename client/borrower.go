@@ -40,6 +40,8 @@ type History struct {
 	MayOmitProvenEvents bool
 	// IgnoresSeries also claims the heights that only a series covers.
 	IgnoresSeries bool
+	// MaxAgeMs, unless 0, also claims the heights whose open claims have a longer window, and become final too late for this max_age.
+	MaxAgeMs uint64
 	// DefersRenewal leaves the newest heights unclaimed while an earlier claim of the account on the wallet, with these terms,
 	// is open. ClaimHistory then returns ErrRenewalDeferred.
 	DefersRenewal bool
@@ -116,6 +118,7 @@ func (h History) newGapsRequest(registry *bcrv1.GetRegistryResponse, scope *clai
 		Wallet:        hexfield.FormatAddress(h.Wallet),
 		Account:       hexfield.FormatAddress(account),
 		IgnoresSeries: h.IgnoresSeries,
+		MaxAgeMs:      h.MaxAgeMs,
 		Policy: &bcrv1.Policy{
 			ChainId:     registry.GetSource().GetChainId(),
 			Filter:      scope.Filter.ToEncodedProto(),

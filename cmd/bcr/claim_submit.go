@@ -147,6 +147,9 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 		IgnoresSeries:       f.isEmpty,
 	}
 	overrideIfSet(command, "through-height", &history.ThroughHeight, &f.throughHeight)
+	if history.ThroughHeight == nil { // Coverage through a fixed height has no maximum age.
+		history.MaxAgeMs = uint64(lenderPolicy.MaxAge.Milliseconds())
+	}
 	overrideIfSet(command, "bond", &history.Bond, f.bond)
 	overrideIfSet(command, "bond", &history.MinBond, f.bond)
 	overrideIfSet(command, "window", &history.WindowMs, uint64(f.window.Milliseconds()))
