@@ -16,6 +16,8 @@ const (
 	retryInterval   = 100 * time.Millisecond
 	handoverTimeout = 5 * time.Second
 	resignTimeout   = time.Second
+	// preconditionInterval is the time between checks of a waiting change's Precondition.
+	preconditionInterval = time.Second
 )
 
 // Precondition returns an error if the applied state no longer permits a call's membership changes.
@@ -116,11 +118,11 @@ func (r *Replica) changeMembership(ctx context.Context, status Status, change co
 	change.ExpectedIndex = status.Membership.Index
 	voters := status.Membership.WithChange(change).GetVoters()
 	if slices.Contains(voters, change.Member.ID) {
-		if err := r.waitForBodies(ctx, []uint64{change.Member.ID}, status.AppliedIndex); err != nil {
+		if err := r.waitForBodiesUnlessSuperseded(ctx, []uint64{change.Member.ID}, status.AppliedIndex, precondition); err != nil {
 			return err
 		}
 	}
-	if err := r.waitForBodies(ctx, voters, r.GetStatus().AppliedIndex); err != nil {
+	if err := r.waitForBodiesUnlessSuperseded(ctx, voters, r.GetStatus().AppliedIndex, precondition); err != nil {
 		return err
 	}
 	if change.Remove {
@@ -140,6 +142,25 @@ func (r *Replica) changeMembership(ctx context.Context, status Status, change co
 
 func (r *Replica) waitForBodies(ctx context.Context, replicaIDs []uint64, commitIndex statemachine.CommitIndex) error {
 	return r.config.Bodies.WaitComplete(ctx, replicaIDs, len(replicaIDs)/2+1, commitIndex)
+}
+
+// waitForBodiesUnlessSuperseded is like waitForBodies, but ends once precondition returns Superseded. Its other errors, such as
+// a read that fails during an election, do not end the wait.
+func (r *Replica) waitForBodiesUnlessSuperseded(ctx context.Context, replicaIDs []uint64, commitIndex statemachine.CommitIndex, precondition Precondition) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- r.waitForBodies(ctx, replicaIDs, commitIndex) }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(preconditionInterval):
+			if err := precondition(ctx); apierror.ReasonOf(err) == apierror.Superseded {
+				return err
+			}
+		}
+	}
 }
 
 // fetchStatus differs from GetStatus in that it reflects every request that has returned.

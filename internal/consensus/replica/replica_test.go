@@ -107,6 +107,22 @@ func TestCallWithoutChangesInvalidatesAnEarlierChange(t *testing.T) {
 	require.Equal(t, []uint64{1, 2, 3}, cluster.replicas[1].GetStatus().Membership.GetVoters())
 }
 
+func TestWaitingMembershipChangeEndsOnceSuperseded(t *testing.T) {
+	cluster := startCluster(t, 1, 1)
+	cluster.requireSuccess(func() error { return cluster.replicas[1].GetStatus().Refusal })
+	cluster.copyErr.Store(&assert.AnError)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	reason := apierror.Unavailable // The first check fails without ending the wait.
+	changed := cluster.members[0]
+	changed.ClientURL += "/changed"
+	_, err := cluster.replicas[1].AddMember(ctx, changed, func(context.Context) error {
+		defer func() { reason = apierror.Superseded }()
+		return apierror.New(reason, "precondition failed")
+	})
+	require.Equal(t, apierror.Superseded, apierror.ReasonOf(err))
+}
+
 func TestMemberIsAddedAndLeaderIsRemoved(t *testing.T) {
 	cluster := startCluster(t, 3, 4)
 	cluster.startReplica(4)
