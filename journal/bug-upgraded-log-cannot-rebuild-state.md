@@ -14,6 +14,6 @@ has replied that its state is lost too, because the limits in the file may have 
 
 **Tests.** `TestUpgradedLogWithMembershipChangesRebuildsState` and `TestLogOfEarlyRulesRebuildsStateOnlyIfEveryStateIsLost`.
 
-**Cost.** In that last case, edited limits take effect in the replay on every replica, as they did in v0.4.0. Speed was not measured.
+**Cost.** That last case also needs `bcr cluster vouch`; see `rebuild-under-edited-limits-loses-claim`. Speed was not measured.
 
 **Rejected.** Starting Raft with the file's membership: an edited file would give the replica another quorum during the replay.

@@ -144,7 +144,8 @@ func newVouchCommand(flags *clusterFlags) *cobra.Command {
 			bcrv1connect.AdminServiceClient.Vouch, &bcrv1.VouchRequest{ReplicaId: id})
 	})
 	command.Long = command.Short + ", so that it starts although too few voters answer.\n" +
-		"Vouching for a disk that was restored from a copy can lose acknowledged writes."
+		"Vouching for a disk that was restored from a copy can lose acknowledged writes.\n" +
+		"If the replica waits to rebuild its state from a log of v0.2.0, this declares only that its genesis file has the original parameters."
 	return command
 }
 

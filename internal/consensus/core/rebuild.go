@@ -20,6 +20,11 @@ func (h recoveryHost) CanRebuildState() (isPossible, dependsOnGenesisFile bool) 
 	return true, slices.ContainsFunc(log.GetEntries(log.GetBase().Index, membershipIndex, math.MaxUint64), predatesFixedGenesis)
 }
 
+// HasGenesisDependentEntries implements recovery.Host.
+func (h recoveryHost) HasGenesisDependentEntries() bool {
+	return slices.ContainsFunc(h.core.log.GetEntriesAfter(h.core.log.GetBase().Index), predatesFixedGenesis)
+}
+
 // RebuildState implements recovery.Host. Only the last batch stores a membership, so a crash leaves an unusable state, from which
 // the next call continues.
 func (h recoveryHost) RebuildState(done func()) {

@@ -32,7 +32,8 @@ type startup struct {
 	fencedAt map[uint64]time.Duration
 }
 
-// Vouch ends recovery on the operator's word that the disk holds everything that the replica ever wrote.
+// Vouch ends recovery on the operator's word that the disk holds everything that the replica ever wrote. If recovery waits
+// to rebuild the state from an unverifiable genesis file, Vouch only permits that rebuild, and recovery continues.
 func (c *Core) Vouch() error {
 	switch {
 	case c.startup.recovery == nil:
@@ -43,6 +44,9 @@ func (c *Core) Vouch() error {
 		return apierror.New(apierror.FailedPrecondition, "the disk of replica %d is empty or damaged, so it is not current", c.config.ID)
 	case c.state.isBusy:
 		return apierror.New(apierror.Recovering, "replica %d is replacing its state", c.config.ID)
+	case c.startup.recovery.ConfirmGenesisFile():
+		c.config.Logger.Warn("the operator vouched for the genesis file; rebuilding the state from the log")
+		return nil
 	case !c.state.adoptGenesisMembership():
 		return apierror.New(apierror.FailedPrecondition, "the state of replica %d is damaged, so it needs a snapshot", c.config.ID)
 	}

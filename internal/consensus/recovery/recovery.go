@@ -70,6 +70,8 @@ type Host interface {
 	CanRebuildState() (isPossible, dependsOnGenesisFile bool)
 	// RebuildState applies those entries, and calls done.
 	RebuildState(done func())
+	// HasGenesisDependentEntries reports whether any entry of the log is from a release that admitted edits of the genesis file.
+	HasGenesisDependentEntries() bool
 	// DiscardLog empties the log, and replaces the Procedure.
 	DiscardLog()
 	// InstallSnapshot replaces the state with a newer one from source, aligns the log with it, and calls done.
@@ -107,6 +109,8 @@ type Procedure struct {
 	// failureCounts holds the number of failed copies from each replica.
 	failureCounts map[uint64]int
 	fetchTimeout  time.Duration
+	// isGenesisConfirmed is set by ConfirmGenesisFile.
+	isGenesisConfirmed bool
 	attempt
 }
 
@@ -125,6 +129,8 @@ type attempt struct {
 	unanimityDeadline time.Duration
 	floor             raftlog.EntryID
 	copy              copyState
+	// needsGenesisConfirmation is true while a rebuild waits only for ConfirmGenesisFile.
+	needsGenesisConfirmation bool
 }
 
 // Start begins the recovery of log, which the procedure modifies until IsDone.

@@ -65,6 +65,13 @@ func (r replies) includesOtherVoters(log *pb.ProbeReply, ownID uint64) bool {
 	})
 }
 
+// includesHalfOfVoters reports whether half of each voter set of log, rounded up, has replied.
+func (r replies) includesHalfOfVoters(log *pb.ProbeReply) bool {
+	return !slices.ContainsFunc(log.GetVoterSets(), func(voters *pb.VoterSet) bool {
+		return 2*r.countAmong(voters.GetIds()) < len(voters.GetIds())
+	})
+}
+
 // findFloorHolder returns the replica with the most up-to-date log, or 0.
 func (r replies) findFloorHolder() uint64 {
 	return r.findMax(func(left, right uint64) int { return compareLogs(r[left], r[right]) })

@@ -13,6 +13,7 @@ const missingStateDescription = "it needs a snapshot, and no reachable member ha
 // repairState reports whether the state can apply the log. If it lacks only the first membership, a peer's log supplies
 // that. Otherwise repairState starts a snapshot or, without a source, a replay of the log, which a new attempt follows.
 func (p *Procedure) repairState() (isUsable bool) {
+	p.needsGenesisConfirmation = false
 	if p.host.IsStateUsable() {
 		return true
 	}
@@ -42,17 +43,40 @@ func (p *Procedure) repairState() (isUsable bool) {
 				return false
 			}
 		}
-		return (isEveryStateLost && isMember(newest, p.id) || p.checkCoverage(p.probed, newest)) && p.host.AdoptGenesisMembership()
+		// A voter without an intact log counts if its file agrees, because it cannot recover before this replica has a membership.
+		agreeing := p.latest.excludeReplies(func(reply *pb.ProbeReply) bool {
+			return !slices.Equal(reply.GetGenesisVoters(), own.GetGenesisVoters())
+		})
+		hasEnoughReplies := isMember(newest, p.id) && (isEveryStateLost || agreeing.includesHalfOfVoters(newest))
+		if !hasEnoughReplies && !p.checkCoverage(p.probed, newest) {
+			return false
+		}
+		if !isEveryStateLost && p.host.HasGenesisDependentEntries() {
+			p.description += "; start every voter"
+			return false
+		}
+		return p.host.AdoptGenesisMembership()
 	}
 	switch isPossible, dependsOnGenesisFile := p.host.CanRebuildState(); {
 	case !isPossible:
 	case dependsOnGenesisFile && !isEveryStateLost:
 		p.description += "; start every voter"
+	case dependsOnGenesisFile && !p.isGenesisConfirmed:
+		p.needsGenesisConfirmation = true
+		p.description += "; if the parameters in its genesis file, such as limits, are certainly those of the registry's first start, " +
+			"`bcr cluster vouch` rebuilds the state from its log"
 	default:
 		p.phase, p.description = phaseCopyingCommitted, "rebuilding its state from its log"
 		p.host.RebuildState(p.startAttempt)
 	}
 	return false
+}
+
+// ConfirmGenesisFile permits a rebuild whose result depends on the genesis file. It returns false, and has no effect, unless the
+// procedure is waiting for that permission.
+func (p *Procedure) ConfirmGenesisFile() bool {
+	p.isGenesisConfirmed = p.isGenesisConfirmed || p.needsGenesisConfirmation
+	return p.needsGenesisConfirmation
 }
 
 // resolveLogEpoch handles a log of format version 1 whose state is lost. It names neither its epoch nor its members, so it is no witness.

@@ -72,6 +72,19 @@ func TestKnownIssueUpgradeWithoutAnySyncedStateTrustsEquallyEditedFiles(t *testi
 	require.Len(t, c.hosts[0].getStatus().Membership.GetVoters(), 3)
 }
 
+// Expected to fail: entries of v0.2.0 should not be replayed under an unverifiable genesis file. The test passes while an upgrade
+// after a crash of every replica replays them without a call of Vouch.
+func TestKnownIssueUpgradeAfterCrashReplaysEarlyRulesWithoutVouch(t *testing.T) {
+	c := startClusterWithoutCompaction(t, 3)
+	c.allowsEarlierRules = true
+	c.runFor(time.Second)
+	for _, upgraded := range c.hosts {
+		upgraded.stopWithEarlierLog(1, false)
+	}
+	c.startHosts()
+	c.requireWrite(c.hosts[0])
+}
+
 // measureClockRate returns the challenge clock's advance during 10 s, as a fraction of that time.
 func (c *cluster) measureClockRate() float64 {
 	const duration = 10 * time.Second

@@ -128,9 +128,47 @@ func TestLogOfEarlyRulesRebuildsStateOnlyIfEveryStateIsLost(t *testing.T) {
 		}
 		c.runFor(2 * time.Second)
 		require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
-		c.startHosts()
+		for _, waiting := range c.hosts[1:] {
+			require.ErrorContains(t, c.vouchForHost(waiting), "needs a snapshot")
+		}
+		c.hosts[0].startProcess()
+		c.runFor(5 * time.Second)
+		require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
+		require.ErrorContains(t, c.hosts[0].getStatus().Refusal, "`bcr cluster vouch` rebuilds the state")
+		require.NoError(t, c.vouchForHost(c.hosts[0]))
+		c.waitUntilReady(c.hosts...)
 		require.Greater(t, c.requireWrite(c.hosts[0]), index)
 	}
+}
+
+func TestUpgradeWithoutAnySyncedStateRefillsEmptyDiskWhileVoterIsStopped(t *testing.T) {
+	c := startCluster(t, 5)
+	index := c.requireWrite(c.hosts[0])
+	for _, upgraded := range c.hosts {
+		upgraded.stopWithEarlierLog(statemachine.RulesVersion, false)
+	}
+	c.hosts[0].disk = newDisk()
+	for _, started := range c.hosts[:4] {
+		started.startProcess()
+	}
+	c.waitUntilReady(c.hosts[:4]...)
+	require.Greater(t, c.requireWrite(c.hosts[0]), index)
+}
+
+func TestUpgradeFromEarlyRulesWaitsForStoppedVoterWithSyncedState(t *testing.T) {
+	c := startClusterWithoutCompaction(t, 5)
+	c.runFor(time.Second)
+	index := c.requireWrite(c.hosts[4])
+	for _, upgraded := range c.hosts {
+		upgraded.stopWithEarlierLog(1, upgraded == c.hosts[4])
+	}
+	for _, started := range c.hosts[:4] {
+		started.startProcess()
+	}
+	c.runFor(5 * time.Second)
+	require.ErrorContains(t, c.hosts[0].getStatus().Refusal, "start every voter")
+	c.startHosts()
+	require.Greater(t, c.requireWrite(c.hosts[0]), index)
 }
 
 func TestStatesLostAtAnUpgradeAreCopiedFromTheIntactOnes(t *testing.T) {
