@@ -27,6 +27,8 @@ type Candidate struct {
 
 	// isExemptFromQuota means that this attempt holds an exemption of the Verifier's resendTracker.
 	isExemptFromQuota bool
+	// refundPrepayment is set if this attempt was charged to a resend quota before its write.
+	refundPrepayment func()
 }
 
 // Outcome is a replica's answer to a candidate. It is zero if the candidate is not verified and only its members can

@@ -10,6 +10,7 @@ import (
 const (
 	refusedBytesPerSecond, refusedBytesBurst = 1 << 20, 64 << 20
 	bytesPerRefusal                          = refusedBytesPerSecond / 100
+	resentBytesBurst                         = 8 << 20
 )
 
 var (
@@ -25,12 +26,20 @@ type writeQuotas struct {
 	// bodies counts the large bodies of claims that fail in any way. The failure can be the registry's own, so this quota
 	// stops no small claim. seriesBodies is the same for all-wallet claims, so that no other claim can stop a keeper.
 	bodies, seriesBodies *admission.Quota
-	resends              *resendTracker
+	// resentBodies and resentSeriesBodies admit the resends of charged claims that have no exemption left. They are charged
+	// before the write, so no fault puts them in debt by more than one body. A failure is also charged to bodies or seriesBodies,
+	// which keeps the total at refusedBytesPerSecond in the long run.
+	resentBodies, resentSeriesBodies *admission.Quota
+	resends                          *resendTracker
 }
 
 func newWriteQuotas() writeQuotas {
 	newQuota := func() *admission.Quota { return admission.NewQuota(refusedBytesPerSecond, refusedBytesBurst) }
-	return writeQuotas{refusals: newQuota(), bodies: newQuota(), seriesBodies: newQuota(), resends: newResendTracker()}
+	newResendQuota := func() *admission.Quota { return admission.NewQuota(refusedBytesPerSecond, resentBytesBurst) }
+	return writeQuotas{
+		refusals: newQuota(), bodies: newQuota(), seriesBodies: newQuota(),
+		resentBodies: newResendQuota(), resentSeriesBodies: newResendQuota(), resends: newResendTracker(),
+	}
 }
 
 // findBodyQuota returns nil if the body of candidate is small.
@@ -55,10 +64,18 @@ func (q writeQuotas) checkClaim(ctx context.Context, candidate *Candidate) error
 
 // checkBody follows the verification of the members, which builds the body.
 func (q writeQuotas) checkBody(ctx context.Context, candidate *Candidate) error {
-	if quota := q.findBodyQuota(candidate); quota != nil && !quota.HasTokens(ctx) {
-		if candidate.isExemptFromQuota = q.resends.acquireExemption(candidate.ID); !candidate.isExemptFromQuota {
-			return errBodyQuota
-		}
+	if quota := q.findBodyQuota(candidate); quota == nil || quota.HasTokens(ctx) {
+		return nil
+	}
+	if candidate.isExemptFromQuota = q.resends.acquireExemption(candidate.ID); candidate.isExemptFromQuota {
+		return nil
+	}
+	resendQuota := q.resentBodies
+	if candidate.Claim.IsAllWallet() {
+		resendQuota = q.resentSeriesBodies
+	}
+	if candidate.refundPrepayment = q.resends.prepayResend(ctx, resendQuota, candidate); candidate.refundPrepayment == nil {
+		return errBodyQuota
 	}
 	return nil
 }
@@ -70,6 +87,9 @@ func (q writeQuotas) chargeOutcome(ctx context.Context, candidate *Candidate, ou
 		q.resends.releaseExemption(candidate.ID)
 	}
 	if outcome.Err == nil || !outcome.WasProposed {
+		if candidate.refundPrepayment != nil {
+			candidate.refundPrepayment()
+		}
 		return
 	}
 	isStored := apierror.From(outcome.Err).Stored

@@ -1,14 +1,17 @@
 package sealing
 
 import (
+	"context"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
 
 const (
-	// maxExemptResends bounds the writes of one claim that pass an exhausted body quota. Each that fails is still charged.
+	// maxExemptResends bounds the writes of one claim that pass an exhausted body quota without prepayment. Each that fails is still charged.
 	maxExemptResends = 2
 	// maxTrackedClaims covers 256 MiB of the smallest bodies that are charged. An evicted claim gets no refund.
 	maxTrackedClaims = 1 << 16
@@ -52,6 +55,16 @@ func (r *resendTracker) acquireExemption(claimID common.Hash) bool {
 	}
 	charged.exemptionCount++
 	return true
+}
+
+// prepayResend charges the body of candidate to quota. It returns nil, and charges nothing, unless the claim is tracked and quota has tokens.
+func (r *resendTracker) prepayResend(ctx context.Context, quota *admission.Quota, candidate *Candidate) (refund func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.claims.Contains(candidate.ID) || !quota.HasTokens(ctx) {
+		return nil
+	}
+	return quota.ChargeTokens(ctx, len(candidate.Members.Body))
 }
 
 // releaseExemption undoes acquireExemption for an attempt that wrote nothing.

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
@@ -57,7 +58,7 @@ func TestResendsPassAnExhaustedQuotaAndTheirSealsRestoreIt(t *testing.T) {
 
 func TestOnlyResendsThatWriteUseTheBoundedExemptions(t *testing.T) {
 	runAfterQuorumLoss(t, func(ctx context.Context, t *testing.T, quotas writeQuotas) {
-		for range maxExemptResends {
+		for range maxExemptResends + resentBytesBurst/len(largeBody) {
 			for _, outcome := range []Outcome{{Err: failedWrite.Err}, failedWrite} {
 				resend := newLargeCandidate(0)
 				require.NoError(t, quotas.checkBody(ctx, resend))
@@ -65,5 +66,29 @@ func TestOnlyResendsThatWriteUseTheBoundedExemptions(t *testing.T) {
 			}
 		}
 		require.ErrorIs(t, quotas.checkBody(ctx, newLargeCandidate(0)), errBodyQuota)
+	})
+}
+
+func TestResendsAreSealedAfterRepeatedFaultsUsedTheirExemptions(t *testing.T) {
+	runAfterQuorumLoss(t, func(ctx context.Context, t *testing.T, quotas writeQuotas) {
+		const faultSeconds = 8
+		writeCount := 0
+		for range faultSeconds {
+			for i := range failedClaimCount {
+				if resend := newLargeCandidate(i); quotas.checkBody(ctx, resend) == nil {
+					quotas.chargeOutcome(ctx, resend, failedWrite)
+					writeCount++
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		prepaidBytes := (writeCount - maxExemptResends*failedClaimCount) * len(largeBody)
+		require.LessOrEqual(t, prepaidBytes, resentBytesBurst+faultSeconds*refusedBytesPerSecond)
+		for i := range failedClaimCount {
+			resend := newLargeCandidate(i)
+			require.NoError(t, quotas.checkBody(ctx, resend), "claim %d", i)
+			quotas.chargeOutcome(ctx, resend, Outcome{Sequence: 1, WasProposed: true})
+		}
+		require.NoError(t, quotas.checkBody(ctx, newLargeCandidate(failedClaimCount)))
 	})
 }
