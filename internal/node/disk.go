@@ -17,7 +17,9 @@ import (
 const (
 	// reservedDiskBytes is kept from new claims and transfers, so that open claims can still be refuted and settled.
 	reservedDiskBytes = 256 << 20
-	diskPollInterval  = 250 * time.Millisecond
+	// minReservedDiskBytes is the part of reservedDiskBytes that is also kept from the bodies that a replica needs to become ready.
+	minReservedDiskBytes = reservedDiskBytes / 2
+	diskPollInterval     = 250 * time.Millisecond
 )
 
 // diskMonitor polls the free space of the data directory.
@@ -58,6 +60,15 @@ func (m *diskMonitor) checkSpace() error {
 	if available := m.availableBytes.Load(); available < reservedDiskBytes {
 		return apierror.New(apierror.StorageFailure,
 			"the replica's disk has %d bytes free, and new claims and transfers need %d", available, reservedDiskBytes)
+	}
+	return nil
+}
+
+// checkReserveSpace polls for itself, because a bulk copy can write more than minReservedDiskBytes in one diskPollInterval.
+func (m *diskMonitor) checkReserveSpace(pendingBytes uint64) error {
+	m.pollUsage()
+	if available, required := m.availableBytes.Load(), minReservedDiskBytes+pendingBytes; available < required {
+		return apierror.New(apierror.StorageFailure, "the replica's disk has %d bytes free, and copies of bodies need %d", available, required)
 	}
 	return nil
 }

@@ -49,3 +49,42 @@ func TestNearlyFullReplicaStaysUnreadyWhileOnlyAMinorityHasABody(t *testing.T) {
 	cluster.sealClaim(2)
 	require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(cluster.replicas[1].CopyMissing(t.Context())))
 }
+
+func TestNearlyFullReplicaCopiesIntoItsReserveWithoutACompleteMajority(t *testing.T) {
+	cluster := newCluster(t)
+	nearlyFull := cluster.replicas[1]
+	_, members := cluster.sealClaim(2, 3)
+	cluster.sealClaim(1, 2)
+	nearlyFull.config.CheckDiskSpace, cluster.replicas[3].config.CheckDiskSpace = refuseDiskSpace, refuseDiskSpace
+	nearlyFull.config.FetchTimeout = 4 * completeRetryDelay
+	usableBytes := uint64(len(bodycodec.CompressMembers(members))) - 1
+	nearlyFull.config.CheckReserveSpace = func(pendingBytes uint64) error {
+		if pendingBytes > usableBytes {
+			return refuseDiskSpace()
+		}
+		return nil
+	}
+	cluster.waitForCopyResult(errNoSpace)
+	require.False(t, cluster.hasEveryBody(1))
+
+	usableBytes++
+	cluster.waitForCopyResult(nil)
+	require.True(t, cluster.hasEveryBody(1))
+}
+
+func TestNonMemberDoesNotCountTowardACompleteMajority(t *testing.T) {
+	cluster := newCluster(t)
+	nearlyFull := cluster.replicas[1]
+	nearlyFull.config.CheckDiskSpace = refuseDiskSpace
+	nearlyFull.config.GetVoters = func() []uint64 { return []uint64{1, 2} }
+	cluster.sealClaim(2, 3)
+	require.ErrorIs(t, nearlyFull.CopyMissing(t.Context()), errNoSpace)
+}
+
+func TestNonMemberWithoutBodiesDoesNotDelayReadiness(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.replicas[1].config.CheckDiskSpace, cluster.replicas[3].config.CheckDiskSpace = refuseDiskSpace, refuseDiskSpace
+	cluster.replicas[1].config.GetVoters = func() []uint64 { return []uint64{2} }
+	cluster.sealClaim(2)
+	cluster.waitForCopyResult(nil)
+}

@@ -81,7 +81,10 @@ func newCluster(t *testing.T) *testCluster {
 		store, err := bodystore.Open(bodystore.Config{FS: replica.fs, Directory: "/bodies", Logger: logger})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, store.Close()) })
-		replica.Syncer = New(Config{Store: store, Transport: endpoint, State: &cluster.state, Logger: logger})
+		replica.Syncer = New(Config{
+			Store: store, Transport: endpoint, State: &cluster.state, Logger: logger,
+			CheckReserveSpace: func(uint64) error { return refuseDiskSpace() }, GetVoters: func() []uint64 { return allVoters },
+		})
 		cluster.replicas[endpoint.ID()] = replica
 	}
 	return cluster
