@@ -6,11 +6,11 @@
 
 **Cause.** The CLI compared the genesis file's registry id with that of one replica, once, at its start.
 
-**Fix.** A Go client that knows the id sends it with each request, and a replica of another registry answers `WRONG_REGISTRY`. A check of all URLs at
+**Fix.** A Go or TypeScript client that knows the id sends it with each request, and a replica of another registry answers `WRONG_REGISTRY`. A check of all URLs at
 the start would miss one that is down then.
 
-**Tests.** `TestClientOfAnotherRegistryGetsNoVerdict` in `internal/node`.
+**Tests.** `TestClientOfAnotherRegistryGetsNoVerdict` in `internal/node`, and the test of another registry's genesis file in `test/web/package.test.js`. Both fail without the fix.
 
-**Cost.** One optional header; not measured. The TypeScript client does not send it.
+**Cost.** One optional header; not measured.
 
 **Failed attempts.** None.

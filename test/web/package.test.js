@@ -13,7 +13,9 @@ import {
   createSource,
   getBuiltinPolicy,
   PrepareClaimResponseSchema,
+  parseGenesis,
   Reason,
+  RegistryError,
   VerdictKind,
   VerdictReason,
 } from "@wuyan-lending/bcr";
@@ -132,6 +134,36 @@ test("a plan covers the tail once the verdict lacks nothing else", async () => {
     claims.map(({ scope }) => scope.fromHeight),
     [plan.claims[0].scope.throughHeight + 1n],
   );
+});
+
+test("a plan replaces, once, an open claim of the account that becomes final too late for max_age", async () => {
+  const signer = createFundedSigner();
+  const account = new Account(client, signer);
+  const planClaims = (windowMs, bond) => account.planClaims(source, { policy: policyWithoutSeries, windowMs, bond });
+  const hourMs = 3_600_000n;
+  assert.equal((await account.submitPlan(await planClaims(48n * hourMs, 500n))).length, 1);
+  assert.deepEqual((await planClaims(48n * hourMs, 500n)).claims, []);
+  assert.equal((await planClaims(hourMs, 500n)).claims[0]?.scope.fromHeight, 0n);
+
+  const plan = await planClaims(hourMs, 1000n);
+  const submitClaim = client.registry.submitClaim;
+  client.registry.submitClaim = () => {
+    client.registry.submitClaim = submitClaim;
+    return Promise.reject(new RegistryError(Reason.OUTCOME_UNKNOWN, "the request was lost", { retryable: true }));
+  };
+  assert.equal((await account.submitPlan(plan)).length, 1);
+  assert.deepEqual(await account.submitPlan(plan), []);
+  assert.deepEqual((await planClaims(hourMs / 2n, 1000n)).claims, []);
+  assert.equal((await client.registry.getBalance({ account: signer.address })).escrowed, 1500n);
+});
+
+test("a client with the genesis file of another registry gets no verdict", async () => {
+  const genesis = parseGenesis(JSON.stringify(cluster.genesis));
+  await new Client(genesis).getVerdict(busyWallet, policy);
+  const otherClient = new Client({ ...genesis, registryId: numberToHex(1, { size: 32 }) });
+  await assert.rejects(otherClient.getVerdict(busyWallet, policy), { reason: Reason.WRONG_REGISTRY });
+  const onChange = () => assert.fail("received a verdict");
+  await assert.rejects(otherClient.followVerdicts([busyWallet], policy, { onChange }), { reason: Reason.WRONG_REGISTRY });
 });
 
 test("a source whose claim fails a check is replaced by the next", async () => {

@@ -14,7 +14,7 @@ import {
   type SubmitTransferResponse,
 } from "./generated/bcr/v1/registry_pb.js";
 import { SourceService } from "./generated/bcr/v1/source_pb.js";
-import { type Authorization, AuthorizationSchema, type Claim, ClaimSchema } from "./generated/bcr/v1/types_pb.js";
+import { type Authorization, AuthorizationSchema, type Claim, ClaimSchema, type Scope } from "./generated/bcr/v1/types_pb.js";
 import type { Policy } from "./generated/bcr/v1/verdict_pb.js";
 import { decodeMembers } from "./members.js";
 import {
@@ -32,6 +32,7 @@ import {
 } from "./plan.js";
 import { hashFilter } from "./policy.js";
 import { findOmittedPosition } from "./proven-events.js";
+import { getMaxAgeMs } from "./timely-claims.js";
 
 /** How long, on the challenge clock, a signed request can be applied. */
 const requestLifetimeMs = 600_000n;
@@ -112,7 +113,7 @@ export class Account {
   /** Returns plan without the claims that submitPlan would skip, or plan itself if there are none. */
   async refreshPlan(plan: ClaimPlan): Promise<ClaimPlan> {
     const state = await this.client.registry.getRegistry({});
-    const isUnclaimed = await Promise.all(plan.claims.map(({ scope }) => this.#isUnclaimed({ ...plan.terms, scope }, state)));
+    const isUnclaimed = await Promise.all(plan.claims.map(({ scope }) => this.#isUnclaimed(scope, plan.terms, state)));
     const claims = plan.claims.filter((_, index) => isUnclaimed[index]);
     return claims.length === plan.claims.length ? plan : { ...plan, claims, totalBond: sumBonds(claims) };
   }
@@ -196,7 +197,7 @@ export class Account {
     const claim = request?.claim;
     if (!claim || isPartOfPlan(claim, plan) || (await this.#precedesUnfreeze(request, options))) return;
     if (state.clockMs > requireField(claim.authorization, "authorization").expiryClockMs) return;
-    if ((await this.#isUnclaimed(claim, state, options)) && !(await this.#isSealed(claim, options)))
+    if ((await this.#isRequestUnclaimed(request, state, options)) && !(await this.#isSealed(claim, options)))
       throw new StoredClaimError(claim);
   }
 
@@ -206,18 +207,24 @@ export class Account {
     state: GetRegistryResponse,
     options: RetryOptions,
   ): Promise<boolean> {
-    if (!(await this.#isUnclaimed({ ...terms, scope: claim.scope }, state, options))) return false;
+    if (!(await this.#isUnclaimed(claim.scope, terms, state, options))) return false;
     await checkProvenEvents(this.client, state, claim, options);
     return true;
   }
 
-  #isUnclaimed(
-    { scope, bond, windowMs }: Pick<Claim, "scope" | "bond" | "windowMs">,
-    state: GetRegistryResponse,
-    options?: RetryOptions,
-  ): Promise<boolean> {
-    const query = { account: this.signer.address, scope: requireField(scope, "scope"), bond, windowMs };
+  #isUnclaimed(scope: Scope, { bond, windowMs, policy }: ClaimTerms, state: GetRegistryResponse, options?: RetryOptions) {
+    const query = { account: this.signer.address, scope, bond, windowMs, maxAgeMs: getMaxAgeMs(policy) };
     return isScopeUnclaimed(this.client, state, query, options);
+  }
+
+  /**
+   * A request does not record the policy's max_age, so this takes the lowest that its claim can meet. It replaces only
+   * the claims that precede its firstUnseenSequence, which were compared with that max_age before it was signed.
+   */
+  #isRequestUnclaimed({ claim, firstUnseenSequence }: SubmitClaimRequest, state: GetRegistryResponse, options: RetryOptions) {
+    const { scope, bond, windowMs } = requireField(claim, "claim");
+    const replacement = { account: this.signer.address, windowMs, maxAgeMs: windowMs + 1n, firstUnseenSequence };
+    return isScopeUnclaimed(this.client, state, { ...replacement, scope: requireField(scope, "scope"), bond }, options);
   }
 
   async #isSealed(claim: Claim, options: RetryOptions): Promise<boolean> {
@@ -259,7 +266,7 @@ export class Account {
   async #checkResend(key: string, request: SubmitClaimRequest, state: GetRegistryResponse, options: RetryOptions) {
     const claim = requireField(request.claim, "claim");
     const contents = { scope: requireField(claim.scope, "scope"), members: decodeMembers(request.provenMembers) };
-    const isUnclaimed = await this.#isUnclaimed(claim, state, options);
+    const isUnclaimed = await this.#isRequestUnclaimed(request, state, options);
     const omitted = await findOmittedPosition(this.client, state, contents, options);
     if ((isUnclaimed && !omitted) || (await this.#isSealed(claim, options))) return true;
     if (!omitted) return false;
@@ -306,7 +313,7 @@ export class Account {
     } catch (error) {
       if (error instanceof RegistryError && error.reason !== Reason.OUTCOME_UNKNOWN) await this.store.delete(key);
       if (error instanceof RegistryError && error.reason === Reason.SUPERSEDED) {
-        if (!(await this.#isUnclaimed(requireField(request.claim, "claim"), state, options))) return undefined;
+        if (!(await this.#isRequestUnclaimed(request, state, options))) return undefined;
       }
       throw error;
     }

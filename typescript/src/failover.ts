@@ -27,6 +27,8 @@ export interface FailoverOptions {
    */
   retryTimeoutMs?: number;
   fetch?: typeof fetch;
+  /** A replica of another registry refuses every call with Reason.WRONG_REGISTRY, except those for its status. */
+  registryId?: string;
 }
 
 /** A Connect transport that spreads concurrent calls over several servers, and resends a unary call to another after a failure. */
@@ -35,11 +37,11 @@ export class FailoverTransport implements Transport {
   readonly #attemptTimeoutMs: number;
   readonly #retryTimeoutMs: number;
 
-  constructor(urls: readonly string[], { attemptTimeoutMs = 3000, retryTimeoutMs = 15_000, fetch }: FailoverOptions) {
+  constructor(urls: readonly string[], { attemptTimeoutMs = 3000, retryTimeoutMs = 15_000, fetch, registryId }: FailoverOptions) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url))) {
       throw new RegistryError(Reason.INVALID_ARGUMENT, `expected one or more http or https URLs, got ${JSON.stringify(urls)}`);
     }
-    this.#servers = new ServerSet(urls, fetch);
+    this.#servers = new ServerSet(urls, fetch, registryId);
     this.#attemptTimeoutMs = attemptTimeoutMs;
     this.#retryTimeoutMs = retryTimeoutMs;
   }

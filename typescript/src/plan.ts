@@ -3,7 +3,7 @@ import { create } from "@bufbuild/protobuf";
 import type { CallOptions, Client as ServiceClient } from "@connectrpc/connect";
 import type { Client } from "./client.js";
 import { RegistryError, requireField } from "./errors.js";
-import { ClaimStatus, type SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
+import type { SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import type { GetRegistryResponse } from "./generated/bcr/v1/registry_pb.js";
 import type { SourceService } from "./generated/bcr/v1/source_pb.js";
@@ -19,6 +19,7 @@ import { type Policy, VerdictKind, VerdictReason } from "./generated/bcr/v1/verd
 import { decodeMembers, type Members, maxMemberCount } from "./members.js";
 import { defaultMaxAgeMs, encodeFilter, getUnixTime, hashFilter } from "./policy.js";
 import { buildScopePolicy, findOmittedPosition } from "./proven-events.js";
+import { getMaxAgeMs, listTimelyClaims, type Replacement } from "./timely-claims.js";
 
 /** A claim locks the registry's min_bond for each so many bytes of its members and filter. */
 const bytesPerMinBond = 4096;
@@ -100,12 +101,14 @@ export async function findGaps(client: Client, account: string, terms: ClaimTerm
     maxLagMs: 0n,
     maxLagOff: true,
   };
-  const getGaps = (target: Policy["target"]) => client.registry.getGaps({ wallet, account, policy: { ...policy, target } });
+  const maxAgeMs = getMaxAgeMs(terms.policy);
+  const getGaps = (target: Policy["target"]) =>
+    client.registry.getGaps({ wallet, account, policy: { ...policy, target }, maxAgeMs });
   const renewalAgeMs = getMaximum((terms.policy.maxAgeMs || defaultMaxAgeMs) / 2n, terms.windowMs);
   const [gaps, overdueGaps, openClaims] = await Promise.all([
     getGaps({ case: "throughHeight", value: headHeight }),
     getGaps({ case: "throughTimestamp", value: getMaximum(getUnixTime() - renewalAgeMs / 1000n, 1n) }),
-    client.listClaims({ subject: wallet, account, status: ClaimStatus.OPEN }),
+    listTimelyClaims(client, state, wallet, { account, windowMs: terms.windowMs, maxAgeMs }),
   ]);
   // Each new block opens a gap at the head. It is worth a bond if it is older than renewalAgeMs, or if the verdict lacks only it.
   const isRecent = (range: Range) =>
@@ -125,17 +128,18 @@ async function lacksOnlyHead(client: Client, { wallet, policy }: ClaimTerms): Pr
   return (await client.getVerdict(wallet, { ...policy, maxLagMs: 0n, maxLagOff: true })).kind === VerdictKind.CLEAN;
 }
 
-/** Reports whether any height of scope lacks a claim with bond and windowMs, and account has no open claim within scope. */
+/** Reports whether any height of scope lacks a claim with bond and windowMs, and account has no timely open claim within scope. */
 export async function isScopeUnclaimed(
   client: Client,
   state: GetRegistryResponse,
-  { account, scope, bond, windowMs }: { account: string; scope: Scope; bond: bigint; windowMs: bigint },
+  query: Replacement & { scope: Scope; bond: bigint },
   options?: CallOptions,
 ): Promise<boolean> {
+  const { account, scope, bond, windowMs, maxAgeMs } = query;
   const policy = { ...buildScopePolicy(state, scope), minBond: bond, minWindowMs: windowMs };
   const [{ ranges }, openClaims] = await Promise.all([
-    client.registry.getGaps({ wallet: scope.subject, account, policy }, options),
-    client.listClaims({ subject: scope.subject, account, status: ClaimStatus.OPEN }, options),
+    client.registry.getGaps({ wallet: scope.subject, account, policy, maxAgeMs }, options),
+    listTimelyClaims(client, state, scope.subject, query, options),
   ]);
   return (
     ranges.some((range) => hasOverlap(range, scope)) && !openClaims.some((sealed) => coversPartOf(sealed, scope, scope.filter))

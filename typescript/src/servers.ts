@@ -1,4 +1,4 @@
-import type { Transport } from "@connectrpc/connect";
+import type { Interceptor, Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { isProxyRefusal, ProxyRefusal } from "./errors.js";
 
@@ -29,7 +29,11 @@ export class ServerSet {
   /** The server that wins a tie, so that sequential calls stay with it. */
   current: Server;
 
-  constructor(urls: readonly string[], customFetch?: typeof fetch) {
+  constructor(urls: readonly string[], customFetch?: typeof fetch, registryId?: string) {
+    const setRegistryId: Interceptor = (next) => (request) => {
+      if (registryId) request.header.set("Bcr-Registry-Id", registryId);
+      return next(request);
+    };
     // Neither mode follows a redirect, but under Connect's "error", Node.js ignores an abort after a garbage collection.
     this.#fetch = (input, init) =>
       (customFetch ?? fetch)(input, init?.redirect === "error" ? { ...init, redirect: "manual" } : init);
@@ -38,6 +42,7 @@ export class ServerSet {
       transport: createConnectTransport({
         baseUrl: url,
         useBinaryFormat: true,
+        interceptors: [setRegistryId],
         fetch: (input, init) => this.#fetchFromApi(url, input, init),
       }),
       attemptCount: 0,
