@@ -6,7 +6,7 @@
 - **Cause:** only the keeper set `SubmitClaimRequest.attestor_epoch`.
 - **Fix:** both clients send the attestor epoch that they read before they asked the source. After a refusal they move to a later
   epoch only if `ListSeries` shows no unfreeze since, because a rotation replaces no block. `bcr claim sign` works offline and
-  knows no epoch; whoever sends its output can add the field, which is not signed.
+  knows no epoch; the procedure in docs/api.md adds the field, which is not signed.
 - **Tests:** `TestSignedClaimIsNotSealedOnceItMayBeFalse`, typescript/test/proven-events.test.js.
 - **Cost:** a claim in flight during a rotation takes one more read and one more attempt. One in flight during an unfreeze must be
   prepared again, even if it was true.

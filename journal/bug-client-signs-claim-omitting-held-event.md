@@ -16,4 +16,6 @@
 - **Cost:** `GetGaps` reads the bodies of the wallet's claims in its gaps, and a wallet with events there needs `GetHistory` calls. Not measured.
 - **Failed attempts:** none.
 - **Still open:** `bcr claim sign` checks no omission and sets no attestor epoch (`TestKnownIssueOfflineSigningChecksNoOmissionAndSetsNoEpoch`). It
-  has no reproduction script. No fix was attempted: both need the registry, and the command works offline.
+  has no reproduction script. No fix is possible in that command: like a wallet, it is documented to work offline, and both values are known only to the
+  registry. The registry cannot refuse such a claim either, because `bcr claim submit --empty` is documented to seal one. The procedure in docs/api.md has
+  both steps.

@@ -11,7 +11,7 @@
 - **Cost:** usually one more search for a `PENDING` wallet without such a series, and 24 bytes for each followed wallet. Speed was not measured.
 - **What remains:** a series whose window is below `max_age` by less than the chain's delay of finality still gives `PENDING`.
   `GetGaps` with `max_age_ms` ignores an account's late claims (`TestAccountReplacesItsLateClaimOnce`). `bcr claim submit` sends that field
-  (`TestSubmitReplacesItsOwnLateClaimOnce`). The TypeScript planner does not.
+  (`TestSubmitReplacesItsOwnLateClaimOnce`). So does the TypeScript planner (the test of a late claim in `test/web/package.test.js`, which fails without it).
 - **Failed attempts:** a rule for each claim's own last block was not built, because it excludes the early parts of a history that needs several claims.
   The stream at first reported its cohort's outcome after a search, without the wallet's deadlines. The property test showed that.
 - **Still open:** the series with such a window (`TestKnownIssueSeriesWindowNearMaxAgeStaysPending`). It has no reproduction script. No fix was

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,18 +97,40 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 		return err
 	}
 	if len(seals) == 0 && f.shouldWait { // An interrupted command can have left open claims.
-		open, err := account.ListCoveringClaims(command.Context(), history)
-		if err != nil {
+		if claimIDs, err = waitForCoveringClaims(command.Context(), registry, account, history); err != nil {
 			return err
-		}
-		for _, sealed := range open {
-			claimIDs = append(claimIDs, sealed.GetClaimId())
 		}
 	}
 	if err := f.reportClaims(command, registry, claimIDs); err != nil || len(seals) > 0 || !f.shouldWait {
 		return err
 	}
 	return waitForSeries(command.Context(), registry, history, state)
+}
+
+// waitForCoveringClaims waits for the open claims of account that history relies on, earliest deadline first, and returns their
+// ids. It leaves out each claim that is still open once final claims cover its heights.
+func waitForCoveringClaims(ctx context.Context, registry *client.Client, account *client.Account, history client.History) (claimIDs []string, _ error) {
+	open, err := account.ListCoveringClaims(ctx, history)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(open, func(left, right *bcrv1.SealedClaim) int {
+		return cmp.Compare(left.GetRemainingWindowMs(), right.GetRemainingWindowMs())
+	})
+	for _, sealed := range open {
+		covering, listErr := account.ListCoveringClaims(ctx, history)
+		current, readErr := registry.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: sealed.GetClaimId()})
+		isCovering := slices.ContainsFunc(covering, func(other *bcrv1.SealedClaim) bool { return other.GetClaimId() == sealed.GetClaimId() })
+		if listErr == nil && readErr == nil && !isCovering && current.GetClaim().GetStatus() == bcrv1.ClaimStatus_CLAIM_STATUS_OPEN {
+			continue
+		}
+		// This waits through an outage, so a failed read above does not end the command.
+		if _, err := registry.WaitForSettlement(ctx, sealed.GetClaimId()); err != nil {
+			return nil, err
+		}
+		claimIDs = append(claimIDs, sealed.GetClaimId())
+	}
+	return claimIDs, nil
 }
 
 // waitForSeries returns once the series claims that cover history are no longer open.

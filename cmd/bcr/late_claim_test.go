@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
@@ -28,4 +30,20 @@ func TestSubmitReplacesItsOwnLateClaimOnce(t *testing.T) {
 	require.True(t, claimsFirstHeight("48h"))
 	require.False(t, claimsFirstHeight("48h"))
 	require.Equal(t, []bool{true, false}, []bool{claimsFirstHeight("1h"), claimsFirstHeight("1h")})
+}
+
+func TestRepeatedSubmitDoesNotWaitForReplacedClaim(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Config{SourceArgs: []string{"--blocks=3000"}})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	submitClaim := func(args ...string) string {
+		args = append([]string{"claim", "submit", "--wallet", common.Address{1}.Hex(), "--through-height=900"}, args...)
+		output, err := runBinary(ctx, devnettest.BuildBinary(t), devnettest.ListClientVariables(cluster), args...)
+		require.NoError(t, err, output)
+		return output
+	}
+	require.Contains(t, submitClaim("--window=48h"), "Sealed claim")
+	require.Contains(t, submitClaim("--window=10s", "--bond=2000"), "Sealed claim")
+	require.NotContains(t, submitClaim("--window=10s", "--wait"), "Sealed claim")
 }
