@@ -17,6 +17,19 @@ has no complete range. The token also has the epochs, so a restore or an unfreez
 
 **Failed attempts.** None.
 
-**Still open.** Late evidence between two pages does not withdraw a complete range of the earlier page, and its event is on neither
-(`TestKnownIssueLateEvidenceLeavesEarlierHistoryPageComplete`). In that test, the last page does not call the whole history complete. It has no
-reproduction script, and no fix was attempted.
+## Late evidence between two pages
+
+**Symptom.** An event was proven, as late evidence or as a member of another claim, after an earlier page had passed its position. It was on no page, and its
+height stayed in `complete_ranges`. If a second false claim covered that height, the whole history was `complete`. There is no reproduction script.
+
+**Cause.** No page checked the heights of the earlier ones.
+
+**Fix.** The token counts the events of the earlier pages. The last page counts them again in its own view, and has no complete range if the numbers differ.
+A comparison of commit indexes was rejected: a third party's true claim proves a listed event again, and would have made the history incomplete.
+
+The token also begins with a version byte. Without it, each release read the other's tokens at wrong offsets. The byte makes an earlier release see an invalid height,
+so both now answer `INVALID_ARGUMENT`.
+
+**Tests.** `TestLastPageReportsAnEventThatWasProvenBehindAnEarlierPage`, `TestLongHistoryIsComplete` and `TestLastPageOfAHistoryHasTheTotals`.
+
+**Cost.** The last of several pages reads the index keys and the bodies of the earlier ones again. A token grows by 9 bytes.

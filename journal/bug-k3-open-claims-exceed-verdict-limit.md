@@ -12,8 +12,13 @@
 - **Reproductions:** `k3-open-claims-exceed-verdict-limit`.
 - **Cost:** one seek for each opened group with an open claim, and repeated reads past the memory limit. Neither was measured. No format changed.
 - **What remains:** overlapping claims with different partial filters still cost time for each claim, and more if evictions repeat. Enough of
-  them would outlast a caller's timeout. A page of a history, and spans that await the migration from v0.3.0, keep the memory limit.
+  them would outlast a caller's timeout. Spans that await the migration from v0.3.0 keep the memory limit.
+- **Histories:** a page retained every claim with members that reached its heights, and was refused at the limit. It now also stops retaining children, and turns
+  depth-first when its heap is full (`TestHistoryIsTheSameWithMemoryForFewOfTheClaims`). It may then read bodies that start after the page.
 - **Failed attempts:** the first check of windows applied only to the final layer, so the swept layer still read every unswept claim.
-- **Still open:** `TestKnownIssueMixedPartialFiltersCostTimeForEachClaim` counts the work of a search.
-  `TestKnownIssueHistoryOfWalletWithManyClaimsIsRefused` lowers the limit from 1,048,576 spans to 1,000. Neither case has a reproduction script, and
-  no fix was attempted.
+- **Still open:** `TestKnownIssueMixedPartialFiltersCostTimeForEachClaim` counts the work of a search. The verdict is right, but slow. These designs were rejected by
+  analysis, and none was built:
+  - The union of a group's terms. It has no bounded size, and one claim in 16 with the missing term and a low bond defeats it.
+  - Skipping or capping such claims. Partial filters can add up to the borrower's own coverage, so that would hide it.
+  - A cache for each policy. Each restart and each new policy would still read every claim.
+  - An index of spans by wallet and term. It would work, but writes up to 1,024 keys for a seal, and needs a new state format and a migration.

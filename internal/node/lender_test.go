@@ -42,6 +42,9 @@ func TestLastPageOfAHistoryHasTheTotals(t *testing.T) {
 	request.PageToken = []byte("not the token of a page")
 	_, err = cluster.client.GetHistory(t.Context(), request)
 	requireReason(t, apierror.InvalidArgument, err)
+	request.PageToken = make([]byte, 38) // A token without a version begins with a zero byte.
+	_, err = cluster.client.GetHistory(t.Context(), request)
+	require.ErrorContains(t, err, "read the history from its first page")
 	request.PageToken, request.PageSize = nil, 2001
 	_, err = cluster.client.GetHistory(t.Context(), request)
 	requireReason(t, apierror.LimitExceeded, err)

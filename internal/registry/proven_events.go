@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -22,31 +23,9 @@ const (
 func (v *View) ListProvenEvents(
 	wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int, yield func() error,
 ) ([]ledger.Event, error) {
-	header := matchSection.appendKey(nil, wallet)
-	iterator, err := v.tables.NewIter(&pebble.IterOptions{LowerBound: header, UpperBound: (matchSection + 1).appendKey(nil, wallet)})
+	matches, err := v.listMatches(wallet, query, start, throughHeight, maxCount)
 	if err != nil {
-		return nil, v.database.recordFailure(err)
-	}
-	defer iterator.Close()
-	afterStart := append(binary.BigEndian.AppendUint32(appendNumbers(nil, ^start.Height), ^start.LogIndex), 0)
-	afterGroup := bytes.Repeat([]byte{0xff}, matchPositionSize+1)
-	// Each match is its inverted position followed by its value.
-	var matches [][]byte
-	for _, kind := range query {
-		prefix := slices.Concat(header, kind.key)
-		for target := prefix; iterator.Error() == nil && iterator.SeekGE(target) && bytes.HasPrefix(iterator.Key(), prefix); {
-			group := bytes.Clone(iterator.Key()[:matchPositionOffset])
-			if target = slices.Concat(group, afterGroup); claim.SlotMask(binary.BigEndian.Uint16(group[len(prefix):]))&kind.slots == 0 {
-				continue
-			}
-			iterator.SeekLT(slices.Concat(group, afterStart))
-			matches = append(matches, v.readMatchGroup(iterator, group, throughHeight, maxCount)...)
-			slices.SortFunc(matches, func(left, right []byte) int { return bytes.Compare(right, left) })
-			matches = matches[:min(len(matches), maxCount)]
-		}
-	}
-	if err := iterator.Error(); err != nil {
-		return nil, v.database.recordFailure(err)
+		return nil, err
 	}
 	events := make([]ledger.Event, len(matches))
 	for i, match := range matches {
@@ -60,6 +39,44 @@ func (v *View) ListProvenEvents(
 		events[i] = proven.Event
 	}
 	return events, nil
+}
+
+// ListEventPositions is ListProvenEvents without the loads: each event has only its height and log index.
+func (v *View) ListEventPositions(
+	wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int, yield func() error,
+) ([]ledger.Event, error) {
+	matches, err := v.listMatches(wallet, query, start, throughHeight, maxCount)
+	events := make([]ledger.Event, len(matches))
+	for i, match := range matches {
+		events[i].Position = ledger.Position{Height: ^readNumber(match, 0), LogIndex: ^binary.BigEndian.Uint32(match[numberSize:])}
+	}
+	return events, cmp.Or(err, yield())
+}
+
+// listMatches returns, for each event of ListProvenEvents, its inverted position followed by the value of its match.
+func (v *View) listMatches(wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int) (matches [][]byte, _ error) {
+	header := matchSection.appendKey(nil, wallet)
+	iterator, err := v.tables.NewIter(&pebble.IterOptions{LowerBound: header, UpperBound: (matchSection + 1).appendKey(nil, wallet)})
+	if err != nil {
+		return nil, v.database.recordFailure(err)
+	}
+	defer iterator.Close()
+	afterStart := append(binary.BigEndian.AppendUint32(appendNumbers(nil, ^start.Height), ^start.LogIndex), 0)
+	afterGroup := bytes.Repeat([]byte{0xff}, matchPositionSize+1)
+	for _, kind := range query {
+		prefix := slices.Concat(header, kind.key)
+		for target := prefix; iterator.Error() == nil && iterator.SeekGE(target) && bytes.HasPrefix(iterator.Key(), prefix); {
+			group := bytes.Clone(iterator.Key()[:matchPositionOffset])
+			if target = slices.Concat(group, afterGroup); claim.SlotMask(binary.BigEndian.Uint16(group[len(prefix):]))&kind.slots == 0 {
+				continue
+			}
+			iterator.SeekLT(slices.Concat(group, afterStart))
+			matches = append(matches, v.readMatchGroup(iterator, group, throughHeight, maxCount)...)
+			slices.SortFunc(matches, func(left, right []byte) int { return bytes.Compare(right, left) })
+			matches = matches[:min(len(matches), maxCount)]
+		}
+	}
+	return matches, v.database.recordFailure(iterator.Error())
 }
 
 // readMatchGroup returns up to maxCount unrevoked matches of group, from the iterator towards later events.

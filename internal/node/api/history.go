@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -18,8 +19,11 @@ import (
 const (
 	defaultHistoryPageSize, maxHistoryPageSize = 1000, 2000
 	maxHistoryRanges                           = 1024
-	// A page token is a verdict.HistoryCursor, followed by the totals of the earlier pages.
+	// A page token is tokenVersion, a verdict.HistoryCursor, and the totals of the earlier pages.
 	maxTokenBytes = 32 * maxHistoryRanges
+	// Tokens without a version began with a big-endian height, which is invalid if it begins with this byte. So replicas of
+	// either format refuse the other's tokens.
+	tokenVersion = 0xf1
 )
 
 // GetHistory implements RegistryService.
@@ -53,6 +57,9 @@ func (s *Server) GetHistory(ctx context.Context, request *bcrv1.GetHistoryReques
 		return nil, err
 	}
 	ranges := appendCompleteRanges(response.GetCompleteRanges(), page.CompleteRanges)
+	if page.HasMissedEvents {
+		ranges = nil
+	}
 	// An earlier page can be older than the coverage, so its ranges must agree.
 	response.CompleteRanges, response.Complete = ranges, page.TargetHeight != nil && len(ranges) > 0 &&
 		ranges[0].GetFromHeight() == policy.FirstHeight && ranges[0].GetThroughHeight() >= *page.TargetHeight
@@ -97,7 +104,7 @@ func (s *Server) addHistoryEvents(ctx context.Context, response *bcrv1.GetHistor
 }
 
 func encodeHistoryToken(next verdict.HistoryCursor, response *bcrv1.GetHistoryResponse) ([]byte, error) {
-	position, err := binary.Append(nil, binary.BigEndian, next)
+	position, err := binary.Append([]byte{tokenVersion}, binary.BigEndian, next)
 	if err != nil {
 		return nil, err
 	}
@@ -111,9 +118,11 @@ func decodeHistoryToken(token []byte) (start verdict.HistoryCursor, totals *bcrv
 	if totals = new(bcrv1.GetHistoryResponse); len(token) == 0 {
 		return start, totals, nil
 	}
+	token, hasVersion := bytes.CutPrefix(token, []byte{tokenVersion})
 	cursorBytes, err := binary.Decode(token, binary.BigEndian, &start)
-	if err != nil || len(token) > maxTokenBytes || start.Height > ledger.MaxHeight || proto.Unmarshal(token[cursorBytes:], totals) != nil {
-		return start, nil, apierror.New(apierror.InvalidArgument, "page_token is not the next_page_token of a GetHistory response")
+	if !hasVersion || err != nil || len(token) > maxTokenBytes || start.Height > ledger.MaxHeight || proto.Unmarshal(token[cursorBytes:], totals) != nil {
+		return start, nil, apierror.New(apierror.InvalidArgument,
+			"page_token is not the next_page_token of a GetHistory response of this release: read the history from its first page")
 	}
 	return start, totals, nil
 }

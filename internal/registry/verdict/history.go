@@ -14,8 +14,12 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// maxRangesPerPage bounds the complete ranges of a HistoryPage.
-const maxRangesPerPage = 4096
+const (
+	// maxRangesPerPage bounds the complete ranges of a HistoryPage.
+	maxRangesPerPage = 4096
+	// countBatchSize bounds the events that countEvents holds, and maxLoadedRoots the bodies that listEvents recognizes as read.
+	countBatchSize, maxLoadedRoots = 1 << 13, 1 << 14
+)
 
 // HistoryPage is a part of the proven events of a wallet.
 type HistoryPage struct {
@@ -26,6 +30,9 @@ type HistoryPage struct {
 	// TargetHeight is set on the last page if final claims cover every height from the policy's first through its target. It is
 	// a height that meets the target.
 	TargetHeight *uint64
+	// HasMissedEvents is set on the last page if an event was proven after an earlier page had passed its position. The
+	// CompleteRanges of all pages are then invalid.
+	HasMissedEvents bool
 	// Next is nil on the last page.
 	Next *HistoryCursor
 }
@@ -37,6 +44,8 @@ type HistoryCursor struct {
 	// MayLackEvents reports that an earlier page passed a part of the block at Height while no final claims covered it.
 	MayLackEvents                bool
 	RegistryEpoch, UnfreezeEpoch uint64
+	// EventCount is the number of the events of the earlier pages.
+	EventCount uint64
 }
 
 // ReadHistory returns up to pageSize proven events of wallet from start on, whatever the status of the claims that hold them.
@@ -62,7 +71,7 @@ func (e *Evaluator) ReadHistory(
 	if required.TargetTimestamp == 0 {
 		endHeight = required.TargetHeight + 1
 	}
-	if page.Events, err = run.listEvents(ctx, wallet, start.Position, endHeight, pageSize+1); err != nil {
+	if page.Events, err = run.listEvents(ctx, view.ListProvenEvents, wallet, start.Position, endHeight, pageSize+1); err != nil {
 		return page, err
 	}
 	if len(page.Events) > pageSize {
@@ -76,23 +85,53 @@ func (e *Evaluator) ReadHistory(
 		}
 		page.Next.MayLackEvents = !final.hasCoverage || start.MayLackEvents && start.Height == endHeight
 	}
-	if view.IsFrozen() { // No claim counts as coverage.
-		return page, nil
+	if !view.IsFrozen() { // No claim counts as coverage during a freeze.
+		err = run.addCoverage(ctx, &page, wallet, start, endHeight)
 	}
-	if start.MayLackEvents {
-		start.Height++
-	}
-	if err := run.addCompleteRanges(&page, start.Height, endHeight); err != nil || page.Next != nil {
-		return page, err
-	}
-	final, err := run.beginSearch(required.getEmptyPath(), required.getSelection(finalLayer), comparePriorities)
-	if err == nil {
-		err = final.extendPath(required.isReachedBy)
-	}
-	if required.isReachedBy(final.frontier) {
-		page.TargetHeight = new(min(final.nextHeight, endHeight) - 1)
+	if page.Next != nil {
+		page.Next.EventCount = start.EventCount + uint64(len(page.Events))
 	}
 	return page, err
+}
+
+// addCoverage sets the fields of page that say where the history is complete. page has the events from start to below endHeight.
+func (e *evaluation) addCoverage(ctx context.Context, page *HistoryPage, wallet common.Address, start HistoryCursor, endHeight uint64) error {
+	fromHeight := start.Height
+	if start.MayLackEvents {
+		fromHeight++
+	}
+	if err := e.addCompleteRanges(page, fromHeight, endHeight); err != nil || page.Next != nil {
+		return err
+	}
+	// Within the epochs of start the proven events only grow, so an equal count means equal events.
+	eventCount, err := e.countEvents(ctx, wallet, start.Position)
+	if err != nil {
+		return err
+	}
+	if page.HasMissedEvents = eventCount != start.EventCount; page.HasMissedEvents {
+		return nil
+	}
+	final, err := e.beginSearch(e.policy.getEmptyPath(), e.policy.getSelection(finalLayer), comparePriorities)
+	if err == nil {
+		err = final.extendPath(e.policy.isReachedBy)
+	}
+	if e.policy.isReachedBy(final.frontier) {
+		page.TargetHeight = new(min(final.nextHeight, endHeight) - 1)
+	}
+	return err
+}
+
+// countEvents returns the number of the proven events from the policy's first height to below end.
+func (e *evaluation) countEvents(ctx context.Context, wallet common.Address, end ledger.Position) (eventCount uint64, _ error) {
+	for start := (ledger.Position{Height: e.policy.FirstHeight}); comparePositions(start, end) < 0; eventCount += countBatchSize {
+		events, err := e.listEvents(ctx, e.view.ListEventPositions, wallet, start, end.Height+1, countBatchSize+1)
+		events = slices.DeleteFunc(events, func(event ledger.Event) bool { return comparePositions(event.Position, end) >= 0 })
+		if err != nil || len(events) <= countBatchSize {
+			return eventCount + uint64(len(events)), err
+		}
+		start = events[countBatchSize].Position
+	}
+	return eventCount, nil
 }
 
 func (e *evaluation) newHistoryCursor(start ledger.Position) *HistoryCursor {
@@ -121,52 +160,106 @@ func comparePositions(left, right ledger.Position) int {
 	return cmp.Or(cmp.Compare(left.Height, right.Height), cmp.Compare(left.LogIndex, right.LogIndex))
 }
 
-// listEvents returns the first maxCount proven events from start to below endHeight. The state indexes every omission and
-// every member of a series claim, but only the last members of a claim on a wallet, whose body has the others.
-func (e *evaluation) listEvents(ctx context.Context, wallet common.Address, start ledger.Position, endHeight uint64, maxCount int) ([]ledger.Event, error) {
-	events, err := e.view.ListProvenEvents(wallet, e.query, start, endHeight-1, maxCount, func() error { return e.recordWork(workPerYield / 16) })
-	candidates, loadedRoots := spanHeap{compare: compareStarts}, make(map[common.Hash]bool)
-	addCandidates := func(spans []span) {
-		for i := range spans {
-			if spans[i].HasMembers && spans[i].ThroughHeight >= start.Height {
-				heap.Push(&candidates, &spans[i])
-			}
+// indexReader is View.ListProvenEvents or View.ListEventPositions.
+type indexReader func(
+	wallet common.Address, query registry.EventQuery, start ledger.Position, throughHeight uint64, maxCount int, yield func() error,
+) ([]ledger.Event, error)
+
+// memberSpans has the spans whose members listEvents has yet to read.
+type memberSpans struct {
+	// ordered lets a page end without the bodies that start after it. overflow is a stack of the spans for which it had no room.
+	// They are read first, so it has a few for each level of groups.
+	ordered  spanHeap
+	overflow []*span
+}
+
+// addSpans adds those of spans that have members and reach fromHeight.
+func (m *memberSpans) addSpans(run *evaluation, spans []span, fromHeight uint64) {
+	for i := range spans {
+		next := &spans[i]
+		if !next.HasMembers || next.ThroughHeight < fromHeight {
+			continue
+		}
+		if next.isTransient {
+			next = new(*next) // A pointer into spans would retain all of them.
+		}
+		if run.reserveSpans(4*m.ordered.Len()) == nil {
+			heap.Push(&m.ordered, next)
+		} else {
+			m.overflow = append(m.overflow, next)
 		}
 	}
+}
+
+// popSpan removes the next span that starts below endHeight, or returns nil.
+func (m *memberSpans) popSpan(endHeight uint64) (next *span) {
+	for last := len(m.overflow) - 1; last >= 0; last-- {
+		if next, m.overflow = m.overflow[last], m.overflow[:last]; next.FromHeight < endHeight {
+			return next
+		}
+	}
+	if m.ordered.Len() == 0 || m.ordered.spans[0].FromHeight >= endHeight {
+		return nil
+	}
+	return heap.Pop(&m.ordered).(*span)
+}
+
+// listEvents returns the first maxCount proven events from start to below endHeight. The state indexes every omission and
+// every member of a series claim, but only the last members of a claim on a wallet, whose body has the others.
+func (e *evaluation) listEvents(
+	ctx context.Context, readIndex indexReader, wallet common.Address, start ledger.Position, endHeight uint64, maxCount int,
+) ([]ledger.Event, error) {
+	events, err := readIndex(wallet, e.query, start, endHeight-1, maxCount, func() error { return e.recordWork(workPerYield / 16) })
+	candidates, loadedRoots := memberSpans{ordered: spanHeap{compare: compareStarts}}, make(map[common.Hash]bool)
 	var deletedSpans []span
 	if err == nil {
 		err = e.view.VisitDeletedSpans(wallet, e.yield, func(stored *registry.Span) error { return e.appendSpan(&deletedSpans, stored) })
-		addCandidates(deletedSpans)
+		candidates.addSpans(e, deletedSpans, start.Height)
 	}
-	for addCandidates(e.walletSpans); err == nil && candidates.Len() > 0; {
-		next := heap.Pop(&candidates).(*span)
-		if next.FromHeight >= endHeight || len(events) == maxCount && next.FromHeight > events[maxCount-1].Height {
+	defer func() { e.spanCount -= len(deletedSpans) }()
+	for candidates.addSpans(e, e.walletSpans, start.Height); err == nil; {
+		if len(events) == maxCount {
+			endHeight = events[maxCount-1].Height + 1
+		}
+		next := candidates.popSpan(endHeight)
+		if next == nil {
 			break
+		}
+		if next.IsGroup() {
+			var children []span
+			children, err = e.readChildren(next)
+			candidates.addSpans(e, children, start.Height)
+			continue
 		}
 		var members []ledger.Event
 		members, err = e.readSpan(ctx, next, loadedRoots)
-		addCandidates(next.children)
 		members = slices.DeleteFunc(members, func(event ledger.Event) bool {
 			return comparePositions(event.Position, start) < 0 || event.Height >= endHeight ||
 				e.view.IsRevoked(&next.Span, event.Height) || !e.policy.Filter.Matches(&event, &wallet)
 		})
-		if len(members) > 0 {
-			events = append(events, members[:min(len(members), maxCount)]...)
-			slices.SortFunc(events, func(left, right ledger.Event) int { return comparePositions(left.Position, right.Position) })
-			events = slices.CompactFunc(events, func(left, right ledger.Event) bool { return left.Position == right.Position })
-			events = events[:min(len(events), maxCount)]
-		}
+		events = mergeEvents(events, members, maxCount)
 	}
 	return events, err
 }
 
-// readSpan loads the children of a group, or returns the members of a claim unless their root is in loadedRoots. A claim
+// mergeEvents returns the first maxCount distinct events of events and added, which both ascend. It may modify events.
+func mergeEvents(events, added []ledger.Event, maxCount int) []ledger.Event {
+	compareEvents := func(left, right ledger.Event) int { return comparePositions(left.Position, right.Position) }
+	knownCount := len(events)
+	for _, event := range added[:min(len(added), maxCount)] {
+		if _, isKnown := slices.BinarySearchFunc(events[:knownCount], event, compareEvents); !isKnown {
+			events = append(events, event)
+		}
+	}
+	if len(events) > knownCount {
+		slices.SortFunc(events, compareEvents)
+	}
+	return events[:min(len(events), maxCount)]
+}
+
+// readSpan returns the members of a claim unless their root is in loadedRoots. A claim
 // without a term of the policy counts too, because an event can have the wallet in two slots.
 func (e *evaluation) readSpan(ctx context.Context, next *span, loadedRoots map[common.Hash]bool) ([]ledger.Event, error) {
-	if next.IsGroup() {
-		_, err := e.loadChildren(next)
-		return nil, err
-	}
 	filter, err := e.view.GetFilter(next.FilterID)
 	if err := cmp.Or(err, e.yield()); err != nil || !e.query.SharesEventKind(filter) {
 		return nil, err
@@ -174,6 +267,9 @@ func (e *evaluation) readSpan(ctx context.Context, next *span, loadedRoots map[c
 	body, err := e.view.GetBody(next.LastSequence)
 	if err != nil || body.MemberCount == 0 || loadedRoots[body.MembersRoot] {
 		return nil, err
+	}
+	if len(loadedRoots) == maxLoadedRoots {
+		clear(loadedRoots)
 	}
 	loadedRoots[body.MembersRoot] = !e.view.IsRevoked(&next.Span, next.ThroughHeight)
 	members, err := e.loadMembers(ctx, body)

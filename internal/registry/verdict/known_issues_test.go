@@ -7,7 +7,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
@@ -104,23 +103,6 @@ func TestKnownIssueResumedStreamSkipsIntermediateChanges(t *testing.T) {
 	require.Equal(t, 1, countChanges(resumed))
 }
 
-// Expected to fail: ReadHistory returns a page for any number of claims on the wallet, as Evaluate returns a verdict.
-func TestKnownIssueHistoryOfWalletWithManyClaimsIsRefused(t *testing.T) {
-	const maxSpanCount = 1000
-	state, evaluator := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
-	evaluator.SetMaxSpanCount(maxSpanCount)
-	state.AddBlocks(1, liquidation)
-	for range 2 * maxSpanCount {
-		state.Seal(state.NewClaim(0, 0))
-	}
-	state.AdvanceClock(registrytest.WindowMs)
-	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}
-	requireVerdict(t, eventsFound, eventProven, readLinearizably(t, evaluator, state, required, registrytest.Borrower))
-
-	_, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, verdict.HistoryCursor{}, 1)
-	require.Equal(t, apierror.LimitExceeded, apierror.ReasonOf(err), err)
-}
-
 // Expected to fail: the work of a verdict does not grow in proportion to a third party's claims with different partial filters.
 func TestKnownIssueMixedPartialFiltersCostTimeForEachClaim(t *testing.T) {
 	countYields := func(pattern string, claimCount uint64) (yieldCount int) {
@@ -156,28 +138,6 @@ func TestKnownIssueSeriesWindowNearMaxAgeStaysPending(t *testing.T) {
 		lender.state.AddBlocks(1)
 	}
 	require.Greater(t, lender.readAfter(t, 0).GetFinalHeight(), uint64(9))
-}
-
-// Expected to fail: a page fails if late evidence has contradicted a complete range of an earlier page, as it does after an unfreeze.
-func TestKnownIssueLateEvidenceLeavesEarlierHistoryPageComplete(t *testing.T) {
-	state := registrytest.New(t)
-	state.AddBlocks(3, liquidation)
-	omitted := ledger.Position{Height: 0}
-	seal := state.Seal(state.NewClaim(0, 2), omitted)
-	state.AdvanceClock(registrytest.WindowMs)
-	required := &verdict.Policy{Filter: seal.Claim.Filter, TargetHeight: 2}
-	firstPage, err := readOneEvent(t, state, required, verdict.HistoryCursor{})
-	require.NoError(t, err)
-	require.True(t, containsHeight(firstPage.CompleteRanges, omitted.Height))
-	require.Nil(t, state.SubmitEvidence(seal, omitted).Err)
-	current, _ := readHistory(t, state, required, registrytest.Borrower, 1)
-	require.Contains(t, current.positions, omitted)
-
-	lastPage, err := readOneEvent(t, state, required, *firstPage.Next)
-	require.NoError(t, err)
-	require.Nil(t, lastPage.Next)
-	require.Equal(t, []uint64{1, 2}, []uint64{firstPage.Events[0].Height, lastPage.Events[0].Height})
-	require.Nil(t, lastPage.TargetHeight, "the history as a whole must not be complete")
 }
 
 // Expected to fail: single reads give one verdict while no claim changes and the challenge clock keeps pace with the lender's.

@@ -26,7 +26,7 @@ func (e *Evaluator) ListProvenPositions(
 		return nil, err
 	}
 	for _, next := range ranges {
-		events, err := run.listEvents(ctx, wallet, ledger.Position{Height: next.GetFromHeight()}, next.GetThroughHeight()+1, maxProvenPositions-len(positions))
+		events, err := run.listEvents(ctx, view.ListProvenEvents, wallet, ledger.Position{Height: next.GetFromHeight()}, next.GetThroughHeight()+1, maxProvenPositions-len(positions))
 		if err != nil {
 			return nil, err
 		}
