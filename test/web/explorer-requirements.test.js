@@ -50,6 +50,21 @@ test("a replica link does not weaken the requirements that were set on its targe
   }
 });
 
+test("a requirement that is reset to its stricter default follows a replica link", async (context) => {
+  const page = await openExplorer(context, cluster, browser);
+  for (const [firstHeight, policy] of [
+    ["500", "aave-v3"],
+    ["0", "never-liquidated"],
+  ]) {
+    await page.goto(cluster.replicaUrls[0]);
+    await setRequirement(page, "First block", firstHeight);
+    await page.getByLabel("Policy").selectOption(policy);
+    await followReplicaLink(page, 2);
+  }
+  await searchFor(page, onceLiquidatedWallet);
+  await waitForSection(page, "Verdict", /^EVENTS_FOUND.*never-liquidated.*from block 0/);
+});
+
 test("a requirement that is set in one tab holds in every tab", async (context) => {
   const first = await openExplorer(context, cluster, browser, cleanWallet);
   await waitForSection(first, "Verdict", /^CLEAN/);

@@ -1,7 +1,7 @@
 // The lender's policy and minimums. They last across searches and visits, and a wallet's URL repeats them for sharing.
 // The values in a URL that came from elsewhere apply to that page only.
 import { isUint64 } from "./api.js";
-import { policies } from "./catalog.js";
+import { listTerms, policies } from "./catalog.js";
 import { createElement } from "./elements.js";
 import { buildRoute, getRoute } from "./route.js";
 
@@ -15,7 +15,7 @@ const transferParameter = "own";
 /** The defaults are those of `bcr verdict`. @type {Record<string, string>} */
 const defaults = { policy: "never-liquidated", minBond: "0", maxAgeHours: "24", minWindowHours: "0", firstHeight: "0" };
 const fieldNames = Object.keys(defaults);
-/** The sign of a change that makes a verdict stricter. Policies have no order. @type {Record<string, number>} */
+/** The sign of a change that makes a verdict stricter. @type {Record<string, number>} */
 const stricterSigns = { minBond: 1, maxAgeHours: -1, minWindowHours: 1, firstHeight: -1 };
 /** The values that apply to the current page. */
 let fields = defaults;
@@ -78,7 +78,7 @@ export function saveRequirements(changes = fields) {
 
 /** Returns the current route with the lender's own values, for a link to another replica. */
 export function buildTransferRoute() {
-  return buildRoute({ ...getLinkFields(), [transferParameter]: String(new URLSearchParams(getOwnFields())) });
+  return buildRoute({ ...getLinkFields(), [transferParameter]: String(getStoredFields()) });
 }
 
 /** Reports whether the route is one of buildTransferRoute. */
@@ -95,8 +95,9 @@ export function receiveRequirements(isFromReplica) {
   const { parameters } = getRoute();
   const transferred = parameters.get(transferParameter);
   if (transferred === null) return;
-  const received = readFields(new URLSearchParams(transferred), defaults);
-  if (isFromReplica) for (const name of fieldNames) received[name] = mergeField(name, received[name]);
+  const setFields = new URLSearchParams(transferred);
+  const received = readFields(setFields, defaults);
+  if (isFromReplica) for (const name of fieldNames) received[name] = mergeField(name, received[name], setFields.has(name));
   history.replaceState(null, "", `#${buildRoute({ ...readFields(parameters, received), [transferParameter]: undefined })}`);
 }
 
@@ -105,13 +106,23 @@ export function receiveRequirements(isFromReplica) {
  * the current page.
  * @param {string} name
  * @param {string} received
+ * @param {boolean} isSet false if received is the default of a field that the lender has not set there
  */
-function mergeField(name, received) {
+function mergeField(name, received, isSet) {
   const stored = getStoredFields().get(name);
-  const strictnessGain = (Number(received) - Number(stored)) * stricterSigns[name];
-  if (stored !== null && strictnessGain <= 0) return stored;
-  if (received !== defaults[name] && (stored === null || strictnessGain > 0)) storeOwnFields({ [name]: received });
+  if (stored !== null && isAtLeastAsStrict(name, stored, received)) return stored;
+  if (isSet && (stored === null || isAtLeastAsStrict(name, received, stored))) storeOwnFields({ [name]: received });
   return received;
+}
+
+/** A policy is as strict as another if it has all of its terms. @param {string} name @param {string} value @param {string} other */
+function isAtLeastAsStrict(name, value, other) {
+  if (name !== "policy") return (Number(value) - Number(other)) * stricterSigns[name] >= 0;
+  const [terms, otherTerms] = [value, other].map((policyName) => {
+    const policy = policies.find((candidate) => candidate.name === policyName);
+    return policy && listTerms(policy.filter);
+  });
+  return terms && otherTerms?.every((term) => terms.includes(term));
 }
 
 export function parseRequirements() {
